@@ -8,7 +8,7 @@ use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Continuous, Level, Scan, Since, StageGraph, UserProgram};
+use crate::{Continuous, JobId, Level, Scan, Since, StageGraph, UserProgram};
 
 /// Determines the output of every chunk of a job. Cluster membership decides only *where* a chunk runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,6 +61,8 @@ pub enum Work {
         one_in: u32,
         /// How many levels the sample has.
         levels: Level,
+        /// The build whose folder gets the files: this one, or the first of those whose sample it extends.
+        first_build: JobId,
     },
 }
 

@@ -12,6 +12,7 @@
 //! Invariant: no data file's name is used twice, and no file is deleted while its build may still be attached. So the
 //! list that any coordinator saves, even a deposed one, names a whole sample.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, UInt64Array};
@@ -28,9 +29,10 @@ use firstlight_storage::shared::SharedStore;
 use firstlight_storage::tables::{SampleDesign, SampleFile, SampleWriter, SampledRow, Table};
 use tokio::runtime::Handle;
 
-use crate::cluster::catalog::sample_folder;
+use crate::cluster::catalog::{SampleRecord, sample_folder};
 use crate::cluster::membership::Members;
 use crate::cluster::wire::{decode, encode};
+use crate::jobs::job::Job;
 
 /// The user under whom builds are listed. No token can have this name, so a build is in nobody's quota.
 pub(crate) const USER: &str = "(cluster)";
@@ -39,22 +41,25 @@ pub(crate) const USER: &str = "(cluster)";
 const SAMPLE_BYTES_FOR_A_REDUCER: u64 = 1 << 20;
 const REDUCERS_MAX: u32 = 200;
 
-/// The plan of a job that samples this version of the table called `name`.
-pub(crate) fn plan(name: &str, table: &Table, design: SampleDesign, members: &Members) -> Plan {
-    let SampleDesign { seed, one_in, levels } = design;
+/// The plan of a job that builds `sample`, for this version of the table called `name`.
+pub(crate) fn plan(name: &str, table: &Table, sample: &SampleRecord, members: &Members) -> Plan {
+    let SampleDesign { seed, one_in, levels } = sample.design;
+    let blocks = sample.base.blocks..table.block_count();
+    let weight = blocks.clone().map(|block| table.weight(block)).sum();
     let threads: u32 = members.iter().map(|member| member.threads).sum();
     let maps = Scan::maps_for(members.iter().count() as u32, table.block_count());
-    let wanted_reducers = table.summary(name).bytes / u64::from(one_in) / SAMPLE_BYTES_FOR_A_REDUCER;
+    let bytes_read = table.summary(name).bytes as f64 * weight as f64 / table.total_weight() as f64;
+    let wanted_reducers = bytes_read as u64 / u64::from(one_in) / SAMPLE_BYTES_FOR_A_REDUCER;
     Plan {
         nonce: rand::random(),
         user: USER.to_owned(),
         submitted: Utc::now(),
-        work: Work::Sample { table: name.to_owned(), seed, one_in, levels },
+        work: Work::Sample { table: name.to_owned(), seed, one_in, levels, first_build: sample.first_build() },
         options: Options { blocking: true, ..Options::default() },
         sampled: Some(PinnedTable { name: name.to_owned(), version: table.version() }),
         whole: Vec::new(),
-        scan: Scan::new(seed, maps, 0..table.block_count()).numbered_from(table.first_number()),
-        weight: table.total_weight(),
+        scan: Scan::new(seed, maps, blocks).numbered_from(table.first_number()),
+        weight,
         reducers: wanted_reducers.min(threads.min(REDUCERS_MAX).into()).max(1) as u32,
         stage_graph: StageGraph::default(),
         has_long_lists: false,
@@ -63,13 +68,18 @@ pub(crate) fn plan(name: &str, table: &Table, design: SampleDesign, members: &Me
     }
 }
 
-/// The files that a finished build wrote, in order. `None` if their list has been lost.
-pub(crate) async fn files_of(store: &SharedStore, job: JobId) -> Result<Option<Vec<SampleFile>>> {
-    store.get(&list_key(job)).await?.map(|bytes| decode(&bytes)).transpose()
+/// The files of a sample whose build has finished, with those of the builds that it extends. `None` if a list is lost.
+pub(crate) async fn files_of(store: &SharedStore, sample: &SampleRecord) -> Result<Option<Vec<SampleFile>>> {
+    let mut files = Vec::new();
+    for &build in sample.base.builds.iter().chain([&sample.job]) {
+        let Some(list) = store.get(&list_key(sample.first_build(), build)).await? else { return Ok(None) };
+        files.extend(decode::<Vec<SampleFile>>(&list)?);
+    }
+    Ok(Some(files))
 }
 
-fn list_key(job: JobId) -> String {
-    format!("{}/files", sample_folder(job))
+fn list_key(first_build: JobId, build: JobId) -> String {
+    format!("{}/list-{build}", sample_folder(first_build))
 }
 
 /// The columns of a build's answer, which only says how many files it wrote.
@@ -80,6 +90,7 @@ pub(super) fn answer_schema() -> SchemaRef {
 /// The program of one build.
 pub(super) struct SampleBuild {
     job: JobId,
+    first_build: JobId,
     table: Arc<Table>,
     design: SampleDesign,
     hashes: HashLayout,
@@ -94,20 +105,22 @@ pub(super) struct SampleBuild {
 impl SampleBuild {
     /// Fails at once if the table is one that cannot be sampled.
     pub(super) fn new(
-        job: JobId,
+        job: &Job,
+        first_build: JobId,
         table: Arc<Table>,
         design: SampleDesign,
-        reducers: u32,
         store: SharedStore,
     ) -> Result<SampleBuild> {
         SampleWriter::new(&table, design, &mut |_| Ok(String::new()))?;
         let addresses = [("hash", DataType::UInt32), ("block", DataType::UInt32), ("position", DataType::Int64)];
         let addresses = addresses.map(|(name, data_type)| Arc::new(Field::new(name, data_type, false)));
         let fields = table.schema().fields();
+        let blocks = job.plan.scan.needed().next().unwrap_or_default();
         Ok(SampleBuild {
-            job,
+            job: job.id,
+            first_build,
             design,
-            hashes: HashLayout { levels: design.levels, blocks: table.block_count(), reducers },
+            hashes: HashLayout { levels: design.levels, blocks, reducers: job.plan.reducers },
             columns: (0..fields.len()).collect(),
             page_schema: Arc::new(Schema::new(Vec::from_iter(addresses.into_iter().chain(fields.iter().cloned())))),
             table,
@@ -141,7 +154,7 @@ impl SampleBuild {
 
     /// Stores a data file under a new name, and gives its location.
     fn store_file(&self, bytes: &[u8]) -> Result<String> {
-        let key = format!("{}/{:032x}.parquet", sample_folder(self.job), rand::random::<u128>());
+        let key = format!("{}/{:032x}.parquet", sample_folder(self.first_build), rand::random::<u128>());
         // The store's threads free what they are given, which would never be credited to this task. So they get a copy
         // that is not charged to it.
         budget::suspended(|| self.runtime.block_on(self.store.put_file(&key, Bytes::copy_from_slice(bytes))))?;
@@ -202,7 +215,9 @@ impl Program for SampleBuild {
         for partition in partitions {
             files.extend(decode::<Vec<SampleFile>>(partition)?);
         }
-        budget::suspended(|| self.runtime.block_on(self.store.put(&list_key(self.job), encode(&files))))?;
+        budget::suspended(|| {
+            self.runtime.block_on(self.store.put(&list_key(self.first_build, self.job), encode(&files)))
+        })?;
         let count = Arc::new(UInt64Array::from_value(files.len() as u64, 1));
         let answer = RecordBatch::try_new(answer_schema(), vec![count]).map_err(uncopyable)?;
         Ok(ProgramAnswer::plain(1, ArrowRows::encode(&answer)?))
@@ -227,24 +242,25 @@ fn uncopyable(error: ArrowError) -> Failure {
 
 /// Gives each level a range of hashes in proportion to its size, and each block an equal part of each level's range.
 /// The partitions are then about equally large.
-#[derive(Clone, Copy)]
 struct HashLayout {
     levels: Level,
-    blocks: u32,
+    /// The blocks that the build reads.
+    blocks: Range<BlockId>,
     reducers: u32,
 }
 
 impl HashLayout {
-    fn range_of(self, level: Level) -> HashRange {
+    fn range_of(&self, level: Level) -> HashRange {
         let end = HashRange::ALL.end >> (self.levels - 1 - level);
         HashRange { start: if level == 0 { 0 } else { end / 2 }, end }
     }
 
     /// The hash of the rows of one level in one batch of a block. A block's batches get rising hashes where there is
     /// room, because the rows of one hash are never split into pages, and a compressed text file is a single block.
-    fn hash(self, level: Level, block: BlockId, batch_number: u64) -> u32 {
+    fn hash(&self, level: Level, block: BlockId, batch_number: u64) -> u32 {
         let HashRange { start, end } = self.range_of(level);
-        let first_of = |block: BlockId| start + (end - start) * u64::from(block) / u64::from(self.blocks);
+        let count = self.blocks.len() as u64;
+        let first_of = |block: BlockId| start + (end - start) * u64::from(block - self.blocks.start) / count;
         let first = first_of(block);
         // One writer must get all the rows of a level and block, so they stay in the partition of their first hash.
         let partition = (((first + 1) * u64::from(self.reducers) - 1) >> u32::BITS) as u32;
@@ -259,11 +275,11 @@ mod tests {
 
     #[test]
     fn hashes_rise_in_the_order_of_the_sample_and_no_partition_divides_a_block() {
-        for (levels, blocks, reducers) in [(1, 1, 3), (4, 7, 5), (3, 8, 8), (24, 1_000, 200)] {
-            let layout = HashLayout { levels, blocks, reducers };
+        for (levels, blocks, reducers) in [(1, 0..1, 3), (4, 90..97, 5), (3, 0..8, 8), (24, 0..1_000, 200)] {
+            let layout = HashLayout { levels, blocks: blocks.clone(), reducers };
             let partition_of = |hash| (0..reducers).find(|&it| u64::from(hash) < HashRange::of(it, reducers).end);
             let mut previous = 0;
-            for (level, block) in (0..levels).flat_map(|level| (0..blocks).map(move |block| (level, block))) {
+            for (level, block) in (0..levels).flat_map(|level| blocks.clone().map(move |block| (level, block))) {
                 let [first, last] = [0, u32::MAX.into()].map(|batch| layout.hash(level, block, batch));
                 let range = layout.range_of(level);
                 assert!(previous <= first && first <= last);

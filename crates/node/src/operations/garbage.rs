@@ -150,7 +150,7 @@ impl Pass<'_> {
     async fn remove_unneeded_samples(&mut self, folders: Vec<String>, pins: Vec<PinnedTable>) -> Result<(), Failure> {
         let GarbageCollector { records, catalog, .. } = self.collector;
         let tables = catalog.sampled_tables().await?;
-        let builds = tables.iter().map(|table| table.sample.job).chain(records.hints().into_keys());
+        let builds = tables.iter().map(|table| table.sample.first_build()).chain(records.hints().into_keys());
         let mut needed: HashSet<String> = builds.map(|job| job.to_string()).collect();
         for pin in pins.iter().filter(|pin| tables.iter().all(|table| table.pin.version != pin.version)) {
             needed.extend(catalog.sample_folder_name(pin).await?);

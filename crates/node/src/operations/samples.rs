@@ -87,21 +87,31 @@ impl SampleKeeper {
                 return self.catalog.rebuild_sample(table).await;
             }
             let indexed = self.catalog.table(&table.pin).await?;
-            let plan = sample_build::plan(&table.pin.name, &indexed, table.sample.design, &self.membership.members());
+            let plan = sample_build::plan(&table.pin.name, &indexed, &table.sample, &self.membership.members());
             return self.submitter.submit_planned(job, plan).await;
         };
         match job_state.value.ending {
             None => Ok(()),
-            Some(Ending::Finished) => match sample_build::files_of(self.records.store(), job).await? {
-                Some(files) => self.catalog.attach_sample(table, files).await,
-                None => self.catalog.rebuild_sample(table).await,
-            },
+            Some(Ending::Finished) => self.attach(table).await,
             Some(Ending::Stopped) => Err(Failure::Permanent(format!("its job, {job}, was cancelled"))),
             Some(Ending::Failed(why)) => match self.records.plan_and_build(job).await? {
                 // An upgrade fails every running job, which says nothing of the table.
                 Some((planned_by, _)) if planned_by != BUILD => self.catalog.rebuild_sample(table).await,
                 _ => Err(Failure::Permanent(why)),
             },
+        }
+    }
+
+    async fn attach(&self, table: &SampledTable) -> Result<(), Failure> {
+        let Some(files) = sample_build::files_of(self.records.store(), &table.sample).await? else {
+            return self.catalog.rebuild_sample(table).await;
+        };
+        match self.catalog.attach_sample(table, files).await {
+            // A file of the sample that was extended may have been lost long ago.
+            Err(Failure::Permanent(_)) if !table.sample.base.builds.is_empty() => {
+                self.catalog.rebuild_sample(table).await
+            }
+            outcome => outcome,
         }
     }
 

@@ -55,7 +55,7 @@ pub struct RefreshInfo {
 }
 
 /// A range of one file: rows within one Parquet row group, or bytes of text that hold whole records.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Block {
     /// The file's position in [`Layout::files`].
     pub file: u32,

@@ -24,8 +24,7 @@ use quick_cache::sync::Cache;
 use quick_cache::{Options, OptionsBuilder, Weighter};
 use serde::{Deserialize, Serialize};
 
-use self::samples::SampleRecord;
-pub(crate) use self::samples::{BuildStatus, SAMPLES, SampledTable, sample_folder};
+pub(crate) use self::samples::{BuildStatus, SAMPLES, SampleRecord, SampledTable, sample_folder};
 use crate::cluster::blobs;
 use crate::cluster::wire::{decode, encode};
 

@@ -5,7 +5,7 @@
 //! read, whoever else adds, drops or attaches meanwhile, and a folder that no entry names is never wanted again.
 
 use firstlight_model::api::{SampleOptions, SampleShare, SampleState, SampleSummary};
-use firstlight_model::{Failure, JobId, PinnedTable, TableVersion};
+use firstlight_model::{BlockId, Failure, JobId, PinnedTable, TableVersion};
 use firstlight_storage::meta::{Listing, Put, Snapshot};
 use firstlight_storage::tables::{SampleDesign, SampleFile, Table};
 use serde::{Deserialize, Serialize};
@@ -15,12 +15,15 @@ use super::{Catalog, CatalogEntry, PREFIX, index_name, run_blocking};
 use crate::cluster::blobs;
 use crate::cluster::wire::{decode, encode};
 
-/// Where samples are in the shared store, in a folder for each build.
+/// Where samples are in the shared store, each in a folder that is named after its first build.
 pub(crate) const SAMPLES: &str = "samples";
 
-/// The folder of the files that one build writes.
-pub(crate) fn sample_folder(job: JobId) -> String {
-    format!("{SAMPLES}/{job}")
+/// Each extension adds small files to every level, so a sample that has had this many is built again.
+const EXTENSIONS_MAX: usize = 32;
+
+/// The folder of a sample's files.
+pub(crate) fn sample_folder(first_build: JobId) -> String {
+    format!("{SAMPLES}/{first_build}")
 }
 
 /// The sample that a table has, or is to have.
@@ -29,9 +32,17 @@ pub(crate) struct SampleRecord {
     /// The job that builds it.
     pub(crate) job: JobId,
     pub(crate) design: SampleDesign,
-    /// The version of the table without its sample.
-    files_version: TableVersion,
+    pub(crate) base: SampleBase,
     pub(crate) status: BuildStatus,
+}
+
+/// What a build takes over from the sample that the table had before it grew. It is empty for a build from scratch.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SampleBase {
+    /// The earlier builds, in order.
+    pub(crate) builds: Vec<JobId>,
+    /// How many of the table's first blocks they have sampled.
+    pub(crate) blocks: BlockId,
 }
 
 /// How far a build has got.
@@ -52,26 +63,38 @@ pub(crate) struct SampledTable {
 }
 
 impl SampleRecord {
-    /// The record for `table`, which has just been indexed. It is `former`, if that is just what `options` ask for.
-    fn wanted(table: &Table, options: &SampleOptions, former: Option<&SampleRecord>) -> Option<Self> {
+    /// The record of a new build for `table`, unless `options` ask for no sample.
+    fn wanted(table: &Table, options: &SampleOptions, former_seed: Option<u64>) -> Option<SampleRecord> {
         let one_in = match options.sample {
             Some(SampleShare::Off) => return None,
             Some(SampleShare::OneIn(one_in)) => Some(one_in),
             None => None,
         };
         // A drawn seed has 32 bits, so that clients that read numbers as doubles can repeat it.
-        let seed = options.sample_seed.or(former.map(|former| former.design.seed));
-        let design = SampleDesign::for_table(table, seed.unwrap_or_else(|| rand::random::<u32>().into()), one_in);
-        let kept = former.filter(|former| {
-            (former.files_version, former.design) == (table.version(), design)
-                && !matches!(former.status, BuildStatus::Failed(_))
-        });
-        Some(kept.cloned().unwrap_or_else(|| SampleRecord::new(table, design)))
+        let seed = options.sample_seed.or(former_seed).unwrap_or_else(|| rand::random::<u32>().into());
+        Some(SampleRecord::new(table, SampleDesign::for_table(table, seed, one_in)))
     }
 
     fn new(table: &Table, design: SampleDesign) -> SampleRecord {
         let status = if table.block_count() == 0 { BuildStatus::EMPTY } else { BuildStatus::Building };
-        SampleRecord { job: JobId(rand::random()), design, files_version: table.files_version(), status }
+        SampleRecord { job: JobId(rand::random()), design, base: SampleBase::default(), status }
+    }
+
+    /// The build in whose folder all of the sample's files are.
+    pub(crate) fn first_build(&self) -> JobId {
+        self.base.builds.first().copied().unwrap_or(self.job)
+    }
+
+    /// What a build for `table` can take over from this sample of `former`, if the two have the same design.
+    fn base_for(&self, table: &Table, former: &Table) -> SampleBase {
+        let has_grown = table.extends(former) && table.block_count() > former.block_count();
+        match self.status {
+            BuildStatus::Ready { .. } if has_grown && self.base.builds.len() < EXTENSIONS_MAX => {
+                SampleBase { builds: [&self.base.builds[..], &[self.job]].concat(), blocks: former.block_count() }
+            }
+            BuildStatus::Building if has_grown => self.base.clone(),
+            _ => SampleBase::default(),
+        }
     }
 
     /// What clients are told. Only the job knows how far a build has got.
@@ -121,7 +144,7 @@ impl Catalog {
         listing.values().filter_map(|entry| decode(&entry.value).map(SampledTable::of).transpose()).collect()
     }
 
-    /// The entry for a table that has just been indexed, in place of `former`.
+    /// The entry for a table that has just been indexed, in place of `former`, whose sample is kept or extended if it can be.
     pub(super) async fn entry_for(
         &self,
         name: &str,
@@ -130,20 +153,22 @@ impl Catalog {
         former: Option<CatalogEntry>,
     ) -> Result<CatalogEntry, Failure> {
         let former = former.and_then(SampledTable::of);
-        let sample = SampleRecord::wanted(table, options, former.as_ref().map(|former| &former.sample));
-        let entry = CatalogEntry { version: table.version(), summary: table.summary(name), sample };
-        let has_kept_sample = |it: &SampledTable| Some(&it.sample) == entry.sample.as_ref();
-        let Some(former) = former.filter(|it| has_kept_sample(it) && it.pin.version != table.version()) else {
+        let sample = SampleRecord::wanted(table, options, former.as_ref().map(|former| former.sample.design.seed));
+        let mut entry = CatalogEntry { version: table.version(), summary: table.summary(name), sample };
+        let (Some(sample), Some(former)) = (&mut entry.sample, former) else { return Ok(entry) };
+        if sample.design != former.sample.design || matches!(former.sample.status, BuildStatus::Failed(_)) {
             return Ok(entry);
-        };
-        // Adding a table again is the remedy for a lost index, so the one that has the sample is stored again too.
-        match self.table(&former.pin).await {
-            Ok(sampled) => {
-                blobs::put(&self.store, &index_name(sampled.version()), sampled.to_bytes()).await?;
-                Ok(CatalogEntry { version: sampled.version(), ..entry })
-            }
-            Err(_) => Ok(CatalogEntry { sample: Some(SampleRecord::new(table, former.sample.design)), ..entry }),
         }
+        let Ok(former_table) = self.table(&former.pin).await else { return Ok(entry) };
+        if former_table.files_version() != table.version() {
+            sample.base = former.sample.base_for(table, &former_table);
+            return Ok(entry);
+        }
+        // Adding a table again is the remedy for a lost index, so the one that has the sample is stored again too.
+        if former_table.sample().is_some() {
+            blobs::put(&self.store, &index_name(former.pin.version), former_table.to_bytes()).await?;
+        }
+        Ok(CatalogEntry { version: former.pin.version, sample: Some(former.sample), ..entry })
     }
 
     /// The name, below [`SAMPLES`], of the folder of this version's sample. `None` if it has none, or its index is lost.

@@ -74,9 +74,20 @@ impl Table {
         Table::from_bytes(&self.own_index_bytes()?)
     }
 
-    /// A new version of this table, whose sample is in `files`: what the writers gave, in order. There must be at least
-    /// one, and they must all be in one folder.
+    /// Whether this table starts with all the blocks of `former`, under the same numbers and with the same rows. The files
+    /// of a sample of `former` are then also those of a sample of these blocks.
+    pub fn extends(&self, former: &Table) -> bool {
+        let (now, before) = (&self.index.layout, &former.index.layout);
+        (&now.definition, &now.folder.path, self.schema()) == (&before.definition, &before.folder.path, former.schema())
+            && now.files.starts_with(&before.files)
+            && now.blocks.starts_with(&before.blocks)
+    }
+
+    /// A new version of this table, whose sample is in `files`: what the writers gave, with each level's in the table's
+    /// order. There must be at least one, and they must all be in one folder.
     pub fn with_sample(&self, design: SampleDesign, files: &[SampleFile]) -> Result<Table, Failure> {
+        let mut files = files.to_vec();
+        files.sort_by_key(|file| file.level);
         let parts = files.iter().map(|file| Table::index_file(file.location.clone()).map(Arc::new));
         let joined = Table::join(&parts.collect::<Result<Vec<_>, _>>()?, None)?;
         self.check_types(&joined)?;
@@ -87,7 +98,7 @@ impl Table {
             ));
         }
 
-        let sampled_weights = self.sampled_weights(design, files);
+        let sampled_weights = self.sampled_weights(design, &files);
         let weight_per_row = sampled_weights.iter().sum::<u64>() as f64 / joined.total_weight() as f64;
         let blocks = groups.into_iter().zip(0..).map(|((level, group), block)| {
             let weight = (joined.weight(block) as f64 * weight_per_row).round() as u64;

@@ -1,0 +1,110 @@
+"""Adding, waiting for and dropping tables, and when that keeps, extends or rebuilds a table's sample."""
+
+import os
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+import pyarrow.parquet as pq
+import pytest
+
+from support import data
+from support.cluster import Cluster, running_cluster
+from support.events import final
+
+FILE_ROWS = 20_000
+
+
+@pytest.fixture(scope="module")
+def cluster(firstlight, tmp_path_factory) -> Iterator[Cluster]:
+    with running_cluster(firstlight, tmp_path_factory.mktemp("catalog"), nodes=2, threads=2) as cluster:
+        yield cluster
+
+
+def write_part(folder: Path, number: int, column: str = "id") -> Path:
+    ids = f"range({number * FILE_ROWS}, {(number + 1) * FILE_ROWS})"
+    data.write_parquet(folder / f"{number}.parquet", data.select(f"SELECT range AS {column} FROM {ids}"), 5_000)
+    return folder
+
+
+def add(cluster: Cluster, name: str, folder: Path, **options) -> dict:
+    """Adds a table, and gives its sample once that is ready."""
+    cluster.run("table", "add", name, folder, **options)
+    cluster.run("table", "wait", name)
+    return cluster.api.json("GET", f"/v1/tables/{name}")["sample"]
+
+
+def sample_files(cluster: Cluster, name: str, parts: list[int]) -> list[str]:
+    """The files that a query of the table starts with. Its answer must be that of these parts."""
+    events = cluster.sql(f"SELECT sum(id) AS total FROM {name}", receipt=True)
+    total = sum(sum(range(part * FILE_ROWS, (part + 1) * FILE_ROWS)) for part in parts)
+    assert int(final(events)["rows"][0]["total"]) == total
+    return events[0]["plan"].get("sample", [])
+
+
+def ids_in(files: list[str]) -> list[int]:
+    return sorted(it for file in files for it in pq.read_table(file)["id"].to_pylist())
+
+
+def test_a_sample_is_built_by_default_and_kept_until_its_options_change(cluster, tmp_path):
+    first = add(cluster, "kept", write_part(tmp_path, 0))
+    files = sample_files(cluster, "kept", [0])
+    assert (first["state"], first["one_in"]) == ("ready", 8)
+    assert (first["rows"], first["bytes"]) == (len(ids_in(files)), sum(map(os.path.getsize, files)))
+    assert re.search(r"kept .* 1/8, \d", cluster.run("table", "list"))
+    assert re.search(rf"{first['job']}.*\(cluster\).*sample 1/8 of kept", cluster.run("jobs"))
+
+    assert add(cluster, "kept", tmp_path) == first
+    assert sample_files(cluster, "kept", [0]) == files
+    assert add(cluster, "kept", tmp_path, sample="1/4")["rows"] > first["rows"]
+    assert add(cluster, "kept", tmp_path, sample_seed=first["seed"] + 1)["job"] != first["job"]
+    assert ids_in(sample_files(cluster, "kept", [0])) != ids_in(files)
+    assert add(cluster, "kept", tmp_path, sample="off") is None
+    assert not sample_files(cluster, "kept", [0])
+
+
+def test_files_that_follow_the_others_extend_the_sample_and_any_other_change_rebuilds_it(cluster, tmp_path):
+    add(cluster, "grown", write_part(tmp_path, 1), sample_seed=1)
+    files = sample_files(cluster, "grown", [1])
+    for parts in ([1, 2], [1, 2, 3]):
+        add(cluster, "grown", write_part(tmp_path, parts[-1]))
+        earlier, files = files, sample_files(cluster, "grown", parts)
+        assert set(earlier) < set(files)
+    add(cluster, "whole", tmp_path, sample_seed=1)
+    assert ids_in(files) == ids_in(sample_files(cluster, "whole", [1, 2, 3]))
+
+    # A file that comes first gives every block another number.
+    add(cluster, "grown", write_part(tmp_path, 0))
+    earlier, files = files, sample_files(cluster, "grown", [0, 1, 2, 3])
+    assert files
+    assert set(earlier).isdisjoint(files)
+
+    # A sample that has lost a file cannot be extended.
+    os.remove(files[0])
+    add(cluster, "grown", write_part(tmp_path, 4))
+    earlier, files = files, sample_files(cluster, "grown", [0, 1, 2, 3, 4])
+    assert files
+    assert set(earlier).isdisjoint(files)
+
+
+def test_a_build_that_fails_says_why_and_leaves_the_table_usable(cluster, tmp_path):
+    cluster.run("table", "add", "odd", write_part(tmp_path, 0, column="_row"))
+    assert "column called _row" in cluster.fail("table", "wait", "odd")
+    assert re.search(r"odd .* failed", cluster.run("table", "list"))
+    assert final(cluster.sql("SELECT max(_row) AS n FROM odd"))["rows"] == [{"n": FILE_ROWS - 1}]
+    failed = cluster.api.json("GET", "/v1/tables/odd")["sample"]["job"]
+    assert cluster.api.json("PUT", "/v1/tables/odd", {"path": str(tmp_path)})["sample"]["job"] != failed
+
+
+def test_a_dropped_table_is_unknown_and_its_files_stay(cluster, tmp_path):
+    add(cluster, "gone", write_part(tmp_path, 0))
+    cluster.run("table", "drop", "GONE")
+    for command in ("wait", "drop"):
+        assert "there is no table gone" in cluster.fail("table", command, "gone")
+    assert (tmp_path / "0.parquet").exists()
+
+
+def test_what_is_not_built_or_not_a_share_is_refused(cluster, tmp_path):
+    assert "not built yet" in cluster.fail("table", "add", "t", write_part(tmp_path, 0), sample_by="id")
+    for share in ("1/1", "1/0", "2/3", "half"):
+        assert "1/32" in cluster.fail("table", "add", "t", tmp_path, sample=share)
