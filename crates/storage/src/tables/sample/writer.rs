@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, UInt32Type};
 use bytes::Bytes;
 use firstlight_model::{BlockId, Failure, Level};
 use parquet::arrow::ArrowWriter;
@@ -122,11 +122,16 @@ impl<'a> SampleWriter<'a> {
     }
 
     fn open_file(&self, level: Level) -> Result<OpenFile, Failure> {
-        let properties = WriterProperties::builder()
+        let mut properties = WriterProperties::builder()
             .set_compression(Compression::ZSTD(ZstdLevel::default()))
-            .set_max_row_group_row_count(None)
-            .set_column_dictionary_enabled(ROW_COLUMN.into(), false)
-            .set_column_encoding(ROW_COLUMN.into(), Encoding::DELTA_BINARY_PACKED);
+            .set_max_row_group_row_count(None);
+        // Sampled rows lie far apart, so their times and positions hardly repeat, and a dictionary would only cost.
+        let is_distinct = |it: &&FieldRef| it.name() == ROW_COLUMN || matches!(it.data_type(), DataType::Timestamp(..));
+        for name in self.schema.fields().iter().filter(is_distinct).map(|field| field.name().as_str()) {
+            properties = properties
+                .set_column_dictionary_enabled(name.into(), false)
+                .set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED);
+        }
         let writer = ArrowWriter::try_new(Vec::new(), self.schema.clone(), Some(properties.build()));
         let description = SampleFile { location: String::new(), level, groups: Vec::new(), rows_by_block: Vec::new() };
         Ok(OpenFile { writer: writer.map_err(unwritable)?, description })
