@@ -62,6 +62,17 @@ enum ColumnSource {
 
 impl BlockBatches {
     pub(super) fn open(table: &Table, id: BlockId, columns: &[usize], form: Form) -> Result<BlockBatches, Failure> {
+        BlockBatches::open_verified(table, id, columns, form, |_, _| Ok(()))
+    }
+
+    /// Like [`BlockBatches::open`], but `verify` is first shown the file and the columns that must be decoded from it.
+    pub(super) fn open_verified(
+        table: &Table,
+        id: BlockId,
+        columns: &[usize],
+        form: Form,
+        verify: impl FnOnce(&OpenFile, &[usize]) -> Result<(), Failure>,
+    ) -> Result<BlockBatches, Failure> {
         let (index, layout) = (&table.index, &table.index.layout);
         let block = layout.blocks[id as usize];
         let entry = &layout.files[block.file as usize];
@@ -81,6 +92,8 @@ impl BlockBatches {
         }
         // In an object store, fetch all the remaining columns together, not one request at a time.
         fetching::buffer(&file, layout.format, block, &lacking(&wanted))?;
+        let uncached = columns.iter().zip(&wanted).filter(|(_, (_, whole))| whole.is_none());
+        verify(&file, &Vec::from_iter(uncached.map(|(&column, _)| column)))?;
 
         let mut batch_rows = BATCH_ROWS;
         let decoder = match layout.format {

@@ -7,10 +7,10 @@
 //! Invariant: the sample's blocks, and the table's blocks less the rows that [`Ranks`] marks, together hold every record
 //! exactly once. The sample is derived data: a block of it that is lost or damaged is made again from the table.
 
+mod checksums;
 mod design;
 mod writer;
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -20,11 +20,12 @@ use bytes::Bytes;
 use firstlight_model::api::BlockReceipt;
 use firstlight_model::{BlockId, Failure, Level, TableVersion};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::design::{Ranks, SampleDesign, SampledRow};
 use self::writer::RowGroup;
 pub use self::writer::{SampleFile, SampleWriter, StoreFile};
+use super::batches::{BlockBatches, Form};
 use super::{Format, Table};
 
 /// Starts the bytes of a table that has a sample.
@@ -53,8 +54,6 @@ struct SampleBlock {
 pub struct Sample {
     index: Arc<SampleIndex>,
     files: Arc<Table>,
-    /// By block, whether this process has checked its checksum.
-    is_verified: Arc<[AtomicBool]>,
     is_damaged: Arc<AtomicBool>,
 }
 
@@ -113,12 +112,8 @@ impl Table {
     pub(super) fn from_sampled_bytes(bytes: &[u8]) -> Result<Option<Table>, Failure> {
         let Some(stored) = bytes.strip_prefix(MAGIC) else { return Ok(None) };
         let (own, files, index): (&[u8], &[u8], SampleIndex) = postcard::from_bytes(stored).map_err(damaged)?;
-        let sample = Sample {
-            is_verified: index.blocks.iter().map(|_| AtomicBool::new(false)).collect(),
-            is_damaged: Arc::default(),
-            index: Arc::new(index),
-            files: Arc::new(Table::from_bytes(files)?),
-        };
+        let sample =
+            Sample { is_damaged: Arc::default(), index: Arc::new(index), files: Arc::new(Table::from_bytes(files)?) };
         let (encoded, version) = (Bytes::copy_from_slice(bytes), TableVersion(xxh3_128(bytes)));
         Ok(Some(Table { encoded, version, sample: Some(sample), ..Table::from_bytes(own)? }))
     }
@@ -208,7 +203,11 @@ impl Sample {
         columns: &[usize],
         check: &dyn Fn() -> Result<(), Failure>,
     ) -> Result<Vec<RecordBatch>, Failure> {
-        match self.verify(block).and_then(|()| self.files.dictionary_batches(block, columns)?.collect()) {
+        let checksums = &self.index.blocks[block as usize].group.checksums;
+        let batches = BlockBatches::open_verified(&self.files, block, columns, Form::Dictionary, |file, columns| {
+            checksums.verify(file, columns)
+        });
+        match batches.and_then(Iterator::collect) {
             Err(Failure::Permanent(why)) => {
                 if !self.is_damaged.swap(true, Relaxed) {
                     tracing::warn!(why, "a table's sample is damaged; its rows are read from the table instead");
@@ -223,21 +222,6 @@ impl Sample {
     pub(super) fn equipped(self, equip: impl FnOnce(Table) -> Table) -> Sample {
         let files = Arc::try_unwrap(self.files).map_or_else(|shared| shared, |files| Arc::new(equip(files)));
         Sample { files, ..self }
-    }
-
-    fn verify(&self, block: BlockId) -> Result<(), Failure> {
-        if self.is_verified[block as usize].load(Relaxed) {
-            return Ok(());
-        }
-        let (layout, group) = (&self.files.index.layout, &self.index.blocks[block as usize].group);
-        let entry = &layout.files[layout.blocks[block as usize].file as usize];
-        let file = layout.folder.open_cached(entry, self.files.cache.as_ref())?;
-        let Range { start, end } = group.bytes;
-        if xxh3_64(&file.read(start, (end - start) as usize).map_err(|error| file.failure(error))?) != group.checksum {
-            return Err(file.failure("a row group does not match its checksum"));
-        }
-        self.is_verified[block as usize].store(true, Relaxed);
-        Ok(())
     }
 
     /// Draws a block's rows again: they are the next so many of its level, in the table's order, from where it starts.

@@ -14,9 +14,9 @@ use parquet::arrow::ArrowWriter;
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::file::properties::WriterProperties;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::SampleDesign;
+use super::checksums::Checksums;
 use crate::tables::Table;
 
 /// The columns that name the row which was copied.
@@ -48,10 +48,7 @@ pub(super) struct RowGroup {
     pub(super) first_source: BlockId,
     /// How many rows of that block and level are in earlier row groups.
     pub(super) rows_before: u64,
-    /// Where it lies in its file.
-    pub(super) bytes: Range<u64>,
-    /// Of those bytes. Parquet's own checksums are optional, and its Rust writer leaves them out.
-    pub(super) checksum: u64,
+    pub(super) checksums: Checksums,
 }
 
 /// Stores a finished file under a name that was never used before, and gives its full path or URL.
@@ -146,7 +143,11 @@ impl<'a> SampleWriter<'a> {
             let (source, count) = ((description.level, of_block[0]), of_block.len() as u64);
             let rows_before = self.last_source.filter(|&(last, _)| last == source).map_or(0, |(_, rows)| rows);
             if std::mem::take(&mut starts_group) {
-                description.groups.push(RowGroup { first_source: of_block[0], rows_before, bytes: 0..0, checksum: 0 });
+                description.groups.push(RowGroup {
+                    first_source: of_block[0],
+                    rows_before,
+                    checksums: Checksums::default(),
+                });
             }
             description.rows_by_block.push((of_block[0], count));
             self.last_source = Some((source, rows_before + count));
@@ -162,14 +163,10 @@ impl<'a> SampleWriter<'a> {
     fn close_file(&mut self) -> Result<(), Failure> {
         let Some(OpenFile { mut writer, mut description }) = self.open.take() else { return Ok(()) };
         writer.flush().map_err(unwritable)?;
-        for (group, metadata) in description.groups.iter_mut().zip(writer.flushed_row_groups()) {
-            // A row group's column chunks lie one after another.
-            let (start, _) = metadata.column(0).byte_range();
-            group.bytes = start..start + metadata.compressed_size() as u64;
-        }
+        let written = writer.flushed_row_groups().to_vec();
         let bytes = Bytes::from(writer.into_inner().map_err(unwritable)?);
-        for group in &mut description.groups {
-            group.checksum = xxh3_64(&bytes[group.bytes.start as usize..group.bytes.end as usize]);
+        for (group, metadata) in description.groups.iter_mut().zip(&written) {
+            group.checksums = Checksums::of(metadata, &bytes);
         }
         description.location = (self.store)(bytes)?;
         self.files.push(description);
