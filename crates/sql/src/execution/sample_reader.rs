@@ -5,6 +5,8 @@
 
 use std::sync::Arc;
 
+use arrow::array::{BooleanArray, BooleanBufferBuilder};
+use arrow::compute::filter_record_batch;
 use firstlight_compute::{Fetch, budget};
 use firstlight_model::{BlockId, Level, Scan};
 use firstlight_storage::tables::{Ranks, Sample, Table};
@@ -19,6 +21,8 @@ pub(crate) struct SampleReader {
     sample: Sample,
     /// The sample has block statistics of its own, and so its own conditions that need no testing.
     scan_filter: ScanFilter,
+    /// For each of the table's own blocks, whether its statistics show that the query needs none of its rows.
+    is_skipped: Vec<bool>,
 }
 
 impl SampleReader {
@@ -27,7 +31,11 @@ impl SampleReader {
         let Some(sample) = sample_of(&path.table, scan) else { return Ok(None) };
         let needed = Vec::from_iter(scan.sample_blocks().map(|block| block - path.table.block_count()));
         let scan_filter = ScanFilter::new(&over_sample(path, sample), needed.iter().copied(), live)?;
-        Ok(Some(SampleReader { table: path.table.clone(), sample: sample.clone(), scan_filter }))
+        // A block that is wholly in the sample is left out of the scan even if its rows are needed.
+        let has_own_rows = |block| weight_in_scan(&path.table, Some(sample), block) > 0;
+        let mut is_skipped = Vec::from_iter((0..path.table.block_count()).map(has_own_rows));
+        scan.needed().flatten().for_each(|block| is_skipped[block as usize] = false);
+        Ok(Some(SampleReader { table: path.table.clone(), sample: sample.clone(), scan_filter, is_skipped }))
     }
 
     /// The number of a scan's block within the sample, if it is one of the sample's.
@@ -59,7 +67,29 @@ impl SampleReader {
     pub(crate) fn read(&self, sample_block: BlockId, sink: Sink<'_>) -> Result<()> {
         let filter = self.scan_filter.for_block(sample_block);
         let batches = self.sample.read(&self.table, sample_block, &filter.columns, &budget::check)?;
-        batches.into_iter().try_for_each(|batch| sink(filter.apply(batch, None)?))
+        let (wanted, mut first_row) = (self.rows_of_needed_blocks(sample_block), 0);
+        for mut batch in batches {
+            if let Some(wanted) = &wanted {
+                let rows = batch.num_rows();
+                batch = filter_record_batch(&batch, &wanted.slice(first_row, rows))?;
+                first_row += rows;
+            }
+            sink(filter.apply(batch, None)?)?;
+        }
+        Ok(())
+    }
+
+    /// Marks the rows of a sample's block that are not from skipped blocks, or gives `None` if that is all of them.
+    ///
+    /// The filter would reject the others, but might first fail on one, as a cast does on a value from before a column
+    /// was cleaned up. A query that succeeds without the sample must succeed with it.
+    fn rows_of_needed_blocks(&self, sample_block: BlockId) -> Option<BooleanArray> {
+        let sources = self.sample.sources(sample_block);
+        sources.iter().any(|&(block, _)| self.is_skipped[block as usize]).then(|| {
+            let mut wanted = BooleanBufferBuilder::new(0);
+            sources.iter().for_each(|&(block, rows)| wanted.append_n(rows as usize, !self.is_skipped[block as usize]));
+            wanted.finish().into()
+        })
     }
 }
 

@@ -137,10 +137,8 @@ impl Table {
     fn sampled_weights(&self, design: SampleDesign, files: &[SampleFile]) -> Vec<u64> {
         let mut weights = vec![0; self.block_count() as usize];
         if self.format() == Format::Parquet {
-            files
-                .iter()
-                .flat_map(|file| &file.rows_by_block)
-                .for_each(|&(block, rows)| weights[block as usize] += rows);
+            let sources = files.iter().flat_map(|file| &file.groups).flat_map(|group| &group.sources);
+            sources.for_each(|&(block, rows)| weights[block as usize] += u64::from(rows));
         } else {
             // Text is weighed in bytes, and nobody records how many the sampled records took.
             weights.iter_mut().zip(0..).for_each(|(it, block)| *it = self.weight(block) / u64::from(design.one_in));
@@ -179,6 +177,11 @@ impl Sample {
     /// How much of the weight of one of the table's own blocks is in the sample.
     pub fn weight_taken_from(&self, own_block: BlockId) -> u64 {
         self.index.sampled_weights[own_block as usize]
+    }
+
+    /// Where a block's rows are from, in order: one of the table's own blocks, and how many rows in a row it gave.
+    pub fn sources(&self, block: BlockId) -> &[(BlockId, u32)] {
+        &self.index.blocks[block as usize].group.sources
     }
 
     /// Where a block is, by its file's place in [`Sample::locations`].
@@ -235,7 +238,7 @@ impl Sample {
         let SampleBlock { level, group, .. } = &self.index.blocks[block as usize];
         let wanted = group.rows_before..group.rows_before + self.files.weight(block);
         let (mut seen, mut batches) = (0, Vec::new());
-        for source in group.first_source..table.block_count() {
+        for source in group.sources[0].0..table.block_count() {
             check()?;
             let mut ranks = self.design().ranks(table, source);
             for batch in table.batches(source, columns)? {

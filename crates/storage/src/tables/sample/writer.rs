@@ -37,16 +37,14 @@ pub struct SampleFile {
     pub location: String,
     pub(super) level: Level,
     pub(super) groups: Vec<RowGroup>,
-    /// How many rows it holds of each of the table's blocks.
-    pub(super) rows_by_block: Vec<(BlockId, u64)>,
 }
 
 /// One row group of a sample's file, which is one block of the sample.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct RowGroup {
-    /// The table's block that its first row is from.
-    pub(super) first_source: BlockId,
-    /// How many rows of that block and level are in earlier row groups.
+    /// Where its rows are from, as run lengths: one of the table's blocks, and how many rows in a row it gave.
+    pub(super) sources: Vec<(BlockId, u32)>,
+    /// How many rows of the first of those blocks and of this level are in earlier row groups.
     pub(super) rows_before: u64,
     pub(super) checksums: Checksums,
 }
@@ -130,7 +128,7 @@ impl<'a> SampleWriter<'a> {
                 .set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED);
         }
         let writer = ArrowWriter::try_new(Vec::new(), self.schema.clone(), Some(properties.build()));
-        let description = SampleFile { location: String::new(), level, groups: Vec::new(), rows_by_block: Vec::new() };
+        let description = SampleFile { location: String::new(), level, groups: Vec::new() };
         Ok(OpenFile { writer: writer.map_err(unwritable)?, description })
     }
 
@@ -143,13 +141,11 @@ impl<'a> SampleWriter<'a> {
             let (source, count) = ((description.level, of_block[0]), of_block.len() as u64);
             let rows_before = self.last_source.filter(|&(last, _)| last == source).map_or(0, |(_, rows)| rows);
             if std::mem::take(&mut starts_group) {
-                description.groups.push(RowGroup {
-                    first_source: of_block[0],
-                    rows_before,
-                    checksums: Checksums::default(),
-                });
+                description.groups.push(RowGroup { sources: Vec::new(), rows_before, checksums: Checksums::default() });
             }
-            description.rows_by_block.push((of_block[0], count));
+            if let Some(group) = description.groups.last_mut() {
+                group.sources.push((of_block[0], count as u32));
+            }
             self.last_source = Some((source, rows_before + count));
         }
 
