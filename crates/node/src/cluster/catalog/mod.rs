@@ -264,9 +264,8 @@ impl Catalog {
     /// Stores a table's index, so that any node can load this version, and caches it here.
     async fn store_index(&self, table: Table) -> Result<Arc<Table>, Failure> {
         blobs::put(&self.store, &index_name(table.version()), table.to_bytes()).await?;
-        let table = self.attach_caches(table);
-        self.indexes.insert(table.version(), table.clone());
-        Ok(table)
+        // A copy that is cached already is kept, since it knows whether jobs have found its sample damaged.
+        self.indexes.get_or_insert_async(&table.version(), async { Ok(self.attach_caches(table)) }).await
     }
 
     async fn load_index(&self, PinnedTable { name, version }: &PinnedTable) -> Result<Arc<Table>, Failure> {
