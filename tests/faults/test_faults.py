@@ -32,6 +32,11 @@ def test_every_promise_holds_under_every_kind_of_fault(store, tmp_path):
     assert_every_promise_holds(store, tmp_path)
 
 
+@pytest.mark.parametrize("store", STORES)
+def test_every_promise_holds_while_samples_are_read_and_built(store, tmp_path):
+    assert_every_promise_holds(store, tmp_path, "--samples")
+
+
 @pytest.mark.parametrize("share", AT_A_STREAM)
 def test_every_promise_holds_while_a_stream_is_struck(share, tmp_path):
     store, kinds = AT_A_STREAM[share]

@@ -11,7 +11,7 @@ from support.api import Api
 from support.binary import Firstlight
 from support.etcd import running_etcd
 from support.events import Event
-from support.tables import Tables
+from support.tables import Table, Tables
 
 STORES = ("embedded", "etcd")
 
@@ -96,6 +96,11 @@ class Cluster:
         """`options` are those of `add_table`."""
         for name, table in tables.items():
             self.add_table(name, table.path, schema=table.schema, skip_bad_records=table.skip_bad_records, **options)
+
+    def add_sampled_table(self, name: str, table: Table, sample: str | None = None, sample_seed: int = 1) -> None:
+        """Adds a table, and waits until its sample is built."""
+        self.add_tables({name: table}, sample=sample, sample_seed=sample_seed)
+        self.run("table", "wait", name)
 
 
 @contextmanager

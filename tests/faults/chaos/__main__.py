@@ -10,7 +10,7 @@ from collections import Counter
 from contextlib import nullcontext
 from pathlib import Path
 
-from faults.chaos import checks, sandbox
+from faults.chaos import checks, samples, sandbox
 from faults.chaos.faults import KINDS
 from faults.chaos.rigs import NO_REPLY
 from faults.chaos.run import MIXED_LOAD, RIGS, SMALL_MEMORY, Run
@@ -21,6 +21,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m faults.chaos", description=__doc__)
     parser.add_argument("--store", choices=RIGS, default="etcd")
     parser.add_argument("--stream", action="store_true", help="add senders and continuous queries; with etcd, Kafka")
+    parser.add_argument("--samples", action="store_true", help="add clients that query and rebuild kept samples")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, default=0, help="at least so many in all (default: each kind once)")
     parser.add_argument("--kinds", nargs="+", choices=KINDS, metavar="KIND", help=f"only these of: {', '.join(KINDS)}")
@@ -47,7 +48,7 @@ def run_many(arguments: argparse.Namespace) -> int:
         share = ",".join(str(cores[(width * index + offset) % len(cores)]) for offset in range(width))
         command = ["taskset", "--cpu-list", share, sys.executable, "-m", "faults.chaos", "--store", arguments.store]
         command += ["--seed", str(seed), "--faults", str(faults), "--folder", folder / f"seed{seed}"]
-        command += ["--stream"] * arguments.stream
+        command += ["--stream"] * arguments.stream + ["--samples"] * arguments.samples
         runs.append(subprocess.Popen(command + (["--kinds", *arguments.kinds] if arguments.kinds else [])))
     failed = [run for run in runs if run.wait() != 0]
     if not failed and not arguments.folder:
@@ -61,8 +62,9 @@ def run_one(arguments: argparse.Namespace) -> int:
     sys.setswitchinterval(0.0005)
     run = Run(folder, arguments.store, arguments.seed, has_stream=arguments.stream, memory=SMALL_MEMORY)
     kinds = [KINDS[name] for name in arguments.kinds] if arguments.kinds else run.kinds()
+    activities = MIXED_LOAD | (samples.prepare(run) if arguments.samples else {})
     try:
-        with run.with_a_stream() if arguments.stream else nullcontext(), run.under_load(MIXED_LOAD):
+        with run.with_a_stream() if arguments.stream else nullcontext(), run.under_load(activities):
             run.nemesis.inject_faults(kinds, arguments.faults, may_double=has_hosts)
         if has_hosts and not arguments.kinds:
             run.ask_with_full_disks([node.dir for node in run.rig.nodes])
@@ -76,6 +78,8 @@ def run_one(arguments: argparse.Namespace) -> int:
         run.record.save(folder / "record.json.gz")
 
     verdict = checks.judge(run.record, Oracle(run.tables, threads=len(os.sched_getaffinity(0))))
+    if arguments.samples and (problems := list(samples.problems_of(run.record))):
+        verdict.problems["samples_are_used"] = problems
     lines = [f"Seed {arguments.seed}, {arguments.store}: {'FAILED' if verdict.problems else 'every promise held'}"]
     lines += ["  " + ", ".join(f"{n} {kind}" for kind, n in Counter(it.kind for it in run.record.faults).items())]
     if has_hosts and not sandbox.is_root():

@@ -1,0 +1,82 @@
+"""The clients that `--samples` adds: one queries a table with a kept sample, and one keeps rebuilding a sample.
+
+Both tables have the files of `parcels`, so their exact answers are judged as any others are.
+"""
+
+from collections.abc import Iterator
+from dataclasses import replace
+
+from faults.chaos import checks, load
+from faults.chaos.clients import Client
+from faults.chaos.record import Record, Request
+from faults.chaos.rigs import Rig
+from faults.chaos.run import Activity, Run
+from support.processes import wait_until
+from support.tables import Table
+
+SAMPLED, RESAMPLED = "sampled", "resampled"
+# So dense that a job spends half of its time in the sample, and that the sample has two levels.
+SHARE = "1/2"
+# The sample is rebuilt many times, and the shared store must have room for every copy.
+RESAMPLED_SHARE = "1/32"
+MUST_USE_SAMPLE = "with a sample"
+
+
+def prepare(run: Run) -> dict[str, Activity]:
+    """Adds the tables, and gives the clients' activities."""
+    rig, parcels = run.rig, run.tables["parcels"]
+    _insist(rig, "add", SAMPLED, parcels.path, sample=SHARE, sample_seed=1)
+    _insist(rig, "wait", SAMPLED)
+    run.tables |= {SAMPLED: parcels, RESAMPLED: parcels}
+    return {"estimator": ask, "resampler": lambda client: rebuild(client, parcels)}
+
+
+def ask(client: Client) -> None:
+    question = client.random.choice([it for it in load.QUESTIONS if not it.options.get("blocking")])
+    client.run_over_http(_asked_of(SAMPLED, question, MUST_USE_SAMPLE), every="200ms", receipt=True)
+
+
+def rebuild(client: Client, parcels: Table) -> None:
+    """Adds the table again with a new seed, and queries it both during the build and after it."""
+    seed = client.random.getrandbits(32)
+    _insist(client.rig, "add", RESAMPLED, parcels.path, sample=RESAMPLED_SHARE, sample_seed=seed)
+    # With no drag, so that this client spends its time on builds.
+    client.drag = 0
+    client.run_over_http(_asked_of(RESAMPLED, load.SMALL_STATE, "during a build"), receipt=True)
+    _insist(client.rig, "wait", RESAMPLED)
+    client.run_over_http(_asked_of(RESAMPLED, load.SMALL_STATE, MUST_USE_SAMPLE), receipt=True)
+
+
+def problems_of(record: Record) -> Iterator[str]:
+    """A sample that is known to be built is used. And a test of the test: faults struck jobs that were using one."""
+    for request in (it for it in record.requests if it.question.endswith(MUST_USE_SAMPLE)):
+        # Planning a join may time out under a fault, and the job then does without the sample.
+        if request.latest("started") and not _uses_sample(request) and "JOIN" not in request.plain_sql:
+            yield f"{request.key} (job {request.job}) did without a sample that had been built"
+    if not any(_uses_sample(it) for fault in record.faults for it in checks.jobs_struck_by(fault, record)):
+        yield "no fault struck a job that had a sample"
+    if sum(RESAMPLED in it.plain_sql and it.question.endswith(MUST_USE_SAMPLE) for it in record.requests) < 2:
+        yield "the sample was never rebuilt"
+
+
+def _uses_sample(request: Request) -> bool:
+    return bool(request.latest("started").get("plan", {}).get("sample"))
+
+
+def _asked_of(table: str, question: load.Question, when: str) -> load.Question:
+    return replace(question, name=f"{question.name}, {when}", template=question.template.replace("parcels", table))
+
+
+def _insist(rig: Rig, *words, **options) -> None:
+    """Repeats a `table` command until it succeeds, since it may meet a fault. Waiting for a failed build never does."""
+    done = None
+
+    def succeeds() -> bool:
+        nonlocal done
+        done = rig.firstlight.attempt("table", *words, cluster=",".join(rig.urls), **options)
+        return done.returncode == 0
+
+    try:
+        wait_until(succeeds, f"`table {words[0]} {words[1]}` succeeds")
+    except AssertionError as error:
+        raise AssertionError(f"{error}: {done.stderr}") from None

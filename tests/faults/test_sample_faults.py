@@ -1,0 +1,177 @@
+"""A sample is derived data: losing it, damaging it or interrupting its build costs time, and never a right answer."""
+
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import pyarrow.parquet as pq
+import pytest
+
+from support import data
+from support.cluster import Cluster, running_cluster
+from support.events import final
+from support.oracle import Oracle
+from support.processes import kill, wait_until
+from support.promises import assert_promises_kept
+from support.tables import Table
+
+PLAIN_SQL = "SELECT lane, count(*) AS n, sum(id) AS ids, sum(kg) AS kg FROM t {} GROUP BY lane"
+SQL = PLAIN_SQL.format("")
+# The same result, slowly enough that a job can be struck while it reads the sample.
+SLOW_SQL = PLAIN_SQL.format("WHERE levenshtein(repeat(id::VARCHAR, 12), repeat(lane, 12)) >= 0")
+
+
+def write_table(folder: Path, rows: int) -> Table:
+    parcels = data.select(f"""
+        SELECT i AS id, ['air', 'rail', 'road'][1 + 3 * i // {rows}] AS lane, unit(i, 0) AS kg
+        FROM range({rows}) AS r(i)""")
+    return data.write_parquet_folder(folder, parcels, block_rows=2000)
+
+
+@pytest.fixture(scope="module")
+def small(made_once) -> Table:
+    return made_once("lanes", lambda folder: {"t": write_table(folder, 200_000)})["t"]
+
+
+@pytest.fixture(scope="module")
+def large(made_once) -> Table:
+    """Its sample takes long enough to build that a test can act meanwhile."""
+    return made_once("long lanes", lambda folder: {"t": write_table(folder, 4_000_000)})["t"]
+
+
+@pytest.fixture
+def own_cluster(firstlight, tmp_path) -> Iterator[Cluster]:
+    """On one metadata store only. `test_faults.py` strikes builds on both."""
+    with running_cluster(firstlight, tmp_path, nodes=3, threads=1, retention="4s") as cluster:
+        yield cluster
+
+
+def sample_files(cluster: Cluster) -> list[Path]:
+    """The files of the sample that a new job would start with."""
+    started = cluster.api.run("SELECT count(*) AS n FROM t", receipt=True)[0]
+    return [Path(file) for file in started["plan"].get("sample", [])]
+
+
+def stored_samples(cluster: Cluster) -> set[Path]:
+    return set(cluster.store_folder.glob("samples/**/*.parquet"))
+
+
+def running_jobs(cluster: Cluster) -> list[dict]:
+    return [job for job in cluster.api.json("GET", "/v1/jobs") if job["state"] == "running"]
+
+
+def assert_sample_is_sound(cluster: Cluster, table: Table) -> None:
+    events = cluster.api.run(SQL, receipt=True, every="10ms")
+    assert events[0]["plan"].get("sample")
+    assert_promises_kept(events, SQL, Oracle({"t": table}, threads=2))
+
+
+def flip_a_bit(file: Path, offset: int) -> None:
+    """Keeps the file's size and time, as a failing disk would."""
+    before, content = file.stat(), bytearray(file.read_bytes())
+    content[offset] ^= 0x10
+    file.write_bytes(content)
+    os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def change_a_weight(file: Path) -> None:
+    """Random doubles hardly compress, so the column still decodes."""
+    metadata = pq.read_metadata(file)
+    chunk = metadata.row_group(0).column(metadata.schema.names.index("kg"))
+    flip_a_bit(file, chunk.dictionary_page_offset + chunk.total_compressed_size // 2)
+
+
+def misname_a_column(file: Path) -> None:
+    """A reader that believed this footer would take the column to be absent, and so NULL."""
+    content = file.read_bytes()
+    footer_start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
+    flip_a_bit(file, content.index(b"lane", footer_start))
+
+
+DAMAGE = {
+    "deleted": Path.unlink,
+    "truncated": lambda file: os.truncate(file, file.stat().st_size // 2),
+    "a flipped bit": change_a_weight,
+    "a flipped bit in the footer": misname_a_column,
+}
+
+
+@pytest.mark.parametrize(("damage", "was_read"), [*((it, False) for it in DAMAGE), ("a flipped bit", True)])
+def test_a_damaged_sample_gives_the_right_answer_and_is_rebuilt(firstlight, tmp_path, small, damage, was_read):
+    with running_cluster(firstlight, tmp_path, nodes=2, threads=1) as cluster:
+        cluster.add_sampled_table("t", small, "1/4")
+        if was_read:
+            # Of another column, so that no cache holds the one that is damaged.
+            final(cluster.api.run("SELECT count(*) AS n, sum(id) AS ids FROM t"))
+        damaged = stored_samples(cluster)
+        assert damaged
+        for file in damaged:
+            DAMAGE[damage](file)
+        assert_promises_kept(cluster.api.run(SQL, every="10ms"), SQL, Oracle({"t": small}, threads=2))
+        wait_until(lambda: set(sample_files(cluster)) - damaged, "there is a new sample")
+        assert_sample_is_sound(cluster, small)
+
+
+def test_a_job_outlives_a_node_and_its_sample_while_it_reads_the_sample(own_cluster, small, tmp_path):
+    cluster = own_cluster
+    cluster.add_sampled_table("t", small, "1/2")
+    files = sample_files(cluster)
+    watcher = cluster.nodes[1].api.watch(cluster.api.submit(SLOW_SQL, receipt=True, every="10ms", reducers=3))
+    events = [next(watcher), next(event for event in watcher if event["type"] == "estimate")]
+    assert events[1]["coverage"] < 1
+    # The receipts are checked against the files as they were.
+    events[0]["plan"]["sample"] = [str(file.rename(tmp_path / f"{place}.parquet")) for place, file in enumerate(files)]
+    kill(cluster.nodes[0].pid)
+    assert_promises_kept([*events, *watcher], SQL, Oracle({"t": small}, threads=2), recomputed_at_least=1)
+
+
+@pytest.mark.parametrize("victims", [[0], [1], [0, 1, 2]], ids=["its coordinator", "another", "all"])
+def test_a_build_outlives_the_death_of_nodes(own_cluster, large, victims):
+    cluster = own_cluster
+    cluster.add_tables({"t": large}, sample="1/2")
+    wait_until(lambda: running_jobs(cluster), "the build has begun")
+    for victim in victims:
+        kill(cluster.nodes[victim].pid)
+    if len(victims) == len(cluster.nodes):
+        cluster.up()
+    cluster.run("table", "wait", "t")
+    cluster.up()
+    assert_sample_is_sound(cluster, large)
+
+
+def test_a_table_that_is_replaced_during_a_build_gets_its_own_sample(own_cluster, large, small):
+    cluster = own_cluster
+    cluster.add_tables({"t": large}, sample="1/2")
+    wait_until(lambda: running_jobs(cluster), "the build has begun")
+    cluster.add_sampled_table("t", small)
+    wait_until(lambda: not running_jobs(cluster), "both builds have ended")
+    assert_sample_is_sound(cluster, small)
+    wanted = set(sample_files(cluster))
+    wait_until(lambda: stored_samples(cluster) == wanted, "only the new sample is left")
+
+
+def test_a_table_that_is_dropped_during_a_build_leaves_nothing(own_cluster, large):
+    cluster = own_cluster
+    cluster.add_tables({"t": large}, sample="1/2")
+    wait_until(lambda: running_jobs(cluster), "the build has begun")
+    cluster.run("table", "drop", "t")
+    wait_until(lambda: not cluster.api.json("GET", "/v1/jobs"), "the build is collected")
+    wait_until(lambda: not stored_samples(cluster), "its files are gone")
+    assert not cluster.api.json("GET", "/v1/tables")
+
+
+def test_a_sample_outlives_its_build_and_stays_while_a_live_job_reads_it(own_cluster, large, small):
+    cluster = own_cluster
+    cluster.add_sampled_table("t", large, "1/2")
+    files = sample_files(cluster)
+    live = cluster.api.submit(PLAIN_SQL.format("WHERE levenshtein(repeat(id::VARCHAR, 30), repeat(lane, 30)) >= 0"))
+    cluster.add_sampled_table("t", small)
+    wanted = set(sample_files(cluster))
+    # The second of these is collected in a later pass than any that the builds were due for.
+    for _ in range(2):
+        final(cluster.api.run("SELECT 1"))
+        wait_until(lambda: [job["job"] for job in cluster.api.json("GET", "/v1/jobs")] == [live], "old jobs are gone")
+    assert stored_samples(cluster) == {*files, *wanted}
+    cluster.api.cancel(live)
+    wait_until(lambda: stored_samples(cluster) == wanted, "the replaced sample is gone")
+    assert_sample_is_sound(cluster, small)
