@@ -54,3 +54,9 @@ At 1/32, the default from about 540 million rows, a build costs about one scan. 
 of 1.5: each sampled row costs about a microsecond to copy, shuffle and encode. A profile at 1/32 has no one cause. After
 decompressing the table (21%) come copying and clearing memory (11%), Parquet's dictionary encoders (about 7%), and the shuffle's codec (about 6%).
 I expected deltas to save much of the encoders' time. They made the sample 7 to 9% smaller, and any gain in time is within the noise.
+
+## What went wrong
+
+Extending indexes the old files again, long after they were written, and at first it believed their footers. A damaged maximum made a
+filter skip a block of the sample, so no read ever checked it, and an exact count came out as 24,381 instead of 25,011. Each footer is now
+checked against its checksum when it is indexed, and an extension that fails the check becomes a full build.

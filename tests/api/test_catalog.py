@@ -87,6 +87,19 @@ def test_files_that_follow_the_others_extend_the_sample_and_any_other_change_reb
     assert set(earlier).isdisjoint(files)
 
 
+def test_a_sample_whose_statistics_are_damaged_is_not_extended(cluster, tmp_path):
+    add(cluster, "bent", write_part(tmp_path, 1))
+    (file,) = sample_files(cluster, "bent", [1])
+    content, largest = Path(file).read_bytes(), max(ids_in([file]))
+    footer_start = len(content) - 8 - int.from_bytes(content[-8:-4], "little")
+    footer = content[footer_start:].replace(largest.to_bytes(8, "little"), (largest - 5_000).to_bytes(8, "little"))
+    Path(file).write_bytes(content[:footer_start] + footer)
+
+    add(cluster, "bent", write_part(tmp_path, 2))
+    events = cluster.sql(f"SELECT count(*) AS n FROM bent WHERE id > {largest - 5_000}")
+    assert final(events)["rows"] == [{"n": 3 * FILE_ROWS - 1 - (largest - 5_000)}]
+
+
 def test_a_build_that_fails_says_why_and_leaves_the_table_usable(cluster, tmp_path):
     cluster.run("table", "add", "odd", write_part(tmp_path, 0, column="_row"))
     assert "column called _row" in cluster.fail("table", "wait", "odd")

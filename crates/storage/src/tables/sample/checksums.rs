@@ -51,13 +51,19 @@ impl Checksums {
     /// Fails if decoding these columns of the row group would read anything but what was written.
     pub(super) fn verify(&self, file: &OpenFile, columns: &[usize]) -> Result<(), Failure> {
         let footer = (!columns.is_empty()).then_some(&self.footer);
-        for RangeChecksum { bytes, hash } in columns.iter().map(|&column| &self.columns[column]).chain(footer) {
-            let read =
-                file.read(bytes.start, (bytes.end - bytes.start) as usize).map_err(|error| file.failure(error))?;
-            if xxh3_64(&read) != *hash {
-                return Err(file.failure("it does not match its checksums"));
-            }
-        }
-        Ok(())
+        columns.iter().map(|&column| &self.columns[column]).chain(footer).try_for_each(|range| range.verify(file))
+    }
+
+    /// Fails if the footer of the row group's file is not what was written.
+    pub(super) fn verify_footer(&self, file: &OpenFile) -> Result<(), Failure> {
+        self.footer.verify(file)
+    }
+}
+
+impl RangeChecksum {
+    fn verify(&self, file: &OpenFile) -> Result<(), Failure> {
+        let Range { start, end } = self.bytes;
+        let read = file.read(start, (end - start) as usize).map_err(|error| file.failure(error))?;
+        if xxh3_64(&read) == self.hash { Ok(()) } else { Err(file.failure("it does not match its checksums")) }
     }
 }

@@ -87,7 +87,7 @@ impl Table {
     pub fn with_sample(&self, design: SampleDesign, files: &[SampleFile]) -> Result<Table, Failure> {
         let mut files = files.to_vec();
         files.sort_by_key(|file| file.level);
-        let parts = files.iter().map(|file| Table::index_file(file.location.clone()).map(Arc::new));
+        let parts = files.iter().map(|file| index_verified(file).map(Arc::new));
         let joined = Table::join(&parts.collect::<Result<Vec<_>, _>>()?, None)?;
         self.check_types(&joined)?;
         let groups = Vec::from_iter(files.iter().flat_map(|file| file.groups.iter().map(|group| (file.level, group))));
@@ -259,6 +259,17 @@ impl Sample {
         }
         Err(Failure::Permanent("a table has fewer rows than its sample was drawn from; add it again".to_owned()))
     }
+}
+
+/// Indexes one of a sample's files. Its footer is checked now, because a block that damaged statistics rule out is never
+/// read, and its rows would go missing unseen.
+fn index_verified(file: &SampleFile) -> Result<Table, Failure> {
+    let indexed = Table::index_file(file.location.clone())?;
+    let layout = &indexed.index.layout;
+    for (entry, group) in layout.files.iter().zip(&file.groups) {
+        group.checksums.verify_footer(&layout.folder.open(entry)?)?;
+    }
+    Ok(indexed)
 }
 
 /// Unlike Arrow's own, this keeps the count of rows in a batch that has no columns.
