@@ -20,7 +20,7 @@ pub enum Reason {
     Nested,
     #[error("Only numbers have intervals.")]
     NotANumber,
-    #[error("Too few blocks have been read to tell how much they differ.")]
+    #[error("Too little has been read to tell how far off this could be.")]
     FewBlocks,
     #[error("Some blocks hold extreme values, and have not all been read yet.")]
     ExtremeBlocks,
@@ -28,7 +28,7 @@ pub enum Reason {
     HeavyTail,
     #[error("The expression turns back, or is undefined, close to this estimate.")]
     Erratic,
-    #[error("The group, or what is counted in it, has been seen in too few blocks.")]
+    #[error("The group, or what is counted in it, has been seen too seldom.")]
     RareGroup,
     #[error("The value so far is NULL, infinite or not a number.")]
     NoValue,
