@@ -40,8 +40,8 @@ def rebuild(client: Client, parcels: Table) -> None:
     """Adds the table again with a new seed, and queries it both during the build and after it."""
     seed = client.random.getrandbits(32)
     _insist(client.rig, "add", RESAMPLED, parcels.path, sample=RESAMPLED_SHARE, sample_seed=seed)
-    # With no drag, so that this client spends its time on builds.
-    client.drag = 0
+    # With no costly filter, so that this client spends its time on builds.
+    client.filter_cost = 0
     client.run_over_http(_asked_of(RESAMPLED, load.SMALL_STATE, "during a build"), receipt=True)
     _insist(client.rig, "wait", RESAMPLED)
     client.run_over_http(_asked_of(RESAMPLED, load.SMALL_STATE, MUST_USE_SAMPLE), receipt=True)
