@@ -78,6 +78,10 @@ the sample left it until the end. [Performance](../docs/performance.md) has the 
 
 ## Not done
 
+- An estimate from rows is not its receipt divided by its coverage: the receipt also holds the table's own blocks, which
+  the estimate may ignore. A checker that wants the two within a factor of two rejected 2 of 488 jobs in an audit. Both
+  filtered on the column that the table was sorted by, and their receipts and intervals were right.
+- An unfiltered `count(*)` is estimated like any other total, although the index knows it.
 - Heavy tails are honest but slow, since there is no level of extreme rows. The index's bounds widen the intervals instead.
 - A new test of block sampling, on a Pareto tail of index 0.5 with 40 groups, failed the gate: 1.6% of first intervals
   were far off. It was not mended. The test that remains has 16 groups, and the guide names the limit.

@@ -93,6 +93,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 71 [The coordinator's parts](71-the-coordinators-parts.md)
 - 72 [Libraries for retries and etcd](72-libraries-for-retries-and-etcd.md)
 - 73 [A newcomer reads the code](73-a-newcomer-reads-the-code.md)
+- 76 [What the fixes and the reshaping cost](76-what-the-reshaping-cost.md)
 
 ## Old and new words
 
