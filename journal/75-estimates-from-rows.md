@@ -2,7 +2,7 @@
 
 A sample of blocks is only as good as the blocks are alike. With each file sorted by depot, a block holds one or two
 depots, so a depot's total is unknown until nearly all of its blocks are read. No estimator can mend that. The table
-must keep rows that were drawn without regard to its order. [Entry 74](74-building-a-sample.md) is about building them;
+must keep rows that were drawn without regard to its order. [Entry 74](74-building-the-sample.md) is about building them;
 this one is about reading them.
 
 ## Every record still counts once

@@ -40,6 +40,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 ## Estimates, and the wait for one
 
 - 08 [The estimator](08-estimator.md)
+- 74 [Building a table's sample](74-building-the-sample.md)
 - 75 [Estimates from rows, and the handover to blocks](75-estimates-from-rows.md)
 - 18 [The p99 wait for a usable estimate](18-scheduling.md)
 - 40 [Keeping Parquet's dictionaries](40-coded-columns.md)
