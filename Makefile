@@ -9,6 +9,8 @@ WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 4 ? 2 : cores > 32 ? 16 : c
 CLUSTERS ?= $(shell cores=$$(nproc); echo $$((cores < 4 ? 1 : cores > 8 ? 4 : cores / 2)))
 QUICK_TESTS := tests/sql/test_sql_files.py tests/sql/test_sql.py tests/api/test_api.py tests/streams/test_streams.py \
 	tests/support/test_harness.py tests/faults/test_fault_checks.py
+# These take half a minute each, so only `make test` runs them.
+EXHAUSTIVE_TESTS := tests::gate tests::rows tests::splitting no_corruption
 DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 
 .DEFAULT_GOAL := help
@@ -26,8 +28,9 @@ demo: build ## Generate data, start four nodes, watch the main job, and clean up
 	$(FIRSTLIGHT) demo $(if $(STAY),--stay)
 
 check: lint build ## Run formatting, lints and the quicker tests that need no server such as etcd or Kafka
-	cargo test --release --locked --workspace -- --skip etcd
-	$(PYTHON) -m pytest --numprocesses $(WORKERS) -k "not etcd" $(QUICK_TESTS)
+	cargo test --release --locked --workspace -- $(addprefix --skip ,etcd $(EXHAUSTIVE_TESTS)) & rust=$$!; \
+	$(PYTHON) -m pytest --quiet --numprocesses $(WORKERS) -k "not etcd" $(QUICK_TESTS); python=$$?; \
+	wait $$rust && exit $$python
 
 test: prepare lint test-rust break-rules test-binary ## Run formatting, lints and every test
 
