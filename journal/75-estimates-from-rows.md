@@ -79,9 +79,14 @@ the sample left it until the end. [Performance](../docs/performance.md) has the 
 ## Not done
 
 - An estimate from rows is not its receipt divided by its coverage: the receipt also holds the table's own blocks, which
-  the estimate may ignore. A checker that wants the two within a factor of two rejected 2 of 488 jobs in an audit. Both
-  filtered on the column that the table was sorted by, and their receipts and intervals were right.
+  the estimate may ignore. A checker that wants the two within a factor of two rejected 2 of 488 jobs in an audit, and two
+  more when the audit was repeated. All filtered on the column that the table was sorted by. In one, the cut held 32% of the
+  rows but only 13% of those that matched: the receipt's 20,861 became 166,888, and the truth was 167,693. To satisfy
+  that check the estimate would have had to be a fifth too low, so it was left as it is.
 - An unfiltered `count(*)` is estimated like any other total, although the index knows it.
+- At 600 million rows [three goals are missed](../docs/performance.md#five-layouts-with-and-without-a-sample), and none of
+  the misses has been profiled. A usable top-k of two million keys takes three times as long as it did; its state now
+  carries moments for every level and key, which is the first thing to measure.
 - Heavy tails are honest but slow, since there is no level of extreme rows. The index's bounds widen the intervals instead.
 - A new test of block sampling, on a Pareto tail of index 0.5 with 40 groups, failed the gate: 1.6% of first intervals
   were far off. It was not mended. The test that remains has 16 groups, and the guide names the limit.
