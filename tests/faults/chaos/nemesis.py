@@ -92,7 +92,12 @@ class Nemesis:
     @contextmanager
     def _struck(self, kind: Kind) -> Iterator[Fault]:
         fault = Fault(kind.name, now())
-        with kind.strike(Strike(self.rig, self.record, self.random, fault, self.folders, self.attic)):
+        strike = Strike(self.rig, self.record, self.random, fault, self.folders, self.attic)
+        # A stream's fault picks its victim by the stream alone, yet must strike a batch job too. After a fault that
+        # held up every job, the clients can all be between jobs at the same moment.
+        if "stream" in kind.needs:
+            strike.wait_for_young_job()
+        with kind.strike(strike):
             yield fault
         fault.healed = now()
 

@@ -113,12 +113,17 @@ class Strike:
             return any(it["job"] == job and it["coordinator"] == coordinator.name for it in listed)
         return False
 
-    def _young_job(self, suits: Callable[[dict], bool]) -> Request:
+    def wait_for_young_job(self, suits: Callable[[dict], bool] = lambda _: True) -> list[Request]:
+        """Waits until some jobs whose options suit are running and far from their end, and returns them."""
+
         def young() -> list[Request]:
             sound = (it for it in running(self.record) if not it.cause and suits(it.options))
             return [it for it in sound if (last := it.latest("estimate")) and last["coverage"] < YOUNG_COVERAGE]
 
-        return self.random.choice(wait_until(young, "a suitable job is running"))
+        return wait_until(young, "a suitable job is running")
+
+    def _young_job(self, suits: Callable[[dict], bool]) -> Request:
+        return self.random.choice(self.wait_for_young_job(suits))
 
     def _coordinator_of(self, request: Request) -> Node:
         """The job's coordinator. One that has lost its lease has no name, and any other node may replace it."""
