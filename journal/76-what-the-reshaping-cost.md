@@ -27,6 +27,10 @@ So most of the loss came with the fixes. The likely cause is [the take-all strat
 interval now waits for up to 32 more blocks; no profile has confirmed that. The last column's p99 is well inside its
 neighbour's range, but its mean was higher on all four machines, by 1% to 11%.
 
+That column also has the first work on samples, so the reshaping was then timed alone, on the large machine and data: three
+runs each, in turn. The p99 was 2.73, 1.87 and 1.89 s at `ab92b3b`, and 1.78, 1.89 and 1.95 s at `d6e5091`. The first of
+these had no warm-up. The reshaping itself costs nothing that three runs can show.
+
 ## A sample halves the median, and leaves the p99
 
 The same four machines and data, eight runs of `706308b` each way:
