@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use firstlight_compute::aggregate::Observe;
 use firstlight_compute::{Fetch, MapOutput, Page};
 use firstlight_model::{BlockId, Chunk, Plan};
-use firstlight_storage::tables::{Ranks, Table};
+use firstlight_storage::tables::{Table, UnsampledRows};
 use futures::FutureExt;
 
 use super::sample_reader::{SampleReader, weight_in_scan};
@@ -100,24 +100,24 @@ impl Mapper {
     pub(crate) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<u64> {
         let filter = self.scan_filter.for_block(block);
         let mut batches = self.table.dictionary_batches(block, &filter.columns)?;
-        let ranks = self.sample.as_ref().map(|sample| sample.ranks(block));
-        self.pass(filter, batches.by_ref().map(|batch| Ok(batch?)), ranks, sink)?;
+        let unsampled = self.sample.as_ref().map(|sample| sample.unsampled_rows(block)).transpose()?;
+        self.pass(filter, batches.by_ref().map(|batch| Ok(batch?)), unsampled, sink)?;
         Ok(batches.skipped_records())
     }
 
-    /// With `ranks`, the rows that the table's sample holds are left out.
+    /// With `unsampled`, the rows that the table's sample holds are left out.
     fn pass(
         &self,
         filter: &BlockFilter,
         mut batches: impl Iterator<Item = Result<RecordBatch>>,
-        mut ranks: Option<Ranks>,
+        mut unsampled: Option<UnsampledRows>,
         sink: Sink<'_>,
     ) -> Result<()> {
         let mut run = |sink: Sink<'_>| {
             batches.try_for_each(|batch| {
                 let batch = batch?;
-                let unsampled = ranks.as_mut().map(|ranks| ranks.next_unsampled(batch.num_rows()));
-                self.pipeline.run(filter.apply(batch, unsampled)?, sink)
+                let wanted = unsampled.as_mut().map(|rows| rows.next_rows(batch.num_rows())).transpose()?;
+                self.pipeline.run(filter.apply(batch, wanted)?, sink)
             })
         };
         match &self.limit {

@@ -9,7 +9,7 @@ use arrow::array::{BooleanArray, BooleanBufferBuilder};
 use arrow::compute::filter_record_batch;
 use firstlight_compute::{Fetch, budget};
 use firstlight_model::{BlockId, Level, Scan};
-use firstlight_storage::tables::{Ranks, Sample, Table};
+use firstlight_storage::tables::{Sample, Table, UnsampledRows};
 use futures::FutureExt;
 
 use super::scan_filter::ScanFilter;
@@ -47,9 +47,9 @@ impl SampleReader {
         self.sample.level_of(sample_block)
     }
 
-    /// The ranks of one of the table's own blocks, which say which of its rows to leave out.
-    pub(crate) fn ranks(&self, own_block: BlockId) -> Ranks {
-        self.sample.design().ranks(&self.table, own_block)
+    /// The rows of one of the table's own blocks that are still to be mapped.
+    pub(crate) fn unsampled_rows(&self, own_block: BlockId) -> Result<UnsampledRows> {
+        Ok(self.sample.unsampled_rows(&self.table, own_block)?)
     }
 
     /// A fetch that fails is no reason to fail the chunk: `read` makes a lost block again from the table.

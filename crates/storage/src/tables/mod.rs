@@ -56,7 +56,7 @@ use self::files::Folder;
 use self::index::Index;
 use self::inspection::BlockSizes;
 pub use self::names::Format;
-pub use self::sample::{Ranks, Sample, SampleDesign, SampleFile, SampleWriter, SampledRow, StoreFile};
+pub use self::sample::{Ranks, Sample, SampleDesign, SampleFile, SampleWriter, SampledRow, StoreFile, UnsampledRows};
 pub use self::statistics::ColumnStatistics;
 pub(crate) use self::text::JsonColumns;
 pub use self::types::{TIMESTAMP, parse_schema, sql_type_name};

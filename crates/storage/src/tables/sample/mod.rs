@@ -4,11 +4,12 @@
 //! sampled rows. The sample's blocks are numbered after the table's, so both keep their numbers whether or not a job
 //! uses the sample.
 //!
-//! Invariant: the sample's blocks, and the table's blocks less the rows that [`Ranks`] marks, together hold every record
+//! Invariant: the sample's blocks, and the [`UnsampledRows`] of the table's blocks, together hold every record
 //! exactly once. The sample is derived data: a block of it that is lost or damaged is made again from the table.
 
 mod checksums;
 mod design;
+mod unsampled;
 mod writer;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::design::{Ranks, SampleDesign, SampledRow};
+pub use self::unsampled::UnsampledRows;
 use self::writer::RowGroup;
 pub use self::writer::{SampleFile, SampleWriter, StoreFile};
 use super::batches::{BlockBatches, Form};

@@ -77,9 +77,9 @@ fn the_sample_and_the_rest_of_the_table_hold_each_row_once() {
         let (sample, in_sample) = (table.sample().unwrap(), sample_ids(&table));
         let mut all = in_sample.concat();
         for block in 0..table.block_count() {
-            let (mut ranks, before) = (DESIGN.ranks(&table, block), all.len());
+            let (mut unsampled, before) = (table.sample().unwrap().unsampled_rows(&table, block).unwrap(), all.len());
             for batch in table.dictionary_batches(block, &[0]).unwrap().map(Result::unwrap) {
-                all.extend(ids(&filter(batch.column(0), &ranks.next_unsampled(batch.num_rows())).unwrap()));
+                all.extend(ids(&filter(batch.column(0), &unsampled.next_rows(batch.num_rows()).unwrap()).unwrap()));
             }
             if table.row_counts().is_valid(0) {
                 assert_eq!(table.weight(block) - sample.weight_taken_from(block), (all.len() - before) as u64);

@@ -1,0 +1,61 @@
+//! Which rows of one of the table's own blocks are not in its sample, and so are still to be mapped.
+//!
+//! Every job that starts with the sample needs this mask for every block. Hashing each row's address takes about as long
+//! as a simple query's filter does, so the mask is cached as if it were one more decoded column, at a bit a row.
+
+use std::sync::Arc;
+
+use arrow::array::{AsArray, BooleanArray};
+use firstlight_model::{BlockId, Failure};
+
+use super::{Ranks, Sample};
+use crate::tables::decoded::Lookup;
+use crate::tables::{Format, Table};
+
+/// The mask's place among a block's columns in the cache.
+const MASK_COLUMN: usize = usize::MAX;
+
+/// A cursor over one block's rows, from its first.
+pub struct UnsampledRows(Mask);
+
+enum Mask {
+    /// The rest of a Parquet block's mask.
+    Whole(BooleanArray),
+    /// The rows of a text block are not counted until it has been read.
+    Streamed(Ranks),
+}
+
+impl Sample {
+    /// The rows of one of `table`'s own blocks that this sample of it lacks.
+    pub fn unsampled_rows(&self, table: &Table, block: BlockId) -> Result<UnsampledRows, Failure> {
+        let mut ranks = self.design().ranks(table, block);
+        if table.format() != Format::Parquet {
+            return Ok(UnsampledRows(Mask::Streamed(ranks)));
+        }
+        // Unlike a column's key, this has the version that names the sample too.
+        let key = (table.version(), block, MASK_COLUMN);
+        if let Some(Lookup::Hit(mask)) = table.decoded.as_ref().map(|cache| cache.look_up(key)) {
+            return Ok(UnsampledRows(Mask::Whole(mask.as_boolean().clone())));
+        }
+        let mask = ranks.next_unsampled(table.weight(block) as usize);
+        table.decoded.iter().for_each(|cache| cache.insert(key, Arc::new(mask.clone())));
+        Ok(UnsampledRows(Mask::Whole(mask)))
+    }
+}
+
+impl UnsampledRows {
+    /// For each of the next `rows` rows, whether the sample lacks it.
+    pub fn next_rows(&mut self, rows: usize) -> Result<BooleanArray, Failure> {
+        match &mut self.0 {
+            Mask::Streamed(ranks) => Ok(ranks.next_unsampled(rows)),
+            Mask::Whole(mask) if rows > mask.len() => Err(Failure::Permanent(
+                "a block has more rows than its file's footer says; write the file again".to_owned(),
+            )),
+            Mask::Whole(mask) => {
+                let next = mask.slice(0, rows);
+                *mask = mask.slice(rows, mask.len() - rows);
+                Ok(next)
+            }
+        }
+    }
+}
