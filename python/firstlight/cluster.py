@@ -118,6 +118,7 @@ class Cluster:
         folder: Location | None = None,
         sample: str | None = None,
         sample_seed: int | None = None,
+        sample_by: str | None = None,
     ) -> TableSummary:
         """Gives a name to a file, a folder or a data frame, in place of any table that had it.
 
@@ -125,11 +126,13 @@ class Cluster:
         node must be able to read. A local engine has a folder of its own.
 
         The table can be queried at once, while a job builds its sample of rows. `sample` is the share of the rows to
-        keep, such as "1/32", or "off". `sample_seed` decides which rows those are.
+        keep, such as "1/32", or "off". `sample_seed` decides which rows those are. With `sample_by`, a column of ids,
+        the sample holds all the rows of an id or none, so its distinct counts and aggregates by it have intervals.
         """
         path = absolute(source) if isinstance(source, str | os.PathLike) else self._store(source, folder)
         definition = {"path": path, "schema": schema, "skip_bad_records": skip_bad_records}
-        body = json.dumps(definition | {"sample": sample, "sample_seed": sample_seed}).encode()
+        sampling = {"sample": sample, "sample_seed": sample_seed, "sample_by": sample_by}
+        body = json.dumps(definition | sampling).encode()
         # Indexing is slow and is not hedged, so it would hang on a frozen node. First find one that responds.
         self._nodes.refresh_members()
         return _summary(self._nodes.fetch(Request("PUT", route("tables", name), body), INDEXING))

@@ -117,7 +117,8 @@ def test_a_dropped_table_is_unknown_and_its_files_stay(cluster, tmp_path):
     assert (tmp_path / "0.parquet").exists()
 
 
-def test_what_is_not_built_or_not_a_share_is_refused(cluster, tmp_path):
-    assert "not built yet" in cluster.fail("table", "add", "t", write_part(tmp_path, 0), sample_by="id")
+def test_what_is_not_a_column_or_not_a_share_is_refused(cluster, tmp_path):
+    assert "no column idd" in cluster.fail("table", "add", "t", write_part(tmp_path, 0), sample_by="idd")
+    assert "needs a sample" in cluster.fail("table", "add", "t", tmp_path, sample_by="id", sample="off")
     for share in ("1/1", "1/0", "2/3", "half"):
         assert "1/32" in cluster.fail("table", "add", "t", tmp_path, sample=share)

@@ -44,8 +44,8 @@ pub enum TableCommand {
         /// Decides which rows the sample holds [default: random]
         #[arg(long, value_name = "N")]
         sample_seed: Option<u64>,
-        /// Not built yet
-        #[arg(long, value_name = "COLUMN", hide = true)]
+        /// Keep all the rows of an id or none, for estimates of its distinct counts and of aggregates by it
+        #[arg(long, value_name = "COLUMN")]
         sample_by: Option<String>,
     },
     /// Wait until a table's sample is built. Fails, with the reason, if it cannot be
@@ -138,7 +138,10 @@ fn describe(sample: Option<&SampleSummary>) -> String {
     match sample.state {
         SampleState::Building => format!("building, {:.0}%", 100.0 * sample.progress.unwrap_or(0.0)),
         SampleState::Ready if sample.rows == Some(0) => "not needed".to_owned(),
-        SampleState::Ready => format!("1/{}, {}", sample.one_in, ByteSize(sample.bytes.unwrap_or(0))),
+        SampleState::Ready => {
+            let by = sample.sample_by.as_ref().map(|column| format!(" by {column}")).unwrap_or_default();
+            format!("1/{}{by}, {}", sample.one_in, ByteSize(sample.bytes.unwrap_or(0)))
+        }
         SampleState::Failed => "failed".to_owned(),
     }
 }

@@ -28,6 +28,7 @@ pub use label::{ChunkId, Label, Overlap, Span};
 pub use mix::mix;
 pub use plan::{Fraction, Options, OutputFormat, PinnedTable, Plan, TableVersion, Work};
 pub use programs::{Code, Commands, Source, Step, UserProgram};
+pub use sampling::SampleKey;
 pub use scan::{Chunk, Scan};
 pub use stage_graph::{Input, StageGraph, StageId};
 pub use windows::{Continuous, Pane, Since, TargetFrontier, WindowId, Windowing};

@@ -61,6 +61,8 @@ pub enum Work {
         one_in: u32,
         /// How many levels the sample has.
         levels: Level,
+        /// The column whose values rank the rows, if any.
+        key: Option<crate::SampleKey>,
         /// The build whose folder gets the files: this one, or the first of those whose sample it extends.
         first_build: JobId,
     },

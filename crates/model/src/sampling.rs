@@ -14,8 +14,22 @@ pub struct SampleOptions {
     pub sample: Option<SampleShare>,
     /// Decides which rows are kept. Without it, a table keeps the seed that it had, and a new table draws one.
     pub sample_seed: Option<u64>,
-    /// Reserved for sampling by a column's values, which is not built yet. A request that has it is refused.
+    /// A column of ids. The sample then holds all the rows of an id or none, which gives estimates of distinct counts of
+    /// that column, and of aggregates of aggregates by it.
     pub sample_by: Option<String>,
+}
+
+/// The column by which a table is sampled, as its sample's design records it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SampleKey {
+    /// The column's position in the table.
+    pub column: usize,
+    /// The column's name.
+    pub name: String,
+    /// The sorted fingerprints of the keys that have too many rows to be sampled whole.
+    pub heavy_hitters: Vec<u64>,
+    /// About how many rows the largest of the other keys has.
+    pub largest_whole_rows: u64,
 }
 
 /// How much of a table its sample holds, written `1/32` or `off`.
@@ -66,6 +80,8 @@ pub struct SampleSummary {
     pub one_in: u32,
     /// The seed that decides which rows those are.
     pub seed: u64,
+    /// The column by which the table is sampled, if it is.
+    pub sample_by: Option<String>,
     /// The id of the job that builds the sample, or built it.
     pub job: String,
     /// While the sample is being built, the share of the table that has been read.

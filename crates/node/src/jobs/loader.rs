@@ -73,8 +73,8 @@ impl ProgramLoader {
             (Some(continuous), _) => self.load_continuous(job, continuous, tables).await,
             (None, Work::Sql(_)) => self.load_query(job, tables).await,
             (None, Work::Program(program)) => self.hosting.load(job, self.account(job), program, tables).await,
-            (None, &Work::Sample { ref table, seed, one_in, levels, first_build }) => {
-                let (table, design) = (tables[table].clone(), SampleDesign { seed, one_in, levels });
+            (None, &Work::Sample { ref table, seed, one_in, levels, ref key, first_build }) => {
+                let (table, design) = (tables[table].clone(), SampleDesign { seed, one_in, levels, key: key.clone() });
                 Ok(Arc::new(SampleBuild::new(job, first_build, table, design, self.store.clone())?))
             }
         }

@@ -43,7 +43,7 @@ const REDUCERS_MAX: u32 = 200;
 
 /// The plan of a job that builds `sample`, for this version of the table called `name`.
 pub(crate) fn plan(name: &str, table: &Table, sample: &SampleRecord, members: &Members) -> Plan {
-    let SampleDesign { seed, one_in, levels } = sample.design;
+    let SampleDesign { seed, one_in, levels, key } = sample.design.clone();
     let blocks = sample.base.blocks..table.block_count();
     let weight = blocks.clone().map(|block| table.weight(block)).sum();
     let threads: u32 = members.iter().map(|member| member.threads).sum();
@@ -54,7 +54,7 @@ pub(crate) fn plan(name: &str, table: &Table, sample: &SampleRecord, members: &M
         nonce: rand::random(),
         user: USER.to_owned(),
         submitted: Utc::now(),
-        work: Work::Sample { table: name.to_owned(), seed, one_in, levels, first_build: sample.first_build() },
+        work: Work::Sample { table: name.to_owned(), seed, one_in, levels, key, first_build: sample.first_build() },
         options: Options { blocking: true, ..Options::default() },
         sampled: Some(PinnedTable { name: name.to_owned(), version: table.version() }),
         whole: Vec::new(),
@@ -111,7 +111,7 @@ impl SampleBuild {
         design: SampleDesign,
         store: SharedStore,
     ) -> Result<SampleBuild> {
-        SampleWriter::new(&table, design, &mut |_| Ok(String::new()))?;
+        SampleWriter::new(&table, &design, &mut |_| Ok(String::new()))?;
         let addresses = [("hash", DataType::UInt32), ("block", DataType::UInt32), ("position", DataType::Int64)];
         let addresses = addresses.map(|(name, data_type)| Arc::new(Field::new(name, data_type, false)));
         let fields = table.schema().fields();
@@ -119,8 +119,8 @@ impl SampleBuild {
         Ok(SampleBuild {
             job: job.id,
             first_build,
-            design,
             hashes: HashLayout { levels: design.levels, blocks, reducers: job.plan.reducers },
+            design,
             columns: (0..fields.len()).collect(),
             page_schema: Arc::new(Schema::new(Vec::from_iter(addresses.into_iter().chain(fields.iter().cloned())))),
             table,
@@ -172,7 +172,7 @@ impl Program for SampleBuild {
     }
 
     fn map(&self, &Chunk { block, .. }: &Chunk) -> Result<MapOutput> {
-        let mut ranks = self.design.ranks(&self.table, block);
+        let mut ranks = self.design.ranks(&self.table, block)?;
         let mut batches = self.table.dictionary_batches(block, &self.columns)?;
         let mut pages = Vec::new();
         for (batch, number) in batches.by_ref().zip(0..) {
@@ -195,7 +195,7 @@ impl Program for SampleBuild {
 
     fn reduce(&self, state: Pages<'_>, _: &Coverage) -> Result<Bytes> {
         let mut store_file = |bytes: Bytes| self.store_file(&bytes);
-        let mut writer = SampleWriter::new(&self.table, self.design, &mut store_file)?;
+        let mut writer = SampleWriter::new(&self.table, &self.design, &mut store_file)?;
         let all_but_hash = Vec::from_iter(1..self.page_schema.fields().len());
         for page in state {
             budget::check()?;

@@ -258,7 +258,7 @@ impl AnswerBuilder {
 fn estimator_for(split: &PlanSplit, plan: &Plan) -> Estimator {
     let table = split.path.table.clone();
     let sample = sample_of(&table, &plan.scan).cloned();
-    let design = sample.as_ref().map(|sample| sample.design());
+    let design = sample.as_ref().map(|sample| sample.design().clone());
     let estimator =
         Estimator::new(plan, move |block| weight_in_scan(&table, sample.as_ref(), block), block_statistics(split));
     match design {

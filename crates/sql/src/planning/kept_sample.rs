@@ -28,7 +28,7 @@ impl<'a> NeededSample<'a> {
     /// `None` if the table has no sound sample, or the query needs less of the table (`own_weight`) than of the sample.
     /// That happens when a filter picks a stretch of the table that is shorter than the sample's blocks span.
     pub(super) fn of(path: &'a ScanPath, own_weight: u64) -> Option<NeededSample<'a>> {
-        let sample = path.table.sample().filter(|sample| !sample.is_damaged())?;
+        let sample = path.table.sample().filter(|sample| !sample.is_damaged() && sample.design().key.is_none())?;
         let mut levels = vec![Vec::new(); usize::from(sample.design().levels)];
         let mut weight = 0;
         for block in over_sample(path, sample).needed_blocks() {

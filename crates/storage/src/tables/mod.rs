@@ -65,6 +65,14 @@ use crate::objects::DiskCache;
 /// Threads that index a table in an object store mostly wait for the network, so there are many.
 const STORE_THREADS: usize = 128;
 
+/// Indexing gets a pool of its own, which ends with it, because idle threads would hold on to the memory that they had used.
+fn indexing_threads(definition: &TableDefinition) -> Result<rayon::ThreadPool, Failure> {
+    // A count of zero means one thread for each core.
+    let count = if definition.path.contains("://") { STORE_THREADS } else { 0 };
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(count).build();
+    threads.map_err(|error| Failure::Transient(format!("cannot start threads to index: {error}")))
+}
+
 /// An immutable snapshot of a table's index. It holds no file open.
 ///
 /// Methods that take a block or a column panic if it is out of range.
@@ -125,11 +133,7 @@ impl Table {
         format: Option<Format>,
         sizes: BlockSizes,
     ) -> Result<Table, Failure> {
-        // Indexing gets a pool of its own, which ends with it, because idle threads would hold on to the memory that
-        // they had used. A count of zero means one thread for each core.
-        let count = if definition.path.contains("://") { STORE_THREADS } else { 0 };
-        let threads = rayon::ThreadPoolBuilder::new().num_threads(count).build();
-        let threads = threads.map_err(|error| Failure::Transient(format!("cannot start threads to index: {error}")))?;
+        let threads = indexing_threads(definition)?;
         let index = || build::index(previous, definition, Folder::list(&definition.path)?, format, sizes);
         // Even the node that builds an index uses a decoded copy, so that all nodes hold exactly the same one.
         Table::from_bytes(&threads.install(index)?.encode()?)

@@ -89,8 +89,10 @@ impl Catalog {
     /// The table keeps its sample if neither its files nor the sample's options have changed.
     pub(crate) async fn add(&self, name: &str, table: NewTable) -> Result<TableSummary, Failure> {
         let (name, NewTable { definition, sampling }) = (normalised_name(name)?, table);
-        if sampling.sample_by.is_some() {
-            return Err(Failure::Permanent("sampling by a column is not built yet; leave out --sample-by".to_owned()));
+        if sampling.sample_by.is_some() && sampling.sample == Some(firstlight_model::api::SampleShare::Off) {
+            return Err(Failure::Permanent(
+                "--sample-by needs a sample; leave out either it or --sample off".to_owned(),
+            ));
         }
         if self.of_stream(&name).await?.is_some() {
             return Err(Failure::Permanent(format!("{name} is a stream's table: choose another name")));
@@ -98,15 +100,21 @@ impl Catalog {
         // The former index saves work on files that have not changed. If it is lost, or of an older release, that is no
         // error: it may be just why the table is being added again.
         let former = self.latest(vec![name.clone()]).await.unwrap_or_default().into_values().next();
-        let index = move || former.map_or_else(|| Table::index(&definition), |former| former.refresh(&definition));
-        let table = self.store_index(run_blocking(index).await?).await?;
+        let sample_by = sampling.sample_by.clone();
+        let index = move || {
+            let table = former.as_ref().map_or_else(|| Table::index(&definition), |it| it.refresh(&definition))?;
+            let sample_key = sample_by.map(|column| table.sample_key(&column, former.as_deref())).transpose()?;
+            Ok((table, sample_key))
+        };
+        let (table, sample_key) = run_blocking(index).await?;
+        let table = self.store_index(table).await?;
 
         // The last writer wins. The store has only compare-and-swap, so a conflict is retried.
         let key = format!("{PREFIX}{name}");
         loop {
             let stored = self.meta.get(&key).await?;
             let former = stored.as_ref().and_then(|stored| decode(&stored.value).ok());
-            let entry = self.entry_for(&name, &table, &sampling, former).await?;
+            let entry = self.entry_for(&name, &table, &sampling, sample_key.clone(), former).await?;
             if let Put::Written(_) = self.meta.put_if(&key, stored.map(|it| it.version), encode(&entry)).await? {
                 return Ok(entry.into_summary());
             }

@@ -5,7 +5,7 @@
 //! read, whoever else adds, drops or attaches meanwhile, and a folder that no entry names is never wanted again.
 
 use firstlight_model::api::{SampleOptions, SampleShare, SampleState, SampleSummary};
-use firstlight_model::{BlockId, Failure, JobId, PinnedTable, TableVersion};
+use firstlight_model::{BlockId, Failure, JobId, PinnedTable, SampleKey, TableVersion};
 use firstlight_storage::meta::{Listing, Put, Snapshot};
 use firstlight_storage::tables::{SampleDesign, SampleFile, Table};
 use serde::{Deserialize, Serialize};
@@ -64,7 +64,12 @@ pub(crate) struct SampledTable {
 
 impl SampleRecord {
     /// The record of a new build for `table`, unless `options` ask for no sample.
-    fn wanted(table: &Table, options: &SampleOptions, former_seed: Option<u64>) -> Option<SampleRecord> {
+    fn wanted(
+        table: &Table,
+        options: &SampleOptions,
+        key: Option<SampleKey>,
+        former_seed: Option<u64>,
+    ) -> Option<SampleRecord> {
         let one_in = match options.sample {
             Some(SampleShare::Off) => return None,
             Some(SampleShare::OneIn(one_in)) => Some(one_in),
@@ -72,7 +77,7 @@ impl SampleRecord {
         };
         // A drawn seed has 32 bits, so that clients that read numbers as doubles can repeat it.
         let seed = options.sample_seed.or(former_seed).unwrap_or_else(|| rand::random::<u32>().into());
-        Some(SampleRecord::new(table, SampleDesign::for_table(table, seed, one_in)))
+        Some(SampleRecord::new(table, SampleDesign { key, ..SampleDesign::for_table(table, seed, one_in) }))
     }
 
     fn new(table: &Table, design: SampleDesign) -> SampleRecord {
@@ -108,6 +113,7 @@ impl SampleRecord {
             state,
             one_in: self.design.one_in,
             seed: self.design.seed,
+            sample_by: self.design.key.as_ref().map(|key| key.name.clone()),
             job: self.job.to_string(),
             progress: None,
             rows: size.map(|(rows, _)| rows),
@@ -150,10 +156,11 @@ impl Catalog {
         name: &str,
         table: &Table,
         options: &SampleOptions,
+        key: Option<SampleKey>,
         former: Option<CatalogEntry>,
     ) -> Result<CatalogEntry, Failure> {
         let former = former.and_then(SampledTable::of);
-        let sample = SampleRecord::wanted(table, options, former.as_ref().map(|former| former.sample.design.seed));
+        let sample = SampleRecord::wanted(table, options, key, former.as_ref().map(|former| former.sample.design.seed));
         let mut entry = CatalogEntry { version: table.version(), summary: table.summary(name), sample };
         let (Some(sample), Some(former)) = (&mut entry.sample, former) else { return Ok(entry) };
         if sample.design != former.sample.design || matches!(former.sample.status, BuildStatus::Failed(_)) {
@@ -191,7 +198,7 @@ impl Catalog {
         if files.is_empty() {
             return self.set_status(table, table.pin.version, BuildStatus::EMPTY).await;
         }
-        let (bare, design) = (self.table(&table.pin).await?, table.sample.design);
+        let (bare, design) = (self.table(&table.pin).await?, table.sample.design.clone());
         let sampled = self.store_index(run_blocking(move || bare.with_sample(design, &files)).await?).await?;
         let size = sampled.sample().map(|sample| (sample.files().total_weight(), sample.files().summary("").bytes));
         let (rows, bytes) = size.unwrap_or_default();
@@ -208,7 +215,7 @@ impl Catalog {
         let current = self.table(&table.pin).await?;
         // The index without the sample may have been collected since the sample was attached.
         let bare = self.store_index(run_blocking(move || current.without_sample()).await?).await?;
-        self.replace_sample(table, bare.version(), SampleRecord::new(&bare, table.sample.design)).await
+        self.replace_sample(table, bare.version(), SampleRecord::new(&bare, table.sample.design.clone())).await
     }
 
     async fn set_status(

@@ -5,15 +5,19 @@
 //! plus the row's number in that block. Ranks behave as independent uniform draws, so the rows below any limit are a
 //! Bernoulli sample of the table, however the table is sorted.
 //!
-//! Invariant: a rank depends on nothing but the seed and the row's address. A reader of the table's own blocks therefore
-//! knows which rows the sample holds without looking at the sample.
+//! If the table is sampled by a [key](super::key), the rank of a row with a whole key is `mix(seed, fingerprint)` instead.
+//! The rows below any limit are then a Bernoulli sample of keys, each with all its rows.
+//!
+//! Invariant: a rank depends on nothing but the design, and the row's address or key. A reader of the table's own blocks
+//! therefore knows which rows the sample holds without looking at the sample.
 
-use arrow::array::BooleanArray;
+use arrow::array::{ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
-use firstlight_model::{BlockId, Level, mix};
+use firstlight_model::{BlockId, Failure, Level, SampleKey, mix};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::key::{fingerprints, unhashable};
 use crate::tables::{Format, Table};
 
 /// The default share lies between one row in this many...
@@ -28,7 +32,7 @@ const LOWEST_LEVEL_ROWS: u64 = 1 << 17;
 const TEXT_BYTES_PER_ROW: u64 = 100;
 
 /// The parameters that fix a sample's rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SampleDesign {
     /// The seed of the ranks.
     pub seed: u64,
@@ -36,6 +40,8 @@ pub struct SampleDesign {
     pub one_in: u32,
     /// How many levels there are. Each is as large as all the lower ones together.
     pub levels: Level,
+    /// The column whose values rank the rows, if their addresses do not.
+    pub key: Option<SampleKey>,
 }
 
 impl SampleDesign {
@@ -45,42 +51,62 @@ impl SampleDesign {
         let by_size = 1 << (rows / WANTED_ROWS).max(1).ilog2().min(DEFAULT_ONE_IN_MAX.ilog2());
         let one_in = one_in.unwrap_or(DEFAULT_ONE_IN_MIN.max(by_size)).max(2);
         let halvings = (rows / u64::from(one_in) / LOWEST_LEVEL_ROWS).max(1).ilog2();
-        SampleDesign { seed, one_in, levels: 1 + halvings as Level }
+        SampleDesign { seed, one_in, levels: 1 + halvings as Level, key: None }
     }
 
     /// The chance that a row is in `level` or a lower one.
-    pub fn share_through(self, level: Level) -> f64 {
+    pub fn share_through(&self, level: Level) -> f64 {
         self.rank_limit(level) as f64 / u64::MAX as f64
     }
 
     /// The chance that a row is in `level`.
-    pub fn share_of(self, level: Level) -> f64 {
+    pub fn share_of(&self, level: Level) -> f64 {
         self.share_through(level) - level.checked_sub(1).map_or(0.0, |lower| self.share_through(lower))
     }
 
     /// About how many rows of `table` are in `level`.
-    pub(super) fn expected_rows(self, table: &Table, level: Level) -> u64 {
+    pub(super) fn expected_rows(&self, table: &Table, level: Level) -> u64 {
         (approximate_rows(table) as f64 * self.share_of(level)) as u64
     }
 
-    /// The ranks of one block's rows, from its first.
-    pub fn ranks(self, table: &Table, block: BlockId) -> Ranks {
+    /// The ranks of one block's rows, from its first. If the design has a key, this reads that column of the block.
+    pub fn ranks(&self, table: &Table, block: BlockId) -> Result<Ranks, Failure> {
+        let mut by_key = Vec::new();
+        if let Some(key) = &self.key {
+            for batch in table.dictionary_batches(block, &[key.column])? {
+                by_key.extend(self.ranks_of_keys(batch?.column(0))?);
+            }
+        }
         let layout = &table.index.layout;
         let block = layout.blocks[block as usize];
         let file_key = xxh3_64_with_seed(layout.files[block.file as usize].path.as_bytes(), self.seed);
-        Ranks { design: self, file_key, position: block.start }
+        let limits = (0..self.levels).map(|level| self.rank_limit(level)).collect();
+        Ok(Ranks { limits, file_key, by_key, start: block.start, position: block.start })
+    }
+
+    /// The rank of each of these values of the design's key. NULL and heavy hitters have none.
+    pub fn ranks_of_keys(&self, values: &ArrayRef) -> Result<Vec<Option<u64>>, Failure> {
+        let heavy_hitters = self.key.as_ref().map_or(&[][..], |key| &key.heavy_hitters);
+        let rank =
+            |fingerprint: u64| heavy_hitters.binary_search(&fingerprint).is_err().then(|| mix(self.seed, fingerprint));
+        Ok(fingerprints(values).map_err(unhashable)?.into_iter().map(|it| it.and_then(rank)).collect())
     }
 
     /// Rows of a lower rank than this are in `level` or a lower one.
-    fn rank_limit(self, level: Level) -> u64 {
+    pub fn rank_limit(&self, level: Level) -> u64 {
         (u64::MAX / u64::from(self.one_in)) >> (self.levels - 1 - level)
     }
 }
 
 /// A cursor over the ranks of one block's rows. Each call moves past the rows that it is asked about.
 pub struct Ranks {
-    design: SampleDesign,
+    /// Each level's [`SampleDesign::rank_limit`].
+    limits: Vec<u64>,
     file_key: u64,
+    /// The ranks that the block's rows have from their keys. It is empty if the design has no key.
+    by_key: Vec<Option<u64>>,
+    /// The position of the block's first row.
+    start: u64,
     position: u64,
 }
 
@@ -98,8 +124,8 @@ pub struct SampledRow {
 impl Ranks {
     /// For each of the next `rows` rows, whether the sample lacks it.
     pub fn next_unsampled(&mut self, rows: usize) -> BooleanArray {
-        let (limit, first) = (self.design.rank_limit(self.design.levels - 1), self.advance(rows));
-        BooleanBuffer::collect_bool(rows, |place| mix(self.file_key, first + place as u64) >= limit).into()
+        let (limit, first) = (self.limits[self.limits.len() - 1], self.advance(rows));
+        BooleanBuffer::collect_bool(rows, |place| self.rank_at(first + place as u64) >= limit).into()
     }
 
     /// Those of the next `rows` rows that the sample holds, in order.
@@ -108,11 +134,17 @@ impl Ranks {
         let is_sampled = !self.next_unsampled(rows).values();
         let describe = |place: usize| {
             let position = first + place as u64;
-            let rank = mix(self.file_key, position);
-            let level = (0..self.design.levels).rfind(|&level| level == 0 || rank >= self.design.rank_limit(level - 1));
-            SampledRow { place: place as u32, position, level: level.unwrap_or(0) }
+            let rank = self.rank_at(position);
+            SampledRow { place: place as u32, position, level: self.limits.partition_point(|&it| it <= rank) as Level }
         };
         is_sampled.set_indices().map(describe).collect()
+    }
+
+    fn rank_at(&self, position: u64) -> u64 {
+        match self.by_key.get((position - self.start) as usize) {
+            Some(&Some(rank)) => rank,
+            _ => mix(self.file_key, position),
+        }
     }
 
     fn advance(&mut self, rows: usize) -> u64 {
@@ -122,6 +154,6 @@ impl Ranks {
     }
 }
 
-fn approximate_rows(table: &Table) -> u64 {
+pub(super) fn approximate_rows(table: &Table) -> u64 {
     table.total_weight() / if table.format() == Format::Parquet { 1 } else { TEXT_BYTES_PER_ROW }
 }

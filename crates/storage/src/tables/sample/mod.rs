@@ -9,6 +9,7 @@
 
 mod checksums;
 mod design;
+mod key;
 mod unsampled;
 mod writer;
 
@@ -99,7 +100,7 @@ impl Table {
             ));
         }
 
-        let sampled_weights = self.sampled_weights(design, &files);
+        let sampled_weights = self.sampled_weights(&design, &files);
         let weight_per_row = sampled_weights.iter().sum::<u64>() as f64 / joined.total_weight() as f64;
         let blocks = groups.into_iter().zip(0..).map(|((level, group), block)| {
             let weight = (joined.weight(block) as f64 * weight_per_row).round() as u64;
@@ -136,7 +137,7 @@ impl Table {
         }
     }
 
-    fn sampled_weights(&self, design: SampleDesign, files: &[SampleFile]) -> Vec<u64> {
+    fn sampled_weights(&self, design: &SampleDesign, files: &[SampleFile]) -> Vec<u64> {
         let mut weights = vec![0; self.block_count() as usize];
         if self.format() == Format::Parquet {
             let sources = files.iter().flat_map(|file| &file.groups).flat_map(|group| &group.sources);
@@ -151,8 +152,8 @@ impl Table {
 
 impl Sample {
     /// Which rows it holds.
-    pub fn design(&self) -> SampleDesign {
-        self.index.design
+    pub fn design(&self) -> &SampleDesign {
+        &self.index.design
     }
 
     /// Its files, as a table: for their statistics and for fetching. The first columns are those of the sampled table.
@@ -242,7 +243,7 @@ impl Sample {
         let (mut seen, mut batches) = (0, Vec::new());
         for source in group.sources[0].0..table.block_count() {
             check()?;
-            let mut ranks = self.design().ranks(table, source);
+            let mut ranks = self.design().ranks(table, source)?;
             for batch in table.batches(source, columns)? {
                 let batch = batch?;
                 let mut of_level = ranks.next_sampled(batch.num_rows());

@@ -28,16 +28,16 @@ enum Mask {
 impl Sample {
     /// The rows of one of `table`'s own blocks that this sample of it lacks.
     pub fn unsampled_rows(&self, table: &Table, block: BlockId) -> Result<UnsampledRows, Failure> {
-        let mut ranks = self.design().ranks(table, block);
+        let ranks = || self.design().ranks(table, block);
         if table.format() != Format::Parquet {
-            return Ok(UnsampledRows(Mask::Streamed(ranks)));
+            return Ok(UnsampledRows(Mask::Streamed(ranks()?)));
         }
         // Unlike a column's key, this has the version that names the sample too.
         let key = (table.version(), block, MASK_COLUMN);
         if let Some(Lookup::Hit(mask)) = table.decoded.as_ref().map(|cache| cache.look_up(key)) {
             return Ok(UnsampledRows(Mask::Whole(mask.as_boolean().clone())));
         }
-        let mask = ranks.next_unsampled(table.weight(block) as usize);
+        let mask = ranks()?.next_unsampled(table.weight(block) as usize);
         table.decoded.iter().for_each(|cache| cache.insert(key, Arc::new(mask.clone())));
         Ok(UnsampledRows(Mask::Whole(mask)))
     }

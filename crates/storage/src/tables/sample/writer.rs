@@ -55,7 +55,7 @@ pub type StoreFile<'a> = &'a mut dyn FnMut(Bytes) -> Result<String, Failure>;
 /// Writes a stretch of a sample. Its rows must come by level, and within a level in the table's order.
 pub struct SampleWriter<'a> {
     table: &'a Table,
-    design: SampleDesign,
+    design: &'a SampleDesign,
     schema: SchemaRef,
     store: StoreFile<'a>,
     open: Option<OpenFile>,
@@ -71,7 +71,7 @@ struct OpenFile {
 
 impl<'a> SampleWriter<'a> {
     /// A writer for the sample of `table` that has this design.
-    pub fn new(table: &'a Table, design: SampleDesign, store: StoreFile<'a>) -> Result<SampleWriter<'a>, Failure> {
+    pub fn new(table: &'a Table, design: &'a SampleDesign, store: StoreFile<'a>) -> Result<SampleWriter<'a>, Failure> {
         let is_taken = |name: &&str| table.schema().fields().iter().any(|it| it.name().eq_ignore_ascii_case(name));
         if let Some(name) = [FILE_COLUMN, ROW_COLUMN].into_iter().find(is_taken) {
             return Err(Failure::Permanent(format!(

@@ -8,7 +8,7 @@ use super::*;
 use crate::tables::{SampleDesign, SampleWriter};
 
 const ROWS: i64 = 300_000;
-const DESIGN: SampleDesign = SampleDesign { seed: 5, one_in: 4, levels: 3 };
+static DESIGN: SampleDesign = SampleDesign { seed: 5, one_in: 4, levels: 3, key: None };
 
 /// The same ids, from zero, as three files of Parquet or of text. Both have blocks that are no multiple of the sample's.
 fn fixtures() -> [Fixture; 2] {
@@ -32,9 +32,9 @@ fn sampled(table: &Table, folder: &TempDir) -> Table {
         fs::write(&path, bytes).unwrap();
         Ok(path.to_str().unwrap().to_owned())
     };
-    let mut writer = SampleWriter::new(table, DESIGN, &mut store).unwrap();
+    let mut writer = SampleWriter::new(table, &DESIGN, &mut store).unwrap();
     for (level, block) in (0..DESIGN.levels).flat_map(|level| (0..table.block_count()).map(move |it| (level, it))) {
-        let mut ranks = DESIGN.ranks(table, block);
+        let mut ranks = DESIGN.ranks(table, block).unwrap();
         for batch in table.read(block, &[0]).unwrap().batches {
             let mut rows = ranks.next_sampled(batch.num_rows());
             rows.retain(|row| row.level == level);
@@ -49,7 +49,7 @@ fn sampled(table: &Table, folder: &TempDir) -> Table {
     }
     let files = writer.finish().unwrap();
     // Every node but one gets the table from its bytes.
-    Table::from_bytes(&table.with_sample(DESIGN, &files).unwrap().to_bytes()).unwrap()
+    Table::from_bytes(&table.with_sample(DESIGN.clone(), &files).unwrap().to_bytes()).unwrap()
 }
 
 fn ids(column: &ArrayRef) -> Vec<i64> {
