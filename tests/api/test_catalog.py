@@ -49,10 +49,10 @@ def ids_in(files: list[str]) -> list[int]:
 def test_a_sample_is_built_by_default_and_kept_until_its_options_change(cluster, tmp_path):
     first = add(cluster, "kept", write_part(tmp_path, 0))
     files = sample_files(cluster, "kept", [0])
-    assert (first["state"], first["one_in"]) == ("ready", 8)
+    assert (first["state"], first["one_in"]) == ("ready", 9)
     assert (first["rows"], first["bytes"]) == (len(ids_in(files)), sum(map(os.path.getsize, files)))
-    assert re.search(r"kept .* 1/8, \d", cluster.run("table", "list"))
-    assert re.search(rf"{first['job']}.*\(cluster\).*sample 1/8 of kept", cluster.run("jobs"))
+    assert re.search(r"kept .* 1/9, \d", cluster.run("table", "list"))
+    assert re.search(rf"{first['job']}.*\(cluster\).*sample 1/9 of kept", cluster.run("jobs"))
 
     assert add(cluster, "kept", tmp_path) == first
     assert sample_files(cluster, "kept", [0]) == files

@@ -38,7 +38,7 @@ pub enum TableCommand {
         /// Count and skip text records that cannot be parsed, instead of failing the job
         #[arg(long)]
         skip_bad_records: bool,
-        /// The share of the rows to keep as a sample, from which estimates start [default: 1/8 to 1/32, by size]
+        /// The share of the rows to keep as a sample, from which estimates start [default: 1/9, or less if large]
         #[arg(long, value_name = "1/N|off")]
         sample: Option<SampleShare>,
         /// Decides which rows the sample holds [default: random]

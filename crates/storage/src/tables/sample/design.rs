@@ -18,14 +18,9 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::key::{fingerprints, unhashable};
+use super::sizing::default_one_in;
 use crate::tables::{Format, Table};
 
-/// The default share lies between one row in this many...
-const DEFAULT_ONE_IN_MIN: u32 = 8;
-/// ...and one in this many.
-const DEFAULT_ONE_IN_MAX: u32 = 32;
-/// Between those, it is the least that gives this many rows: what a rate in each of some hundred groups needs, twice over.
-const WANTED_ROWS: u64 = 16 << 20;
 /// The lowest level has from one to two times this many rows, unless the whole sample is smaller.
 const LOWEST_LEVEL_ROWS: u64 = 1 << 17;
 /// A guess at the size of a text record. It affects only how the sample is sized.
@@ -45,11 +40,10 @@ pub struct SampleDesign {
 }
 
 impl SampleDesign {
-    /// The design for a table. Without `one_in`, a smaller table is sampled more densely.
+    /// The design for a table. Without `one_in`, the sample is as dense as its size limits allow.
     pub fn for_table(table: &Table, seed: u64, one_in: Option<u32>) -> SampleDesign {
         let rows = approximate_rows(table);
-        let by_size = 1 << (rows / WANTED_ROWS).max(1).ilog2().min(DEFAULT_ONE_IN_MAX.ilog2());
-        let one_in = one_in.unwrap_or(DEFAULT_ONE_IN_MIN.max(by_size)).max(2);
+        let one_in = one_in.unwrap_or_else(|| default_one_in(table)).max(2);
         let halvings = (rows / u64::from(one_in) / LOWEST_LEVEL_ROWS).max(1).ilog2();
         SampleDesign { seed, one_in, levels: 1 + halvings as Level, key: None }
     }

@@ -10,6 +10,7 @@
 mod checksums;
 mod design;
 mod key;
+mod sizing;
 mod unsampled;
 mod writer;
 
