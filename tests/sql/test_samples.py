@@ -73,6 +73,7 @@ WITH_THE_SAMPLE = [
     "SELECT kind, count(*) AS n, count(DISTINCT day) AS days, median(id) AS middle FROM t GROUP BY kind",
     "SELECT class, count(*) AS n, sum(code * id) AS ids FROM t JOIN kinds ON kind = name GROUP BY class",
     "SELECT class, count(*) AS n, sum(id) AS ids FROM t LEFT JOIN kinds ON kind = name GROUP BY class",
+    "SELECT label, count(*) AS n, sum(id) AS ids FROM t JOIN labels ON kind = name GROUP BY label",
     "SELECT count(*) AS n, sum(id) AS ids FROM t WHERE kind IN (SELECT name FROM labels)",
     "SELECT id % 1009 AS k, count(*) AS n, sum(id) AS ids FROM t GROUP BY k ORDER BY ids DESC, k LIMIT 7",
     "SELECT day, count(*) AS n, sum(id) AS ids FROM t GROUP BY day HAVING sum(id) % 97 = 0",
@@ -97,13 +98,12 @@ def test_a_filter_skips_blocks_of_the_sample_as_well_as_of_the_table(cluster, or
     ("sql", "options"),
     [
         (SQL, {"blocking": True}),
-        ("SELECT label, count(*) AS n, sum(id) AS ids FROM t JOIN labels ON kind = name GROUP BY label", {}),
         ("SELECT id, kg FROM t WHERE id % 1000 = 1", {}),
         ("SELECT id, kg FROM t ORDER BY kg DESC NULLS LAST, id LIMIT 5", {}),
         ("SELECT avg(n) AS mean FROM (SELECT day, count(*) AS n FROM t GROUP BY day)", {}),
-        ("SELECT count(*) AS n, sum(b.id) AS ids FROM t a JOIN t b ON a.id = 2 * b.id", {"small_rows": 1000}),
+        ("SELECT a.id, b.kg FROM t a JOIN t b ON a.id = 1000 * b.id", {"small_rows": 1000}),
     ],
-    ids=["blocking", "a join that repeats rows", "rows", "top rows", "two aggregates", "stages"],
+    ids=["blocking", "rows", "top rows", "two aggregates", "rows in stages"],
 )
 def test_jobs_that_cannot_use_the_sample_ignore_it(cluster, oracle, sql, options):
     events = run_and_check(cluster, oracle, sql, **options)

@@ -51,7 +51,7 @@ def staged(firstlight, workdir, tables) -> Iterator[Cluster]:
     with running_cluster(
         firstlight, workdir, nodes=4, threads=2, memory="1GiB", allow_output=workdir / "out"
     ) as cluster:
-        cluster.add_tables(tables)
+        cluster.add_sampled_tables(tables)
         yield cluster
 
 

@@ -13,7 +13,7 @@ SINGLE_TABLE_QUERIES = (1, 6)
 def loaded(cluster_on, made_once):
     tables = made_once("tpch", lambda folder: tpch.write_tables(folder, SCALE, block_bytes="256KB"))
     cluster = cluster_on("embedded")
-    cluster.add_tables(tables)
+    cluster.add_sampled_tables(tables)
     return cluster, Oracle(tables, threads=2)
 
 

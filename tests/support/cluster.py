@@ -99,8 +99,13 @@ class Cluster:
 
     def add_sampled_table(self, name: str, table: Table, sample: str | None = None, sample_seed: int = 1) -> None:
         """Adds a table, and waits until its sample is built."""
-        self.add_tables({name: table}, sample=sample, sample_seed=sample_seed)
-        self.run("table", "wait", name)
+        self.add_sampled_tables({name: table}, sample, sample_seed)
+
+    def add_sampled_tables(self, tables: Tables, sample: str | None = None, sample_seed: int = 1) -> None:
+        """Adds tables as a user would, and waits until their samples are built."""
+        self.add_tables(tables, sample=sample, sample_seed=None if sample == "off" else sample_seed)
+        for name in tables:
+            self.run("table", "wait", name)
 
 
 @contextmanager

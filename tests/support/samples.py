@@ -33,6 +33,7 @@ class SampledPlan:
             count = self._count_rows(block)
             self._ranges[block["file"]][extent(block)[0]] = range(rows, rows + count)
             rows += count
+        self.rows = rows
         self._copied = [self._numbers_named_by(file) for file in plan["sample"]]
         named = np.concatenate(self._copied)
         self._copies = np.bincount(named[named >= 0], minlength=rows)

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use arrow::array::{Array, ArrayRef, Float64Array};
-use firstlight_compute::aggregate::{Aggregation, is_level_number, is_level_totals, level_number};
+use firstlight_compute::aggregate::{
+    Aggregation, READ_WHOLE, independent_rows, is_level_number, is_level_totals, level_number,
+};
 use firstlight_compute::{Coverage, Page, Result};
 use firstlight_model::{BlockId, Cut, Level};
 
@@ -46,8 +48,8 @@ pub struct CutSample<'a> {
     pub(super) until_error: Option<f64>,
     /// The unstratified frame: all the blocks of the scan outside the take-all stratum.
     pub(super) scan: SamplingFrame,
-    /// The observations that count only for themselves, sorted: the take-all blocks in the cut, and the levels of any
-    /// kept sample that came before the blocks.
+    /// The observations that count only for themselves, sorted: the take-all blocks in the cut, any rows that were
+    /// read whole, and the levels of any kept sample that came before the blocks.
     pub(super) read_take_all: Vec<BlockId>,
     /// The weight of the take-all blocks that are not in the cut yet.
     pub(super) unread_take_all_weight: u64,
@@ -109,6 +111,7 @@ impl<'a> CutSample<'a> {
             tails: Some(estimator.row_tails(rows)?),
             until_error: estimator.until_error,
             scan: SamplingFrame::new(frame(rows.weight as f64), frame(by_levels.unwrap_or(coverage.weight as f64))),
+            read_take_all: Vec::from_iter(estimator.has_whole_rows.then_some(READ_WHOLE)),
             ..CutSample::default()
         })
     }
@@ -180,7 +183,7 @@ impl<'a> CutSample<'a> {
             until_error: estimator.until_error,
             scan,
             unread_take_all_weight: weight_of(take_all) - weight_of(&read_take_all),
-            read_take_all,
+            read_take_all: read_take_all.into_iter().chain(estimator.has_whole_rows.then_some(READ_WHOLE)).collect(),
             strata,
             informative_blocks,
             evenness,
@@ -223,7 +226,13 @@ impl<'a> CutSample<'a> {
                     totals.iter_mut().zip(level.measures).for_each(|(totals, amount)| totals[row] += amount);
                 }
             }
-            return MeasureTotals { sampled: totals.clone(), weighted: totals };
+            let mut weighted = totals.clone();
+            for row in (0..page.rows()).filter(|_| !self.read_take_all.is_empty()) {
+                for whole in observations.of(row).filter(|it| self.read_take_all.binary_search(&it.block).is_ok()) {
+                    weighted.iter_mut().zip(whole.measures).for_each(|(sums, it)| sums[row] += it / self.scan.scale());
+                }
+            }
+            return MeasureTotals { sampled: totals, weighted };
         }
         let mut sampled = aggregation.totals(page);
         let mut weighted = sampled.clone();
@@ -241,11 +250,11 @@ impl<'a> CutSample<'a> {
         MeasureTotals { sampled, weighted }
     }
 
-    /// How many of the query's rows `page` has in the whole levels, if this is a sample of rows.
+    /// How many of the query's rows `page` has in the whole levels, if this is a sample of rows. A join's copies of one
+    /// row count once.
     pub fn sampled_rows(&self, aggregation: &Aggregation, page: &Page) -> Option<u64> {
         let (levels, observations) = (self.whole_levels?, aggregation.observations(page)?);
-        let entries = (0..page.rows()).flat_map(|row| observations.of(row));
-        Some(entries.filter(|it| is_level_totals(it.block, levels)).map(|it| it.measures[0] as u64).sum())
+        Some((0..page.rows()).map(|row| independent_rows(observations.of(row), levels).round() as u64).sum())
     }
 
     /// Whether an observation with this number is of one of the units that this sample scales up.

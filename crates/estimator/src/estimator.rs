@@ -29,6 +29,8 @@ pub struct Estimator {
     pub(super) rows: Option<RowDesign>,
     pub(super) observed_ranks: u32,
     pub(super) until_error: Option<f64>,
+    /// Whether the state also has rows that were read whole, which count only for themselves.
+    pub(super) has_whole_rows: bool,
     /// The rows (bytes, for text) of a block: the size measure of the ratio estimator.
     pub(super) weight: Box<dyn Fn(BlockId) -> u64 + Send + Sync>,
     pub(super) statistics: BlockStatistics,
@@ -72,6 +74,7 @@ impl Estimator {
             rows: None,
             observed_ranks: plan.observed_ranks,
             until_error: plan.options.until_error.map(|share| share.fraction()),
+            has_whole_rows: false,
             weight: Box::new(weight),
             statistics,
             population: OnceLock::new(),
@@ -83,6 +86,12 @@ impl Estimator {
     pub fn with_row_sample(self, plan: &Plan, shares: Vec<f64>) -> Estimator {
         let rows = RowDesign { scan: plan.scan.clone(), shares, weight: plan.weight, tails: OnceLock::new() };
         Estimator { rows: Some(rows), ..self }
+    }
+
+    /// Says whether the aggregate also gets rows that are not from the scan, such as the other branches of a `UNION ALL`.
+    /// They must be observed as [`READ_WHOLE`](firstlight_compute::aggregate::READ_WHOLE).
+    pub fn with_whole_rows(self, has_whole_rows: bool) -> Estimator {
+        Estimator { has_whole_rows, ..self }
     }
 
     /// The tails of each call's argument, for a sample of rows. They are cached as the population is.

@@ -75,9 +75,7 @@ impl<'a> CallEstimate<'a> {
             |measure: usize| groups.sampled_totals[measure].iter().filter(|total| total.is_finite()).sum::<f64>();
         let is_count_like = |entry: &[f64]| entry[sum] == entry[sum] as u32 as f64 && entry[sum] <= entry[count];
         let is_zero_or_one = || match &groups.moments {
-            Some(moments) => {
-                moments.iter().all(|it| it.product(sum, sum) == it.total(sum) && it.cube(sum) == it.total(sum))
-            }
+            Some(moments) => moments.iter().all(|it| it.is_zero_or_one(count, sum)),
             None => entries().all(is_count_like),
         };
         let is_indicator = count == sum || ((is_known_indicator || total(sum) > 0.0) && is_zero_or_one());
@@ -111,6 +109,16 @@ impl<'a> CallEstimate<'a> {
     /// How many of a group's rows the call has aggregated so far.
     pub(super) fn rows(&self, row: usize) -> f64 {
         self.groups.totals[self.count][row]
+    }
+
+    /// The part of [`rows`](Self::rows) that counts only for itself, in units of sampled rows.
+    pub(super) fn unscaled_rows(&self, row: usize) -> f64 {
+        self.rows(row) - self.groups.sampled_totals[self.count][row]
+    }
+
+    /// How many of a group's rows stem from one sampled row, on average.
+    fn cluster_size(&self, row: usize) -> f64 {
+        self.groups.moments.as_ref().map_or(1.0, |moments| moments[row].cluster_size(self.count))
     }
 
     fn mean_of(&self, row: usize) -> f64 {
@@ -151,7 +159,14 @@ impl<'a> CallEstimate<'a> {
             Formula::Mean { .. } if self.is_indicator => 1.0 / self.rows(row),
             _ => self.value(row).abs() / self.rows(row),
         };
-        UNSEEN_ROWS * frame.unread() * one_row
+        // If a group's rows were mostly read whole, they say nothing of its unread ones. The other groups' may.
+        let typical_row = match self.formula {
+            _ if 2.0 * self.unscaled_rows(row) < self.rows(row) => 0.0,
+            Formula::Count { .. } | Formula::Sum { .. } => self.mean.abs() * frame.scale(),
+            Formula::Mean { .. } => self.mean.abs() / self.rows(row),
+            Formula::Variance { .. } => 0.0,
+        };
+        UNSEEN_ROWS * frame.unread() * one_row.max(typical_row) * self.cluster_size(row)
     }
 
     /// How far the estimate may have been rounded.
@@ -202,15 +217,18 @@ impl<'a> CallEstimate<'a> {
         // But where unseen values could rival the sum over all groups, a small mean so far is no guide either.
         let is_dominated = upper.unseen_sum(1.0, scale) > 0.25 * self.mean * self.groups.sample.scan.whole.weight;
         let size = if is_dominated { size.max(1.0) } else { size };
-        let share = (size * rows / self.groups.sample.scan.whole.weight).clamp(f64::MIN_POSITIVE, 1.0);
-        let (down, up) = (lower.unseen_sum(share, scale), upper.unseen_sum(share, scale));
+        // A join repeats an extreme row as often as any other.
+        let copies = self.cluster_size(row);
+        let share = (size * rows / copies / self.groups.sample.scan.whole.weight).clamp(f64::MIN_POSITIVE, 1.0);
+        let (down, up) = (copies * lower.unseen_sum(share, scale), copies * upper.unseen_sum(share, scale));
         match self.formula {
             Formula::Count { .. } => (0.0, 0.0),
             Formula::Sum { .. } => (down, up),
             Formula::Mean { .. } => (down / rows, up / rows),
             Formula::Variance { sqrt, .. } => {
-                let more =
-                    (upper.unseen_squares(share, scale, mean) + lower.unseen_squares(share, scale, -mean)) / rows;
+                let more = (upper.unseen_squares(share, scale, mean) + lower.unseen_squares(share, scale, -mean))
+                    * copies
+                    / rows;
                 (0.0, if sqrt { self.value(row).hypot(more.sqrt()) - self.value(row) } else { more })
             }
         }

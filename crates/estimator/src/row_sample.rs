@@ -53,12 +53,20 @@ pub(super) fn components(
     if estimates.iter().any(|estimate| !estimate.value(row).is_finite()) {
         return Err(Reason::NoValue);
     }
-    let is_known = |estimate: &CallEstimate<'_>| match estimate.is_indicator {
-        true if allow_rare => estimate.is_total() || estimate.rows(row) >= MIN_GROUP_ROWS,
-        true => moments.total(estimate.sum) >= MIN_EVENTS,
-        false => estimate.rows(row) >= MIN_GROUP_ROWS && moments.product(estimate.sum, estimate.sum) > 0.0,
+    // The copies that a join makes of one sampled row say no more than that row does.
+    let drawn = |rows: f64, measure: usize| rows / moments.cluster_size(measure);
+    let is_known = |estimate: &CallEstimate<'_>| {
+        let has_rows = drawn(estimate.rows(row), estimate.count) >= MIN_GROUP_ROWS;
+        match estimate.is_indicator {
+            true if allow_rare => estimate.is_total() || has_rows,
+            true => drawn(moments.total(estimate.sum), estimate.sum) >= MIN_EVENTS,
+            false => has_rows && moments.product(estimate.sum, estimate.sum) > 0.0,
+        }
     };
-    if moments.total(0) < MIN_GROUP_ROWS || !estimates.iter().all(is_known) {
+    let is_sampled_enough = drawn(moments.total(0), 0) >= MIN_GROUP_ROWS && estimates.iter().all(is_known);
+    // Rows that are not scaled up are known exactly, however few were sampled beside them.
+    let is_mostly_exact = |estimate: &CallEstimate<'_>| drawn(estimate.unscaled_rows(row), 0) >= MIN_GROUP_ROWS;
+    if !is_sampled_enough && !estimates.iter().all(is_mostly_exact) {
         return Err(Reason::RareGroup);
     }
 
@@ -81,7 +89,7 @@ pub(super) fn components(
         let slopes = (0..estimates.len()).map(slope).collect();
         let skew = skew(moments, estimate.formula);
         // A few large rows decide a skewed variance, so it has about as many degrees of freedom as there are of those.
-        let degrees_of_freedom = (moments.total(0) - 1.0).min(2.0 / (skew * skew)).max(2.0);
+        let degrees_of_freedom = moments.degrees_of_freedom().min(2.0 / (skew * skew)).max(2.0);
         if !variance.is_finite() {
             return Err(Reason::NoValue);
         }
@@ -103,10 +111,8 @@ fn skew(moments: &Moments<'_>, formula: Formula) -> f64 {
         | Formula::Sum { sum: measure, .. }
         | Formula::Variance { squares: measure, .. } => (moments.product(measure, measure), moments.cube(measure)),
         Formula::Mean { count, sum } => {
-            let (rows, raw_squares) = (moments.total(count), moments.product(sum, sum));
-            let mean = moments.total(sum) / rows;
-            let squares = (raw_squares - rows * mean * mean).max(ROUNDING_ERROR.sqrt() * raw_squares);
-            (squares, moments.cube(sum) - 3.0 * mean * raw_squares + 2.0 * rows * mean.powi(3))
+            let (squares, cubes) = moments.central_moments(count, sum);
+            (squares.max(ROUNDING_ERROR.sqrt() * moments.product(sum, sum)), cubes)
         }
     };
     let skew = cubes / squares.powf(1.5);

@@ -38,6 +38,8 @@ pub struct Plan {
     pub stage_graph: StageGraph,
     /// Whether stages spread each group's distinct values over the nodes. It is stored so that all lay them out alike.
     pub has_long_lists: bool,
+    /// Whether stages send the branches of a `UNION ALL` of aggregates to the coordinator. It is stored for the same reason.
+    pub gathers_unions: bool,
     /// Chunks of a lower rank also record what they added to each group. Intervals are computed from those records.
     pub observed_ranks: u32,
     /// The stream and the windows, if the job never ends. Its scan then has the stream's maps, and no chunks.

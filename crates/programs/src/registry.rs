@@ -70,6 +70,7 @@ impl Registry {
             reducers: options.reducers.unwrap_or(wanted.min(*threads)).max(1),
             stage_graph,
             has_long_lists: false,
+            gathers_unions: false,
             observed_ranks: 0,
             continuous: None,
             work: Work::Program(Box::new(program)),

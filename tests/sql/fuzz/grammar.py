@@ -169,6 +169,15 @@ QUERIES = {
     "grouped": """2* SELECT <aggregate> AS x, <aggregate> AS y FROM <table> a <where>;
         4* SELECT <value> AS x, <aggregate> AS y FROM <table> a <where> GROUP BY 1 <having>;
         SELECT <key> AS x, <key> AS y, <aggregate> AS z FROM <table> a <where> GROUP BY 1, 2""",
+    "estimated": """4* <grouped>;
+        3* SELECT <key:ab> AS x, <aggregate:ab> AS y FROM <table> a <join> <other> b ON <on> GROUP BY 1;
+        SELECT <aggregate> AS x FROM <table> a WHERE <subquery test>;
+        SELECT <key> AS x, <aggregate> AS y FROM (SELECT * FROM t a <where> UNION ALL SELECT * FROM <other>) a
+            GROUP BY 1;
+        SELECT b.k AS x, <aggregate> AS y FROM (SELECT * FROM <other> UNION ALL SELECT * FROM t) a JOIN u b ON <on>
+            GROUP BY 1;
+        2* SELECT <int> AS x, count(*) AS y FROM <table> a <where> GROUP BY 1
+            UNION ALL SELECT <int>, count(<value>) FROM <other> a <where> GROUP BY 1""",
     "query": """8* SELECT id, <shown> AS x FROM <table> a;
         6* SELECT id FROM <table> a WHERE <bool>;
         8* <grouped>;

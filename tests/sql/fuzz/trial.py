@@ -23,6 +23,7 @@ BUGS = re.compile("panic|internal error|bug in", re.IGNORECASE)
 EXACT_NUMBER = re.compile(r"DECIMAL.*\)$|INTEGER$|.*INT$")
 # A covariance that is exactly zero is only nearly so to DuckDB.
 ROUNDING_AT_ZERO = 1e-12
+SHARES = ("1/2", "1/3", "1/8", "off")
 
 
 @dataclass(frozen=True)
@@ -55,15 +56,16 @@ class ValueOracle(Oracle):
 
 def run_seed(cluster: Cluster, folder: Path, seed: int, queries: int) -> Iterator[Outcome]:
     tables = write_tables(folder, seed)
-    cluster.add_tables(tables)
+    # Tables this small need a dense sample for it to matter. One seed in four leaves them with none.
+    cluster.add_sampled_tables(tables, SHARES[seed % len(SHARES)], seed)
     oracle = ValueOracle(tables)
     for number in range(queries):
         rng = Random(f"query {seed} {number}")
         options = {"seed": number, "maps": rng.choice([1, 3, 16]), "reducers": rng.choice([1, 2, 7])}
         # So that tables this small are joined, sorted and ranked in stages too.
         options["small_rows"] = rng.choice([None, None, 1, 20, 200])
-        if rng.random() < 0.2:
-            sql, options = expand(rng, "grouped"), options | {"receipt": True, "every": "10ms"}
+        if rng.random() < 0.3:
+            sql, options = expand(rng, "estimated"), options | {"receipt": True, "every": "10ms"}
         else:
             sql, options = expand(rng), options | {"blocking": rng.random() < 0.2}
         yield Outcome(sql=sql, options=options, **_judge(cluster, oracle, sql, options))

@@ -46,8 +46,21 @@ impl Layout {
                 call.arguments.iter().map(|argument| argument.index + 1).fold(layout.arguments, Ord::max);
             layout.filters = layout.filters.max(call.filter.map_or(0, |filter| filter + 1));
         }
-        layout.moments = MomentLayout::new(&layout.measured_states());
+        layout.plan_moments(&[Vec::from_iter(0..calls.len())]);
         Ok(layout)
+    }
+
+    /// Chooses the moments that give the variance of each call, and of any expression over one of the `joint` sets.
+    pub fn plan_moments(&mut self, joint: &[Vec<usize>]) {
+        let measures_of = |&call: &usize| match self.formulas[call] {
+            Some(Formula::Count { count }) => vec![count],
+            Some(Formula::Sum { count, sum } | Formula::Mean { count, sum }) => vec![count, sum],
+            Some(Formula::Variance { count, sum, squares, .. }) => vec![count, sum, squares],
+            None => Vec::new(),
+        };
+        let alone = (0..self.formulas.len()).map(|call| measures_of(&call));
+        let sets = alone.chain(joint.iter().map(|calls| calls.iter().flat_map(measures_of).collect()));
+        self.moments = MomentLayout::new(&self.measured_states(), &Vec::from_iter(sets));
     }
 
     /// The state behind each measure.

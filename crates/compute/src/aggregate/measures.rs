@@ -68,7 +68,7 @@ impl Formula {
 /// What a chunk's page records for the estimator, beside its state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Observe {
-    /// Each group's totals, as those of this block.
+    /// Each group's totals, as those of the block, or other sampling unit, that has this number.
     Block(BlockId),
     /// Each group's totals and moments, as part of those of this level of the table's sample.
     Level(Level),

@@ -30,6 +30,7 @@ mod measures;
 mod moments;
 mod numbers;
 mod percentile;
+mod replicates;
 mod state;
 #[cfg(test)]
 mod tests;
@@ -49,7 +50,8 @@ pub use self::grouper::Grouper;
 use self::layout::Layout;
 pub use self::measures::{Formula, Measure, Observation, Observations, Observe};
 pub use self::moments::{
-    MAX_MEASURES_FOR_MOMENTS, MomentLayout, Moments, is_level_number, is_level_totals, level_number,
+    MomentLayout, Moments, READ_WHOLE, independent_rows, is_level_number, is_level_totals, level_number,
+    replicate_number,
 };
 pub use self::percentile::Percentile;
 use self::state::{GroupedRows, State};
@@ -77,6 +79,12 @@ impl Aggregation {
     /// Drops the observations column, for an aggregation that will never be estimated.
     pub fn without_observations(self) -> Aggregation {
         Aggregation::assemble(self.keys, self.layout, false)
+    }
+
+    /// Records fewer moments, given that calls are combined in one expression only within each of the `joint` sets.
+    pub fn with_joint_calls(mut self, joint: &[Vec<usize>]) -> Aggregation {
+        self.layout.plan_moments(joint);
+        self
     }
 
     fn assemble(keys: Vec<Encoding>, layout: Layout, observable: bool) -> Aggregation {
@@ -202,7 +210,12 @@ impl Aggregation {
         if self.observable {
             let totals = || self.layout.totals(&columns[1 + self.keys.len()..]);
             columns.push(match observe {
-                Some(Observe::Block(block)) => measures::observe(&[(block, totals())], rows.groups)?,
+                Some(Observe::Block(number)) => {
+                    // A random group's rows also count toward the totals of their level.
+                    let (totals, level) = (totals(), moments::replicate_of(number).map(|(level, _)| level));
+                    let of_level = level.map(|level| (level, totals.clone()));
+                    measures::observe(&Vec::from_iter(of_level.into_iter().chain([(number, totals)])), rows.groups)?
+                }
                 Some(Observe::Level(level)) => {
                     let states = self.layout.measured_states();
                     measures::observe(&self.layout.moments.observe(level, &states, rows, totals()), rows.groups)?

@@ -4,18 +4,56 @@
 //! pairwise products, and its skew from the sums of their cubes. These are recorded for each level of the sample, since
 //! only whole levels are a random sample. They are stored among a group's observations, under numbers that no block has,
 //! so that merging pages adds them up level by level with no code of its own.
+//!
+//! Where rows were not drawn one by one, or the products would be too many, a level has the totals of
+//! [random groups](super::replicates) in their place. [`Moments`] reads either kind.
+
+use std::collections::BTreeSet;
 
 use firstlight_model::{BlockId, Level};
 
 use super::measures::Observation;
+use super::replicates::{self, REPLICATES, ReplicateTotals};
 use super::state::{GroupedRows, State};
 
 /// Observations from this number up are of levels. Each level has its totals, and then some parts that hold its moments.
 const FIRST_LEVEL_NUMBER: BlockId = BlockId::MAX - 0xffff;
 const PARTS_PER_LEVEL: BlockId = 0x100;
 
-/// The number of products grows with the square of the measures. This allows for eight sums, or sixteen counts.
-pub const MAX_MEASURES_FOR_MOMENTS: usize = 17;
+/// A level's parts from this one up hold the totals of its random groups.
+const FIRST_REPLICATE_PART: BlockId = 0x80;
+
+/// Each moment takes a pass over the rows. With more than this many for each measure, random groups cost less.
+const MAX_MOMENTS_PER_MEASURE: usize = 16;
+
+/// The number under which rows are observed that were not sampled at all, but read whole before the first answer.
+pub const READ_WHOLE: BlockId = FIRST_LEVEL_NUMBER - 1;
+
+/// The number under which the random group is observed that `hash` picks among those of a level.
+pub fn replicate_number(level: Level, hash: u64) -> BlockId {
+    level_number(level) + FIRST_REPLICATE_PART + (hash % REPLICATES as u64) as BlockId
+}
+
+/// If an observation with this number is of a random group, the number of its level's totals, and the group's place.
+pub(super) fn replicate_of(number: BlockId) -> Option<(BlockId, usize)> {
+    let part = number.checked_sub(FIRST_LEVEL_NUMBER)? % PARTS_PER_LEVEL;
+    Some((number - part, part.checked_sub(FIRST_REPLICATE_PART)? as usize))
+}
+
+/// How many independently drawn rows one group's observations hold of the first so many `levels`.
+pub fn independent_rows<'a>(observations: impl Iterator<Item = Observation<'a>>, levels: Level) -> f64 {
+    let (mut rows, mut counts) = (0.0, None);
+    for Observation { block: number, measures } in observations {
+        match replicate_of(number) {
+            Some((level, place)) if is_level_totals(level, levels) => {
+                counts.get_or_insert([0.0; REPLICATES])[place] += measures[0];
+            }
+            None if is_level_totals(number, levels) => rows += measures[0],
+            _ => {}
+        }
+    }
+    rows / counts.as_ref().map_or(1.0, replicates::cluster_size)
+}
 
 /// The number under which a level's totals are observed.
 pub fn level_number(level: Level) -> BlockId {
@@ -39,6 +77,8 @@ enum Source {
     Total(usize),
     /// It is recorded, at this place among the moments.
     Recorded(usize),
+    /// No expression of the query has both factors, so no variance needs it.
+    Unneeded,
 }
 
 /// Which moments an aggregation records, and how the rest follow from its totals.
@@ -58,20 +98,29 @@ pub struct Moments<'a> {
     layout: &'a MomentLayout,
     totals: Vec<f64>,
     recorded: Vec<f64>,
+    /// By measure, the totals of the random groups, if those were observed in place of `recorded`.
+    replicates: Vec<ReplicateTotals>,
 }
 
 impl MomentLayout {
-    /// The layout for measures with these states. With too many measures, it records nothing.
-    pub(super) fn new(states: &[&State]) -> MomentLayout {
-        if states.len() > MAX_MEASURES_FOR_MOMENTS {
-            return MomentLayout::default();
-        }
+    /// The layout for measures with these states. Each of the `joint` sets has the measures of one expression, whose
+    /// variance needs all their products. If those are too many, the layout records nothing.
+    pub(super) fn new(states: &[&State], joint: &[Vec<usize>]) -> MomentLayout {
         let mut layout = MomentLayout { measures: states.len(), ..MomentLayout::default() };
+        let mut needed = BTreeSet::new();
+        for measures in joint {
+            for (&a, &b) in measures.iter().flat_map(|a| measures.iter().map(move |b| (a, b))) {
+                if needed.insert((a.min(b), a.max(b))) && needed.len() > MAX_MOMENTS_PER_MEASURE * states.len() {
+                    return layout;
+                }
+            }
+        }
         for (a, b) in (0..states.len()).flat_map(|a| (0..states.len()).map(move |b| (a, b))) {
             let source = match (states[a].counts_all_rows_of(states[b]), states[b].counts_all_rows_of(states[a])) {
                 (true, _) => Source::Total(b),
                 (_, true) => Source::Total(a),
-                _ => layout.record(vec![a.min(b), a.max(b)]),
+                _ if needed.contains(&(a.min(b), a.max(b))) => layout.record(vec![a.min(b), a.max(b)]),
+                _ => Source::Unneeded,
             };
             layout.products.push(source);
         }
@@ -81,6 +130,11 @@ impl MomentLayout {
             layout.cubes.push(source);
         }
         layout
+    }
+
+    /// Whether a chunk can record its rows' moments. If not, it must record random groups.
+    pub fn is_recorded(&self) -> bool {
+        !self.products.is_empty()
     }
 
     fn record(&mut self, factors: Vec<usize>) -> Source {
@@ -122,14 +176,24 @@ impl MomentLayout {
     pub fn sum<'a>(&self, observations: impl Iterator<Item = Observation<'a>>, levels: Level) -> Moments<'_> {
         let mut totals = vec![0.0; self.measures];
         let mut recorded = vec![0.0; self.recorded.len()];
+        let mut replicates = Vec::new();
         for observation in observations.filter(|it| (FIRST_LEVEL_NUMBER..level_number(levels)).contains(&it.block)) {
+            if let Some((_, place)) = replicate_of(observation.block) {
+                replicates.resize(self.measures, [0.0; REPLICATES]);
+                replicates.iter_mut().zip(observation.measures).for_each(|(totals, amount)| totals[place] += amount);
+                continue;
+            }
             let sums = match ((observation.block - FIRST_LEVEL_NUMBER) % PARTS_PER_LEVEL) as usize {
                 0 => &mut totals[..],
                 part => &mut recorded[(part - 1) * self.measures..],
             };
             sums.iter_mut().zip(observation.measures).for_each(|(sum, amount)| *sum += amount);
         }
-        Moments { layout: self, totals, recorded }
+        // A group with no sampled rows has observations of neither kind, and all its moments are zero.
+        if !self.is_recorded() {
+            replicates.resize(self.measures, [0.0; REPLICATES]);
+        }
+        Moments { layout: self, totals, recorded, replicates }
     }
 }
 
@@ -139,20 +203,62 @@ impl Moments<'_> {
         self.totals[measure]
     }
 
-    /// The sum of the product of two measures.
+    /// The sum of the product of two measures, over the rows or the clusters that were drawn.
     pub fn product(&self, a: usize, b: usize) -> f64 {
+        if self.is_replicated() {
+            return replicates::sum_of_products(&self.replicates[a], &self.replicates[b]);
+        }
         self.get(self.layout.products[a * self.layout.measures + b])
     }
 
     /// The sum of a measure's cube.
     pub fn cube(&self, measure: usize) -> f64 {
+        if self.is_replicated() {
+            return replicates::sum_of_cubes(&self.replicates[measure]);
+        }
         self.get(self.layout.cubes[measure])
+    }
+
+    /// The sums of the squares and of the cubes of the deviations from a mean, given the measures behind it.
+    pub fn central_moments(&self, count: usize, sum: usize) -> (f64, f64) {
+        let (rows, mean) = (self.total(count), self.total(sum) / self.total(count));
+        if self.is_replicated() {
+            let deviations = std::array::from_fn(|it| self.replicates[sum][it] - mean * self.replicates[count][it]);
+            return (replicates::sum_of_products(&deviations, &deviations), replicates::sum_of_cubes(&deviations));
+        }
+        let squares = self.product(sum, sum);
+        (squares - rows * mean * mean, self.cube(sum) - 3.0 * mean * squares + 2.0 * rows * mean.powi(3))
+    }
+
+    /// How many of the rows that a measure counts were drawn together, on average. It is one unless a join repeats rows.
+    pub fn cluster_size(&self, count: usize) -> f64 {
+        self.replicates.get(count).map_or(1.0, replicates::cluster_size)
+    }
+
+    /// The degrees of freedom of a variance that follows from these moments.
+    pub fn degrees_of_freedom(&self) -> f64 {
+        let drawn = self.total(0) / self.cluster_size(0);
+        if self.is_replicated() { drawn.min(REPLICATES as f64) - 1.0 } else { drawn - 1.0 }
+    }
+
+    /// Whether the values behind a sum appear to be all zero or one.
+    pub fn is_zero_or_one(&self, count: usize, sum: usize) -> bool {
+        if self.is_replicated() {
+            let mut totals = self.replicates[sum].iter().zip(&self.replicates[count]);
+            return totals.all(|(sum, count)| sum.fract() == 0.0 && (0.0..=*count).contains(sum));
+        }
+        self.product(sum, sum) == self.total(sum) && self.cube(sum) == self.total(sum)
+    }
+
+    fn is_replicated(&self) -> bool {
+        !self.replicates.is_empty()
     }
 
     fn get(&self, source: Source) -> f64 {
         match source {
             Source::Total(measure) => self.totals[measure],
             Source::Recorded(place) => self.recorded[place],
+            Source::Unneeded => f64::NAN,
         }
     }
 }

@@ -168,6 +168,7 @@ pub fn plan(job: Job, scan: Scan, weight: u64, observed_ranks: u32) -> Plan {
         reducers: 1,
         stage_graph: StageGraph::default(),
         has_long_lists: false,
+        gathers_unions: false,
         observed_ranks,
     }
 }

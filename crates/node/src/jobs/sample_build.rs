@@ -63,6 +63,7 @@ pub(crate) fn plan(name: &str, table: &Table, sample: &SampleRecord, members: &M
         reducers: wanted_reducers.min(threads.min(REDUCERS_MAX).into()).max(1) as u32,
         stage_graph: StageGraph::default(),
         has_long_lists: false,
+        gathers_unions: false,
         observed_ranks: 0,
         continuous: None,
     }

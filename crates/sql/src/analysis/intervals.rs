@@ -22,12 +22,13 @@ use crate::operators::lineage::{Lineage, Origin, columns_of};
 use crate::operators::{Expression, Operator, RowBatch, RowLimit};
 
 const SPANS_GROUPS: &str = "it is computed from several groups, or with another table's values, after aggregating";
+const OTHER_BRANCHES: &str = "The rows of the UNION's other branches are exact, and need none.";
 
 /// What the operators above a query's last aggregate mean for its intervals.
 #[derive(Default)]
 pub(crate) struct IntervalAnalysis {
     estimated: Vec<EstimatedColumn>,
-    /// The columns that can never have intervals, by name, each with the reason to show the user.
+    /// The columns in which some cells can never have intervals, by name, each with the reason to show the user.
     pub no_interval: BTreeMap<String, String>,
     /// The aggregate calls that a `HAVING` or a join tests. Selecting rows by their estimates biases those estimates.
     filtered_by: Vec<usize>,
@@ -95,6 +96,9 @@ impl IntervalAnalysis {
                 _ if !split.is_estimated() => if counts_keys { Reason::Distinct } else { Reason::Nested }.to_string(),
                 Origin::Opaque(_) => SPANS_GROUPS.to_owned(),
                 Origin::Formula(formula) => {
+                    if above.iter().any(Operator::is_union) {
+                        analysis.no_interval.insert(name.clone(), OTHER_BRANCHES.to_owned());
+                    }
                     analysis.estimated.push(EstimatedColumn {
                         name,
                         quantity: quantity_of(formula, node),

@@ -11,7 +11,8 @@ use datafusion::logical_expr::{Aggregate, LogicalPlan};
 use firstlight_model::BlockId;
 
 use crate::error::Result;
-use crate::operators::{Operator, RowLimit, ScanPath};
+use crate::operators::lineage::Lineage;
+use crate::operators::{Operator, RowLimit, ScanPath, renaming};
 
 /// A single-stage plan, divided by where each operator runs. The fields are in the order of execution.
 pub(crate) struct PlanSplit {
@@ -25,6 +26,8 @@ pub(crate) struct PlanSplit {
     pub regrouping: Option<Aggregate>,
     /// The remaining operators, such as sorts, limits and window functions.
     pub on_coordinator: Vec<Operator>,
+    /// Whether the first aggregate also gets the rows of a `UNION ALL`'s other branches, which stages read whole.
+    pub has_whole_rows: bool,
 }
 
 impl PlanSplit {
@@ -45,7 +48,36 @@ impl PlanSplit {
         let on_reducers = std::iter::from_fn(|| above.next_if(Operator::is_row_wise)).collect();
         let regrouping = aggregate(above.next_if(Operator::is_aggregate));
         let on_coordinator = above.collect();
-        PlanSplit { path, grouping, on_reducers, regrouping, on_coordinator }
+        PlanSplit { path, grouping, on_reducers, regrouping, on_coordinator, has_whole_rows: false }
+    }
+
+    /// Like [`PlanSplit::along`], for a multi-stage plan, which can also aggregate a union of the path with other rows.
+    /// To the path's own rows such a union is only a renaming, and that is what it becomes.
+    pub(crate) fn through_unions(mut path: ScanPath) -> Result<PlanSplit> {
+        let barrier = path.operators.iter().position(|operator| !operator.is_row_wise() && !operator.is_union());
+        let aggregate = barrier.filter(|&place| path.operators[place].is_aggregate());
+        let mut has_whole_rows = false;
+        for union in path.operators[..aggregate.unwrap_or(0)].iter_mut().filter(|operator| operator.is_union()) {
+            *union = Operator { plan: renaming(union.input().clone(), union.plan.schema())?, side: 0 };
+            has_whole_rows = true;
+        }
+        Ok(PlanSplit { has_whole_rows, ..PlanSplit::along(path) })
+    }
+
+    /// The sets of the first aggregate's calls that some later expression combines. An interval for that expression
+    /// needs their covariances.
+    pub(crate) fn joint_calls(&self) -> Vec<Vec<usize>> {
+        let Some(node) = &self.grouping else { return Vec::new() };
+        let (mut lineage, keys) = (Lineage::new(&node.schema), node.schema.fields().len() - node.aggr_expr.len());
+        let mut joint = Vec::new();
+        for operator in &self.path.operators[self.path.row_wise().len() + 1..] {
+            for expr in operator.plan.expressions() {
+                let sources = lineage.sources(&lineage.origin(&expr));
+                joint.push(Vec::from_iter(sources.into_iter().filter_map(|source| source.checked_sub(keys))));
+            }
+            lineage.pass(operator);
+        }
+        joint
     }
 
     /// The schema of the rows that reach the first aggregate.

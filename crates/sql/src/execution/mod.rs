@@ -1,7 +1,7 @@
 //! Runs a single-stage query. [`program`] ties the three phases together, and is the place to start reading.
 //!
 //! ```text
-//! map      block -> scan_filter -> mapper -> page
+//! map      block -> scan_reader, scan_filter -> mapper -> page
 //! reduce   partition state -> reducer, top_k -> partial_result
 //! finish   partial results -> finisher (large_result, if they were spilled) -> output
 //! ```
@@ -16,5 +16,7 @@ pub(crate) mod partial_result;
 pub(crate) mod program;
 mod reducer;
 pub(crate) mod sample_reader;
-mod scan_filter;
+pub(crate) mod scan_filter;
+pub(crate) mod scan_reader;
 pub(crate) mod top_k;
+pub(crate) mod units;

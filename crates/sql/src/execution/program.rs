@@ -260,7 +260,8 @@ fn estimator_for(split: &PlanSplit, plan: &Plan) -> Estimator {
     let sample = sample_of(&table, &plan.scan).cloned();
     let design = sample.as_ref().map(|sample| sample.design().clone());
     let estimator =
-        Estimator::new(plan, move |block| weight_in_scan(&table, sample.as_ref(), block), block_statistics(split));
+        Estimator::new(plan, move |block| weight_in_scan(&table, sample.as_ref(), block), block_statistics(split))
+            .with_whole_rows(split.has_whole_rows);
     match design {
         Some(design) => {
             estimator.with_row_sample(plan, (0..design.levels).map(|level| design.share_through(level)).collect())

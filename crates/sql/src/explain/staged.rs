@@ -5,14 +5,13 @@ use firstlight_model::{Input, Plan};
 
 use super::{describe_operator, early_answers, indented};
 use crate::analysis::intervals::IntervalAnalysis;
-use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::language::Query;
 use crate::staged::physical_plan::{Branch, BranchSource, FinalStep, OutputMode, RowOrder};
-use crate::staged::plan_stages;
+use crate::staged::{Choices, plan_stages};
 
 pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
-    let (physical, sampled) = plan_stages(&query.plan, &plan.options, plan.has_long_lists)?;
+    let (physical, sampled) = plan_stages(&query.plan, &plan.options, Choices::stored_in(plan))?;
     let mut lines = vec![match &sampled {
         Some(path) => {
             format!("Sampled: {}, {} of its {} blocks", path.name, plan.scan.len(), path.table.block_count())
@@ -26,7 +25,7 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     for (stage_plan, stage) in physical.stages.iter().zip(0..) {
         let when = if plan.stage_graph.is_constant(stage) { "once" } else { "at each cut" };
         lines.push(format!("\nStage {stage} ({} partitions, {when})", plan.reducers));
-        lines.extend(stage_plan.relays_state.then(|| "  Pass on the maps' output".to_owned()));
+        lines.extend(stage_plan.relayed.iter().map(|input| format!("  Pass on {}", name(input))));
         lines.extend(stage_plan.branches.iter().flat_map(of_branch).chain([of_output_mode(&stage_plan.output_mode)]));
     }
     match physical.final_step {
@@ -48,7 +47,7 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
                 .push(format!("\nStage {stage} and the coordinator\n  Merge the groups of {}", name(&aggregate.state)));
             lines.extend(aggregate.above.iter().flat_map(describe_operator));
             lines.push("\nEarly answers".to_owned());
-            let split = PlanSplit::along(aggregate.path);
+            let split = aggregate.split()?;
             lines.extend(early_answers(&split, &IntervalAnalysis::new(&split, &query.columns)?, plan));
         }
     }
@@ -75,7 +74,7 @@ fn of_branch(branch: &Branch) -> Vec<String> {
 
 fn of_output_mode(output_mode: &OutputMode) -> String {
     match output_mode {
-        OutputMode::Group(node) | OutputMode::Observe(node) => {
+        OutputMode::Group(node) | OutputMode::Observe(node, _) => {
             format!("  {}", LogicalPlan::Aggregate(node.clone()).display())
         }
         OutputMode::Shuffle(keys, _) => {

@@ -86,6 +86,11 @@ impl Grouping {
         })
     }
 
+    /// See [`Aggregation::with_joint_calls`].
+    pub(crate) fn with_joint_calls(self, joint: &[Vec<usize>]) -> Grouping {
+        Grouping { aggregation: self.aggregation.with_joint_calls(joint), ..self }
+    }
+
     /// A grouping that carries rows of `schema` to the reducers unchanged.
     pub(crate) fn of_rows(schema: &DFSchema) -> Result<Grouping> {
         let types: Vec<DataType> = schema.fields().iter().map(|field| field.data_type().clone()).collect();

@@ -39,7 +39,12 @@ impl Lineage {
         let ours = self.columns.clone();
         self.columns = match (&operator.plan, operator.side) {
             (
-                LogicalPlan::Filter(_) | LogicalPlan::Sort(_) | LogicalPlan::Limit(_) | LogicalPlan::SubqueryAlias(_),
+                // The origins above a union are those of the rows that came through this branch.
+                LogicalPlan::Filter(_)
+                | LogicalPlan::Sort(_)
+                | LogicalPlan::Limit(_)
+                | LogicalPlan::SubqueryAlias(_)
+                | LogicalPlan::Union(_),
                 _,
             ) => ours,
             (LogicalPlan::Projection(projection), _) => projection.expr.iter().map(|expr| self.origin(expr)).collect(),

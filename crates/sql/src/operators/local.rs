@@ -5,6 +5,7 @@
 use std::any::Any;
 use std::sync::Arc;
 
+use arrow::array::new_null_array;
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DataFusionError, ScalarValue};
@@ -99,9 +100,16 @@ pub(crate) fn apply(plan: &LogicalPlan, inputs: Vec<RowBatch>) -> Result<RowBatc
             Order::new(&sort.expr, plan.schema())?.first(input, RowLimit::of(plan)?.fetch)
         }
         (LogicalPlan::Limit(_), [input]) => RowLimit::of(plan).map(|slice| input.slice(slice.skip, slice.fetch)),
-        (LogicalPlan::Union(_), _) => collect(plan.schema(), |sink| {
-            inputs.into_iter().try_for_each(|input| sink(RowBatch::new(input.columns, input.count)))
-        }),
+        (LogicalPlan::Union(_), _) => {
+            // One branch may carry intervals. The rows of the others get NULLs in their place.
+            let carried = inputs.iter().map(|it| &it.carried).max_by_key(|it| it.len()).cloned().unwrap_or_default();
+            let padded = |mut rows: RowBatch| {
+                let lacking = &carried[rows.carried.len()..];
+                rows.carried.extend(lacking.iter().map(|column| new_null_array(column.data_type(), rows.count)));
+                rows
+            };
+            collect(plan.schema(), |sink| inputs.into_iter().map(padded).try_for_each(sink))
+        }
         _ => delegate::run(plan, inputs),
     }
 }

@@ -27,7 +27,10 @@ mod sliding;
 pub(crate) mod sorter;
 mod streamed_window;
 
-use datafusion::logical_expr::LogicalPlan;
+use std::sync::Arc;
+
+use datafusion::common::DFSchemaRef;
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
 
 pub(super) use self::batch::{RowBatch, page_of, rows_of};
 pub(super) use self::expression::Expression;
@@ -43,6 +46,12 @@ use crate::error::Result;
 
 /// The consumer of an operator's output, which is called once for each batch.
 pub(super) type Sink<'a> = &'a mut dyn FnMut(RowBatch) -> Result<()>;
+
+/// A projection that only gives the columns of `input` the names in `schema`, as a union does to each of its branches.
+pub(super) fn renaming(input: LogicalPlan, schema: &DFSchemaRef) -> Result<LogicalPlan> {
+    let columns = input.schema().columns().into_iter().map(Expr::Column).collect();
+    Ok(LogicalPlan::Projection(Projection::try_new_with_schema(columns, Arc::new(input), schema.clone())?))
+}
 
 /// A node of a plan, as seen from one of its inputs.
 #[derive(Clone, Debug)]
@@ -65,6 +74,10 @@ impl Operator {
 
     pub(super) fn is_aggregate(&self) -> bool {
         matches!(self.plan, LogicalPlan::Aggregate(_))
+    }
+
+    pub(super) fn is_union(&self) -> bool {
+        matches!(self.plan, LogicalPlan::Union(_))
     }
 
     /// Whether the output for each row of this input is independent of the input's other rows, so that the operator can

@@ -65,9 +65,9 @@ impl Pipeline {
         Ok(Pipeline { steps, inputs: live })
     }
 
-    /// Whether no input row can become several. A join may pair a row with every build row that has its key.
-    pub(crate) fn is_at_most_one_to_one(&self) -> bool {
-        self.steps.iter().all(|step| !matches!(step, PipelineStep::Join(join) if join.may_repeat_rows()))
+    /// Whether an input row can become several. A join may pair a row with every build row that has its key.
+    pub(crate) fn may_repeat_rows(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step, PipelineStep::Join(join) if join.may_repeat_rows()))
     }
 
     /// Passes `rows` through the pipeline, and sends `sink` the output in any number of non-empty batches.

@@ -2,11 +2,9 @@
 //!
 //! Invariant: the choice affects only how soon estimates are usable. Either way, the chunks hold every row once.
 
-use firstlight_compute::aggregate::MAX_MEASURES_FOR_MOMENTS;
 use firstlight_model::{BlockId, Plan};
 use firstlight_storage::tables::Sample;
 
-use crate::execution::mapper::Mapper;
 use crate::execution::sample_reader::{over_sample, weight_in_scan};
 use crate::operators::ScanPath;
 
@@ -16,12 +14,6 @@ pub(super) struct NeededSample<'a> {
     sample: &'a Sample,
     /// By level, the blocks that statistics do not rule out, numbered as they are in a scan.
     levels: Vec<Vec<BlockId>>,
-}
-
-/// Whether the variance formulas for a sample of rows hold for what `mapper` aggregates. They take each aggregated row
-/// to have been drawn independently, which the copies that a join makes of one row are not.
-pub(super) fn suits(mapper: &Mapper) -> bool {
-    mapper.is_at_most_one_to_one() && mapper.grouping.aggregation.measures().len() <= MAX_MEASURES_FOR_MOMENTS
 }
 
 impl<'a> NeededSample<'a> {

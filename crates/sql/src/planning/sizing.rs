@@ -11,7 +11,7 @@ use firstlight_compute::Request;
 use firstlight_estimator::Role;
 use firstlight_model::{BlockId, PinnedTable, Plan, Scan, StageGraph, Work};
 
-use super::kept_sample::{self, NeededSample};
+use super::kept_sample::NeededSample;
 use super::sample;
 use crate::analysis::block_statistics::block_statistics;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
@@ -70,16 +70,12 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         // A corrupt block is left for the job to report. Otherwise the seed, which picks the first block, would decide
         // whether a submission is refused.
         let forecast = forecast_state(&mapper, &split, &plan).unwrap_or(StateForecast::DEFAULT);
-        Ok((forecast, !mapper.grouping.aggregation.measures().is_empty(), kept_sample::suits(&mapper)))
+        Ok((forecast, !mapper.grouping.aggregation.measures().is_empty()))
     };
     let may_sample = broadcast_rows <= MAX_BROADCAST_ROWS && !request.skip_planning_sample;
     let measured = if may_sample { sample::within_time_limit(run_sample)? } else { None };
-    let (forecast, estimable, suits_kept_sample) = measured.unwrap_or_else(|| {
-        // A mapper that joins to nothing reads nothing to be built.
-        let mapper = (broadcast_rows == 0).then(|| Mapper::new(&split, &plan).ok()).flatten();
-        // Assuming that the query is estimable costs at most some observations that nobody reads.
-        (StateForecast::DEFAULT, true, mapper.as_ref().is_some_and(kept_sample::suits))
-    });
+    // Assuming that the query is estimable costs at most some observations that nobody reads.
+    let (forecast, estimable) = measured.unwrap_or((StateForecast::DEFAULT, true));
     let reducers_for = |bytes: f64| (bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32;
     let mut wanted = reducers_for(forecast.state_bytes);
     // Extrapolation overestimates when keys recur across blocks, so cap it by the keys' ranges if those are known.
@@ -92,13 +88,25 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     if !estimable || !split.is_estimated() || options.blocking {
         return Ok(plan);
     }
-    let Some(kept) = suits_kept_sample.then(|| NeededSample::of(&split.path, plan.weight)).flatten() else {
-        return Ok(for_estimates(plan, &split, |block| split.path.table.weight(block), forecast.groups_in_a_block));
+    Ok(with_estimates(plan, request, &split, Some(forecast.groups_in_a_block)))
+}
+
+/// Readies a plan's scan for estimates, which start with the table's kept sample if it has one. `groups_in_a_block` is
+/// from the planning sample, if one was taken.
+pub(crate) fn with_estimates(
+    mut plan: Plan,
+    request: &Request,
+    split: &PlanSplit,
+    groups_in_a_block: Option<u64>,
+) -> Plan {
+    let groups_in_a_block = groups_in_a_block.unwrap_or(StateForecast::DEFAULT.groups_in_a_block);
+    let Some(kept) = NeededSample::of(&split.path, plan.weight) else {
+        return for_estimates(plan, split, |block| split.path.table.weight(block), groups_in_a_block);
     };
     // A tiny block may be wholly in the sample. A chunk for it would add nothing to an answer's coverage.
     let own_blocks = Vec::from_iter(plan.scan.needed().flatten().filter(|&block| kept.weight(block) > 0));
     set_scan(&mut plan, request, &split.path, own_blocks);
-    Ok(kept.start(for_estimates(plan, &split, |block| kept.weight(block), forecast.groups_in_a_block)))
+    kept.start(for_estimates(plan, split, |block| kept.weight(block), groups_in_a_block))
 }
 
 /// Reorders the scan as the estimator prefers, and sets how many of the first chunks are observed.
@@ -107,11 +115,6 @@ fn for_estimates(mut plan: Plan, split: &PlanSplit, weight: impl Fn(BlockId) -> 
     // Take-all blocks must be observed too, since that is how the estimator separates their rows from the sampled ones.
     plan.observed_ranks = firstlight_estimator::observed_ranks(groups_in_a_block) + plan.scan.take_all().len() as u32;
     plan
-}
-
-/// Like [`for_estimates`], for plans that take no planning sample.
-pub(crate) fn for_estimates_without_sample(plan: Plan, split: &PlanSplit) -> Plan {
-    for_estimates(plan, split, |block| split.path.table.weight(block), StateForecast::DEFAULT.groups_in_a_block)
 }
 
 /// A plan with its tables pinned and an empty scan, which each planner then fills in.
@@ -141,6 +144,7 @@ pub(crate) fn base_plan(
         reducers: 1,
         stage_graph: StageGraph::default(),
         has_long_lists: false,
+        gathers_unions: false,
         observed_ranks: 0,
         continuous: None,
     }

@@ -17,8 +17,7 @@ use firstlight_model::Plan;
 
 pub(super) use self::execution::program::load;
 use self::physical_plan::FinalStep;
-use self::planning::choice;
-pub(super) use self::planning::choice::is_needed;
+pub(super) use self::planning::choice::{Choices, is_needed};
 pub(super) use self::planning::query::plan_stages;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::error::Result;
@@ -28,22 +27,25 @@ use crate::planning::sizing;
 
 /// Makes the stored plan of a multi-stage query.
 pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
-    let has_long_lists = choice::has_long_lists(&query.plan, &request.options)?;
-    let (physical, sampled) = plan_stages(&query.plan, &request.options, has_long_lists)?;
+    let choices = Choices::make(&query.plan, &request.options)?;
+    let (physical, sampled) = plan_stages(&query.plan, &request.options, choices)?;
     let broadcast = broadcast_paths(&query.plan, sampled.as_ref())?;
     let mut plan = sizing::base_plan(request, query, tables, sampled.as_ref(), &broadcast);
     if let Some(path) = &sampled {
-        sizing::set_scan(&mut plan, request, path, path.needed_blocks());
+        // The sample's blocks are pruned along the split's path, so the table's must be too.
+        let needed = PlanSplit::through_unions(path.clone())?.path.needed_blocks();
+        sizing::set_scan(&mut plan, request, path, needed);
     }
     // A stage runs each partition on one thread, so use as many partitions as the cluster has threads.
     plan.reducers = request.options.reducers.unwrap_or(request.threads.min(sizing::MAX_REDUCERS)).max(1);
     plan.stage_graph = physical.stage_graph()?;
-    plan.has_long_lists = has_long_lists;
+    plan.has_long_lists = choices.has_long_lists;
+    plan.gathers_unions = choices.gathers_unions;
     if let FinalStep::Groups(aggregate) = &physical.final_step
         && !request.options.blocking
         && !Grouping::new(&aggregate.node, true)?.aggregation.measures().is_empty()
     {
-        plan = sizing::for_estimates_without_sample(plan, &PlanSplit::along(aggregate.path.clone()));
+        plan = sizing::with_estimates(plan, request, &aggregate.split()?, None);
     }
     Ok(plan)
 }

@@ -11,6 +11,7 @@ use firstlight_compute::aggregate::Percentile;
 use firstlight_model::{Input, StageGraph, StageId};
 
 use super::broadcast;
+use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::operators::{Operator, Order, ScanPath};
 
@@ -36,11 +37,15 @@ pub(crate) struct FinalAggregate {
     pub node: Aggregate,
     /// Where the aggregate's partial state comes from.
     pub state: Input,
-    /// The path's operators above the aggregate, with their large subqueries replaced by broadcast inputs.
+    /// The path's operators above the aggregate, with their large subqueries and other branches replaced by broadcast inputs.
     pub above: Vec<Operator>,
 }
 
 impl FinalAggregate {
+    pub(crate) fn split(&self) -> Result<PlanSplit> {
+        PlanSplit::through_unions(self.path.clone())
+    }
+
     /// The inputs of the final stage: the state first, then the stages that subqueries read.
     pub(crate) fn inputs(&self) -> Result<Vec<Input>> {
         let mut inputs = vec![self.state];
@@ -54,9 +59,9 @@ impl FinalAggregate {
 /// The plan of one stage: the union of its branches, sent to one output.
 pub(crate) struct StagePlan {
     pub branches: Vec<Branch>,
-    /// Whether the maps' output is copied into this stage's. That is so when the maps ran one branch of a `UNION` and
-    /// have already applied the same output mode.
-    pub relays_state: bool,
+    /// The inputs that are copied into this stage's output. Each is part of a `UNION`, to which the maps or an earlier
+    /// stage have already applied the same output mode.
+    pub relayed: Vec<Input>,
     pub output_mode: OutputMode,
 }
 
@@ -65,6 +70,8 @@ pub(crate) struct StagePlan {
 pub(crate) struct Branch {
     pub source: BranchSource,
     pub operators: Vec<Operator>,
+    /// Whether a `UNION` mixes these rows with the sampled table's, on their way to an aggregate that is estimated.
+    pub is_read_whole: bool,
 }
 
 /// Where a branch's rows come from. Any operator that needs its input partitioned is a source.
@@ -113,9 +120,9 @@ pub(crate) struct PercentileSelection {
 pub(crate) enum OutputMode {
     /// Partial aggregation, partitioned by the group keys.
     Group(Aggregate),
-    /// Like `Group`, but also records each observed block's contribution for the estimator. Rows that arrive through a
-    /// stage carry their block's id for this.
-    Observe(Aggregate),
+    /// Like `Group`, but also records each sampling unit's contribution for the estimator. Rows that arrive through a
+    /// stage carry their unit for this. The second field is the aggregate's [`PlanSplit::joint_calls`].
+    Observe(Aggregate, Vec<Vec<usize>>),
     /// Hash partitioning by the expressions of a projection.
     Shuffle(LogicalPlan, NullKeys),
     /// Rows stay in their partition. A map task has none, so its rows are spread over all of them.
@@ -186,7 +193,7 @@ impl PhysicalPlan {
 
 impl StagePlan {
     fn inputs(&self) -> Result<Vec<Input>> {
-        let mut inputs = Vec::from_iter(self.relays_state.then_some(Input::State));
+        let mut inputs = self.relayed.clone();
         let mut plans = Vec::from_iter(self.output_mode.plan());
         for branch in &self.branches {
             plans.extend(branch.operators.iter().map(|operator| &operator.plan));
@@ -223,7 +230,7 @@ impl OutputMode {
         match self {
             OutputMode::Shuffle(plan, _) | OutputMode::Range(_, plan) => Some(plan),
             OutputMode::Group(_)
-            | OutputMode::Observe(_)
+            | OutputMode::Observe(..)
             | OutputMode::Keep
             | OutputMode::Gather(..)
             | OutputMode::Answer => None,
@@ -237,6 +244,10 @@ impl OutputMode {
 }
 
 impl Branch {
+    pub(crate) fn new(source: BranchSource) -> Branch {
+        Branch { source, operators: Vec::new(), is_read_whole: false }
+    }
+
     pub(crate) fn is_sampled(&self) -> bool {
         matches!(self.source, BranchSource::Scan { sampled: true, .. })
     }

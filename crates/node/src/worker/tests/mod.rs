@@ -104,6 +104,7 @@ fn plan() -> Plan {
         reducers: PARTITIONS,
         stage_graph: program::stage_graph(),
         has_long_lists: false,
+        gathers_unions: false,
         observed_ranks: 0,
     }
 }

@@ -84,6 +84,14 @@ fn prepare_segment(operators: &[Operator], context: Option<&StageContext>) -> Re
     }))
 }
 
+/// Whether the segments can turn one row into several.
+pub(super) fn may_repeat_rows(segments: &[Arc<PreparedSegment>]) -> bool {
+    segments.iter().any(|segment| match &**segment {
+        PreparedSegment::Pipeline(pipeline) => pipeline.may_repeat_rows(),
+        PreparedSegment::Unnest(_) => true,
+    })
+}
+
 /// Passes `rows` through the segments, and sends `sink` the output in any number of non-empty batches.
 pub(super) fn pass(segments: &[Arc<PreparedSegment>], rows: RowBatch, sink: Sink<'_>) -> Result<()> {
     if rows.count == 0 {

@@ -33,6 +33,11 @@ impl StageContext {
         Ok(self.input(input)?.read(self.hash_range()))
     }
 
+    /// Whether the task runs for the exact answer alone. A constant stage's serves every answer.
+    pub(super) fn is_exact(&self) -> bool {
+        self.task.coverage.as_ref().is_some_and(|coverage| coverage.complete)
+    }
+
     /// Whether the task runs for an early cut, rather than for the exact answer.
     pub(super) fn is_early(&self) -> bool {
         self.task.coverage.as_ref().is_some_and(|coverage| !coverage.complete)

@@ -1,14 +1,15 @@
 //! The last stage of a multi-stage query that ends in an aggregate which can be estimated.
 //!
 //! Invariant: each row that reaches the aggregate derives from one row of the sampled table, and from nothing else that
-//! changes between cuts. So its state is a sum over blocks, as in a single-stage query, and the same code scales it and
+//! changes between cuts, or else is marked as read whole. So its state is a sum over blocks, as in a single-stage query, and the same code scales it and
 //! computes its intervals.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
+use arrow::array::{ArrayRef, AsArray, BinaryArray, RecordBatch, UInt32Array};
 use bytes::Bytes;
-use firstlight_compute::{Coverage, HashRange, Pages, ProgramAnswer, ResultSpill, Stage, Task};
+use firstlight_compute::{Coverage, HashRange, Page, Pages, ProgramAnswer, ResultSpill, Stage, Task};
 use firstlight_model::api::Column;
 use firstlight_model::{Failure, Input, Plan, StageId};
 
@@ -20,6 +21,10 @@ use crate::execution::program::AnswerBuilder;
 use crate::operators::{Grouping, Operator, RowBatch, ScanPath, rows_of};
 use crate::staged::physical_plan::FinalAggregate;
 
+/// The column of the page that holds the encoded rows of each broadcast input. The coordinator may have run no stage,
+/// so the first partition puts such a page ahead of its state, and sends its contents with its partial result.
+const BROADCASTS: &str = "broadcasts";
+
 /// A stage that passes the aggregate's state through unchanged, together with the reduce and finish phases after it.
 pub(super) struct EstimatingStage {
     aggregate: FinalAggregate,
@@ -27,15 +32,8 @@ pub(super) struct EstimatingStage {
     columns: Vec<Column>,
     grouping: Grouping,
     result_spill: ResultSpill,
-    /// Built on first use, because it needs the values of the subqueries above the aggregate, which are stages.
-    prepared: OnceLock<Prepared>,
-}
-
-struct Prepared {
-    answers: AnswerBuilder,
-    /// The encoded rows of each broadcast input. Every partial result repeats them, since the coordinator may have run
-    /// no stage.
-    broadcasts: Bytes,
+    /// Built on first use, because it needs the subqueries and branches above the aggregate, which are stages.
+    answers: OnceLock<AnswerBuilder>,
 }
 
 impl EstimatingStage {
@@ -45,48 +43,50 @@ impl EstimatingStage {
         columns: Vec<Column>,
         result_spill: &ResultSpill,
     ) -> Result<Arc<EstimatingStage>> {
-        let grouping = Grouping::new(&aggregate.node, plan.observed_ranks > 0)?;
+        let grouping = Grouping::new(&aggregate.node, plan.observed_ranks > 0)?
+            .with_joint_calls(&aggregate.split()?.joint_calls());
         Ok(Arc::new(EstimatingStage {
             aggregate,
             plan: plan.clone(),
             columns,
             grouping,
             result_spill: result_spill.clone(),
-            prepared: OnceLock::new(),
+            answers: OnceLock::new(),
         }))
     }
 
     pub(super) fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
         let unprepared = || Error::refusal("a partition was reduced before its last stage; please report this bug");
-        let Prepared { answers, broadcasts } = self.prepared.get().ok_or_else(unprepared)?;
-        encode(&(broadcasts, answers.reduce(&self.grouping, state, coverage)?))
+        let (answers, mut state) = (self.answers.get().ok_or_else(unprepared)?, state.peekable());
+        let first = state.next_if(|page| page.as_ref().is_ok_and(|page| broadcasts_in(page).is_some())).transpose()?;
+        let broadcasts = first.as_ref().and_then(broadcasts_in).unwrap_or_default();
+        encode(&(broadcasts, answers.reduce(&self.grouping, Box::new(state), coverage)?))
     }
 
     pub(super) fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
         let (broadcasts, partials): (Vec<Bytes>, Vec<Bytes>) =
             partitions.iter().map(|bytes| decode::<(Bytes, Bytes)>(bytes)).collect::<Result<_>>()?;
-        let prepared = self.prepare(|| Ok(broadcasts.first().cloned().unwrap_or_default()))?;
-        Ok(prepared.answers.finish(&self.grouping, &partials, coverage)?)
+        let answers = self.prepare(|| Ok(broadcasts.first().cloned().unwrap_or_default()))?;
+        Ok(answers.finish(&self.grouping, &partials, coverage)?)
     }
 
     /// Builds the answer builder once, substituting the broadcast rows into the operators above the aggregate.
-    fn prepare(&self, broadcasts: impl FnOnce() -> Result<Bytes>) -> Result<&Prepared> {
-        if let Some(prepared) = self.prepared.get() {
-            return Ok(prepared);
+    fn prepare(&self, broadcasts: impl FnOnce() -> Result<Bytes>) -> Result<&AnswerBuilder> {
+        if let Some(answers) = self.answers.get() {
+            return Ok(answers);
         }
-        let broadcasts = broadcasts()?;
-        let candidate_sets: BTreeMap<StageId, CandidateRows> = decode(&broadcasts)?;
+        let candidate_sets: BTreeMap<StageId, CandidateRows> = decode(&broadcasts()?)?;
         let FinalAggregate { path, above, .. } = &self.aggregate;
         let mut operators = path.operators[..path.operators.len() - above.len()].to_vec();
         for Operator { plan, side } in above {
             let rows = |stage| candidate_sets.get(&stage).map_or(Ok(None), CandidateRows::rows);
             operators.push(Operator { plan: fill_broadcasts_from(plan, rows)?, side: *side });
         }
-        let split = PlanSplit::along(ScanPath { operators, ..path.clone() });
+        let split = PlanSplit::through_unions(ScanPath { operators, ..path.clone() })?;
         let answers = AnswerBuilder::new(&split, &self.plan, self.columns.clone(), &self.result_spill)?;
         // A cancelled task may have built something incomplete, which must not be cached for other tasks.
         firstlight_compute::budget::check()?;
-        Ok(self.prepared.get_or_init(|| Prepared { answers, broadcasts }))
+        Ok(self.answers.get_or_init(|| answers))
     }
 
     fn read_broadcasts(&self, task: &Task) -> Result<Bytes> {
@@ -105,10 +105,22 @@ impl EstimatingStage {
 impl Stage for EstimatingStage {
     fn run(&self, task: Task) -> firstlight_compute::Result<Pages<'_>> {
         self.prepare(|| self.read_broadcasts(&task))?;
+        let broadcasts =
+            (task.partition == 0).then(|| page_of_broadcasts(&self.read_broadcasts(&task)?)).transpose()?;
         let hash_range = HashRange::of(task.partition, task.partitions);
         // The first input is the aggregate's state. The others are the broadcasts, which have now been read.
-        Ok(Box::new(task.inputs.into_iter().take(1).flat_map(move |state| state.read(hash_range))))
+        let state = task.inputs.into_iter().take(1).flat_map(move |state| state.read(hash_range));
+        Ok(Box::new(broadcasts.into_iter().map(Ok).chain(state)))
     }
+}
+
+fn page_of_broadcasts(encoded: &[u8]) -> Result<Page> {
+    let (hash, encoded) = (UInt32Array::from(vec![0]), BinaryArray::from(vec![encoded]));
+    Ok(Page::new(RecordBatch::try_from_iter([("hash", Arc::new(hash) as ArrayRef), (BROADCASTS, Arc::new(encoded))])?))
+}
+
+fn broadcasts_in(page: &Page) -> Option<&[u8]> {
+    Some(page.batch().column_by_name(BROADCASTS)?.as_binary::<i32>().value(0))
 }
 
 pub(super) fn encode(value: &impl serde::Serialize) -> Result<Bytes> {

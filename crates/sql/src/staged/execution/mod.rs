@@ -7,6 +7,7 @@ mod broadcast;
 mod chain;
 mod context;
 mod estimating;
+mod mapper;
 mod page_builder;
 mod percentiles;
 mod placement;

@@ -1,26 +1,24 @@
 //! Builds pages from rows according to an [`OutputMode`], in map tasks and stages alike.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray};
-use arrow::datatypes::UInt32Type;
 use firstlight_compute::Page;
-use firstlight_compute::aggregate::hash_keys;
-use firstlight_model::BlockId;
+use firstlight_compute::aggregate::{Observe, hash_keys};
 
 use super::broadcast::fill_broadcasts;
 use super::context::StageContext;
 use super::placement::{Placement, scatter};
-use crate::error::{Error, Result};
+use crate::error::Result;
+use crate::execution::units::UnitGrouper;
 use crate::operators::{Expression, Grouping, Order, RowBatch, any_null, local, page_of};
 use crate::staged::physical_plan::{NullKeys, OutputMode};
 
 /// An [`OutputMode`] with its expressions compiled and its broadcast inputs read.
 pub(super) enum PageBuilder {
     Group(Box<Grouping>),
-    /// Partial aggregation at an early cut, of rows that carry their block's id if that block is observed.
-    GroupByBlock(Box<Grouping>),
+    /// Partial aggregation for early answers, of rows that carry their sampling unit.
+    GroupByUnit(Box<Grouping>),
     Shuffle(Vec<Expression>, NullKeys),
     Keep,
     /// Range partitioning, with the rows that are the boundaries between ranges.
@@ -33,10 +31,12 @@ impl PageBuilder {
     pub(super) fn new(output_mode: &OutputMode, observes: bool, context: Option<&StageContext>) -> Result<PageBuilder> {
         Ok(match output_mode {
             OutputMode::Group(node) => PageBuilder::Group(Box::new(Grouping::new(node, false)?)),
-            OutputMode::Observe(node) if observes && context.is_some_and(StageContext::is_early) => {
-                PageBuilder::GroupByBlock(Box::new(Grouping::new(node, true)?))
+            OutputMode::Observe(node, _) if observes && context.is_some_and(|context| !context.is_exact()) => {
+                PageBuilder::GroupByUnit(Box::new(Grouping::new(node, true)?))
             }
-            OutputMode::Observe(node) => PageBuilder::Group(Box::new(Grouping::new(node, observes)?)),
+            OutputMode::Observe(node, joint) => {
+                PageBuilder::Group(Box::new(Grouping::new(node, observes)?.with_joint_calls(joint)))
+            }
             OutputMode::Shuffle(keys, nulls) => {
                 let keys = fill_broadcasts(keys, context)?;
                 let compile = |key| Expression::compile(&key, keys.inputs()[0].schema());
@@ -59,7 +59,10 @@ impl PageBuilder {
         let Some(rows) = RowBatch::concat(&decoded)? else { return Ok(None) };
         let page = match self {
             PageBuilder::Shuffle(keys, nulls) => shuffle(&rows, keys, *nulls, placement),
-            PageBuilder::GroupByBlock(grouping) => group_by_block(grouping, &rows),
+            PageBuilder::GroupByUnit(grouping) => {
+                let mut grouper = UnitGrouper::new(grouping);
+                grouper.update(&rows).and_then(|()| grouper.finish())
+            }
             PageBuilder::Keep => scatter(&rows, |row| Some(placement.anywhere(row))),
             PageBuilder::Range(order, boundaries) => range(rows, order, boundaries),
             PageBuilder::InOrder | PageBuilder::Group(_) => Ok(page_of(vec![0; rows.count], rows)?),
@@ -68,21 +71,10 @@ impl PageBuilder {
     }
 }
 
-pub(super) fn group(grouping: &Grouping, batches: &[RowBatch], observed: Option<BlockId>) -> Result<Page> {
+pub(super) fn group(grouping: &Grouping, batches: &[RowBatch], observe: Option<Observe>) -> Result<Page> {
     let mut grouper = grouping.aggregation.grouper();
     batches.iter().try_for_each(|rows| grouping.update(&mut grouper, rows))?;
-    Ok(grouper.finish(observed)?)
-}
-
-/// Aggregates each observed block's rows separately, so that the state records every block's own contribution.
-fn group_by_block(grouping: &Grouping, rows: &RowBatch) -> Result<Page> {
-    let blocks = rows.carried.first().ok_or_else(|| Error::refusal("the rows' blocks are not known"))?;
-    let mut rows_by_block: BTreeMap<Option<BlockId>, Vec<u32>> = BTreeMap::new();
-    for (block, row) in blocks.as_primitive::<UInt32Type>().iter().zip(0..) {
-        rows_by_block.entry(block).or_default().push(row);
-    }
-    let pages = rows_by_block.into_iter().map(|(block, own)| group(grouping, &[rows.take(&own.into())?], block));
-    Ok(grouping.aggregation.combine(&pages.collect::<Result<Vec<_>>>()?)?)
+    Ok(grouper.finish_observing(observe)?)
 }
 
 fn shuffle(rows: &RowBatch, keys: &[Expression], nulls: NullKeys, placement: &Placement) -> Result<Page> {

@@ -3,35 +3,30 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, UInt32Array};
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use datafusion::logical_expr::LogicalPlan;
-use firstlight_compute::{
-    Coverage, Fetch, HashRange, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill, Stage,
-};
+use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill, Stage};
 use firstlight_model::api::Column;
-use firstlight_model::{BlockId, Chunk, Failure, Plan, mix};
+use firstlight_model::{Chunk, Failure, Plan};
 
-use super::chain;
-use super::chain::{OperatorChain, PreparedSegment};
 use super::estimating::EstimatingStage;
-use super::page_builder::{PageBuilder, group};
-use super::placement::Placement;
+use super::mapper::StagedMapper;
 use super::row_finalizer::RowFinalizer;
 use super::stage::SqlStage;
 use crate::error::{Error, Result};
 use crate::language::Query;
 use crate::operators::lineage::Lineage;
-use crate::operators::{Operator, RowBatch, ScanPath, page_of};
-use crate::staged::physical_plan::{Branch, FinalStep, OutputMode};
+use crate::operators::{Operator, ScanPath};
+use crate::staged::physical_plan::FinalStep;
+use crate::staged::planning::choice::Choices;
 use crate::staged::planning::query::plan_stages;
 
 const SO_FAR: &str = "Nothing is scaled up through the stages that lead to this, so it is the value so far.";
 
 /// Plans the query's stages again on this node, and compiles them.
 pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
-    let (physical, sampled) = plan_stages(&query.plan, &plan.options, plan.has_long_lists)?;
+    let (physical, sampled) = plan_stages(&query.plan, &plan.options, Choices::stored_in(plan))?;
     // A node of another version might cut the plan elsewhere, and would then misread the other nodes' shuffle data.
     if physical.stage_graph()? != plan.stage_graph {
         return Err(Error::refusal(
@@ -87,70 +82,6 @@ fn unscaled(path: &ScanPath, columns: &[Column]) -> BTreeMap<String, String> {
     reasons
 }
 
-/// The map phase of a multi-stage query.
-struct StagedMapper {
-    path: ScanPath,
-    segments: Vec<Arc<PreparedSegment>>,
-    page_builder: PageBuilder,
-    /// The page for a block whose rows were all filtered out.
-    no_rows: Page,
-    partitions: u32,
-    observed_ranks: u32,
-}
-
-impl StagedMapper {
-    fn new(branch: &Branch, output_mode: &OutputMode, plan: &Plan) -> Result<StagedMapper> {
-        let path = branch.path().ok_or_else(|| Error::refusal("a map has no table; please report this bug"))?;
-        let (partitions, observed_ranks) = (plan.reducers, plan.observed_ranks);
-        let mut no_rows = RowBatch::empty(branch.operators.last().map_or(&path.schema, |last| last.plan.schema()));
-        no_rows.carried.extend((observed_ranks > 0).then(|| blocks(None, 0)));
-        let (segments, page_builder) = (
-            OperatorChain::new(&branch.operators)?.prepare(None)?,
-            PageBuilder::new(output_mode, observed_ranks > 0, None)?,
-        );
-        Ok(StagedMapper {
-            no_rows: page_of(Vec::new(), no_rows)?,
-            path,
-            segments,
-            page_builder,
-            partitions,
-            observed_ranks,
-        })
-    }
-
-    fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
-        let (block, mut batches) = (self.path.table.read(chunk.block, &self.path.columns)?, Vec::new());
-        for batch in block.batches {
-            chain::pass(&self.segments, batch.into(), &mut |rows| {
-                batches.push(rows);
-                Ok(())
-            })?;
-        }
-        let observed = (chunk.rank < self.observed_ranks).then_some(chunk.block);
-        let page = match &self.page_builder {
-            PageBuilder::Group(grouping) => group(grouping, &batches, observed)?,
-            page_builder => {
-                // The aggregate is in a later stage, so each row must carry its block's id there.
-                for rows in batches.iter_mut().filter(|_| self.observed_ranks > 0) {
-                    rows.carried.push(blocks(observed, rows.count));
-                }
-                let placement = Placement {
-                    partitions: self.partitions,
-                    own_range: HashRange::ALL,
-                    seed: mix(0, chunk.block.into()),
-                };
-                page_builder.page(&batches, &placement)?.unwrap_or_else(|| self.no_rows.clone())
-            }
-        };
-        Ok(MapOutput { page, weight: self.path.table.weight(chunk.block), skipped_records: block.skipped_records })
-    }
-}
-
-/// A carried column that holds the block's id for `count` rows, or NULL if the block is not observed.
-fn blocks(observed: Option<BlockId>, count: usize) -> ArrayRef {
-    Arc::new(observed.map_or_else(|| UInt32Array::new_null(count), |block| UInt32Array::from_value(block, count)))
-}
-
 struct StagedProgram {
     schema: SchemaRef,
     mapper: Option<StagedMapper>,
@@ -176,8 +107,7 @@ impl Program for StagedProgram {
     }
 
     fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
-        let ScanPath { table, columns, .. } = &self.mapper.as_ref()?.path;
-        table.fetch(chunk.block, columns)
+        self.mapper.as_ref()?.fetch(chunk.block)
     }
 
     fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {
@@ -185,11 +115,7 @@ impl Program for StagedProgram {
     }
 
     fn combine(&self, pages: &[Page]) -> firstlight_compute::Result<Page> {
-        match self.mapper()? {
-            StagedMapper { page_builder: PageBuilder::Group(grouping), .. } => grouping.aggregation.combine(pages),
-            StagedMapper { no_rows, .. } if pages.is_empty() => Ok(no_rows.clone()),
-            _ => Page::interleave(pages),
-        }
+        self.mapper()?.combine(pages)
     }
 
     fn stages(&self) -> &[Arc<dyn Stage>] {

@@ -17,6 +17,7 @@ use super::placement::Placement;
 use super::sources::Morsels;
 use super::{chain, sources};
 use crate::error::{Error, Result};
+use crate::execution::units::as_read_whole;
 use crate::operators::limits::MAX_BYTES;
 use crate::operators::{Grouping, Order, RowBatch};
 use crate::staged::physical_plan::{OutputMode, StagePlan};
@@ -45,7 +46,7 @@ impl SqlStage {
             stage_plan.branches.iter().map(|branch| OperatorChain::new(&branch.operators)).collect::<Result<_>>()?;
         let grouping = match &stage_plan.output_mode {
             OutputMode::Group(node) => Some(Grouping::new(node, false)?),
-            OutputMode::Observe(node) => Some(Grouping::new(node, observes)?),
+            OutputMode::Observe(node, _) => Some(Grouping::new(node, observes)?),
             _ => None,
         };
         let (inputs, size_limits) = (plan.stage_graph.inputs(stage).to_vec(), SizeLimits::of(&plan.options));
@@ -57,7 +58,7 @@ impl SqlStage {
             // Only the exact answer needs a total order.
             return Ok(Box::new(std::iter::empty()));
         }
-        let relayed = self.stage_plan.relays_state.then(|| context.read(Input::State)).transpose()?;
+        let relayed = self.stage_plan.relayed.iter().map(|&input| context.read(input)).collect::<Result<Vec<_>>>()?;
         let best = match &self.stage_plan.output_mode {
             OutputMode::Gather(sort_spec, most) => Some((sort_spec.order()?, *most)),
             _ => None,
@@ -111,9 +112,12 @@ impl StageCursor<'_> {
         if let Some((morsels, segments)) = &mut self.current
             && let Some(morsel) = morsels.next()
         {
+            let is_read_whole = stage.observes && stage.stage_plan.branches[self.opened - 1].is_read_whole;
             return morsel?(&mut |rows| {
                 (context.task.pause)()?;
-                chain::pass(segments, rows, &mut |rows| buffer.push(rows, context))
+                chain::pass(segments, rows, &mut |rows| {
+                    buffer.push(if is_read_whole { as_read_whole(rows) } else { rows }, context)
+                })
             });
         }
         let Some(branch) = stage.stage_plan.branches.get(self.opened) else {

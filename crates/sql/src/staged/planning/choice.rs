@@ -1,12 +1,14 @@
-//! Decides whether a query needs several stages.
+//! Decides whether a query needs several stages, and those parts of their layout that depend on the data.
 //!
 //! Invariant: the choice depends on the query, its tables and the `small_rows` option, and not on the seed or the
 //! cluster, so neither can change the order of an answer's rows. A query that is too costly to
 //! [sample](within_time_limit) is assumed to be large.
 
+use std::cmp::Reverse;
+
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
 use firstlight_compute::Page;
-use firstlight_model::Options;
+use firstlight_model::{Options, Plan};
 
 use super::planner::shared_partition_keys;
 use super::value_lists::{VALUE, counted_values, ranked_values};
@@ -23,6 +25,64 @@ const LONGEST_LIST: u64 = 50_000_000;
 
 /// The limit for a percentile, whose list also holds counts and keeps growing, since its values are seldom ids.
 const LONGEST_RANKED_LIST: u64 = 8_000_000;
+
+/// The most groups that a branch of a `UNION ALL` may send to the coordinator, which merges them for every estimate.
+const MAX_GATHERED_GROUPS: u64 = 1_000_000;
+
+/// The choices that need a planning sample. They are made at submission and stored in the plan, so that every node lays
+/// the stages out alike.
+#[derive(Clone, Copy)]
+pub(crate) struct Choices {
+    pub has_long_lists: bool,
+    pub gathers_unions: bool,
+}
+
+impl Choices {
+    pub(crate) fn make(plan: &LogicalPlan, options: &Options) -> Result<Choices> {
+        Ok(Choices { has_long_lists: has_long_lists(plan, options)?, gathers_unions: gathers_unions(plan, options)? })
+    }
+
+    pub(crate) fn stored_in(plan: &Plan) -> Choices {
+        Choices { has_long_lists: plan.has_long_lists, gathers_unions: plan.gathers_unions }
+    }
+}
+
+/// The path of the table that a multi-stage plan samples: the largest, unless all are small.
+pub(super) fn sampled_path(plan: &LogicalPlan, options: &Options) -> Option<ScanPath> {
+    // Between two scans of one table, prefer the one whose rows drive the result to one that a join only looks up.
+    let is_looked_in = |path: &ScanPath| {
+        path.operators.iter().any(|operator| matches!(operator.plan, LogicalPlan::Join(_)) && !operator.is_row_wise())
+    };
+    let large = ScanPath::all_in(plan).into_iter().filter(|path| !SizeLimits::of(options).holds_in_stages(path));
+    large.min_by_key(|path| (Reverse(path.table_rows()), is_looked_in(path)))
+}
+
+/// Whether the sampled table's aggregate goes on to a `UNION ALL` whose branches are all small enough for the
+/// coordinator. The sampled branch is then estimated as if it stood alone, and the others are exact.
+fn gathers_unions(plan: &LogicalPlan, options: &Options) -> Result<bool> {
+    let split = sampled_path(plan, options).map(PlanSplit::through_unions).transpose()?;
+    let Some(split) = split.filter(|split| split.is_estimated() && options.output.is_none()) else { return Ok(false) };
+    let unions = split.on_coordinator.iter().filter(|operator| operator.is_union());
+    let branches = Vec::from_iter(unions.flat_map(|union| union.plan.inputs()));
+    let look = || branches.iter().try_fold(true, |all, branch| Ok(all && has_few_rows(branch)?));
+    Ok(!branches.is_empty() && within_time_limit(look)?.unwrap_or(false))
+}
+
+fn has_few_rows(branch: &LogicalPlan) -> Result<bool> {
+    // The `small_rows` option is no guide here: it limits what a node reads, and these rows are results.
+    let is_small = |path: &ScanPath| SizeLimits::of(&Options::default()).holds_in_stages(path);
+    if branch.max_rows().is_some_and(|rows| rows as u64 <= MAX_GATHERED_GROUPS)
+        || ScanPath::all_in(branch).iter().all(is_small)
+    {
+        return Ok(true);
+    }
+    match PlanningSample::of(branch)? {
+        Some(sample) if sample.split.grouping.is_some() => {
+            Ok(groups_reaching_coordinator(&sample)? <= MAX_GATHERED_GROUPS)
+        }
+        _ => Ok(false),
+    }
+}
 
 /// Whether a single-stage plan would leave too much work or data to one node.
 pub(crate) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result<bool> {
@@ -62,7 +122,7 @@ pub(super) fn may_overload_coordinator(split: &PlanSplit, options: &Options) -> 
 
 /// Whether a typical group of the first aggregate would have more distinct values to count or rank than one node should
 /// hold.
-pub(crate) fn has_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bool> {
+fn has_long_lists(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     let Some(node) = PlanSplit::of(plan).and_then(|split| split.grouping) else { return Ok(false) };
     // Consult the index first, so that most queries need no planning sample.
     let is_suspect = |value: &Expr| {

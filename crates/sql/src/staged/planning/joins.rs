@@ -25,9 +25,10 @@ impl Planner {
         for side in if rows[0] >= rows[1] { [0, 1] } else { [1, 0] } {
             let other = &sides[1 - side];
             // With no equality keys there is nothing to shuffle by, so a side is broadcast in the hope that it is
-            // small.
+            // small. Rows that are to be estimated never are, since they would lose their sampling units.
             if let Relation::Large(fragment) = &sides[side]
                 && (matches!(other, Relation::Small(_)) || rows[1 - side] <= 1 || join.on.is_empty())
+                && !other.is_estimated()
                 && (Operator { plan: node.clone(), side }).is_row_wise()
             {
                 let other = self.gather(other.clone())?;
@@ -38,6 +39,7 @@ impl Planner {
             return self.null_aware_join(join, sides);
         }
 
+        let is_estimated = sides.iter().any(Relation::is_estimated);
         let [left, right] = sides.map(Relation::into_fragment);
         let node = with_inputs(node, vec![left.placeholder(), right.placeholder()])?;
         // A row with a NULL key matches nothing, so it is dropped unless the join outputs its side's unmatched rows.
@@ -50,7 +52,8 @@ impl Planner {
         };
         let (left_keys, right_keys) = join.on.iter().cloned().unzip();
         let inputs = [self.shuffle(left, left_keys, nulls(0))?, self.shuffle(right, right_keys, nulls(1))?];
-        Ok(Relation::Large(Fragment::new(BranchSource::Join(inputs, node), &join.schema, rows[0].max(rows[1]))))
+        let joined = Fragment::new(BranchSource::Join(inputs, node), &join.schema, rows[0].max(rows[1]));
+        Ok(Relation::Large(Fragment { is_estimated, ..joined }))
     }
 
     /// Plans `x NOT IN (SELECT y ...)`, where a comparison with NULL makes the outcome unknown.

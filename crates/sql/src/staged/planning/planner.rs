@@ -12,7 +12,7 @@ use firstlight_model::{Input, StageId};
 
 use super::pushdown;
 use crate::error::Result;
-use crate::operators::{Operator, RowLimit, ScanPath};
+use crate::operators::{Operator, RowLimit, ScanPath, renaming};
 use crate::staged::broadcast;
 use crate::staged::physical_plan::{Branch, BranchSource, NullKeys, OutputMode, SortSpec, StagePlan};
 use crate::staged::size_limits::SizeLimits;
@@ -32,11 +32,13 @@ pub(super) struct Fragment {
     pub schema: DFSchemaRef,
     /// An estimate of the row count, which ignores filters.
     pub rows: u64,
+    /// Whether some rows are the sampled table's, on their way to an aggregate that is estimated.
+    pub is_estimated: bool,
 }
 
 impl Fragment {
     pub(super) fn new(source: BranchSource, schema: &DFSchemaRef, rows: u64) -> Fragment {
-        Fragment { branches: vec![Branch { source, operators: Vec::new() }], schema: schema.clone(), rows }
+        Fragment { branches: vec![Branch::new(source)], schema: schema.clone(), rows, is_estimated: false }
     }
 
     /// An empty relation with this schema, to be the input of a node that these rows stream through.
@@ -56,6 +58,10 @@ impl Fragment {
 }
 
 impl Relation {
+    pub(super) fn is_estimated(&self) -> bool {
+        matches!(self, Relation::Large(fragment) if fragment.is_estimated)
+    }
+
     /// Converts to a fragment. A small plan becomes one that only the first partition evaluates.
     pub(super) fn into_fragment(self) -> Fragment {
         match self {
@@ -73,11 +79,13 @@ pub(super) struct Planner {
     pub stages: Vec<StagePlan>,
     /// Whether map tasks must shuffle raw rows, because their next operator or their output needs a stage to run first.
     pub defers_mapping: bool,
+    /// Whether the sampled table's first aggregate is estimated.
+    pub estimates: bool,
 }
 
 impl Planner {
     pub(super) fn new(size_limits: SizeLimits, has_long_lists: bool) -> Planner {
-        Planner { size_limits, has_long_lists, map: None, stages: Vec::new(), defers_mapping: false }
+        Planner { size_limits, has_long_lists, map: None, stages: Vec::new(), defers_mapping: false, estimates: false }
     }
 
     /// Plans `plan` and everything beneath it. If the sampled scan is beneath it, `sampled` lists the input to follow
@@ -88,7 +96,11 @@ impl Planner {
                 return Ok(Relation::Small(plan.clone()));
             }
             let source = BranchSource::Scan { scan: plan.clone(), sampled: sampled.is_some() };
-            return Ok(Relation::Large(Fragment::new(source, plan.schema(), path.table_rows())));
+            let is_estimated = self.estimates && sampled.is_some();
+            return Ok(Relation::Large(Fragment {
+                is_estimated,
+                ..Fragment::new(source, plan.schema(), path.table_rows())
+            }));
         }
         if let Some([0, further @ ..]) = sampled
             && let Some(moved) = pushdown::push_off_sampled_path(plan, further)
@@ -119,12 +131,7 @@ impl Planner {
             }
             (LogicalPlan::Window(window), [Relation::Large(input)]) => self.window(window, input)?,
             (LogicalPlan::Join(join), [left, right]) => return self.join(join.clone(), [left.clone(), right.clone()]),
-            (LogicalPlan::Union(_), _) => {
-                let fragments: Vec<Fragment> = inputs.iter().cloned().map(Relation::into_fragment).collect();
-                let rows = fragments.iter().map(|fragment| fragment.rows).sum();
-                let branches = fragments.into_iter().flat_map(|fragment| fragment.branches).collect();
-                Some(Fragment { branches, schema: node.schema().clone(), rows })
-            }
+            (LogicalPlan::Union(_), _) => Some(union(&inputs, node.schema())?),
             _ => None,
         };
         if let Some(fragment) = fragment {
@@ -216,7 +223,13 @@ impl Planner {
         if fragment.branches.is_empty() {
             return Ok(Input::State);
         }
-        Ok(Input::Partitioned(self.add(StagePlan { branches: fragment.branches, relays_state: true, output_mode })))
+        let (mut branches, mut relayed) = (fragment.branches, vec![Input::State]);
+        // In a stage of their own the other branches are aggregated once, rather than again at every cut.
+        if matches!(output_mode, OutputMode::Group(_)) {
+            let (branches, output_mode) = (std::mem::take(&mut branches), output_mode.clone());
+            relayed.push(Input::Partitioned(self.add(StagePlan { branches, relayed: Vec::new(), output_mode })));
+        }
+        Ok(Input::Partitioned(self.add(StagePlan { branches, relayed, output_mode })))
     }
 
     /// Ends a fragment with a stage of its own.
@@ -224,17 +237,35 @@ impl Planner {
         // Only map tasks may scan the sampled table. They run what they can of its branch, and the stage does the rest.
         if let Some(branch) = fragment.branches.iter_mut().find(|branch| branch.is_sampled()) {
             let operators = branch.operators.split_off(mappable_operators(branch)?);
-            let mapped = std::mem::replace(branch, Branch { source: BranchSource::Rows(Input::State), operators });
+            let mapped =
+                std::mem::replace(branch, Branch { operators, ..Branch::new(BranchSource::Rows(Input::State)) });
             self.map = Some((mapped, OutputMode::Keep));
             self.defers_mapping = true;
         }
-        Ok(self.add(StagePlan { branches: fragment.branches, relays_state: false, output_mode }))
+        Ok(self.add(StagePlan { branches: fragment.branches, relayed: Vec::new(), output_mode }))
     }
 
     fn add(&mut self, stage_plan: StagePlan) -> StageId {
         self.stages.push(stage_plan);
         self.stages.len() as StageId - 1
     }
+}
+
+/// Plans a `UNION ALL` as one fragment that has the branches of all its `inputs`.
+fn union(inputs: &[Relation], schema: &DFSchemaRef) -> Result<Fragment> {
+    let is_estimated = inputs.iter().any(Relation::is_estimated);
+    let mut union = Fragment { branches: Vec::new(), schema: schema.clone(), rows: 0, is_estimated };
+    for input in inputs.iter().cloned().map(Relation::into_fragment) {
+        // The operators that follow use the union's names, and a scan is filtered and pruned by name.
+        let renaming = renaming(input.placeholder(), schema)?;
+        let mut input = input.through(renaming, 0, None)?;
+        if is_estimated && !input.is_estimated {
+            input.branches.iter_mut().for_each(|branch| branch.is_read_whole = true);
+        }
+        union.rows += input.rows;
+        union.branches.extend(input.branches);
+    }
+    Ok(union)
 }
 
 /// The `PARTITION BY` keys that all of a window operator's functions have in common.

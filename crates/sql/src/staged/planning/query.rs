@@ -1,13 +1,12 @@
 //! Plans a whole multi-stage query: which table is sampled, and how the last stage's output becomes the answer.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 
 use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
 use firstlight_model::Options;
 
-use super::choice::may_overload_coordinator;
+use super::choice::{Choices, may_overload_coordinator, sampled_path};
 use super::planner::{Fragment, Planner, Relation, has_subquery, placeholder, with_inputs};
 use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::error::{Error, Result};
@@ -22,21 +21,15 @@ use crate::staged::size_limits::SizeLimits;
 pub(crate) fn plan_stages(
     plan: &LogicalPlan,
     options: &Options,
-    has_long_lists: bool,
+    choices: Choices,
 ) -> Result<(PhysicalPlan, Option<ScanPath>)> {
-    let size_limits = SizeLimits::of(options);
-    let rows = |path: &ScanPath| path.table_rows();
-    // Between two scans of one table, prefer the one whose rows drive the result to one that a join only looks up.
-    let is_looked_in = |path: &ScanPath| {
-        path.operators.iter().any(|operator| matches!(operator.plan, LogicalPlan::Join(_)) && !operator.is_row_wise())
-    };
-    let large = ScanPath::all_in(plan).into_iter().filter(|path| !size_limits.holds_in_stages(path));
-    if let Some(path) = large.min_by_key(|path| (Reverse(rows(path)), is_looked_in(path))) {
+    let planner = || Planner::new(SizeLimits::of(options), choices.has_long_lists);
+    if let Some(path) = sampled_path(plan, options) {
         let way: Vec<usize> = path.operators.iter().rev().map(|operator| operator.side).collect();
-        let (split, planner) = (PlanSplit::along(path.clone()), Planner::new(size_limits, has_long_lists));
-        let (physical, defers_mapping) = match !has_long_lists && can_be_estimated(&split, options)? {
-            true => planner.estimated_query(split.path, &way)?,
-            false => planner.query(plan, Some(&way), options)?,
+        let split = PlanSplit::through_unions(path.clone())?;
+        let (physical, defers_mapping) = match can_be_estimated(&split, options, choices)? {
+            true => planner().estimated_query(path.clone(), &split, &way)?,
+            false => planner().query(plan, Some(&way), options)?,
         };
         // Sampling would retain a huge table's raw rows as shuffle data, which early answers are not worth. Without it,
         // a stage streams through them.
@@ -44,16 +37,18 @@ pub(crate) fn plan_stages(
             return Ok((physical, Some(path)));
         }
     }
-    Ok((Planner::new(size_limits, has_long_lists).query(plan, None, options)?.0, None))
+    Ok((planner().query(plan, None, options)?.0, None))
 }
 
 /// Whether the stages can end at the sampled path's aggregate, and leave the rest to the single-stage reduce and
 /// finish.
-fn can_be_estimated(split: &PlanSplit, options: &Options) -> Result<bool> {
-    if !split.is_estimated() || may_overload_coordinator(split, options)? {
+fn can_be_estimated(split: &PlanSplit, options: &Options, choices: Choices) -> Result<bool> {
+    let Choices { has_long_lists, gathers_unions } = choices;
+    if has_long_lists || !split.is_estimated() || !gathers_unions && may_overload_coordinator(split, options)? {
         return Ok(false);
     }
-    for other in split.on_reducers.iter().chain(&split.on_coordinator).flat_map(Operator::other_inputs) {
+    let above = split.on_reducers.iter().chain(&split.on_coordinator);
+    for other in above.filter(|operator| !(gathers_unions && operator.is_union())).flat_map(Operator::other_inputs) {
         if !broadcast_paths(other, None)?.iter().all(|path| SizeLimits::of(options).holds_in_stages(path)) {
             return Ok(false);
         }
@@ -63,25 +58,41 @@ fn can_be_estimated(split: &PlanSplit, options: &Options) -> Result<bool> {
 
 impl Planner {
     /// Plans a query that ends in [`FinalStep::Groups`]. The flag returned is [`Planner::defers_mapping`].
-    fn estimated_query(mut self, path: ScanPath, sampled: &[usize]) -> Result<(PhysicalPlan, bool)> {
-        let (aggregate, above) = (&path.operators[path.row_wise().len()], &path.operators[path.row_wise().len() + 1..]);
+    fn estimated_query(mut self, path: ScanPath, split: &PlanSplit, sampled: &[usize]) -> Result<(PhysicalPlan, bool)> {
+        self.estimates = true;
+        let place = split.path.row_wise().len();
+        let (aggregate, above) = (&path.operators[place], &path.operators[place + 1..]);
         let groups = self.relation(&aggregate.plan, Some(&sampled[above.len()..]))?.into_fragment();
         let (Some(BranchSource::Groups(state, node)), Some((_, mapped))) =
             (groups.branches.into_iter().next().map(|it| it.source), &mut self.map)
         else {
             return Err(Error::refusal("the sampled table does not reach its aggregate; please report this bug"));
         };
-        // Whichever step feeds the aggregate, the maps or a stage, must record the observed blocks' contributions.
-        *state.stage().map_or(mapped, |stage| &mut self.stages[stage as usize].output_mode) =
-            OutputMode::Observe(node.clone());
+        // Whichever steps feed the aggregate, the maps or stages, must record the sampling units' contributions.
+        let observe = OutputMode::Observe(node.clone(), split.joint_calls());
+        let relayed = state.stage().map(|stage| self.stages[stage as usize].relayed.clone()).unwrap_or_default();
+        for input in relayed.into_iter().chain([state]) {
+            *input.stage().map_or(&mut *mapped, |stage| &mut self.stages[stage as usize].output_mode) = observe.clone();
+        }
 
-        let above = above.iter().map(|operator| {
-            let mut inputs: Vec<LogicalPlan> = operator.plan.inputs().into_iter().cloned().collect();
-            inputs[operator.side] = placeholder(operator.input().schema());
-            Ok(Operator { plan: with_inputs(self.with_small_subqueries(operator.plan.clone())?, inputs)?, ..*operator })
-        });
-        let final_step = FinalStep::Groups(FinalAggregate { above: above.collect::<Result<_>>()?, path, node, state });
+        let above = above.iter().map(|operator| self.above_the_aggregate(operator)).collect::<Result<_>>()?;
+        let final_step = FinalStep::Groups(FinalAggregate { above, path, node, state });
         Ok((PhysicalPlan { map: self.map, stages: self.stages, final_step }, self.defers_mapping))
+    }
+
+    /// Plans an operator that the final step runs. Its large subqueries and a union's other branches become stages.
+    fn above_the_aggregate(&mut self, operator: &Operator) -> Result<Operator> {
+        let mut inputs = Vec::new();
+        for (side, input) in operator.plan.inputs().into_iter().enumerate() {
+            inputs.push(if side == operator.side {
+                placeholder(input.schema())
+            } else if operator.is_union() {
+                self.relation(input, None).and_then(|branch| self.gather(branch))?
+            } else {
+                input.clone()
+            });
+        }
+        Ok(Operator { plan: with_inputs(self.with_small_subqueries(operator.plan.clone())?, inputs)?, ..*operator })
     }
 
     /// Plans a query that ends in [`FinalStep::Rows`]. The flag returned is [`Planner::defers_mapping`].

@@ -1,0 +1,86 @@
+//! Reads the blocks of a job's scan, whether they are the table's own or its kept sample's. The mappers of single-stage
+//! and multi-stage queries both read through this.
+//!
+//! Invariant: over all the scan's blocks, each row of the table that passes the scan filter is given exactly once.
+
+use std::sync::Arc;
+
+use firstlight_compute::Fetch;
+use firstlight_compute::aggregate::Observe;
+use firstlight_model::{BlockId, Chunk, Plan};
+use firstlight_storage::tables::Table;
+use futures::FutureExt;
+
+use super::sample_reader::{SampleReader, weight_in_scan};
+use super::scan_filter::{BlockFilter, ScanFilter};
+use crate::error::Result;
+use crate::operators::{ScanPath, Sink};
+
+pub(crate) struct ScanReader {
+    table: Arc<Table>,
+    scan_filter: ScanFilter,
+    /// Present if the scan starts with the table's kept sample.
+    sample: Option<SampleReader>,
+    /// Chunks of a lower rank than this also record their own block's contribution, for the estimator's variances.
+    observed_ranks: u32,
+}
+
+impl ScanReader {
+    /// Applies the filter directly above the scan of `path`, and leaves [`ScanFilter::operators_after`] to the caller.
+    /// `live` marks the columns that those read.
+    pub(crate) fn new(path: &ScanPath, plan: &Plan, live: &[bool]) -> Result<ScanReader> {
+        Ok(ScanReader {
+            table: path.table.clone(),
+            scan_filter: ScanFilter::new(path, plan.scan.needed().flatten(), live)?,
+            sample: SampleReader::new(path, &plan.scan, live)?,
+            observed_ranks: plan.scan.sample_len() + plan.observed_ranks,
+        })
+    }
+
+    /// Describes the read-ahead for `block`, covering only the columns that will be decoded.
+    pub(crate) fn fetch(&self, block: BlockId) -> Option<Fetch> {
+        let own = || self.table.fetch(block, &self.scan_filter.for_block(block).columns);
+        let Some(sample) = &self.sample else { return own() };
+        // The table and its sample may be in different stores, and a job must prefetch all its chunks or none.
+        let nothing = || sample.is_any_remote().then(|| std::future::ready(Ok(())).boxed());
+        sample.locate(block).map_or_else(own, |block| sample.fetch(block)).or_else(nothing)
+    }
+
+    /// Sends `sink` the rows of a block that pass the scan filter. Returns how many malformed records were skipped.
+    pub(crate) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<u64> {
+        if let Some((sample, block)) = self.in_sample(block) {
+            return sample.read(block, sink).map(|()| 0);
+        }
+        let filter = self.scan_filter.for_block(block);
+        let mut batches = self.table.dictionary_batches(block, &filter.columns)?;
+        let mut unsampled = self.sample.as_ref().map(|sample| sample.unsampled_rows(block)).transpose()?;
+        for batch in batches.by_ref() {
+            let batch = batch?;
+            let wanted = unsampled.as_mut().map(|rows| rows.next_rows(batch.num_rows())).transpose()?;
+            sink(filter.apply(batch, wanted)?)?;
+        }
+        Ok(batches.skipped_records())
+    }
+
+    /// What a block adds to a cut's coverage.
+    pub(crate) fn weight(&self, block: BlockId) -> u64 {
+        weight_in_scan(&self.table, self.table.sample().filter(|_| self.sample.is_some()), block)
+    }
+
+    /// What a chunk records for the estimator, if anything.
+    pub(crate) fn observation(&self, chunk: &Chunk) -> Option<Observe> {
+        match self.in_sample(chunk.block) {
+            Some((sample, block)) => Some(Observe::Level(sample.level_of(block))),
+            None => (chunk.rank < self.observed_ranks).then_some(Observe::Block(chunk.block)),
+        }
+    }
+
+    /// The scan filter for rows that come from no block.
+    pub(super) fn full_filter(&self) -> &BlockFilter {
+        &self.scan_filter.full
+    }
+
+    fn in_sample(&self, block: BlockId) -> Option<(&SampleReader, BlockId)> {
+        self.sample.as_ref().and_then(|sample| Some((sample, sample.locate(block)?)))
+    }
+}
