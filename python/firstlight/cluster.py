@@ -138,9 +138,9 @@ class Cluster:
         return _summary(self._nodes.fetch(Request("PUT", route("tables", name), body), INDEXING))
 
     def wait_for_table(self, name: str) -> TableSummary:
-        """Returns once the table's sample is built, or at once if it has none. Raises if the build failed."""
+        """Returns once the sample covers the table as it is now, or at once if it has none. Raises if a build fails."""
+        table = self._nodes.fetch(Request("POST", route("tables", name, "sample")), PLANNING)
         while True:
-            table = self._nodes.fetch(Request("GET", route("tables", name)), BRIEF)
             sample = table["sample"] or {"state": "ready"}
             if sample["state"] == "failed":
                 raise FirstlightError(
@@ -150,6 +150,7 @@ class Cluster:
             if sample["state"] == "ready":
                 return _summary(table)
             sleep(SAMPLE_POLL_S)
+            table = self._nodes.fetch(Request("GET", route("tables", name)), BRIEF)
 
     def drop_table(self, name: str) -> None:
         """Forgets a table and its sample. The table's own files are not touched."""

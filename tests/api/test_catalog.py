@@ -11,6 +11,7 @@ import pytest
 from support import data
 from support.cluster import Cluster, running_cluster
 from support.events import final
+from support.processes import wait_until
 
 FILE_ROWS = 20_000
 
@@ -63,31 +64,28 @@ def test_a_sample_is_built_by_default_and_kept_until_its_options_change(cluster,
     assert not sample_files(cluster, "kept", [0])
 
 
-def test_files_that_follow_the_others_extend_the_sample_and_any_other_change_rebuilds_it(cluster, tmp_path):
+def test_new_files_extend_the_sample_wherever_they_sort(cluster, tmp_path):
     add(cluster, "grown", write_part(tmp_path, 1), sample_seed=1)
     files = sample_files(cluster, "grown", [1])
-    for parts in ([1, 2], [1, 2, 3]):
+    for parts in ([1, 3], [1, 3, 0], [1, 3, 0, 2]):
         add(cluster, "grown", write_part(tmp_path, parts[-1]))
         earlier, files = files, sample_files(cluster, "grown", parts)
         assert set(earlier) < set(files)
     add(cluster, "whole", tmp_path, sample_seed=1)
-    assert ids_in(files) == ids_in(sample_files(cluster, "whole", [1, 2, 3]))
+    assert ids_in(files) == ids_in(sample_files(cluster, "whole", [0, 1, 2, 3]))
 
-    # A file that comes first gives every block another number.
-    add(cluster, "grown", write_part(tmp_path, 0))
-    earlier, files = files, sample_files(cluster, "grown", [0, 1, 2, 3])
-    assert files
-    assert set(earlier).isdisjoint(files)
-
-    # A sample that has lost a file cannot be extended.
+    # Only the part of the sample that has lost a file is built again.
     os.remove(files[0])
     add(cluster, "grown", write_part(tmp_path, 4))
-    earlier, files = files, sample_files(cluster, "grown", [0, 1, 2, 3, 4])
-    assert files
-    assert set(earlier).isdisjoint(files)
+    repaired = wait_until(lambda: without(files[0], sample_files(cluster, "grown", [0, 1, 2, 3, 4])), "it is mended")
+    assert set(files[1:]) < set(repaired)
 
 
-def test_a_sample_whose_statistics_are_damaged_is_not_extended(cluster, tmp_path):
+def without(lost: str, files: list[str]) -> list[str]:
+    return [] if lost in files else files
+
+
+def test_damaged_statistics_are_not_believed_when_a_sample_is_extended(cluster, tmp_path):
     add(cluster, "bent", write_part(tmp_path, 1))
     (file,) = sample_files(cluster, "bent", [1])
     content, largest = Path(file).read_bytes(), max(ids_in([file]))

@@ -138,6 +138,7 @@ def test_every_request_and_every_kind_of_event_fits_it(cluster, endless_tables, 
     sampled = {"path": str(tmp_path / "tiny.csv"), "sample": "1/2", "sample_seed": 7}
     ask("put", "/v1/tables/{name}", sampled, name="sampled")
     assert ask("get", "/v1/tables/{name}", name="sampled")["sample"]["seed"] == 7
+    ask("post", "/v1/tables/{name}/sample", name="sampled")
     ask("delete", "/v1/tables/{name}", name="sampled")
     steps = [{"mapper": "echo reporter:counter:g,n,1 >&2; cat", "reducer": "cat"}]
     program = {"input": {"lines": str(tmp_path / "lines")}, "code": {"commands": {"steps": steps, "timeout": "1m"}}}

@@ -16,6 +16,10 @@ import pyarrow.parquet as pq
 from support.compare import Result
 from support.oracle import Block, Oracle, extent
 
+NO_ROW = -1
+GONE_FILE = -2
+"""A sample may still hold rows of a file that has been removed from its table. They stand for nothing."""
+
 
 class SampledPlan:
     """A plan whose blocks of the table are known to tile its files. The rest is sound if `problems` is empty."""
@@ -45,7 +49,7 @@ class SampledPlan:
         if self.table.format == "parquet":
             return int(self._mask(blocks).sum())
         own_bytes = sum(block["end"] - block["start"] for block in blocks if "file" in block)
-        sampled_rows = sum(block["rows"] for block in blocks if "sample" in block)
+        sampled_rows = int(self._mask([block for block in blocks if "sample" in block]).sum())
         return own_bytes * (1 - self._copies.mean()) + sampled_rows * self._bytes_per_row
 
     def run_over(self, sql: str, blocks: list[Block]) -> Result:
@@ -57,7 +61,8 @@ class SampledPlan:
         for block in blocks:
             start, end = extent(block)
             if "sample" in block:
-                mask[self._copied[block["sample"]][start:end]] = True
+                numbers = self._copied[block["sample"]][start:end]
+                mask[numbers[numbers >= 0]] = True
             else:
                 rows = self._ranges[block["file"]][start]
                 mask[rows.start : rows.stop] |= self._copies[rows.start : rows.stop] == 0
@@ -69,19 +74,21 @@ class SampledPlan:
         return self.oracle.run_over(f"SELECT count(*) AS n FROM {self.name}", self.name, [block]).rows[0]["n"]
 
     def _numbers_named_by(self, sample_file: str) -> np.ndarray:
-        """The number of the table's row that each row of the file names, or -1 if the table has no such row.
+        """The number of the table's row that each row of the file names, or else `NO_ROW` or `GONE_FILE`.
 
         In text, `_row` is the offset of the row's block plus the row's place in that block, as it is in Parquet."""
         addresses = pq.read_table(sample_file, columns=["_file", "_row"])
         files, positions = addresses["_file"].combine_chunks().dictionary_encode(), addresses["_row"].to_numpy()
-        numbers = np.full(len(addresses), -1)
+        numbers = np.full(len(addresses), NO_ROW)
         for code, file in enumerate(files.dictionary.to_pylist()):
             if ranges := self._ranges.get(file):
                 starts, firsts, ends = np.array([(start, it.start, it.stop) for start, it in ranges.items()]).T
                 places = np.flatnonzero((files.indices.to_numpy() == code) & (positions >= 0))
                 blocks = np.searchsorted(starts, positions[places], side="right") - 1
                 found = firsts[blocks] + positions[places] - starts[blocks]
-                numbers[places] = np.where(found < ends[blocks], found, -1)
+                numbers[places] = np.where(found < ends[blocks], found, NO_ROW)
+            elif file in self.table.former_files:
+                numbers[files.indices.to_numpy() == code] = GONE_FILE
         return numbers
 
     def _problems(self, files: list[str], blocks: list[Block]) -> Iterator[str]:
@@ -89,7 +96,7 @@ class SampledPlan:
             tiles = [(0, 0), *sorted(extent(it) for it in blocks if it["sample"] == place), (len(numbers),) * 2]
             if any(end != start for (_, end), (start, _) in pairwise(tiles)):
                 yield f"the plan has a gap or an overlap in the sample's file {file}"
-            if (numbers < 0).any():
+            if (numbers == NO_ROW).any():
                 yield f"{file} names a row that is not in the table"
         if any(block["sample"] not in range(len(files)) for block in blocks):
             yield "the plan has a block of a sample's file that it does not list"

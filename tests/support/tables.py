@@ -13,6 +13,8 @@ class Table:
     path: Path
     schema: str | None = None
     skip_bad_records: bool = False
+    former_files: tuple[str, ...] = ()
+    """Paths below the folder that the table once had, and that its sample may therefore still name."""
 
     @property
     def folder(self) -> Path:

@@ -48,7 +48,7 @@ pub enum TableCommand {
         #[arg(long, value_name = "COLUMN")]
         sample_by: Option<String>,
     },
-    /// Wait until a table's sample is built. Fails, with the reason, if it cannot be
+    /// Wait until a table's sample covers the table as it is now. Fails, with the reason, if it cannot be
     Wait {
         /// The table's name
         name: String,
@@ -98,11 +98,11 @@ impl TableCommand {
     }
 }
 
-/// Returns the table once its sample is ready, or at once if it is to have none.
+/// Returns the table once its sample covers all that it holds now, or at once if it is to have none.
 pub async fn wait_for_sample(client: &Client, name: &str) -> Result<TableSummary> {
     let mut pause = WAIT_POLL_MIN;
+    let mut table = client.update_sample(name).await?;
     loop {
-        let table = client.table(name).await?;
         if let Some(why) = table.sample.as_ref().and_then(|sample| sample.error.as_ref()) {
             bail!("{name} can be queried, but its sample could not be built: {why}\nAdd the table again to retry.");
         }
@@ -111,6 +111,7 @@ pub async fn wait_for_sample(client: &Client, name: &str) -> Result<TableSummary
         }
         tokio::time::sleep(pause).await;
         pause = (pause * 2).min(WAIT_POLL_MAX);
+        table = client.table(name).await?;
     }
 }
 

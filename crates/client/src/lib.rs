@@ -156,6 +156,11 @@ impl Client {
         self.fetch(ApiRequest::new(Method::GET, &["tables", name]), Timeouts::BRIEF).await
     }
 
+    /// Like [`Client::table`], but first has a stream's sample extended to all that its table holds now.
+    pub async fn update_sample(&self, name: &str) -> Result<TableSummary, Error> {
+        self.fetch(ApiRequest::new(Method::POST, &["tables", name, "sample"]), Timeouts::PLANNING).await
+    }
+
     /// Forgets a table and its sample. The table's own files are not touched.
     pub async fn drop_table(&self, name: &str) -> Result<(), Error> {
         let request = ApiRequest::new(Method::DELETE, &["tables", name]);

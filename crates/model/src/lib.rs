@@ -26,7 +26,7 @@ pub use failure::Failure;
 pub use ids::{BlockId, JobId, Level, MapId, NodeId, Partition};
 pub use label::{ChunkId, Label, Overlap, Span};
 pub use mix::mix;
-pub use plan::{Fraction, Options, OutputFormat, PinnedTable, Plan, TableVersion, Work};
+pub use plan::{Fraction, Options, OutputFormat, PinnedTable, Plan, SegmentId, TableVersion, Work};
 pub use programs::{Code, Commands, Source, Step, UserProgram};
 pub use sampling::SampleKey;
 pub use scan::{Chunk, Scan};

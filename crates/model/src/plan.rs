@@ -53,7 +53,7 @@ pub enum Work {
     Sql(String),
     /// A user's own program.
     Program(Box<UserProgram>),
-    /// Building a table's kept sample.
+    /// Building a segment of a table's kept sample, from the scan's blocks. The pinned segments are merged into it.
     Sample {
         /// The table's name.
         table: String,
@@ -65,8 +65,6 @@ pub enum Work {
         levels: Level,
         /// The column whose values rank the rows, if any.
         key: Option<crate::SampleKey>,
-        /// The build whose folder gets the files: this one, or the first of those whose sample it extends.
-        first_build: JobId,
     },
 }
 
@@ -99,6 +97,17 @@ pub struct PinnedTable {
     pub name: String,
     /// The table's index at that moment.
     pub version: TableVersion,
+    /// The segments of its sample at that moment.
+    pub sample: Vec<SegmentId>,
+}
+
+/// Names the part of a table's sample that one job built.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SegmentId {
+    /// That job, after which the folder of the segment's files is named.
+    pub build: JobId,
+    /// The digest of the segment's index, which is stored as a table's is.
+    pub index: TableVersion,
 }
 
 /// A digest of a table's index, which lists every file with its size and a stamp of its contents.

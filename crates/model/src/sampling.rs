@@ -82,7 +82,7 @@ pub struct SampleSummary {
     pub seed: u64,
     /// The column by which the table is sampled, if it is.
     pub sample_by: Option<String>,
-    /// The id of the job that builds the sample, or built it.
+    /// The id of the job that is building or extending the sample, or last did. It is empty if there has been none.
     pub job: String,
     /// While the sample is being built, the share of the table that has been read.
     pub progress: Option<f64>,
@@ -98,7 +98,7 @@ pub struct SampleSummary {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum SampleState {
-    /// A job is building the sample. Meanwhile, estimates rest on the table's blocks.
+    /// A job is building or extending the sample, or is waiting for its turn. Meanwhile, queries use what there is of it.
     Building,
     /// New queries start with the sample.
     Ready,

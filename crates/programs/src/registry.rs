@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use firstlight_compute::windows::PaneProgram;
 use firstlight_compute::{Program, Request, Result};
-use firstlight_model::{Code, Failure, PinnedTable, Plan, Scan, Source, StageGraph, UserProgram, Work};
+use firstlight_model::{Code, Failure, Plan, Scan, Source, StageGraph, UserProgram, Work};
 use firstlight_storage::tables::Table;
 
 use super::host::{Factory, Files, Setup};
@@ -63,7 +63,7 @@ impl Registry {
             user: request.user.clone(),
             submitted: request.submitted,
             options: options.clone(),
-            sampled: Some(PinnedTable { name: program.input.name().to_owned(), version: table.version() }),
+            sampled: Some(table.pin(program.input.name())),
             whole: Vec::new(),
             weight: blocks.clone().map(|block| table.weight(block)).sum(),
             scan: Scan::new(options.seed.unwrap_or_default(), maps, blocks).numbered_from(table.first_number()),

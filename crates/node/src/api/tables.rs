@@ -36,6 +36,13 @@ impl CatalogApi {
         }
     }
 
+    /// Like [`CatalogApi::table`], but first has a stream's sample extended to all that its table holds now. Its state
+    /// is `building` until that is done.
+    pub async fn update_sample(&self, name: &str) -> Result<Option<TableSummary>, Failure> {
+        self.catalog.want_sample(name).await?;
+        self.table(name).await
+    }
+
     /// Forgets a table, and says whether there was one. Its own files stay, and running jobs go on reading them.
     pub async fn drop_table(&self, name: &str) -> Result<bool, Failure> {
         self.catalog.remove(name).await

@@ -1,7 +1,8 @@
-//! The job that builds a table's kept sample: its plan, and its [`Program`].
+//! The job that builds a segment of a table's kept sample: its plan, and its [`Program`].
 //!
 //! ```text
 //! map      a block -> its sampled rows, under hashes that rise with the level and then with the table's order
+//!          a block of a segment that is being merged -> its rows, likewise
 //! combine  the union of the rows
 //! reduce   one range of hashes -> Parquet files
 //! finish   the list of all the files, in order
@@ -10,26 +11,26 @@
 //! State is always sorted by hash, and a partition is a range of hashes, so the shuffle itself sorts the sample.
 //!
 //! Invariant: no data file's name is used twice, and no file is deleted while its build may still be attached. So the
-//! list that any coordinator saves, even a deposed one, names a whole sample.
+//! list that any coordinator saves, even a deposed one, names a whole segment.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, UInt64Array};
-use arrow::compute::{cast, take, take_record_batch};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, UInt32Type};
+use arrow::compute::{cast, concat_batches, take, take_record_batch};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef, UInt32Type};
 use arrow::error::ArrowError;
 use bytes::Bytes;
 use chrono::Utc;
 use firstlight_compute::{
     ArrowRows, Coverage, Fetch, HashRange, MapOutput, Page, Pages, Program, ProgramAnswer, Result, budget,
 };
-use firstlight_model::{BlockId, Chunk, Failure, JobId, Level, Options, PinnedTable, Plan, Scan, StageGraph, Work};
-use firstlight_storage::shared::SharedStore;
-use firstlight_storage::tables::{SampleDesign, SampleFile, SampleWriter, SampledRow, Table};
+use firstlight_model::{BlockId, Chunk, Failure, JobId, Level, Options, Plan, Scan, StageGraph, Work};
+use firstlight_storage::shared::{SharedStore, is_damage};
+use firstlight_storage::tables::{BATCH_ROWS, Sample, SampleDesign, SampleFile, SampleWriter, SampledRow, Table};
+use futures::FutureExt;
 use tokio::runtime::Handle;
 
-use crate::cluster::catalog::{SampleRecord, sample_folder};
+use crate::cluster::catalog::{BuildInput, sample_folder};
 use crate::cluster::membership::Members;
 use crate::cluster::wire::{decode, encode};
 use crate::jobs::job::Job;
@@ -41,24 +42,30 @@ pub(crate) const USER: &str = "(cluster)";
 const SAMPLE_BYTES_FOR_A_REDUCER: u64 = 1 << 20;
 const REDUCERS_MAX: u32 = 200;
 
-/// The plan of a job that builds `sample`, for this version of the table called `name`.
-pub(crate) fn plan(name: &str, table: &Table, sample: &SampleRecord, members: &Members) -> Plan {
-    let SampleDesign { seed, one_in, levels, key } = sample.design.clone();
-    let blocks = sample.base.blocks..table.block_count();
-    let weight = blocks.clone().map(|block| table.weight(block)).sum();
-    let threads: u32 = members.iter().map(|member| member.threads).sum();
+/// The plan of a job that builds a segment of this design, for the table called `name`.
+pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, members: &Members) -> Plan {
+    let (SampleDesign { seed, one_in, levels, key }, BuildInput { table, mut blocks }) = (design, input);
+    let mut weight = blocks.iter().map(|&block| table.weight(block)).sum();
+    if let Some(merged) = table.sample() {
+        let remaining = (0..merged.files().block_count()).filter(|&block| merged.weight(block) > 0);
+        weight += remaining.clone().map(|block| merged.weight(block)).sum::<u64>();
+        blocks.extend(remaining.map(|block| table.block_count() + block));
+    }
     let maps = Scan::maps_for(members.iter().count() as u32, table.block_count());
-    let bytes_read = table.summary(name).bytes as f64 * weight as f64 / table.total_weight() as f64;
-    let wanted_reducers = bytes_read as u64 / u64::from(one_in) / SAMPLE_BYTES_FOR_A_REDUCER;
+    let scan = Scan::new(seed, maps, blocks).numbered_from(table.first_number());
+    let source_weight: u64 = sources_of(&table, &scan).into_iter().map(|block| table.weight(block)).sum();
+    let threads: u32 = members.iter().map(|member| member.threads).sum();
+    let source_bytes = table.summary(name).bytes as f64 * source_weight as f64 / table.total_weight() as f64;
+    let wanted_reducers = source_bytes as u64 / u64::from(one_in) / SAMPLE_BYTES_FOR_A_REDUCER;
     Plan {
         nonce: rand::random(),
         user: USER.to_owned(),
         submitted: Utc::now(),
-        work: Work::Sample { table: name.to_owned(), seed, one_in, levels, key, first_build: sample.first_build() },
+        work: Work::Sample { table: name.to_owned(), seed, one_in, levels, key },
         options: Options { blocking: true, ..Options::default() },
-        sampled: Some(PinnedTable { name: name.to_owned(), version: table.version() }),
+        sampled: Some(table.pin(name)),
         whole: Vec::new(),
-        scan: Scan::new(seed, maps, blocks).numbered_from(table.first_number()),
+        scan,
         weight,
         reducers: wanted_reducers.min(threads.min(REDUCERS_MAX).into()).max(1) as u32,
         stage_graph: StageGraph::default(),
@@ -69,18 +76,25 @@ pub(crate) fn plan(name: &str, table: &Table, sample: &SampleRecord, members: &M
     }
 }
 
-/// The files of a sample whose build has finished, with those of the builds that it extends. `None` if a list is lost.
-pub(crate) async fn files_of(store: &SharedStore, sample: &SampleRecord) -> Result<Option<Vec<SampleFile>>> {
-    let mut files = Vec::new();
-    for &build in sample.base.builds.iter().chain([&sample.job]) {
-        let Some(list) = store.get(&list_key(sample.first_build(), build)).await? else { return Ok(None) };
-        files.extend(decode::<Vec<SampleFile>>(&list)?);
-    }
-    Ok(Some(files))
+/// The blocks of `table` that a build's segment covers, in order: those that it scans, and those of the merged segments.
+pub(crate) fn sources_of(table: &Table, scan: &Scan) -> Vec<BlockId> {
+    let scanned = scan.needed().flatten().filter(|&block| block < table.block_count());
+    let merged = (0..table.block_count()).filter(|&block| table.is_covered_by_sample(block));
+    let mut sources = Vec::from_iter(scanned.chain(merged));
+    sources.sort_unstable();
+    sources
 }
 
-fn list_key(first_build: JobId, build: JobId) -> String {
-    format!("{}/list-{build}", sample_folder(first_build))
+/// The files that a finished build has written. `None` if their list is lost.
+pub(crate) async fn files_of(store: &SharedStore, build: JobId) -> Result<Option<Vec<SampleFile>>> {
+    match store.get(&list_key(build)).await {
+        Err(failure) if is_damage(&failure) => Ok(None),
+        list => list?.map(|list| decode(&list)).transpose(),
+    }
+}
+
+fn list_key(build: JobId) -> String {
+    format!("{}/list", sample_folder(build))
 }
 
 /// The columns of a build's answer, which only says how many files it wrote.
@@ -91,7 +105,6 @@ pub(super) fn answer_schema() -> SchemaRef {
 /// The program of one build.
 pub(super) struct SampleBuild {
     job: JobId,
-    first_build: JobId,
     table: Arc<Table>,
     design: SampleDesign,
     hashes: HashLayout,
@@ -105,21 +118,14 @@ pub(super) struct SampleBuild {
 
 impl SampleBuild {
     /// Fails at once if the table is one that cannot be sampled.
-    pub(super) fn new(
-        job: &Job,
-        first_build: JobId,
-        table: Arc<Table>,
-        design: SampleDesign,
-        store: SharedStore,
-    ) -> Result<SampleBuild> {
+    pub(super) fn new(job: &Job, table: Arc<Table>, design: SampleDesign, store: SharedStore) -> Result<SampleBuild> {
         SampleWriter::new(&table, &design, &mut |_| Ok(String::new()))?;
         let addresses = [("hash", DataType::UInt32), ("block", DataType::UInt32), ("position", DataType::Int64)];
         let addresses = addresses.map(|(name, data_type)| Arc::new(Field::new(name, data_type, false)));
         let fields = table.schema().fields();
-        let blocks = job.plan.scan.needed().next().unwrap_or_default();
+        let blocks = sources_of(&table, &job.plan.scan);
         Ok(SampleBuild {
             job: job.id,
-            first_build,
             hashes: HashLayout { levels: design.levels, blocks, reducers: job.plan.reducers },
             design,
             columns: (0..fields.len()).collect(),
@@ -153,9 +159,39 @@ impl SampleBuild {
         RecordBatch::try_new(self.page_schema.clone(), columns).map(Page::new)
     }
 
+    /// If a chunk's block is of one of the segments that are being merged: those segments, and its number among theirs.
+    fn locate(&self, block: BlockId) -> Option<(&Sample, BlockId)> {
+        self.table.sample().zip(block.checked_sub(self.table.block_count()))
+    }
+
+    /// The page of a block of a segment that is being merged. Its rows keep their level, so the table is not read.
+    fn copy(&self, merged: &Sample, block: BlockId) -> Result<MapOutput> {
+        let columns = [&self.columns[..], &[merged.position_column()]].concat();
+        let batches = merged.read(&self.table, block, &columns, &budget::check)?;
+        let mut sources = merged.sources(block).flat_map(|(source, rows)| std::iter::repeat_n(source, rows as usize));
+        let with_addresses = |batch: &RecordBatch| {
+            let blocks = UInt32Array::from_iter_values(Vec::from_iter(sources.by_ref().take(batch.num_rows())));
+            let positions = cast(batch.column(self.columns.len()), &DataType::Int64)?;
+            let hash = |(&source, &position): (&BlockId, &i64)| {
+                self.hashes.hash(merged.level_of(block), source, position as u64 / BATCH_ROWS as u64)
+            };
+            let hashes = blocks.values().iter().zip(positions.as_primitive::<Int64Type>().values()).map(hash);
+            let mut columns: Vec<ArrayRef> =
+                vec![Arc::new(UInt32Array::from_iter_values(hashes)), Arc::new(blocks), positions];
+            for (column, field) in batch.columns().iter().zip(self.table.schema().fields()) {
+                columns.push(cast(column, field.data_type())?);
+            }
+            RecordBatch::try_new(self.page_schema.clone(), columns)
+        };
+        let rows = batches.iter().map(with_addresses).collect::<Result<Vec<_>, _>>();
+        // A stream's files change their order when they are compacted.
+        let page = rows.and_then(|rows| in_table_order(&concat_batches(&self.page_schema, &rows)?));
+        Ok(MapOutput { page: page.map_err(uncopyable)?, weight: merged.weight(block), skipped_records: 0 })
+    }
+
     /// Stores a data file under a new name, and gives its location.
     fn store_file(&self, bytes: &[u8]) -> Result<String> {
-        let key = format!("{}/{:032x}.parquet", sample_folder(self.first_build), rand::random::<u128>());
+        let key = format!("{}/{:032x}.parquet", sample_folder(self.job), rand::random::<u128>());
         // The store's threads free what they are given, which would never be credited to this task. So they get a copy
         // that is not charged to it.
         budget::suspended(|| self.runtime.block_on(self.store.put_file(&key, Bytes::copy_from_slice(bytes))))?;
@@ -169,10 +205,17 @@ impl Program for SampleBuild {
     }
 
     fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
-        self.table.fetch(chunk.block, &self.columns)
+        match self.locate(chunk.block) {
+            // A job must prefetch all its chunks or none.
+            Some(_) => self.table.is_remote().then(|| std::future::ready(Ok(())).boxed()),
+            None => self.table.fetch(chunk.block, &self.columns),
+        }
     }
 
     fn map(&self, &Chunk { block, .. }: &Chunk) -> Result<MapOutput> {
+        if let Some((merged, block)) = self.locate(block) {
+            return self.copy(merged, block);
+        }
         let mut ranks = self.design.ranks(&self.table, block)?;
         let mut batches = self.table.dictionary_batches(block, &self.columns)?;
         let mut pages = Vec::new();
@@ -191,7 +234,7 @@ impl Program for SampleBuild {
     }
 
     fn combine(&self, pages: &[Page]) -> Result<Page> {
-        in_table_order(Page::interleave(pages)?).map_err(uncopyable)
+        in_table_order(Page::interleave(pages)?.batch()).map_err(uncopyable)
     }
 
     fn reduce(&self, state: Pages<'_>, _: &Coverage) -> Result<Bytes> {
@@ -216,25 +259,25 @@ impl Program for SampleBuild {
         for partition in partitions {
             files.extend(decode::<Vec<SampleFile>>(partition)?);
         }
-        budget::suspended(|| {
-            self.runtime.block_on(self.store.put(&list_key(self.first_build, self.job), encode(&files)))
-        })?;
+        budget::suspended(|| self.runtime.block_on(self.store.put(&list_key(self.job), encode(&files))))?;
         let count = Arc::new(UInt64Array::from_value(files.len() as u64, 1));
         let answer = RecordBatch::try_new(answer_schema(), vec![count]).map_err(uncopyable)?;
         Ok(ProgramAnswer::plain(1, ArrowRows::encode(&answer)?))
     }
 }
 
-/// Orders the rows of blocks that share a hash, as neighbours do in a low level of a huge table. The rows of one block
-/// come from one chunk, and so are in order already.
-fn in_table_order(page: Page) -> Result<Page, ArrowError> {
-    let (hashes, blocks) = (page.hashes(), page.batch().column(1).as_primitive::<UInt32Type>().values());
-    if hashes.iter().zip(blocks).is_sorted() {
-        return Ok(page);
+/// Sorts rows by hash, block and position. Neighbouring blocks share a hash in a low level of a huge table, and the rows
+/// of one block may come from two blocks of a merged segment.
+fn in_table_order(rows: &RecordBatch) -> Result<Page, ArrowError> {
+    let [hashes, blocks] = [0, 1].map(|column| rows.column(column).as_primitive::<UInt32Type>().values());
+    let positions = rows.column(2).as_primitive::<Int64Type>().values();
+    let key = |row: u32| (hashes[row as usize], blocks[row as usize], positions[row as usize]);
+    if (0..rows.num_rows() as u32).is_sorted_by_key(key) {
+        return Ok(Page::new(rows.clone()));
     }
-    let mut rows = Vec::from_iter(0..page.rows() as u32);
-    rows.sort_by_key(|&row| (hashes[row as usize], blocks[row as usize]));
-    take_record_batch(page.batch(), &UInt32Array::from(rows)).map(Page::new)
+    let mut order = Vec::from_iter(0..rows.num_rows() as u32);
+    order.sort_by_key(|&row| key(row));
+    take_record_batch(rows, &UInt32Array::from(order)).map(Page::new)
 }
 
 fn uncopyable(error: ArrowError) -> Failure {
@@ -245,8 +288,8 @@ fn uncopyable(error: ArrowError) -> Failure {
 /// The partitions are then about equally large.
 struct HashLayout {
     levels: Level,
-    /// The blocks that the build reads.
-    blocks: Range<BlockId>,
+    /// The blocks that the build covers, in order.
+    blocks: Vec<BlockId>,
     reducers: u32,
 }
 
@@ -261,11 +304,12 @@ impl HashLayout {
     fn hash(&self, level: Level, block: BlockId, batch_number: u64) -> u32 {
         let HashRange { start, end } = self.range_of(level);
         let count = self.blocks.len() as u64;
-        let first_of = |block: BlockId| start + (end - start) * u64::from(block - self.blocks.start) / count;
-        let first = first_of(block);
+        let place = self.blocks.partition_point(|&other| other < block) as u64;
+        let first_of = |place: u64| start + (end - start) * place / count;
+        let first = first_of(place);
         // One writer must get all the rows of a level and block, so they stay in the partition of their first hash.
         let partition = (((first + 1) * u64::from(self.reducers) - 1) >> u32::BITS) as u32;
-        let limit = first_of(block + 1).min(HashRange::of(partition, self.reducers).end);
+        let limit = first_of(place + 1).min(HashRange::of(partition, self.reducers).end);
         (first + batch_number).min(limit.saturating_sub(1)).max(first) as u32
     }
 }
@@ -277,7 +321,7 @@ mod tests {
     #[test]
     fn hashes_rise_in_the_order_of_the_sample_and_no_partition_divides_a_block() {
         for (levels, blocks, reducers) in [(1, 0..1, 3), (4, 90..97, 5), (3, 0..8, 8), (24, 0..1_000, 200)] {
-            let layout = HashLayout { levels, blocks: blocks.clone(), reducers };
+            let layout = HashLayout { levels, blocks: blocks.clone().collect(), reducers };
             let partition_of = |hash| (0..reducers).find(|&it| u64::from(hash) < HashRange::of(it, reducers).end);
             let mut previous = 0;
             for (level, block) in (0..levels).flat_map(|level| blocks.clone().map(move |block| (level, block))) {
@@ -293,12 +337,13 @@ mod tests {
 
     #[test]
     fn blocks_that_share_a_hash_are_put_in_order() -> Result<(), ArrowError> {
-        let page = |columns: [[u32; 4]; 3]| {
-            let columns = columns.map(|values| ("", Arc::new(UInt32Array::from(values.to_vec())) as ArrayRef));
-            RecordBatch::try_from_iter(columns).map(Page::new)
+        let rows = |[hashes, blocks, positions]: [[u32; 4]; 3]| {
+            let [hashes, blocks] = [hashes, blocks].map(|it| Arc::new(UInt32Array::from(it.to_vec())) as ArrayRef);
+            let positions = Arc::new(Int64Array::from(positions.map(i64::from).to_vec()));
+            RecordBatch::try_from_iter([hashes, blocks, positions].map(|column| ("", column)))
         };
-        let ordered = in_table_order(page([[5, 5, 5, 6], [9, 9, 8, 0], [1, 2, 3, 4]])?)?;
-        assert_eq!(ordered, page([[5, 5, 5, 6], [8, 9, 9, 0], [3, 1, 2, 4]])?);
+        let ordered = in_table_order(&rows([[5, 5, 5, 6], [9, 9, 8, 0], [2, 1, 3, 4]])?)?;
+        assert_eq!(ordered.batch(), &rows([[5, 5, 5, 6], [8, 9, 9, 0], [3, 1, 2, 4]])?);
         Ok(())
     }
 }

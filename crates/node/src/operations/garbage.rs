@@ -12,11 +12,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
-use firstlight_model::{Failure, JobId, PinnedTable, Plan};
+use firstlight_model::{Failure, JobId, Plan};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::blobs;
-use crate::cluster::catalog::{self, Catalog};
+use crate::cluster::catalog::{self, Catalog, SampledTable};
 use crate::cluster::membership::Membership;
 use crate::cluster::records::{EndedJob, JobRecords, PlanRecord, Stored};
 use crate::jobs::{hosting, output};
@@ -101,8 +101,12 @@ impl Pass<'_> {
         let mut stored = records.store().list(catalog::INDEXES).await?;
         stored.extend(records.store().list(hosting::FILES).await?);
         let sample_folders = records.store().list_prefixes(catalog::SAMPLES).await?;
-        let mut sample_pins = Vec::new();
         let mut pinned: HashSet<String> = catalog.indexes_in_use().await?.into_iter().collect();
+        let mut needed_builds = HashSet::new();
+        for SampledTable { sample, .. } in catalog.sampled_tables().await? {
+            pinned.extend(sample.segments().map(|segment| catalog::index_name(segment.index)));
+            needed_builds.extend(sample.segments().map(|segment| segment.build).chain(sample.running_build()));
+        }
 
         let ended = records.ended_jobs().await?;
         let running = records.running_plans().await?;
@@ -119,8 +123,12 @@ impl Pass<'_> {
                 match record.value {
                     PlanRecord::Planned { plan, .. } => {
                         pinned.extend(pins_of(&plan));
-                        sample_pins
-                            .extend(plan.sampled.filter(|it| plan.scan.has_sample() && !sample_pins.contains(it)));
+                        // A job keeps its sample for as long as the job itself is kept, since its receipt names the
+                        // files. A build has no more need of the segments that it has merged.
+                        if !(plan.work.is_upkeep() && ended.contains_key(&job)) {
+                            let segments = plan.sampled.iter().chain(&plan.whole).flat_map(|table| &table.sample);
+                            needed_builds.extend(segments.map(|segment| segment.build));
+                        }
                         // A plan with no hint is from a submit that died between its two writes. A hint gets the job
                         // run, or cleaned up after.
                         let is_lost = !ended.contains_key(&job) && !records.seems_running(job);
@@ -141,20 +149,15 @@ impl Pass<'_> {
                 blobs::delete(records.store(), copy).await?;
             }
         }
-        self.remove_unneeded_samples(sample_folders, sample_pins).await?;
+        self.remove_unneeded_samples(sample_folders, needed_builds).await?;
         self.remove_abandoned_outputs(&ended).await
     }
 
-    /// Deletes those of the samples' `folders` that no catalog entry names, no running build writes to, and none of
-    /// `pins` reads. A job keeps its sample for as long as the job itself is kept, since its receipt names the files.
-    async fn remove_unneeded_samples(&mut self, folders: Vec<String>, pins: Vec<PinnedTable>) -> Result<(), Failure> {
-        let GarbageCollector { records, catalog, .. } = self.collector;
-        let tables = catalog.sampled_tables().await?;
-        let builds = tables.iter().map(|table| table.sample.first_build()).chain(records.hints().into_keys());
-        let mut needed: HashSet<String> = builds.map(|job| job.to_string()).collect();
-        for pin in pins.iter().filter(|pin| tables.iter().all(|table| table.pin.version != pin.version)) {
-            needed.extend(catalog.sample_folder_name(pin).await?);
-        }
+    /// Deletes those of the segments' `folders` that are not of `needed` builds, and that no running job writes to.
+    async fn remove_unneeded_samples(&mut self, folders: Vec<String>, needed: HashSet<JobId>) -> Result<(), Failure> {
+        let records = &self.collector.records;
+        let needed: HashSet<String> =
+            needed.into_iter().chain(records.hints().into_keys()).map(|job| job.to_string()).collect();
         for folder in folders.iter().filter(|folder| !needed.contains(*folder)) {
             let prefix = format!("{}/{folder}", catalog::SAMPLES);
             if self.has_outlived_grace(prefix.clone()) {
@@ -200,6 +203,7 @@ fn is_older(moment: DateTime<Utc>, age: Duration) -> bool {
 /// The blobs that a plan keeps alive. An ended job pins them too, since its columns are worked out from them for
 /// whoever watches it.
 fn pins_of(plan: &Plan) -> impl Iterator<Item = String> {
-    let indexes = plan.sampled.iter().chain(&plan.whole).map(|table| catalog::index_name(table.version));
-    indexes.chain(hosting::files_of(plan))
+    let tables = plan.sampled.iter().chain(&plan.whole);
+    let indexes = tables.flat_map(|table| table.sample.iter().map(|segment| segment.index).chain([table.version]));
+    indexes.map(catalog::index_name).chain(hosting::files_of(plan))
 }

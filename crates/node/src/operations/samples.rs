@@ -1,4 +1,5 @@
-//! Keeps tables' samples as the catalog wants them: starts builds, attaches their files, and cancels unwanted ones.
+//! Keeps tables' samples as the catalog wants them: starts builds, attaches their segments, cancels unwanted ones, and
+//! decides when a stream's sample should catch up with its table.
 //!
 //! This is a reconciliation loop. It remembers nothing that matters, and each step is idempotent and conditional, so it
 //! does no harm if its node dies at any point, or if two nodes act as the first member for a while.
@@ -7,14 +8,15 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use firstlight_model::stream::StreamId;
 use firstlight_model::{Failure, JobId};
 use firstlight_protocol::Ending;
 use firstlight_storage::retry::retry_transient;
 use futures::StreamExt;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::submit::Submitter;
-use crate::cluster::catalog::{BuildStatus, Catalog, SampledTable};
+use crate::cluster::catalog::{BuildInput, BuildStatus, Catalog, SampleChange, SampledTable};
 use crate::cluster::membership::Membership;
 use crate::cluster::records::{Halt, JobRecords};
 use crate::cluster::versions::BUILD;
@@ -28,6 +30,21 @@ const PAUSE_MIN: Duration = Duration::from_millis(50);
 
 const TABLES_AT_ONCE: usize = 16;
 
+/// A build uses the whole cluster, so more at once would only hold more state, and make each of them end later.
+const BUILDS_MAX: usize = 4;
+/// Only this many of those may be large, so that an extension never waits for hours behind first builds.
+const LARGE_BUILDS_MAX: usize = 2;
+const LARGE_BUILD_BYTES: u64 = 1 << 30;
+
+/// How often streams' tables are compared with their samples.
+const STREAM_PERIOD: Duration = Duration::from_secs(5);
+/// A stream's sample is extended when its uncovered rows, times the seconds for which there have been any, reach this.
+/// Every query reads those rows in full, and every extension is a job. At 200,000 records a second there is one about
+/// every 15 s, and a trickle, whose rows cost a query nothing, starts a few a day.
+const BACKLOG_ROW_SECONDS_MAX: f64 = 30e6;
+/// How long after a failed build a stream gets another, unless somebody asks for one.
+const STREAM_RETRY_PAUSE: Duration = Duration::from_secs(10 * 60);
+
 /// Runs on every node. Each reports the damage that it has found, and the first member does the rest.
 pub(crate) struct SampleKeeper {
     pub(crate) catalog: Arc<Catalog>,
@@ -36,23 +53,34 @@ pub(crate) struct SampleKeeper {
     pub(crate) submitter: Arc<Submitter>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum BuildPhase {
+    Queued,
+    Running,
+    Ended,
+}
+
 impl SampleKeeper {
     pub(crate) async fn run(self) {
-        tokio::join!(self.follow_catalog(), self.cancel_periodically());
+        tokio::join!(self.follow_catalog(), self.follow_streams(), self.cancel_periodically());
     }
 
     async fn follow_catalog(&self) {
-        let Ok(mut listings) = retry_transient(|| self.catalog.watch()).await else { return };
-        let mut hints = self.records.hint_changes();
+        let Ok([mut added, mut of_streams]) = retry_transient(|| self.catalog.watch_samples()).await else { return };
+        let (mut hints, mut queued) = (self.records.hint_changes(), HashSet::new());
         loop {
             hints.mark_unchanged();
-            let tables = SampledTable::all_in(&listings.borrow_and_update());
-            let awaits_build = self.membership.is_first_member()
-                && tables.iter().any(|table| table.sample.status == BuildStatus::Building);
-            futures::stream::iter(tables).for_each_concurrent(TABLES_AT_ONCE, |table| self.reconcile(table)).await;
+            let listings = [added.borrow_and_update().clone(), of_streams.borrow_and_update().clone()];
+            let tables = Vec::from_iter(listings.iter().flat_map(|listing| SampledTable::all_in(listing)).flatten());
+            self.report_damage(&tables).await;
+            let builds = tables.into_iter().filter_map(|table| Some((table.sample.running_build()?, table)));
+            let builds = Vec::from_iter(builds.filter(|_| self.membership.is_first_member()));
+            let awaits_build = !builds.is_empty();
+            queued = self.advance_builds(builds, &queued).await;
             sleep(PAUSE_MIN).await;
             tokio::select! {
-                Ok(()) = listings.changed() => {}
+                Ok(()) = added.changed() => {}
+                Ok(()) = of_streams.changed() => {}
                 // A job's hint is deleted when the job ends.
                 Ok(()) = hints.changed(), if awaits_build => {}
                 () = sleep(PERIOD) => {}
@@ -60,59 +88,136 @@ impl SampleKeeper {
         }
     }
 
-    async fn reconcile(&self, table: SampledTable) {
-        let outcome = match table.sample.status {
-            BuildStatus::Building if self.membership.is_first_member() => match self.advance_build(&table).await {
-                Err(Failure::Permanent(why)) => {
-                    tracing::warn!(table = table.pin.name, why, "the table's sample cannot be built");
-                    self.catalog.fail_sample(&table, why).await
-                }
-                outcome => outcome,
-            },
-            BuildStatus::Ready { .. } if self.catalog.has_found_damage(&table) => {
-                self.catalog.rebuild_sample(&table).await
+    async fn report_damage(&self, tables: &[SampledTable]) {
+        let damaged = self.catalog.damaged_segments();
+        for table in tables {
+            if table.sample.segments().any(|id| damaged.contains(&id)) {
+                warn_of(&table.name, self.catalog.change_sample(table, &SampleChange::Damaged).await);
             }
-            _ => Ok(()),
-        };
-        if let Err(failure) = outcome {
-            tracing::warn!(table = table.pin.name, %failure, "cannot see to the table's sample; will try again");
         }
     }
 
-    /// Takes the next step of a build. A permanent failure is the build's.
-    async fn advance_build(&self, table: &SampledTable) -> Result<(), Failure> {
-        let job = table.sample.job;
-        let Some(job_state) = self.records.job_state(job).await? else {
-            if self.records.is_collected(job).await? {
-                return self.catalog.rebuild_sample(table).await;
+    /// Takes the next step of each build, and starts as many as there is room for, smallest first. Returns the builds
+    /// that are still queued, which need not be looked up again until it is their turn.
+    async fn advance_builds(&self, mut builds: Vec<(JobId, SampledTable)>, queued: &HashSet<JobId>) -> HashSet<JobId> {
+        builds.sort_by_key(|(_, table)| table.sample.backlog_bytes);
+        let advance = |(job, table): (JobId, SampledTable)| async move {
+            let outcome = if queued.contains(&job) { Ok(BuildPhase::Queued) } else { self.advance(job, &table).await };
+            (self.phase_after(outcome, job, &table).await, job, table)
+        };
+        let builds: Vec<_> = futures::stream::iter(builds).map(advance).buffered(TABLES_AT_ONCE).collect().await;
+
+        let is_large = |table: &SampledTable| table.sample.backlog_bytes > LARGE_BUILD_BYTES;
+        let mut running = Vec::from_iter(builds.iter().filter(|it| it.0 == BuildPhase::Running).map(|it| &it.2));
+        let mut still_queued = HashSet::new();
+        for (phase, job, table) in &builds {
+            let large_builds = running.iter().filter(|it| is_large(it)).count();
+            let has_room = running.len() < BUILDS_MAX && !(is_large(table) && large_builds >= LARGE_BUILDS_MAX);
+            match phase {
+                BuildPhase::Queued if has_room => {
+                    self.phase_after(self.submit(*job, table).await, *job, table).await;
+                    running.push(table);
+                }
+                BuildPhase::Queued => drop(still_queued.insert(*job)),
+                BuildPhase::Running | BuildPhase::Ended => {}
             }
-            let indexed = self.catalog.table(&table.pin).await?;
-            let plan = sample_build::plan(&table.pin.name, &indexed, &table.sample, &self.membership.members());
-            return self.submitter.submit_planned(job, plan).await;
+        }
+        still_queued
+    }
+
+    /// The phase of a build after one of its steps. A permanent failure of the step is the build's.
+    async fn phase_after(&self, step: Result<BuildPhase, Failure>, job: JobId, table: &SampledTable) -> BuildPhase {
+        match step {
+            Ok(phase) => phase,
+            Err(Failure::Permanent(why)) => {
+                tracing::warn!(table = table.name, why, "the table's sample cannot be built");
+                warn_of(&table.name, self.catalog.change_sample(table, &SampleChange::Failed { job, why }).await);
+                BuildPhase::Ended
+            }
+            Err(failure) => {
+                warn_of::<()>(&table.name, Err(failure));
+                BuildPhase::Running
+            }
+        }
+    }
+
+    async fn advance(&self, job: JobId, table: &SampledTable) -> Result<BuildPhase, Failure> {
+        let Some(job_state) = self.records.job_state(job).await? else {
+            return match self.records.plan(job).await? {
+                // The submit may have died between its writes.
+                Some(plan) => self.submitter.submit_planned(job, plan).await.map(|()| BuildPhase::Running),
+                None if self.records.is_collected(job).await? => self.start_again(job, table).await,
+                None => Ok(BuildPhase::Queued),
+            };
         };
         match job_state.value.ending {
-            None => Ok(()),
-            Some(Ending::Finished) => self.attach(table).await,
+            None => Ok(BuildPhase::Running),
+            Some(Ending::Finished) => self.attach(job, table).await,
             Some(Ending::Stopped) => Err(Failure::Permanent(format!("its job, {job}, was cancelled"))),
             Some(Ending::Failed(why)) => match self.records.plan_and_build(job).await? {
                 // An upgrade fails every running job, which says nothing of the table.
-                Some((planned_by, _)) if planned_by != BUILD => self.catalog.rebuild_sample(table).await,
+                Some((planned_by, _)) if planned_by != BUILD => self.start_again(job, table).await,
+                // Nor does the failure of a build whose input has changed since: it may have met a replaced file.
+                Some((_, plan)) if self.catalog.has_moved_on(table, plan.sampled.as_ref()).await? => {
+                    self.start_again(job, table).await
+                }
                 _ => Err(Failure::Permanent(why)),
             },
         }
     }
 
-    async fn attach(&self, table: &SampledTable) -> Result<(), Failure> {
-        let Some(files) = sample_build::files_of(self.records.store(), &table.sample).await? else {
-            return self.catalog.rebuild_sample(table).await;
+    async fn submit(&self, job: JobId, table: &SampledTable) -> Result<BuildPhase, Failure> {
+        let Some(input) = self.catalog.build_input(table).await? else { return Ok(BuildPhase::Ended) };
+        let plan = sample_build::plan(&table.name, input, table.sample.design.clone(), &self.membership.members());
+        self.submitter.submit_planned(job, plan).await.map(|()| BuildPhase::Running)
+    }
+
+    async fn attach(&self, job: JobId, table: &SampledTable) -> Result<BuildPhase, Failure> {
+        let (plan, files) =
+            tokio::try_join!(self.records.plan(job), sample_build::files_of(self.records.store(), job))?;
+        let Some(((pin, scan), files)) = plan.and_then(|plan| Some((plan.sampled?, plan.scan))).zip(files) else {
+            return self.start_again(job, table).await;
         };
-        match self.catalog.attach_sample(table, files).await {
-            // A file of the sample that was extended may have been lost long ago.
-            Err(Failure::Permanent(_)) if !table.sample.base.builds.is_empty() => {
-                self.catalog.rebuild_sample(table).await
+        let input = match self.catalog.table(&pin).await {
+            Err(Failure::Permanent(_)) => return self.start_again(job, table).await,
+            input => input?,
+        };
+        let input = BuildInput { blocks: sample_build::sources_of(&input, &scan), table: input };
+        self.catalog.attach_segment(table, job, input, files).await.map(|()| BuildPhase::Ended)
+    }
+
+    async fn start_again(&self, job: JobId, table: &SampledTable) -> Result<BuildPhase, Failure> {
+        self.catalog.change_sample(table, &SampleChange::Lost { job }).await.map(|()| BuildPhase::Ended)
+    }
+
+    async fn follow_streams(&self) {
+        let mut behind_since = HashMap::new();
+        loop {
+            sleep(STREAM_PERIOD).await;
+            if self.membership.is_first_member() {
+                warn_of("a stream's", self.extend_streams(&mut behind_since).await);
             }
-            outcome => outcome,
         }
+    }
+
+    /// Asks for a build for each stream that is due one. `behind_since` says since when each has had uncovered rows.
+    async fn extend_streams(&self, behind_since: &mut HashMap<StreamId, Instant>) -> Result<(), Failure> {
+        let streams = self.catalog.streams_to_sample().await?;
+        behind_since.retain(|&id, _| streams.iter().any(|stream| stream.id() == id));
+        for stream in streams {
+            let backlog = self.catalog.stream_backlog(&stream).await;
+            let Some((rows, table)) = warn_of(stream.name(), backlog) else { continue };
+            let waited = behind_since.entry(stream.id()).or_insert_with(Instant::now).elapsed();
+            let is_due = rows as f64 * waited.as_secs_f64() >= BACKLOG_ROW_SECONDS_MAX
+                && (table.sample.status == BuildStatus::Ready || waited >= STREAM_RETRY_PAUSE);
+            if is_due {
+                warn_of(stream.name(), self.catalog.change_sample(&table, &SampleChange::Wanted).await);
+            }
+            if is_due || rows == 0 || table.sample.running_build().is_some() {
+                behind_since.insert(stream.id(), Instant::now());
+            }
+        }
+        Ok(())
     }
 
     async fn cancel_periodically(&self) {
@@ -141,11 +246,19 @@ impl SampleKeeper {
         if !is_build.values().any(|&is_build| is_build) {
             return Ok(());
         }
-        // An entry names its build before the job exists, so a build that this later read lacks is unwanted for good.
-        let wanted: HashSet<JobId> = self.catalog.sampled_tables().await?.iter().map(|it| it.sample.job).collect();
+        // A record names its build before the job exists, so a build that this later read lacks is unwanted for good.
+        let tables = self.catalog.sampled_tables().await?;
+        let wanted: HashSet<JobId> = tables.iter().filter_map(|table| table.sample.running_build()).collect();
         for (&job, _) in is_build.iter().filter(|&(job, &is_build)| is_build && !wanted.contains(job)) {
             self.records.store_halt(Halt::Cancelled(job), "its table was replaced or dropped").await?;
         }
         Ok(())
     }
+}
+
+/// Logs the failure of a step that the next pass will take again.
+fn warn_of<T>(table: &str, outcome: Result<T, Failure>) -> Option<T> {
+    outcome
+        .inspect_err(|failure| tracing::warn!(table, %failure, "cannot see to the table's sample; will try again"))
+        .ok()
 }

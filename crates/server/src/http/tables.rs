@@ -45,6 +45,21 @@ pub(super) async fn show_table(
     catalog.table(&name).await?.map(Json).ok_or_else(|| unknown(&name))
 }
 
+/// Has the sample of a stream's table extended to all the records that are in it now, without waiting for that. An added
+/// table's sample needs no asking, and is left as it is.
+#[utoipa::path(
+    post,
+    path = "/v1/tables/{name}/sample",
+    params(("name" = String, Path)),
+    responses((status = OK, body = TableSummary))
+)]
+pub(super) async fn update_sample(
+    State(catalog): State<CatalogApi>,
+    Path(name): Path<String>,
+) -> Result<Json<TableSummary>, Refused> {
+    catalog.update_sample(&name).await?.map(Json).ok_or_else(|| unknown(&name))
+}
+
 /// Forgets a table and its sample. The table's own files are not touched.
 #[utoipa::path(delete, path = "/v1/tables/{name}", params(("name" = String, Path)), responses((status = NO_CONTENT)))]
 pub(super) async fn drop_table(

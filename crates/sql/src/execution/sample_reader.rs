@@ -84,10 +84,10 @@ impl SampleReader {
     /// The filter would reject the others, but might first fail on one, as a cast does on a value from before a column
     /// was cleaned up. A query that succeeds without the sample must succeed with it.
     fn rows_of_needed_blocks(&self, sample_block: BlockId) -> Option<BooleanArray> {
-        let sources = self.sample.sources(sample_block);
-        sources.iter().any(|&(block, _)| self.is_skipped[block as usize]).then(|| {
+        let sources = || self.sample.sources(sample_block);
+        sources().any(|(block, _)| self.is_skipped[block as usize]).then(|| {
             let mut wanted = BooleanBufferBuilder::new(0);
-            sources.iter().for_each(|&(block, rows)| wanted.append_n(rows as usize, !self.is_skipped[block as usize]));
+            sources().for_each(|(block, rows)| wanted.append_n(rows as usize, !self.is_skipped[block as usize]));
             wanted.finish().into()
         })
     }

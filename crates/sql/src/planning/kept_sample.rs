@@ -21,9 +21,12 @@ impl<'a> NeededSample<'a> {
     /// That happens when a filter picks a stretch of the table that is shorter than the sample's blocks span.
     pub(super) fn of(path: &'a ScanPath, own_weight: u64) -> Option<NeededSample<'a>> {
         let sample = path.table.sample().filter(|sample| !sample.is_damaged() && sample.design().key.is_none())?;
+        if !path.needed_blocks().into_iter().all(|block| path.table.is_covered_by_sample(block)) {
+            return None;
+        }
         let mut levels = vec![Vec::new(); usize::from(sample.design().levels)];
         let mut weight = 0;
-        for block in over_sample(path, sample).needed_blocks() {
+        for block in over_sample(path, sample).needed_blocks().into_iter().filter(|&block| sample.weight(block) > 0) {
             levels[usize::from(sample.level_of(block))].push(path.table.block_count() + block);
             weight += sample.weight(block);
         }

@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, Float64Type};
 use firstlight_compute::Page;
 use firstlight_compute::Request;
 use firstlight_estimator::Role;
-use firstlight_model::{BlockId, PinnedTable, Plan, Scan, StageGraph, Work};
+use firstlight_model::{BlockId, Plan, Scan, StageGraph, Work};
 
 use super::kept_sample::NeededSample;
 use super::sample;
@@ -126,7 +126,7 @@ pub(crate) fn base_plan(
     broadcast: &[ScanPath],
 ) -> Plan {
     let sampled = sampled.map(|path| &path.name);
-    let pin = |name: &String| PinnedTable { name: name.clone(), version: tables[name].version() };
+    let pin = |name: &String| tables[name].pin(name);
     // A table that the optimiser eliminated is pinned too, because every node plans the text again and must resolve it.
     let is_broadcast = |name: &&String| Some(*name) != sampled || broadcast.iter().any(|path| &path.name == *name);
     let options = &request.options;

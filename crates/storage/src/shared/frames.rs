@@ -19,6 +19,13 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::failed;
 
+const DAMAGED: &str = "in the shared store is damaged";
+
+/// Whether a read failed because the object is damaged, so that reading it again would not help.
+pub fn is_damage(failure: &Failure) -> bool {
+    failure.to_string().contains(DAMAGED)
+}
+
 /// Seeds the first header's checksum, so an object in any other layout fails at its first frame.
 const LAYOUT: u64 = u64::from_le_bytes(*b"flframe1");
 /// The length in the header that ends an object.
@@ -124,6 +131,6 @@ impl FrameReader {
     }
 
     fn damaged(&self, how: &str) -> Failure {
-        Failure::Transient(format!("{} in the shared store is damaged: {how}; it must be written again", self.path))
+        Failure::Transient(format!("{} {DAMAGED}: {how}; it must be written again", self.path))
     }
 }

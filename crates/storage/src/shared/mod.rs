@@ -25,7 +25,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use url::Url;
 
-pub use frames::{FrameReader, FrameWriter};
+pub use frames::{FrameReader, FrameWriter, is_damage};
 
 use crate::objects::{Address, found};
 

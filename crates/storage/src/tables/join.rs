@@ -1,5 +1,6 @@
 //! Concatenates indexes, so that a table which grows file by file, as a stream's does, is never indexed again.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use firstlight_model::{Failure, TableVersion};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::build;
-use super::files::Folder;
+use super::files::{FileEntry, Folder};
 use super::index::{Block, Index, Layout};
 use super::inspection::BlockSizes;
 use super::{ColumnStatistics, Format, Table};
@@ -26,17 +27,22 @@ impl Table {
         Table::from_bytes(&thread.install(index)?.encode()?)
     }
 
-    /// Builds one table from the blocks of all `parts`, in order. They must be Parquet, in one folder, with one schema.
+    /// Builds one table from the blocks of all `parts`, in order. They must be Parquet, in one store, with one schema.
     ///
     /// `snapshot` is an encoded description from which the parts can be loaded again. If it is given, it serves as the
     /// table's serialised form, which saves encoding the whole index.
     pub fn join(parts: &[Arc<Table>], snapshot: Option<Bytes>) -> Result<Table, Failure> {
         let first = &parts[0].index;
         let (mut files, mut blocks) = (Vec::new(), Vec::new());
-        for Layout { files: its_files, blocks: its_blocks, .. } in parts.iter().map(|part| &part.index.layout) {
+        let holds_all = |root: &&Path| parts.iter().all(|part| part.index.layout.folder.path.starts_with(root));
+        let root = first.layout.folder.path.ancestors().find(holds_all).unwrap_or(Path::new(""));
+        for Layout { folder, files: its_files, blocks: its_blocks, .. } in parts.iter().map(|part| &part.index.layout) {
             // Renumber each part's files to follow those of the parts before it.
             blocks.extend(its_blocks.iter().map(|block| Block { file: files.len() as u32 + block.file, ..*block }));
-            files.extend_from_slice(its_files);
+            let below_root = folder.path.strip_prefix(root).unwrap_or(&folder.path);
+            let moved =
+                |file: &FileEntry| FileEntry { path: below_root.join(&file.path).display().to_string(), ..*file };
+            files.extend(its_files.iter().map(moved));
         }
         let statistics = first.schema.fields().iter().enumerate().map(|(column, field)| {
             let of_parts = Vec::from_iter(parts.iter().map(|part| part.statistics(column).clone()));
@@ -49,7 +55,7 @@ impl Table {
         let layout = Layout {
             definition: TableDefinition { path, ..TableDefinition::default() },
             format: Format::Parquet,
-            folder: first.layout.folder.clone(),
+            folder: Folder { path: root.to_owned(), ..first.layout.folder },
             files,
             dialects: Default::default(),
             blocks,
@@ -60,7 +66,7 @@ impl Table {
         let row_counts = index.layout.blocks.iter().map(|block| block.weight).collect();
         let version = TableVersion(xxh3_128(&encoded));
         Ok(Table {
-            index,
+            index: Arc::new(index),
             version,
             files_version: version,
             sample: None,

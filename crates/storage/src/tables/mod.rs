@@ -56,7 +56,10 @@ use self::files::Folder;
 use self::index::Index;
 use self::inspection::BlockSizes;
 pub use self::names::Format;
-pub use self::sample::{Ranks, Sample, SampleDesign, SampleFile, SampleWriter, SampledRow, StoreFile, UnsampledRows};
+pub use self::sample::{
+    Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleWriter, SampledRow, Segment, SegmentCoverage,
+    StoreFile, UnsampledRows,
+};
 pub use self::statistics::ColumnStatistics;
 pub(crate) use self::text::JsonColumns;
 pub use self::types::{TIMESTAMP, parse_schema, sql_type_name};
@@ -76,8 +79,9 @@ fn indexing_threads(definition: &TableDefinition) -> Result<rayon::ThreadPool, F
 /// An immutable snapshot of a table's index. It holds no file open.
 ///
 /// Methods that take a block or a column panic if it is out of range.
+#[derive(Clone)]
 pub struct Table {
-    index: Index,
+    index: Arc<Index>,
     encoded: Bytes,
     version: TableVersion,
     /// The version of the index without `sample`.
@@ -108,7 +112,7 @@ impl Table {
 
     /// Like [`Table::index`], but inspects only new and changed files if the definition is the same as before.
     pub fn refresh(&self, definition: &TableDefinition) -> Result<Table, Failure> {
-        let previous = (self.definition() == definition).then_some(&self.index);
+        let previous = (self.definition() == definition).then_some(&*self.index);
         Table::index_after(previous, definition, None, BlockSizes::USUAL)
     }
 
@@ -139,16 +143,13 @@ impl Table {
         Table::from_bytes(&threads.install(index)?.encode()?)
     }
 
-    /// The index, for storing and for sending to other nodes.
+    /// The index, for storing and for sending to other nodes. It does not include the sample.
     pub fn to_bytes(&self) -> Bytes {
         self.encoded.clone()
     }
 
     /// The reverse of [`Table::to_bytes`]. It touches none of the table's files.
     pub fn from_bytes(bytes: &[u8]) -> Result<Table, Failure> {
-        if let Some(table) = Table::from_sampled_bytes(bytes)? {
-            return Ok(table);
-        }
         let index = Index::decode(bytes)?;
         let version = TableVersion(xxh3_128(bytes));
         let row_counts = match index.layout.format {
@@ -156,7 +157,7 @@ impl Table {
             Format::Csv | Format::JsonLines | Format::Lines => UInt64Array::new_null(index.layout.blocks.len()),
         };
         Ok(Table {
-            index,
+            index: Arc::new(index),
             encoded: Bytes::copy_from_slice(bytes),
             version,
             files_version: version,
@@ -176,7 +177,7 @@ impl Table {
         Table { decoded: (self.format() == Format::Parquet).then_some(decoded), ..self }
     }
 
-    /// The digest of [`Table::to_bytes`]. Indexing unchanged files again gives the same version.
+    /// The digest of [`Table::to_bytes`], and of the sample if there is one. Indexing unchanged files again gives the same version.
     pub fn version(&self) -> TableVersion {
         self.version
     }
@@ -239,7 +240,7 @@ impl Table {
 
     /// About how much memory the index takes.
     pub fn memory_bytes(&self) -> u64 {
-        let Index { layout, statistics, .. } = &self.index;
+        let Index { layout, statistics, .. } = &*self.index;
         let files = layout.files.iter().map(|file| size_of_val(file) + file.path.len());
         let columns = statistics.iter().map(|column| 3 * column.min.to_data().get_slice_memory_size().unwrap_or(0));
         (self.encoded.len() + size_of_val(&layout.blocks[..]) + files.chain(columns).sum::<usize>()) as u64

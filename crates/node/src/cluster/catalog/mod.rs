@@ -5,26 +5,31 @@
 //! Invariant: an index is immutable, and is stored before the catalog points at it. So a job that has pinned a version
 //! can always load it, and a node's cached copy never goes stale.
 
+mod sample_record;
 mod samples;
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use firstlight_model::api::{NewTable, TableSummary};
 use firstlight_model::stream::StreamDefinition;
-use firstlight_model::{Failure, PinnedTable, TableVersion};
+use firstlight_model::{Failure, PinnedTable, SegmentId, TableVersion};
 use firstlight_sql::Tables;
 use firstlight_storage::meta::{MetaStore, Put};
 use firstlight_storage::objects::DiskCache;
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::{Stream, StreamTable, Streams, TableSnapshot};
-use firstlight_storage::tables::{DecodedColumns, Table};
+use firstlight_storage::tables::{DecodedColumns, Segment, Table};
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use quick_cache::{Options, OptionsBuilder, Weighter};
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::samples::{BuildStatus, SAMPLES, SampleRecord, SampledTable, sample_folder};
+pub(crate) use self::sample_record::BuildStatus;
+use self::sample_record::SampleRecord;
+pub(crate) use self::samples::{BuildInput, SAMPLES, SampleChange, SampledTable, sample_folder};
 use crate::cluster::blobs;
 use crate::cluster::wire::{decode, encode};
 
@@ -33,6 +38,7 @@ const PREFIX: &str = "tables/";
 pub(crate) const INDEXES: &str = "indexes";
 const REJECTED_SUFFIX: &str = "_rejected";
 const CACHED_INDEXES: usize = 256;
+const CACHED_SEGMENTS: usize = 512;
 const CACHED_INDEX_BYTES: u64 = 512 << 20;
 /// Indexes of at least this many blocks are loaded ahead of their use. A smaller one is decoded in a few milliseconds.
 const PRELOADED_BLOCKS: u64 = 10_000;
@@ -46,17 +52,32 @@ struct CatalogEntry {
 }
 
 impl CatalogEntry {
+    fn pin(&self, name: String) -> PinnedTable {
+        PinnedTable {
+            name,
+            version: self.version,
+            sample: self.sample.iter().flat_map(SampleRecord::serving).collect(),
+        }
+    }
+
     fn into_summary(self) -> TableSummary {
         TableSummary { sample: self.sample.as_ref().map(SampleRecord::summary), ..self.summary }
     }
 }
+
+type IndexKey = (TableVersion, Vec<SegmentId>);
 
 /// Looks tables up, and caches their indexes and data on this node.
 pub(crate) struct Catalog {
     meta: MetaStore,
     store: SharedStore,
     streams: Arc<Streams>,
-    indexes: Cache<TableVersion, Arc<Table>, IndexSize>,
+    /// By the version of a table's files, and the segments of its sample. A table with a sample shares its own index
+    /// with the same table without one.
+    indexes: Cache<IndexKey, Arc<Table>, IndexSize>,
+    segments: Cache<SegmentId, Arc<Segment>>,
+    /// The segments whose indexes this node has found to be lost.
+    lost_segments: Mutex<HashSet<SegmentId>>,
     decoded: Arc<DecodedColumns>,
     /// This node's copies of what it has read from object stores.
     pub(crate) cache: Arc<DiskCache>,
@@ -75,6 +96,8 @@ impl Catalog {
             store,
             streams,
             indexes: Cache::with_options(cache_options(), IndexSize, Default::default(), Default::default()),
+            segments: Cache::new(CACHED_SEGMENTS),
+            lost_segments: Mutex::default(),
             decoded: Arc::new(DecodedColumns::new(decoded_bytes)),
             cache,
         }
@@ -86,7 +109,7 @@ impl Catalog {
     }
 
     /// Indexes a table's files as they are now, in place of any table of that name. Running jobs keep their version.
-    /// The table keeps its sample if neither its files nor the sample's options have changed.
+    /// The table keeps the sample of those files that have not changed, unless the sample's options have.
     pub(crate) async fn add(&self, name: &str, table: NewTable) -> Result<TableSummary, Failure> {
         let (name, NewTable { definition, sampling }) = (normalised_name(name)?, table);
         if sampling.sample_by.is_some() && sampling.sample == Some(firstlight_model::api::SampleShare::Off) {
@@ -143,7 +166,30 @@ impl Catalog {
             return Ok(Some(decode::<CatalogEntry>(&stored.value)?.into_summary()));
         }
         let Some((stream, side)) = self.of_stream(&name).await? else { return Ok(None) };
-        Ok(Some(self.streams.table(&stream.table_snapshot(side).await?).await?.summary(&name)))
+        self.stream_summary(&name, &stream, side).await.map(Some)
+    }
+
+    /// If this is a stream's table, has its sample extended to the records that are in it now. An added table's sample
+    /// needs no asking.
+    pub(crate) async fn want_sample(&self, name: &str) -> Result<(), Failure> {
+        let Some((stream, StreamTable::Records)) = self.of_stream(&normalised_name(name)?).await? else {
+            return Ok(());
+        };
+        self.change_sample(&self.stream_backlog(&stream).await?.1, &SampleChange::Wanted).await
+    }
+
+    async fn stream_summary(&self, name: &str, stream: &Stream, side: StreamTable) -> Result<TableSummary, Failure> {
+        let table = self.stream_table(stream, side).await?;
+        let sample = match side {
+            StreamTable::Records => Some(self.stream_sample_summary(stream, &table).await?),
+            StreamTable::Rejected => None,
+        };
+        Ok(TableSummary { sample, ..table.summary(name) })
+    }
+
+    /// One of a stream's tables as it is now, with no sample.
+    async fn stream_table(&self, stream: &Stream, side: StreamTable) -> Result<Table, Failure> {
+        self.streams.table(&stream.table_snapshot(side).await?).await
     }
 
     /// Creates a stream, which is also the tables `NAME` and `NAME_rejected`.
@@ -159,7 +205,7 @@ impl Catalog {
 
     /// Which of a stream's files and chunks a version is made of. `None` if it is not a version of a stream's table.
     pub(crate) async fn table_snapshot(&self, version: TableVersion) -> Result<Option<TableSnapshot>, Failure> {
-        let bytes = match self.indexes.get(&version) {
+        let bytes = match self.indexes.get(&(version, Vec::new())) {
             Some(table) => Some(table.to_bytes()),
             None => blobs::get(&self.store, &index_name(version)).await?,
         };
@@ -187,8 +233,7 @@ impl Catalog {
         let mut summaries = summaries.collect::<Result<Vec<_>, Failure>>()?;
         for stream in self.streams.list().await? {
             for (side, suffix) in [(StreamTable::Records, ""), (StreamTable::Rejected, REJECTED_SUFFIX)] {
-                let table = self.streams.table(&stream.table_snapshot(side).await?).await?;
-                summaries.push(table.summary(&format!("{}{suffix}", stream.name())));
+                summaries.push(self.stream_summary(&format!("{}{suffix}", stream.name()), &stream, side).await?);
             }
         }
         Ok(summaries)
@@ -196,14 +241,13 @@ impl Catalog {
 
     /// Loads each large index as soon as its table is added, so that no query waits for that.
     pub(crate) async fn preload(&self) {
-        let Ok(mut listings) = retry_transient(|| self.watch()).await else { return };
+        let Ok(mut listings) = retry_transient(|| self.meta.watch(PREFIX)).await else { return };
         let mut seen = Vec::new();
         loop {
             let listing = listings.borrow_and_update().clone();
             let entries = listing.values().filter_map(|entry| decode::<CatalogEntry>(&entry.value).ok());
             let large = entries.filter(|entry| entry.summary.blocks >= PRELOADED_BLOCKS);
-            let pins =
-                Vec::from_iter(large.map(|entry| PinnedTable { name: entry.summary.name, version: entry.version }));
+            let pins = Vec::from_iter(large.map(|entry| entry.pin(entry.summary.name.clone())));
             for pin in pins.iter().filter(|pin| !seen.contains(*pin)) {
                 if let Err(failure) = self.pinned(vec![pin.clone()]).await {
                     tracing::warn!(table = pin.name, %failure, "cannot load an index ahead of its use");
@@ -224,15 +268,19 @@ impl Catalog {
 
     /// The latest versions of those of `names` that exist.
     pub(crate) async fn latest(&self, names: Vec<String>) -> Result<Tables, Failure> {
-        let pin = async |name: String| {
-            let Some(entry) = self.meta.get(&format!("{PREFIX}{}", name.to_lowercase())).await? else {
-                let version = self.snapshot(&name.to_lowercase()).await?;
-                return Ok(version.map(|version| PinnedTable { name, version }));
+        let load = async |name: String| {
+            let pin = match self.meta.get(&format!("{PREFIX}{}", name.to_lowercase())).await? {
+                Some(entry) => Some(decode::<CatalogEntry>(&entry.value)?.pin(name)),
+                None => self.snapshot(name).await?,
             };
-            decode(&entry.value).map(|CatalogEntry { version, .. }| Some(PinnedTable { name, version }))
+            let Some(pin) = pin else { return Ok(None) };
+            // A sample that cannot be loaded costs a new job only time.
+            let files = self.files_of(&pin.name, pin.version).await?;
+            let table = self.table(&pin).await.unwrap_or(files);
+            Ok::<_, Failure>(Some((pin.name, table)))
         };
-        let pins = try_join_all(names.into_iter().filter(|name| is_plain(name)).map(pin)).await?;
-        self.pinned(pins.into_iter().flatten().collect()).await
+        let tables = try_join_all(names.into_iter().filter(|name| is_plain(name)).map(load)).await?;
+        Ok(tables.into_iter().flatten().collect())
     }
 
     /// Exactly these versions of tables, from the cache or else from the shared store.
@@ -247,7 +295,20 @@ impl Catalog {
 
     /// Exactly this version of a table.
     pub(crate) async fn table(&self, pin: &PinnedTable) -> Result<Arc<Table>, Failure> {
-        self.indexes.get_or_insert_async(&pin.version, self.load_index(pin)).await
+        if pin.sample.is_empty() {
+            return self.files_of(&pin.name, pin.version).await;
+        }
+        let load = async {
+            let segments = try_join_all(pin.sample.iter().map(|&id| self.segment(id)));
+            let (files, segments) = tokio::try_join!(self.files_of(&pin.name, pin.version), segments)?;
+            Ok(self.attach_caches(run_blocking(move || files.with_sample(segments)).await?))
+        };
+        self.indexes.get_or_insert_async(&(pin.version, pin.sample.clone()), load).await
+    }
+
+    /// This version of a table's files, with no sample.
+    async fn files_of(&self, name: &str, version: TableVersion) -> Result<Arc<Table>, Failure> {
+        self.indexes.get_or_insert_async(&(version, Vec::new()), self.load_index(name, version)).await
     }
 
     /// Fails if a file of any of these tables has changed or gone since it was indexed.
@@ -264,20 +325,21 @@ impl Catalog {
     }
 
     /// Stores a version of a stream's table as it is now. `None` if there is no such stream.
-    async fn snapshot(&self, table: &str) -> Result<Option<TableVersion>, Failure> {
-        let Some((stream, side)) = self.of_stream(table).await? else { return Ok(None) };
-        Ok(Some(self.store_index(self.streams.table(&stream.table_snapshot(side).await?).await?).await?.version()))
+    async fn snapshot(&self, name: String) -> Result<Option<PinnedTable>, Failure> {
+        let Some((stream, side)) = self.of_stream(&name.to_lowercase()).await? else { return Ok(None) };
+        let (table, sample) = tokio::try_join!(self.stream_table(&stream, side), self.stream_sample(stream.id()))?;
+        let sample = sample.filter(|_| side == StreamTable::Records).map(|it| it.serving()).unwrap_or_default();
+        Ok(Some(PinnedTable { name, version: self.store_index(table).await?.version(), sample }))
     }
 
     /// Stores a table's index, so that any node can load this version, and caches it here.
     async fn store_index(&self, table: Table) -> Result<Arc<Table>, Failure> {
         blobs::put(&self.store, &index_name(table.version()), table.to_bytes()).await?;
-        // A copy that is cached already is kept, since it knows whether jobs have found its sample damaged.
-        self.indexes.get_or_insert_async(&table.version(), async { Ok(self.attach_caches(table)) }).await
+        self.indexes.get_or_insert_async(&(table.version(), Vec::new()), async { Ok(self.attach_caches(table)) }).await
     }
 
-    async fn load_index(&self, PinnedTable { name, version }: &PinnedTable) -> Result<Arc<Table>, Failure> {
-        let bytes = blobs::get(&self.store, &index_name(*version)).await?.ok_or_else(|| {
+    async fn load_index(&self, name: &str, version: TableVersion) -> Result<Arc<Table>, Failure> {
+        let bytes = blobs::get(&self.store, &index_name(version)).await?.ok_or_else(|| {
             Failure::Permanent(format!(
                 "the index of table {name} is gone from the store; run `firstlight table add` again"
             ))
@@ -317,9 +379,9 @@ fn cache_options() -> Options {
 #[derive(Clone)]
 struct IndexSize;
 
-impl Weighter<TableVersion, Arc<Table>> for IndexSize {
+impl Weighter<IndexKey, Arc<Table>> for IndexSize {
     /// The weight is capped, so that even a huge index is cached: loading it for every job would cost more.
-    fn weight(&self, _: &TableVersion, table: &Arc<Table>) -> u64 {
+    fn weight(&self, _: &IndexKey, table: &Arc<Table>) -> u64 {
         table.memory_bytes().clamp(CACHED_INDEX_BYTES / CACHED_INDEXES as u64, CACHED_INDEX_BYTES / 3)
     }
 }

@@ -1,251 +1,356 @@
-//! What the catalog records of each table's kept sample, and the steps by which that changes.
+//! Stores each table's [`SampleRecord`], and takes the steps by which it changes.
 //!
-//! Invariant: every build has a random job id, which is in its table's entry before the job exists, and is never in an
-//! entry again once it has left. Each step is conditional on that id. So a build is attached only to the files that it
-//! read, whoever else adds, drops or attaches meanwhile, and a folder that no entry names is never wanted again.
+//! An added table's record is part of its entry, so that the two change together. A stream's table has no entry, and its
+//! record has a key of its own.
+//!
+//! Invariant: a segment is stored before a record names it, and once no record names it, none does again. Segments name
+//! their sources by identity, so a build may be attached to a later version of its table than the one that it read.
 
-use firstlight_model::api::{SampleOptions, SampleShare, SampleState, SampleSummary};
-use firstlight_model::{BlockId, Failure, JobId, PinnedTable, SampleKey, TableVersion};
-use firstlight_storage::meta::{Listing, Put, Snapshot};
-use firstlight_storage::tables::{SampleDesign, SampleFile, Table};
-use serde::{Deserialize, Serialize};
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use firstlight_model::api::{SampleOptions, SampleSummary};
+use firstlight_model::stream::StreamId;
+use firstlight_model::{BlockId, Failure, JobId, PinnedTable, SampleKey, SegmentId};
+use firstlight_storage::meta::{Listing, Put, Snapshot, Version};
+use firstlight_storage::shared::is_damage;
+use firstlight_storage::streams::{Stream, StreamTable};
+use firstlight_storage::tables::{SampleCoverage, SampleFile, Segment, Table};
+use futures::future::join_all;
 use tokio::sync::watch;
 
+use super::sample_record::{BuildStatus, SampleRecord};
 use super::{Catalog, CatalogEntry, PREFIX, index_name, run_blocking};
 use crate::cluster::blobs;
 use crate::cluster::wire::{decode, encode};
 
-/// Where samples are in the shared store, each in a folder that is named after its first build.
+/// Where samples' files are in the shared store. Each segment has a folder, which is named after its build.
 pub(crate) const SAMPLES: &str = "samples";
 
-/// Each extension adds small files to every level, so a sample that has had this many is built again.
-const EXTENSIONS_MAX: usize = 32;
+/// Where the records of streams' samples are in the metadata store, by the stream's id.
+const STREAM_PREFIX: &str = "stream-samples/";
 
-/// The folder of a sample's files.
-pub(crate) fn sample_folder(first_build: JobId) -> String {
-    format!("{SAMPLES}/{first_build}")
+/// The folder of the files that a build writes.
+pub(crate) fn sample_folder(build: JobId) -> String {
+    format!("{SAMPLES}/{build}")
 }
 
-/// The sample that a table has, or is to have.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct SampleRecord {
-    /// The job that builds it.
-    pub(crate) job: JobId,
-    pub(crate) design: SampleDesign,
-    pub(crate) base: SampleBase,
-    pub(crate) status: BuildStatus,
-}
-
-/// What a build takes over from the sample that the table had before it grew. It is empty for a build from scratch.
-#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct SampleBase {
-    /// The earlier builds, in order.
-    pub(crate) builds: Vec<JobId>,
-    /// How many of the table's first blocks they have sampled.
-    pub(crate) blocks: BlockId,
-}
-
-/// How far a build has got.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) enum BuildStatus {
-    /// The job may not have been submitted yet, or may have ended just now.
-    Building,
-    /// The entry's version has the sample. If no row was drawn it has none, and the table is too small to need one.
-    Ready { rows: u64, bytes: u64 },
-    /// The build failed for this reason. Adding the table again starts another.
-    Failed(String),
-}
-
-/// A table that wants a sample, as its entry was at one moment.
+/// A table that wants a sample, as its record was at one moment.
+#[derive(Clone)]
 pub(crate) struct SampledTable {
-    pub(crate) pin: PinnedTable,
+    pub(crate) name: String,
+    /// The stream whose table it is, if it is not an added one.
+    pub(crate) stream: Option<StreamId>,
     pub(crate) sample: SampleRecord,
 }
 
-impl SampleRecord {
-    /// The record of a new build for `table`, unless `options` ask for no sample.
-    fn wanted(
-        table: &Table,
-        options: &SampleOptions,
-        key: Option<SampleKey>,
-        former_seed: Option<u64>,
-    ) -> Option<SampleRecord> {
-        let one_in = match options.sample {
-            Some(SampleShare::Off) => return None,
-            Some(SampleShare::OneIn(one_in)) => Some(one_in),
-            None => None,
-        };
-        // A drawn seed has 32 bits, so that clients that read numbers as doubles can repeat it.
-        let seed = options.sample_seed.or(former_seed).unwrap_or_else(|| rand::random::<u32>().into());
-        Some(SampleRecord::new(table, SampleDesign { key, ..SampleDesign::for_table(table, seed, one_in) }))
-    }
-
-    fn new(table: &Table, design: SampleDesign) -> SampleRecord {
-        let status = if table.block_count() == 0 { BuildStatus::EMPTY } else { BuildStatus::Building };
-        SampleRecord { job: JobId(rand::random()), design, base: SampleBase::default(), status }
-    }
-
-    /// The build in whose folder all of the sample's files are.
-    pub(crate) fn first_build(&self) -> JobId {
-        self.base.builds.first().copied().unwrap_or(self.job)
-    }
-
-    /// What a build for `table` can take over from this sample of `former`, if the two have the same design.
-    fn base_for(&self, table: &Table, former: &Table) -> SampleBase {
-        let has_grown = table.extends(former) && table.block_count() > former.block_count();
-        match self.status {
-            BuildStatus::Ready { .. } if has_grown && self.base.builds.len() < EXTENSIONS_MAX => {
-                SampleBase { builds: [&self.base.builds[..], &[self.job]].concat(), blocks: former.block_count() }
-            }
-            BuildStatus::Building if has_grown => self.base.clone(),
-            _ => SampleBase::default(),
-        }
-    }
-
-    /// What clients are told. Only the job knows how far a build has got.
-    pub(super) fn summary(&self) -> SampleSummary {
-        let (state, size, error) = match &self.status {
-            BuildStatus::Building => (SampleState::Building, None, None),
-            &BuildStatus::Ready { rows, bytes } => (SampleState::Ready, Some((rows, bytes)), None),
-            BuildStatus::Failed(why) => (SampleState::Failed, None, Some(why.clone())),
-        };
-        SampleSummary {
-            state,
-            one_in: self.design.one_in,
-            seed: self.design.seed,
-            sample_by: self.design.key.as_ref().map(|key| key.name.clone()),
-            job: self.job.to_string(),
-            progress: None,
-            rows: size.map(|(rows, _)| rows),
-            bytes: size.map(|(_, bytes)| bytes),
-            error,
-        }
-    }
+/// A step in the life of a sample. One that names a job has no effect unless that is still the running build.
+pub(crate) enum SampleChange {
+    /// The job has made `segment` from `input`, whose sample is the segments that it merged.
+    Built { job: JobId, input: Arc<Table>, segment: Arc<Segment> },
+    /// The job has failed for this reason.
+    Failed { job: JobId, why: String },
+    /// What the job did is lost, through no fault of the table.
+    Lost { job: JobId },
+    /// This node has found some of the segments lost or damaged.
+    Damaged,
+    /// A stream's sample should cover the table as it is now.
+    Wanted,
 }
 
-impl BuildStatus {
-    const EMPTY: BuildStatus = BuildStatus::Ready { rows: 0, bytes: 0 };
+/// What a build reads.
+pub(crate) struct BuildInput {
+    /// The table, with the segments that are to be merged as its sample.
+    pub(crate) table: Arc<Table>,
+    /// The blocks of the table itself that are to be sampled, in order.
+    pub(crate) blocks: Vec<BlockId>,
 }
 
 impl SampledTable {
-    /// The tables in a listing of the catalog that want a sample.
-    pub(crate) fn all_in(listing: &Listing) -> Vec<SampledTable> {
-        listing.values().filter_map(|entry| SampledTable::of(decode(&entry.value).ok()?)).collect()
+    /// The tables that want a sample, in a listing of the added tables or of the streams' samples.
+    pub(crate) fn all_in(listing: &Listing) -> impl Iterator<Item = Result<SampledTable, Failure>> {
+        listing.iter().filter_map(|(key, entry)| {
+            if key.starts_with(STREAM_PREFIX) {
+                let of_stream = |(name, stream, sample)| SampledTable { name, stream: Some(stream), sample };
+                return Some(decode(&entry.value).map(of_stream));
+            }
+            let of_entry = |entry: CatalogEntry| {
+                Some(SampledTable { name: entry.summary.name, stream: None, sample: entry.sample? })
+            };
+            decode(&entry.value).map(of_entry).transpose()
+        })
     }
 
-    fn of(CatalogEntry { version, summary, sample }: CatalogEntry) -> Option<SampledTable> {
-        Some(SampledTable { pin: PinnedTable { name: summary.name, version }, sample: sample? })
+    fn key(&self) -> String {
+        self.stream.map_or_else(|| format!("{PREFIX}{}", self.name), stream_key)
     }
 }
 
 impl Catalog {
-    /// Follows the catalog's entries, for [`SampledTable::all_in`].
-    pub(crate) async fn watch(&self) -> Result<watch::Receiver<Snapshot>, Failure> {
-        self.meta.watch(PREFIX).await
+    /// Follows the added tables and the streams' samples, for [`SampledTable::all_in`].
+    pub(crate) async fn watch_samples(&self) -> Result<[watch::Receiver<Snapshot>; 2], Failure> {
+        Ok([self.meta.watch(PREFIX).await?, self.meta.watch(STREAM_PREFIX).await?])
     }
 
     /// The tables that want a sample, read from the store itself. An entry that cannot be read is an error.
     pub(crate) async fn sampled_tables(&self) -> Result<Vec<SampledTable>, Failure> {
-        let listing = self.meta.list(PREFIX).await?;
-        listing.values().filter_map(|entry| decode(&entry.value).map(SampledTable::of).transpose()).collect()
+        let (added, of_streams) = tokio::try_join!(self.meta.list(PREFIX), self.meta.list(STREAM_PREFIX))?;
+        SampledTable::all_in(&added).chain(SampledTable::all_in(&of_streams)).collect()
     }
 
-    /// The entry for a table that has just been indexed, in place of `former`, whose sample is kept or extended if it can be.
+    /// The entry for a table that has just been indexed, in place of `former`, whose sample is kept as far as it fits.
     pub(super) async fn entry_for(
         &self,
         name: &str,
-        table: &Table,
+        table: &Arc<Table>,
         options: &SampleOptions,
         key: Option<SampleKey>,
         former: Option<CatalogEntry>,
     ) -> Result<CatalogEntry, Failure> {
-        let former = former.and_then(SampledTable::of);
-        let sample = SampleRecord::wanted(table, options, key, former.as_ref().map(|former| former.sample.design.seed));
-        let mut entry = CatalogEntry { version: table.version(), summary: table.summary(name), sample };
-        let (Some(sample), Some(former)) = (&mut entry.sample, former) else { return Ok(entry) };
-        if sample.design != former.sample.design || matches!(former.sample.status, BuildStatus::Failed(_)) {
-            return Ok(entry);
-        }
-        let Ok(former_table) = self.table(&former.pin).await else { return Ok(entry) };
-        if former_table.files_version() != table.version() {
-            sample.base = former.sample.base_for(table, &former_table);
-            return Ok(entry);
-        }
-        // Adding a table again is the remedy for a lost index, so the one that has the sample is stored again too.
-        if former_table.sample().is_some() {
-            blobs::put(&self.store, &index_name(former.pin.version), former_table.to_bytes()).await?;
-        }
-        Ok(CatalogEntry { version: former.pin.version, sample: Some(former.sample), ..entry })
-    }
-
-    /// The name, below [`SAMPLES`], of the folder of this version's sample. `None` if it has none, or its index is lost.
-    pub(crate) async fn sample_folder_name(&self, pin: &PinnedTable) -> Result<Option<String>, Failure> {
-        let table = match self.table(pin).await {
-            Err(Failure::Permanent(_)) => return Ok(None),
-            table => table?,
+        let continues = match former.as_ref().filter(|former| former.sample.is_some()) {
+            Some(former) => self.files_of(name, former.version).await.is_ok_and(|former| table.continues(&former)),
+            None => false,
         };
-        let file = table.sample().and_then(|sample| sample.locations().pop());
-        Ok(file.and_then(|file| file.rsplit('/').nth(1).map(str::to_owned)))
-    }
-
-    /// Whether this node has found a block of the table's sample lost or damaged.
-    pub(crate) fn has_found_damage(&self, table: &SampledTable) -> bool {
-        self.indexes.peek(&table.pin.version).is_some_and(|it| it.sample().is_some_and(|sample| sample.is_damaged()))
-    }
-
-    /// Points the table's entry at a new version, whose sample is in `files`.
-    pub(crate) async fn attach_sample(&self, table: &SampledTable, files: Vec<SampleFile>) -> Result<(), Failure> {
-        if files.is_empty() {
-            return self.set_status(table, table.pin.version, BuildStatus::EMPTY).await;
-        }
-        let (bare, design) = (self.table(&table.pin).await?, table.sample.design.clone());
-        let sampled = self.store_index(run_blocking(move || bare.with_sample(design, &files)).await?).await?;
-        let size = sampled.sample().map(|sample| (sample.files().total_weight(), sample.files().summary("").bytes));
-        let (rows, bytes) = size.unwrap_or_default();
-        self.set_status(table, sampled.version(), BuildStatus::Ready { rows, bytes }).await
-    }
-
-    /// Records why the table's sample could not be built.
-    pub(crate) async fn fail_sample(&self, table: &SampledTable, why: String) -> Result<(), Failure> {
-        self.set_status(table, table.pin.version, BuildStatus::Failed(why)).await
-    }
-
-    /// Detaches the table's sample, if it has one, and asks for a new build of the same rows.
-    pub(crate) async fn rebuild_sample(&self, table: &SampledTable) -> Result<(), Failure> {
-        let current = self.table(&table.pin).await?;
-        // The index without the sample may have been collected since the sample was attached.
-        let bare = self.store_index(run_blocking(move || current.without_sample()).await?).await?;
-        self.replace_sample(table, bare.version(), SampleRecord::new(&bare, table.sample.design.clone())).await
-    }
-
-    async fn set_status(
-        &self,
-        table: &SampledTable,
-        version: TableVersion,
-        status: BuildStatus,
-    ) -> Result<(), Failure> {
-        self.replace_sample(table, version, SampleRecord { status, ..table.sample.clone() }).await
-    }
-
-    /// Changes the table's entry, unless its record is no longer the one in `table`: another node has then done the
-    /// same, or the table has been replaced or dropped.
-    async fn replace_sample(
-        &self,
-        table: &SampledTable,
-        version: TableVersion,
-        sample: SampleRecord,
-    ) -> Result<(), Failure> {
-        let key = format!("{PREFIX}{}", table.pin.name);
-        while let Some(stored) = self.meta.get(&key).await? {
-            let entry: CatalogEntry = decode(&stored.value)?;
-            if entry.sample.as_ref() != Some(&table.sample) {
-                break;
-            }
-            let entry = CatalogEntry { version, sample: Some(sample.clone()), ..entry };
-            if self.meta.put_if(&key, Some(stored.version), encode(&entry)).await? != Put::Conflict {
-                break;
+        let mut sample = SampleRecord::wanted(table, options, key, former.and_then(|former| former.sample), continues);
+        if let Some(sample) = &mut sample {
+            // Adding a table again is the remedy for a lost index, which this node's cache would hide.
+            sample.segments().for_each(|id| drop(self.segments.remove(&id)));
+            let segments = self.sound_segments(sample).await?;
+            if sample.fit(table, &segments)? && sample.running_build().is_none() {
+                sample.begin_build();
             }
         }
-        Ok(())
+        Ok(CatalogEntry { version: table.version(), summary: table.summary(name), sample })
     }
+
+    /// The record of a stream's sample. It has none until its first build is wanted.
+    pub(super) async fn stream_sample(&self, stream: StreamId) -> Result<Option<SampleRecord>, Failure> {
+        Ok(self.stored_stream_sample(stream).await?.map(|(_, sample)| sample))
+    }
+
+    /// What clients are told of the sample of a stream's `table`.
+    pub(super) async fn stream_sample_summary(&self, stream: &Stream, table: &Table) -> Result<SampleSummary, Failure> {
+        Ok(self.stream_sample(stream.id()).await?.unwrap_or_else(|| first_record(stream.id(), table)).summary())
+    }
+
+    /// How many rows of a stream's table its sample does not cover, and that sample.
+    pub(crate) async fn stream_backlog(&self, stream: &Stream) -> Result<(u64, SampledTable), Failure> {
+        let table = self.stream_table(stream, StreamTable::Records).await?;
+        let sample = self.stream_sample(stream.id()).await?.unwrap_or_else(|| first_record(stream.id(), &table));
+        let coverage = SampleCoverage::of(&table, &self.sound_segments(&sample).await?)?;
+        let rows = coverage.uncovered().map(|block| table.weight(block)).sum();
+        Ok((rows, SampledTable { name: stream.name().to_owned(), stream: Some(stream.id()), sample }))
+    }
+
+    /// The streams, after deleting the records of those that have been dropped.
+    pub(crate) async fn streams_to_sample(&self) -> Result<Vec<Arc<Stream>>, Failure> {
+        // A stream exists before its record does, and its id is never used again.
+        let records = self.meta.list(STREAM_PREFIX).await?;
+        let streams = self.streams.list().await?;
+        for (key, stored) in records.iter().filter(|(key, _)| streams.iter().all(|it| stream_key(it.id()) != **key)) {
+            self.meta.delete_if(key, stored.version).await?;
+        }
+        Ok(streams)
+    }
+
+    /// What the running build of `table` is to read, if it starts now. `None` if it is no longer wanted.
+    pub(crate) async fn build_input(&self, table: &SampledTable) -> Result<Option<BuildInput>, Failure> {
+        let Some((sample, entry)) = self.if_still_building(table).await? else { return Ok(None) };
+        let files = self.current_files(table, entry.as_ref()).await?;
+        // A job can pin a stream's table only once that version is stored.
+        let files = if entry.is_some() { files } else { self.store_index(Arc::unwrap_or_clone(files)).await? };
+        let mut segments = self.sound_segments(&sample).await?;
+        segments.retain(|segment| *segment.design() == sample.design);
+        let coverage = SampleCoverage::of(&files, &segments)?;
+        let blocks = Vec::from_iter(coverage.uncovered());
+        let merged = coverage.to_merge(blocks.iter().map(|&block| files.weight(block)).sum());
+        let merged = merged.into_iter().filter(|&place| coverage.segments[place].weight > 0);
+        let pin = PinnedTable { sample: merged.map(|place| segments[place].id()).collect(), ..files.pin(&table.name) };
+        Ok(Some(BuildInput { table: self.table(&pin).await?, blocks }))
+    }
+
+    /// Indexes and stores the segment that `job` has written in `files`, of these `blocks` of `input`, and attaches it.
+    pub(crate) async fn attach_segment(
+        &self,
+        table: &SampledTable,
+        job: JobId,
+        BuildInput { table: input, blocks }: BuildInput,
+        files: Vec<SampleFile>,
+    ) -> Result<(), Failure> {
+        // A watch lags behind this node's own writes, and indexing a large segment twice would take long.
+        if self.if_still_building(table).await?.is_none() {
+            return Ok(());
+        }
+        let (source, design) = (input.clone(), table.sample.design.clone());
+        let (segment, bytes) = run_blocking(move || Segment::index(job, &source, design, &blocks, files)).await?;
+        blobs::put(&self.store, &index_name(segment.id().index), bytes).await?;
+        let segment = self.segments.get_or_insert_with(&segment.id(), || Ok::<_, Failure>(Arc::new(segment)))?;
+        self.change_sample(table, &SampleChange::Built { job, input, segment }).await
+    }
+
+    /// Whether an added table has another version now than the `input` of a build, or has lost a segment of it.
+    pub(crate) async fn has_moved_on(
+        &self,
+        table: &SampledTable,
+        input: Option<&PinnedTable>,
+    ) -> Result<bool, Failure> {
+        let (Some((_, sample, entry)), Some(input)) = (self.stored_sample(table).await?, input) else {
+            return Ok(true);
+        };
+        let has_lost_one = input.sample.iter().any(|&merged| sample.segments().all(|id| id != merged));
+        Ok(has_lost_one || entry.is_some_and(|entry| entry.version != input.version))
+    }
+
+    /// Applies a change to the table's record as it is now, unless the table has been dropped or wants no sample.
+    pub(crate) async fn change_sample(&self, table: &SampledTable, change: &SampleChange) -> Result<(), Failure> {
+        loop {
+            let (version, sample, entry) = match self.stored_sample(table).await? {
+                Some((version, sample, entry)) => (Some(version), sample, entry),
+                None if table.stream.is_some() && matches!(change, SampleChange::Wanted) => {
+                    (None, table.sample.clone(), None)
+                }
+                None => return Ok(()),
+            };
+            let changed = self.changed(table, sample.clone(), entry.as_ref(), change).await?;
+            if changed == sample {
+                return Ok(());
+            }
+            let value = match (entry, table.stream) {
+                (Some(entry), _) => encode(&CatalogEntry { sample: Some(changed), ..entry }),
+                (None, Some(stream)) => encode(&(&table.name, stream, changed)),
+                (None, None) => return Ok(()),
+            };
+            if self.meta.put_if(&table.key(), version, value).await? != Put::Conflict {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn changed(
+        &self,
+        table: &SampledTable,
+        mut sample: SampleRecord,
+        entry: Option<&CatalogEntry>,
+        change: &SampleChange,
+    ) -> Result<SampleRecord, Failure> {
+        use SampleChange::*;
+        match change {
+            Built { job, .. } | Failed { job, .. } | Lost { job } if sample.running_build() != Some(*job) => {}
+            Failed { why, .. } => sample.status = BuildStatus::Failed(why.clone()),
+            Lost { .. } => sample.begin_build(),
+            Wanted if sample.running_build().is_some() => sample.status = BuildStatus::Building { needs_another: true },
+            Wanted => {
+                let (files, segments) = (self.current_files(table, entry).await?, self.sound_segments(&sample).await?);
+                sample.redesign_if_outgrown(&files);
+                sample.status = BuildStatus::Ready;
+                if sample.fit(&files, &segments)? {
+                    sample.begin_build();
+                }
+            }
+            Damaged => {
+                let (files, segments) = (self.current_files(table, entry).await?, self.sound_segments(&sample).await?);
+                if sample.fit(&files, &segments)? && sample.status == BuildStatus::Ready {
+                    sample.begin_build();
+                }
+            }
+            Built { input, segment, .. } => {
+                let (files, merged) = (self.current_files(table, entry).await?, input.pin(&table.name).sample);
+                let mut segments = self.sound_segments(&sample).await?;
+                segments.retain(|it| it.design() == segment.design() && !merged.contains(&it.id()));
+                segments.push(segment.clone());
+                // A live stream is always ahead of its sample, so builds do not follow one another unasked. But files
+                // that were only compacted meanwhile hold records that this build was meant to cover.
+                let may_follow = table.stream.is_none()
+                    || sample.status == BuildStatus::Building { needs_another: true }
+                    || files.total_weight() == input.total_weight();
+                sample.status = BuildStatus::Ready;
+                if sample.fit(&files, &segments)? && may_follow {
+                    sample.begin_build();
+                }
+            }
+        }
+        Ok(sample)
+    }
+
+    /// The segments that this node has found lost or damaged.
+    pub(crate) fn damaged_segments(&self) -> HashSet<SegmentId> {
+        let mut damaged = self.lost_segments.lock().clone();
+        for (_, table) in self.indexes.iter() {
+            damaged.extend(table.sample().into_iter().flat_map(|sample| sample.damaged_segments()));
+        }
+        damaged
+    }
+
+    /// One segment's index. A permanent failure means that it is lost.
+    pub(super) async fn segment(&self, id: SegmentId) -> Result<Arc<Segment>, Failure> {
+        let load = async {
+            let lost = || Failure::Permanent("the index of a table's sample is lost; run the job again".to_owned());
+            let bytes = blobs::get(&self.store, &index_name(id.index)).await;
+            let bytes =
+                bytes.map_err(|failure| if is_damage(&failure) { lost() } else { failure })?.ok_or_else(lost)?;
+            run_blocking(move || Segment::from_bytes(id, &bytes).map(Arc::new)).await
+        };
+        let outcome = self.segments.get_or_insert_async(&id, load).await;
+        if let Err(Failure::Permanent(_)) = outcome {
+            self.lost_segments.lock().insert(id);
+        }
+        outcome
+    }
+
+    /// The record's segments, without those that this node knows to be lost or damaged.
+    async fn sound_segments(&self, sample: &SampleRecord) -> Result<Vec<Arc<Segment>>, Failure> {
+        let damaged = self.damaged_segments();
+        let loaded = join_all(sample.segments().filter(|id| !damaged.contains(id)).map(|id| self.segment(id))).await;
+        loaded.into_iter().filter(|outcome| !matches!(outcome, Err(Failure::Permanent(_)))).collect()
+    }
+
+    /// The table as it is now, with no sample. `entry` is its entry, if it is an added table.
+    async fn current_files(&self, table: &SampledTable, entry: Option<&CatalogEntry>) -> Result<Arc<Table>, Failure> {
+        match (entry, table.stream) {
+            (Some(entry), _) => self.files_of(&table.name, entry.version).await,
+            (None, Some(stream)) => {
+                self.stream_table(&*self.streams.get(stream).await?, StreamTable::Records).await.map(Arc::new)
+            }
+            (None, None) => Err(Failure::Permanent(format!("there is no table {}", table.name))),
+        }
+    }
+
+    async fn if_still_building(
+        &self,
+        table: &SampledTable,
+    ) -> Result<Option<(SampleRecord, Option<CatalogEntry>)>, Failure> {
+        let stored = self.stored_sample(table).await?.map(|(_, sample, entry)| (sample, entry));
+        Ok(stored.filter(|(sample, _)| sample.running_build() == table.sample.running_build()))
+    }
+
+    /// The table's record as it is now, with the version of its key, and the entry that holds it if there is one.
+    async fn stored_sample(
+        &self,
+        table: &SampledTable,
+    ) -> Result<Option<(Version, SampleRecord, Option<CatalogEntry>)>, Failure> {
+        if let Some(stream) = table.stream {
+            return Ok(self.stored_stream_sample(stream).await?.map(|(version, sample)| (version, sample, None)));
+        }
+        let Some(stored) = self.meta.get(&table.key()).await? else { return Ok(None) };
+        let entry: CatalogEntry = decode(&stored.value)?;
+        Ok(entry.sample.clone().map(|sample| (stored.version, sample, Some(entry))))
+    }
+
+    async fn stored_stream_sample(&self, stream: StreamId) -> Result<Option<(Version, SampleRecord)>, Failure> {
+        let Some(stored) = self.meta.get(&stream_key(stream)).await? else { return Ok(None) };
+        let (_, _, sample): (String, StreamId, _) = decode(&stored.value)?;
+        Ok(Some((stored.version, sample)))
+    }
+}
+
+fn stream_key(stream: StreamId) -> String {
+    format!("{STREAM_PREFIX}{stream}")
+}
+
+/// A stream's sample has the default options, and a seed that follows from the stream's random id.
+fn first_record(stream: StreamId, table: &Table) -> SampleRecord {
+    SampleRecord::new(
+        table,
+        SampleOptions { sample_seed: Some(u64::from(stream.0 as u32)), ..SampleOptions::default() },
+    )
 }

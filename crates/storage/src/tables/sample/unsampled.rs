@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray};
+use arrow::buffer::BooleanBuffer;
 use firstlight_model::{BlockId, Failure};
 
 use super::{Ranks, Sample};
@@ -23,11 +24,16 @@ enum Mask {
     Whole(BooleanArray),
     /// The rows of a text block are not counted until it has been read.
     Streamed(Ranks),
+    /// The sample does not cover the block, and so has none of its rows.
+    All,
 }
 
 impl Sample {
     /// The rows of one of `table`'s own blocks that this sample of it lacks.
     pub fn unsampled_rows(&self, table: &Table, block: BlockId) -> Result<UnsampledRows, Failure> {
+        if !table.is_covered_by_sample(block) {
+            return Ok(UnsampledRows(Mask::All));
+        }
         let ranks = || self.design().ranks(table, block);
         if table.format() != Format::Parquet {
             return Ok(UnsampledRows(Mask::Streamed(ranks()?)));
@@ -47,6 +53,7 @@ impl UnsampledRows {
     /// For each of the next `rows` rows, whether the sample lacks it.
     pub fn next_rows(&mut self, rows: usize) -> Result<BooleanArray, Failure> {
         match &mut self.0 {
+            Mask::All => Ok(BooleanBuffer::new_set(rows).into()),
             Mask::Streamed(ranks) => Ok(ranks.next_unsampled(rows)),
             Mask::Whole(mask) if rows > mask.len() => Err(Failure::Permanent(
                 "a block has more rows than its file's footer says; write the file again".to_owned(),

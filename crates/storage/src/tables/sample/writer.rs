@@ -1,7 +1,7 @@
 //! Writes sampled rows as the Parquet files of a sample.
 //!
-//! Invariant: a file holds rows of one level, in the table's order, with none of that level left out between its first
-//! and its last. So any row group can be made again from the table, given only where it starts.
+//! Invariant: a file holds rows of one level, in the table's order, with none of a source block's left out between its
+//! first and its last. So any row group can be made again from the table, given only its sources and where it starts.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use crate::tables::Table;
 
 /// The columns that name the row which was copied.
 const FILE_COLUMN: &str = "_file";
-const ROW_COLUMN: &str = "_row";
+pub(super) const ROW_COLUMN: &str = "_row";
 
 /// A level is cut into at least this many row groups, so that a filter on time can skip most of even a low level.
 const GROUPS_PER_LEVEL_MIN: u64 = 16;

@@ -4,8 +4,10 @@ use arrow::array::{AsArray, UInt32Array};
 use arrow::compute::{cast, filter, take};
 use arrow::datatypes::{DataType, Int64Type};
 
+use firstlight_model::JobId;
+
 use super::*;
-use crate::tables::{SampleDesign, SampleWriter};
+use crate::tables::{SampleCoverage, SampleDesign, SampleWriter, Segment};
 
 const ROWS: i64 = 300_000;
 static DESIGN: SampleDesign = SampleDesign { seed: 5, one_in: 4, levels: 3, key: None };
@@ -23,8 +25,12 @@ fn fixtures() -> [Fixture; 2] {
     [parquet, text]
 }
 
-/// Builds the sample in `folder`, as the job that makes it would with one reducer.
 fn sampled(table: &Table, folder: &TempDir) -> Table {
+    table.with_sample(vec![segment(table, &Vec::from_iter(0..table.block_count()), folder)]).unwrap()
+}
+
+/// Builds a segment of these blocks in `folder`, as the job that makes it would with one reducer.
+fn segment(table: &Table, blocks: &[u32], folder: &TempDir) -> Arc<Segment> {
     let mut count = 0;
     let mut store = |bytes: bytes::Bytes| {
         count += 1;
@@ -33,7 +39,7 @@ fn sampled(table: &Table, folder: &TempDir) -> Table {
         Ok(path.to_str().unwrap().to_owned())
     };
     let mut writer = SampleWriter::new(table, &DESIGN, &mut store).unwrap();
-    for (level, block) in (0..DESIGN.levels).flat_map(|level| (0..table.block_count()).map(move |it| (level, it))) {
+    for (level, block) in (0..DESIGN.levels).flat_map(|level| blocks.iter().map(move |&it| (level, it))) {
         let mut ranks = DESIGN.ranks(table, block).unwrap();
         for batch in table.read(block, &[0]).unwrap().batches {
             let mut rows = ranks.next_sampled(batch.num_rows());
@@ -48,8 +54,7 @@ fn sampled(table: &Table, folder: &TempDir) -> Table {
         }
     }
     let files = writer.finish().unwrap();
-    // Every node but one gets the table from its bytes.
-    Table::from_bytes(&table.with_sample(DESIGN.clone(), &files).unwrap().to_bytes()).unwrap()
+    Arc::new(Segment::index(JobId(1), table, DESIGN.clone(), blocks, files).unwrap().0)
 }
 
 fn ids(column: &ArrayRef) -> Vec<i64> {
@@ -65,6 +70,27 @@ fn sample_ids(table: &Table) -> Vec<Vec<i64>> {
         .collect()
 }
 
+/// The ids that a job which starts with the sample would map, sorted.
+fn all_ids(table: &Table) -> Vec<i64> {
+    let (sample, in_sample) = (table.sample().unwrap(), sample_ids(table));
+    let (mut all, is_weighed_in_rows) = (in_sample.concat(), table.row_counts().is_valid(0));
+    for (ids, block) in in_sample.iter().zip(0..) {
+        assert_eq!(sample.sources(block).map(|(_, rows)| rows as usize).sum::<usize>(), ids.len());
+        assert!(!is_weighed_in_rows || sample.weight(block) == ids.len() as u64);
+    }
+    for block in 0..table.block_count() {
+        let (mut unsampled, before) = (sample.unsampled_rows(table, block).unwrap(), all.len());
+        for batch in table.dictionary_batches(block, &[0]).unwrap().map(Result::unwrap) {
+            all.extend(ids(&filter(batch.column(0), &unsampled.next_rows(batch.num_rows()).unwrap()).unwrap()));
+        }
+        if is_weighed_in_rows {
+            assert_eq!(table.weight(block) - sample.weight_taken_from(block), (all.len() - before) as u64);
+        }
+    }
+    all.sort_unstable();
+    all
+}
+
 #[test]
 fn the_sample_and_the_rest_of_the_table_hold_each_row_once() {
     for fixture in fixtures() {
@@ -72,21 +98,10 @@ fn the_sample_and_the_rest_of_the_table_hold_each_row_once() {
         let plain = fixture.index();
         let table = sampled(&plain, &folder);
         assert_ne!(table.version(), plain.version());
-        assert_eq!([table.files_version(), table.without_sample().unwrap().version()], [plain.version(); 2]);
+        assert_eq!(table.pin("t").version, plain.version());
 
         let (sample, in_sample) = (table.sample().unwrap(), sample_ids(&table));
-        let mut all = in_sample.concat();
-        for block in 0..table.block_count() {
-            let (mut unsampled, before) = (table.sample().unwrap().unsampled_rows(&table, block).unwrap(), all.len());
-            for batch in table.dictionary_batches(block, &[0]).unwrap().map(Result::unwrap) {
-                all.extend(ids(&filter(batch.column(0), &unsampled.next_rows(batch.num_rows()).unwrap()).unwrap()));
-            }
-            if table.row_counts().is_valid(0) {
-                assert_eq!(table.weight(block) - sample.weight_taken_from(block), (all.len() - before) as u64);
-            }
-        }
-        all.sort_unstable();
-        assert_eq!(all, Vec::from_iter(0..ROWS));
+        assert_eq!(all_ids(&table), Vec::from_iter(0..ROWS));
 
         for level in 0..DESIGN.levels {
             let blocks = in_sample.iter().zip(0..).filter(|&(_, block)| sample.level_of(block) == level);
@@ -102,8 +117,8 @@ fn the_sample_and_the_rest_of_the_table_hold_each_row_once() {
 fn a_lost_or_damaged_block_is_drawn_from_the_table_again() {
     for fixture in fixtures() {
         let folder = TempDir::new().unwrap();
-        let sound = sampled(&fixture.index(), &folder);
-        let (expected, locations) = (sample_ids(&sound), sound.sample().unwrap().locations());
+        let table = sampled(&fixture.index(), &folder);
+        let (expected, locations) = (sample_ids(&table), table.sample().unwrap().locations());
 
         // One bit flips in a file whose size and time stay as they were.
         let modified = fs::metadata(&locations[1]).unwrap().modified().unwrap();
@@ -111,7 +126,6 @@ fn a_lost_or_damaged_block_is_drawn_from_the_table_again() {
         bytes[1000] ^= 1;
         fs::write(&locations[1], bytes).unwrap();
         fs::File::options().write(true).open(&locations[1]).unwrap().set_modified(modified).unwrap();
-        let table = Table::from_bytes(&sound.to_bytes()).unwrap();
         assert_eq!(sample_ids(&table), expected);
         assert!(table.sample().unwrap().is_damaged());
 
@@ -119,5 +133,42 @@ fn a_lost_or_damaged_block_is_drawn_from_the_table_again() {
         assert_eq!(sample_ids(&table), expected);
         let counted = table.sample().unwrap().read(&table, 1, &[], &|| Ok(())).unwrap();
         assert_eq!(counted.iter().map(RecordBatch::num_rows).sum::<usize>(), expected[1].len());
+    }
+}
+
+#[test]
+fn each_row_counts_once_when_files_come_and_go_under_a_sample() {
+    for (fixture, suffix) in fixtures().into_iter().zip(["parquet", "csv"]) {
+        let (folders, first) = ([(); 2].map(|()| TempDir::new().unwrap()), fixture.index());
+        let mut segments = vec![segment(&first, &Vec::from_iter(0..first.block_count()), &folders[0])];
+
+        // The first file goes, and comes back under a name that sorts between the others. The last is replaced.
+        let path = |name: &str| first.path(0).with_file_name(format!("{name}.{suffix}"));
+        fs::rename(path("0"), path("1b")).unwrap();
+        fs::remove_file(path("2")).unwrap();
+        fs::copy(path("1"), path("2")).unwrap();
+        let mut expected = Vec::from_iter((0..2 * ROWS / 3).chain(ROWS / 3..2 * ROWS / 3));
+        expected.sort_unstable();
+        let table = fixture.index();
+        assert_eq!(all_ids(&table.with_sample(segments.clone()).unwrap()), expected);
+
+        let coverage = SampleCoverage::of(&table, &segments).unwrap();
+        assert!(coverage.segments[0].is_stale);
+        assert_eq!(coverage.to_merge(0), [0]);
+        // Even segments that overlap give no row twice.
+        segments.push(segment(&table, &Vec::from_iter(3..table.block_count()), &folders[1]));
+        let extended = table.with_sample(segments).unwrap();
+        assert_eq!(all_ids(&extended), expected);
+
+        let sample = extended.sample().unwrap();
+        let with_positions = || {
+            let read = |block| sample.read(&extended, block, &[0, sample.position_column()], &|| Ok(())).unwrap();
+            let batches = (0..sample.files().block_count()).flat_map(read);
+            Vec::from_iter(batches.flat_map(|batch| ids(batch.column(0)).into_iter().zip(ids(batch.column(1)))))
+        };
+        let from_files = with_positions();
+        drop(folders);
+        assert_eq!(with_positions(), from_files);
+        assert_eq!(sample.damaged_segments().count(), 2);
     }
 }

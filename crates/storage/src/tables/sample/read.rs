@@ -1,0 +1,117 @@
+//! Reads a block of a sample: from its file, or from the table if that file is lost or damaged.
+//!
+//! Invariant: both ways give the same rows in the same order, and neither gives a row of a file that the table lacks.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, BooleanArray, BooleanBufferBuilder, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array,
+};
+use arrow::compute::{filter_record_batch, take_arrays};
+use arrow::datatypes::{DataType, Field, Schema};
+use arrow::error::ArrowError;
+use firstlight_model::{BlockId, Failure};
+
+use super::writer::ROW_COLUMN;
+use super::{Sample, SampledRow};
+use crate::tables::Table;
+use crate::tables::batches::{BlockBatches, Form};
+
+impl Sample {
+    /// These columns of a block, as [`Table::dictionary_batches`] gives them. `table` is the one that was sampled. The
+    /// last of the columns may be [`Sample::position_column`].
+    ///
+    /// If the block is lost or damaged, its rows are read from the table instead, which may take long. `check` is then
+    /// called between the table's blocks, and may stop the read.
+    pub fn read(
+        &self,
+        table: &Table,
+        block: BlockId,
+        columns: &[usize],
+        check: &dyn Fn() -> Result<(), Failure>,
+    ) -> Result<Vec<RecordBatch>, Failure> {
+        let batches = BlockBatches::open_verified(&self.files, block, columns, Form::Dictionary, |file, columns| {
+            self.group(block).checksums.verify(file, columns)
+        });
+        match batches.and_then(Iterator::collect) {
+            Ok(batches) => self.without_gone_rows(block, batches).map_err(unpickable),
+            Err(Failure::Permanent(why)) => {
+                self.index.segments[self.index.blocks[block as usize].segment].note_damage(&why);
+                self.read_from_table(table, block, columns, check)
+            }
+            Err(failure) => Err(failure),
+        }
+    }
+
+    /// The column of the sample's files that holds each row's position in its own file.
+    pub fn position_column(&self) -> usize {
+        self.files.schema().fields().len() - 1
+    }
+
+    fn without_gone_rows(&self, block: BlockId, batches: Vec<RecordBatch>) -> Result<Vec<RecordBatch>, ArrowError> {
+        if self.stored_sources(block).all(|(source, _)| source.is_some()) {
+            return Ok(batches);
+        }
+        let mut remains = BooleanBufferBuilder::new(0);
+        self.stored_sources(block).for_each(|(source, rows)| remains.append_n(rows as usize, source.is_some()));
+        let (remains, mut first_row) = (BooleanArray::from(remains.finish()), 0);
+        let filter = |batch: &RecordBatch| {
+            first_row += batch.num_rows();
+            filter_record_batch(batch, &remains.slice(first_row - batch.num_rows(), batch.num_rows()))
+        };
+        batches.iter().map(filter).collect()
+    }
+
+    /// Draws a block's rows again. Those from each source are the first so many of their level in that source, except
+    /// that earlier blocks of the sample may hold some rows of the first source.
+    fn read_from_table(
+        &self,
+        table: &Table,
+        block: BlockId,
+        columns: &[usize],
+        check: &dyn Fn() -> Result<(), Failure>,
+    ) -> Result<Vec<RecordBatch>, Failure> {
+        let own_columns = columns.strip_suffix(&[self.position_column()]).unwrap_or(columns);
+        let (level, mut rows_before) = (self.level_of(block), self.group(block).rows_before);
+        let mut batches = Vec::new();
+        for runs in Vec::from_iter(self.stored_sources(block)).chunk_by(|a, b| a.0 == b.0) {
+            let first = std::mem::take(&mut rows_before);
+            let wanted = first..first + runs.iter().map(|&(_, rows)| u64::from(rows)).sum::<u64>();
+            let Some(source) = runs[0].0 else { continue };
+            check()?;
+            let (mut ranks, mut seen) = (self.design().ranks(table, source)?, 0);
+            for batch in table.batches(source, own_columns)? {
+                let batch = batch?;
+                let mut rows = ranks.next_sampled(batch.num_rows());
+                rows.retain(|row| {
+                    seen += u64::from(row.level == level);
+                    row.level == level && wanted.contains(&(seen - 1))
+                });
+                if !rows.is_empty() {
+                    batches.push(take_rows(&batch, &rows, own_columns.len() < columns.len()).map_err(unpickable)?);
+                }
+            }
+            if seen < wanted.end {
+                let why = "a table has fewer rows than its sample was drawn from; drop it and add it again";
+                return Err(Failure::Permanent(why.to_owned()));
+            }
+        }
+        Ok(batches)
+    }
+}
+
+/// Unlike Arrow's own, this keeps the count of rows in a batch that has no columns.
+fn take_rows(batch: &RecordBatch, rows: &[SampledRow], with_positions: bool) -> Result<RecordBatch, ArrowError> {
+    let places = UInt32Array::from_iter_values(rows.iter().map(|row| row.place));
+    let (mut fields, mut columns) = (batch.schema().fields().to_vec(), take_arrays(batch.columns(), &places, None)?);
+    if with_positions {
+        fields.push(Arc::new(Field::new(ROW_COLUMN, DataType::Int64, true)));
+        columns.push(Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.position as i64))) as ArrayRef);
+    }
+    let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
+    RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), columns, &options)
+}
+
+fn unpickable(error: ArrowError) -> Failure {
+    Failure::Permanent(format!("cannot pick the rows of a table's sample: {error}"))
+}

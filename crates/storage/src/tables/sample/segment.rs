@@ -1,0 +1,187 @@
+//! A segment of a sample: the files that one build wrote, and the blocks of the table that they were drawn from.
+//!
+//! A segment names those blocks by their file's identity and their range, never by number. So it stays valid while other
+//! files of the table come and go, and for as long as any of its own remain.
+//!
+//! Invariant: a segment is immutable, and holds every sampled row of each of its source blocks.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use bytes::Bytes;
+use firstlight_model::{BlockId, Failure, JobId, Level, SegmentId, TableVersion};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::writer::RowGroup;
+use super::{SampleDesign, SampleFile};
+use crate::tables::files::FileEntry;
+use crate::tables::index::Block;
+use crate::tables::{Format, Table};
+
+/// The index of one segment.
+pub struct Segment {
+    id: SegmentId,
+    pub(super) stored: StoredSegment,
+    /// The files of each of [`StoredSegment::levels`], as a table.
+    pub(super) files: Vec<Arc<Table>>,
+    is_damaged: AtomicBool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct StoredSegment {
+    design: SampleDesign,
+    /// See [`Table::reading_digest`].
+    pub(super) reading_digest: u128,
+    pub(super) source_files: Vec<FileEntry>,
+    /// The blocks that the segment covers, including those from which no row was drawn.
+    pub(super) sources: Vec<Source>,
+    /// The levels that have any rows, from the lowest.
+    pub(super) levels: Vec<SegmentLevel>,
+}
+
+/// One of the table's blocks. Its file is numbered within [`StoredSegment::source_files`].
+#[derive(Serialize, Deserialize)]
+pub(super) struct Source {
+    pub(super) block: Block,
+    /// How much of the block's weight the segment holds.
+    pub(super) sampled_weight: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct SegmentLevel {
+    pub(super) level: Level,
+    index_of_files: Bytes,
+    /// One for each block of the files. Their sources are numbered within [`StoredSegment::sources`].
+    pub(super) groups: Vec<RowGroup>,
+}
+
+impl Segment {
+    /// Indexes what `build` wrote of the sorted `blocks` of `table`, and gives the bytes to store. The `files` are what
+    /// its writers gave, with each level's in the table's order.
+    pub fn index(
+        build: JobId,
+        table: &Table,
+        design: SampleDesign,
+        blocks: &[BlockId],
+        mut files: Vec<SampleFile>,
+    ) -> Result<(Segment, Bytes), Failure> {
+        let (source_files, mut sources) = describe_sources(table, blocks);
+        for (source, rows) in files.iter_mut().flat_map(|file| &mut file.groups).flat_map(|group| &mut group.sources) {
+            *source = blocks.binary_search(source).map_err(|_| not_as_written())? as u32;
+            sources[*source as usize].sampled_weight += u64::from(*rows);
+        }
+        if table.format() != Format::Parquet {
+            // Text is weighed in bytes, and nobody records how many the sampled records took.
+            sources.iter_mut().for_each(|it| it.sampled_weight = it.block.weight / u64::from(design.one_in));
+        }
+        files.sort_by_key(|file| file.level);
+        let levels = files.chunk_by(|a, b| a.level == b.level).map(|files| index_level(table, files));
+        let levels = levels.collect::<Result<_, _>>()?;
+        let stored = StoredSegment { design, reading_digest: table.reading_digest()?, source_files, sources, levels };
+        let bytes = postcard::to_stdvec(&stored).map_err(unreadable)?;
+        let id = SegmentId { build, index: TableVersion(xxh3_128(&bytes)) };
+        Ok((Segment::from_bytes(id, &bytes)?, bytes.into()))
+    }
+
+    /// Decodes the bytes that [`Segment::index`] gave. It touches none of the segment's files.
+    pub fn from_bytes(id: SegmentId, bytes: &[u8]) -> Result<Segment, Failure> {
+        let stored: StoredSegment = postcard::from_bytes(bytes).map_err(unreadable)?;
+        let files = stored.levels.iter().map(|level| Table::from_bytes(&level.index_of_files).map(Arc::new));
+        Ok(Segment { id, files: files.collect::<Result<_, _>>()?, stored, is_damaged: AtomicBool::new(false) })
+    }
+
+    /// What a job pins it by.
+    pub fn id(&self) -> SegmentId {
+        self.id
+    }
+
+    /// Which rows it holds.
+    pub fn design(&self) -> &SampleDesign {
+        &self.stored.design
+    }
+
+    /// How many rows its files have.
+    pub fn rows(&self) -> u64 {
+        self.files.iter().map(|files| files.total_weight()).sum()
+    }
+
+    /// The size of its files.
+    pub fn bytes(&self) -> u64 {
+        self.files.iter().flat_map(|files| &files.index.layout.files).map(|file| file.size_bytes).sum()
+    }
+
+    /// Whether this process has found one of its blocks lost or damaged.
+    pub fn is_damaged(&self) -> bool {
+        self.is_damaged.load(Relaxed)
+    }
+
+    pub(super) fn note_damage(&self, why: &str) {
+        if !self.is_damaged.swap(true, Relaxed) {
+            // What follows the cause is advice for a table's own files, which a user must mend.
+            let why = why.rsplit_once(": ").map_or(why, |(cause, _advice)| cause);
+            tracing::warn!(why, "part of a table's sample is damaged; the table is read instead until it is rebuilt");
+        }
+    }
+}
+
+impl Table {
+    /// A digest of all that decides, besides a file's own bytes, which rows and values a block yields.
+    pub(super) fn reading_digest(&self) -> Result<u128, Failure> {
+        let layout = &self.index.layout;
+        let columns = Vec::from_iter(self.schema().fields().iter().map(|it| (it.name(), it.data_type().to_string())));
+        let described = postcard::to_stdvec(&(&layout.definition, &layout.folder.path, layout.format, columns));
+        Ok(xxh3_128(&described.map_err(unreadable)?))
+    }
+}
+
+fn describe_sources(table: &Table, blocks: &[BlockId]) -> (Vec<FileEntry>, Vec<Source>) {
+    let layout = &table.index.layout;
+    let blocks = Vec::from_iter(blocks.iter().map(|&block| layout.blocks[block as usize]));
+    let (mut files, mut sources) = (Vec::new(), Vec::new());
+    for of_file in blocks.chunk_by(|a, b| a.file == b.file) {
+        let file = files.len() as u32;
+        sources.extend(of_file.iter().map(|&block| Source { block: Block { file, ..block }, sampled_weight: 0 }));
+        files.push(layout.files[of_file[0].file as usize].clone());
+    }
+    (files, sources)
+}
+
+fn index_level(table: &Table, files: &[SampleFile]) -> Result<SegmentLevel, Failure> {
+    let parts = files.iter().map(|file| index_verified(file).map(Arc::new));
+    let joined = Table::join(&parts.collect::<Result<Vec<_>, _>>()?, None)?;
+    check_types(table, &joined)?;
+    let groups = Vec::from_iter(files.iter().flat_map(|file| file.groups.iter().cloned()));
+    if groups.len() != joined.block_count() as usize {
+        return Err(not_as_written());
+    }
+    Ok(SegmentLevel { level: files[0].level, index_of_files: joined.to_bytes(), groups })
+}
+
+/// Indexes one of a sample's files. Its footer is checked now, because a block that damaged statistics rule out is never
+/// read, and its rows would go missing unseen.
+fn index_verified(file: &SampleFile) -> Result<Table, Failure> {
+    let indexed = Table::index_file(file.location.clone())?;
+    let layout = &indexed.index.layout;
+    for (entry, group) in layout.files.iter().zip(&file.groups) {
+        group.checksums.verify_footer(&layout.folder.open(entry)?)?;
+    }
+    Ok(indexed)
+}
+
+/// A value that came back from Parquet in another type might compare or add up differently.
+fn check_types(table: &Table, copy: &Table) -> Result<(), Failure> {
+    let mut pairs = table.schema().fields().iter().zip(copy.schema().fields());
+    match pairs.find(|(own, copy)| own.name() != copy.name() || own.data_type() != copy.data_type()) {
+        Some((own, _)) => Err(Failure::Permanent(format!("Parquet cannot hold the column {} as it is", own.name()))),
+        None => Ok(()),
+    }
+}
+
+fn not_as_written() -> Failure {
+    Failure::Permanent("the sample's files are not as they were written".to_owned())
+}
+
+fn unreadable(error: postcard::Error) -> Failure {
+    Failure::Permanent(format!("the index of a table's sample is unreadable: {error}"))
+}
