@@ -1,4 +1,4 @@
-"""A sample follows its table as files are added, removed, replaced and compacted, and every record still counts once."""
+"""A sample follows its table as files are added, removed and replaced, and every record still counts once."""
 
 import time
 from collections.abc import Iterator
