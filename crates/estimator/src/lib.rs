@@ -54,7 +54,7 @@ pub use self::cell::{OutputColumn, Quantity};
 pub use self::cut_sample::{CutSample, CutSamples};
 pub use self::estimator::{Estimator, observed_ranks};
 pub use self::intervals::{ColumnIntervals, Intervals};
-pub use self::precision::precision;
+pub use self::precision::{precision, shortfall};
 pub use self::reason::Reason;
 pub use self::row_sample::{MIN_ROWS_FOR_ALL_GROUPS, blocks_take_over, unseen_share};
 pub use self::scan_order::prioritize_scan;

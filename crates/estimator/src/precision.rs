@@ -1,10 +1,10 @@
-//! Whether an estimate is good enough to act on, or to stop at.
+//! Whether an estimate is good enough to act on, or to stop at, and if not, how many more rows it needs.
 //!
 //! Each row is graded on the partition that computes its intervals. The verdict needs the grades of every partition,
 //! because a group counts only if it has 0.1% of all the rows.
 
 use arrow::array::UInt64Array;
-use firstlight_compute::Precision;
+use firstlight_compute::{Precision, ProgramAnswer};
 
 use super::cell::{CellEstimate, OutputColumn};
 use super::linearisation::Groups;
@@ -26,6 +26,8 @@ const UNSURE_RISK: f64 = 0.15;
 /// Stopping at the first narrow interval (optional stopping) favours samples that underestimate their variance. The
 /// effect is small from this many blocks on.
 const MIN_BLOCKS_FOR_USABLE: u32 = 32;
+/// A cell's shortfall is recorded in steps, of which this many make a doubling.
+const STEPS_PER_DOUBLING: f64 = 8.0;
 
 /// The precision of an answer whose rows have these grades. In a `top_k` answer every row counts, however small its
 /// group.
@@ -38,10 +40,7 @@ pub fn precision(grades: &UInt64Array, top_k: bool) -> Precision {
     if grades.iter().all(|grade| !grade.can_have_intervals) {
         return Precision::Usable;
     }
-    let min_rows = MIN_GROUP_SHARE * grades.iter().map(|grade| f64::from(grade.rows)).sum::<f64>();
-    if !top_k && grades.iter().any(|grade| f64::from(grade.rows) >= min_rows) {
-        grades.retain(|grade| f64::from(grade.rows) >= min_rows);
-    }
+    retain_scored(&mut grades, top_k);
     if grades.iter().any(|grade| !grade.is_group_set_stable) || grades.iter().all(|grade| grade.cells == 0) {
         return Precision::Imprecise;
     }
@@ -62,10 +61,42 @@ pub fn precision(grades: &UInt64Array, top_k: bool) -> Precision {
     }
 }
 
+/// About how many times as many rows would bring all but [`BAD_SHARE`] of the cells within [`USABLE_ERROR`], if intervals
+/// narrow with the square root of the rows. It has no margin: a forecast that falls short costs one more estimate, and
+/// one that overshoots costs as many rows again.
+pub fn shortfall(grades: &UInt64Array, top_k: bool) -> f64 {
+    let mut grades: Vec<Grade> = grades.values().iter().map(|&bits| Grade::from(bits)).collect();
+    retain_scored(&mut grades, top_k);
+    if grades.iter().all(|grade| grade.cells == 0) {
+        return ProgramAnswer::UNKNOWN_SHORTFALL;
+    }
+    let steps_by = |weight: fn(&Grade) -> f64| {
+        let mut by_steps = [0.0; 1 << u8::BITS];
+        for grade in &grades {
+            grade.shortfalls().for_each(|steps| by_steps[steps] += weight(grade));
+        }
+        let mut allowed = BAD_SHARE * grades.iter().map(|it| weight(it) * f64::from(it.cells)).sum::<f64>();
+        let first_too_many = by_steps.iter().rposition(|cells| {
+            allowed -= cells;
+            allowed < 0.0
+        });
+        first_too_many.unwrap_or(0)
+    };
+    (steps_by(|_| 1.0).max(steps_by(|grade| grade.rows.into())) as f64 / STEPS_PER_DOUBLING).exp2()
+}
+
+/// Leaves out the groups that are too small to count.
+fn retain_scored(grades: &mut Vec<Grade>, top_k: bool) {
+    let min_rows = MIN_GROUP_SHARE * grades.iter().map(|grade| f64::from(grade.rows)).sum::<f64>();
+    if !top_k && grades.iter().any(|grade| f64::from(grade.rows) >= min_rows) {
+        grades.retain(|grade| f64::from(grade.rows) >= min_rows);
+    }
+}
+
 /// The precision of one row. It is packed into a `u64` to travel with the row in a partial result.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Grade {
-    /// The estimated number of input rows in the row's group.
+    /// The estimated number of input rows in the row's group. Only its upper 16 bits are packed.
     rows: f32,
     /// How many of its decisive cells have an interval, or will have one.
     cells: u8,
@@ -73,6 +104,8 @@ pub(super) struct Grade {
     narrow_cells: u8,
     /// How many are within [`SURE_ERROR`].
     sure_cells: u8,
+    /// The least and the greatest shortfall of the cells that are not narrow, as logarithms: see [`STEPS_PER_DOUBLING`].
+    shortfall_steps: [u8; 2],
     /// Whether every cell meets the job's `until_error`.
     is_sufficient: bool,
     can_have_intervals: bool,
@@ -96,6 +129,7 @@ impl Grade {
             cells: 0,
             narrow_cells: 0,
             sure_cells: 0,
+            shortfall_steps: [u8::MAX, 0],
             is_sufficient: true,
             can_have_intervals: false,
             is_group_set_stable,
@@ -124,7 +158,20 @@ impl Grade {
             self.cells += 1;
             self.narrow_cells += u8::from(is_within(USABLE_ERROR));
             self.sure_cells += u8::from(is_within(SURE_ERROR));
+            if !is_within(USABLE_ERROR) {
+                let excess = |cell: CellEstimate| (cell.high - cell.low) / 2.0 / (USABLE_ERROR * cell.error_scale);
+                let shortfall = cell.map_or(ProgramAnswer::UNKNOWN_SHORTFALL, |cell| excess(cell).powi(2));
+                let steps = (STEPS_PER_DOUBLING * shortfall.log2()).round() as u8;
+                self.shortfall_steps = [self.shortfall_steps[0].min(steps), self.shortfall_steps[1].max(steps)];
+            }
         }
+    }
+
+    /// The shortfall of each cell that is not narrow, in steps. They are taken to be evenly spread.
+    fn shortfalls(&self) -> impl Iterator<Item = usize> {
+        let [least, greatest] = self.shortfall_steps.map(usize::from);
+        let count = usize::from(self.cells.saturating_sub(self.narrow_cells));
+        (0..count).map(move |place| greatest - greatest.saturating_sub(least) * place / (count - 1).max(1))
     }
 }
 
@@ -136,7 +183,7 @@ pub(super) fn proportion_error_scale(share: f64) -> f64 {
 
 impl From<Grade> for u64 {
     fn from(grade: Grade) -> u64 {
-        let [a, b, c, d] = grade.rows.to_le_bytes();
+        let ([a, b], [.., c, d]) = (grade.shortfall_steps, grade.rows.to_le_bytes());
         let flags = u8::from(grade.is_sufficient)
             | u8::from(grade.can_have_intervals) << 1
             | u8::from(grade.is_group_set_stable) << 2;
@@ -148,7 +195,8 @@ impl From<u64> for Grade {
     fn from(bits: u64) -> Grade {
         let [a, b, c, d, cells, narrow_cells, sure_cells, flags] = bits.to_le_bytes();
         Grade {
-            rows: f32::from_le_bytes([a, b, c, d]),
+            rows: f32::from_le_bytes([0, 0, c, d]),
+            shortfall_steps: [a, b],
             cells,
             narrow_cells,
             sure_cells,

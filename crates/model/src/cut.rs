@@ -6,7 +6,36 @@ use crate::{ChunkId, Label, MapId, Span};
 
 /// A whole prefix of every map. It can only grow.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "TrimmedCut", into = "TrimmedCut")]
 pub struct Cut(Vec<u32>);
+
+/// A cut as it is stored and sent, without the zeros at either end. A job's first cuts hold only a few neighbouring
+/// maps, of a number that grows with the cluster.
+#[derive(Serialize, Deserialize)]
+struct TrimmedCut {
+    // Sixteen bits keep a damaged record from asking for gigabytes.
+    zeros_before: u16,
+    prefixes: Vec<u32>,
+    zeros_after: u16,
+}
+
+impl From<Cut> for TrimmedCut {
+    fn from(Cut(all): Cut) -> TrimmedCut {
+        let zeros = |prefixes: &mut dyn Iterator<Item = &u32>| {
+            prefixes.take(u16::MAX.into()).take_while(|&&prefix| prefix == 0).count()
+        };
+        let rest = &all[zeros(&mut all.iter())..];
+        let prefixes = rest[..rest.len() - zeros(&mut rest.iter().rev())].to_vec();
+        let (zeros_before, zeros_after) = ((all.len() - rest.len()) as u16, (rest.len() - prefixes.len()) as u16);
+        TrimmedCut { zeros_before, prefixes, zeros_after }
+    }
+}
+
+impl From<TrimmedCut> for Cut {
+    fn from(TrimmedCut { zeros_before, prefixes, zeros_after }: TrimmedCut) -> Cut {
+        Cut([vec![0; zeros_before.into()], prefixes, vec![0; zeros_after.into()]].concat())
+    }
+}
 
 impl Cut {
     /// The cut at which nothing is committed.
@@ -22,6 +51,11 @@ impl Cut {
     /// The length of one map's prefix.
     pub fn prefix(&self, map: MapId) -> u32 {
         self.0[map as usize]
+    }
+
+    /// How many chunks are committed.
+    pub fn chunk_count(&self) -> u64 {
+        self.0.iter().copied().map(u64::from).sum()
     }
 
     /// Whether `chunk` is committed.
@@ -57,6 +91,14 @@ mod tests {
 
     fn label(spans: &[(MapId, u32, u32)]) -> Label {
         spans.iter().map(|&(map, start, end)| Span { map, start, end }).collect()
+    }
+
+    #[test]
+    fn trimming_a_cut_loses_nothing() {
+        for prefixes in [vec![], vec![0, 0], vec![0, 3, 0, 1, 0, 0], vec![5], vec![0; 140_000]] {
+            let cut = Cut::from(prefixes);
+            assert_eq!(Cut::from(TrimmedCut::from(cut.clone())), cut);
+        }
     }
 
     #[test]

@@ -29,6 +29,6 @@ pub use mix::mix;
 pub use plan::{Fraction, Options, OutputFormat, PinnedTable, Plan, SegmentId, TableVersion, Work};
 pub use programs::{Code, Commands, Source, Step, UserProgram};
 pub use sampling::SampleKey;
-pub use scan::{Chunk, Scan};
+pub use scan::{Chunk, SampleLevel, Scan, ScanLevel};
 pub use stage_graph::{Input, StageGraph, StageId};
 pub use windows::{Continuous, Pane, Since, TargetFrontier, WindowId, Windowing};

@@ -38,8 +38,10 @@ pub struct JobState {
     pub next_map_task: MapTaskId,
     /// Whether the latest estimate is good enough that the job needs no priority over others.
     pub usable: bool,
-    /// During the job's ramp-up on a large cluster, only chunks of a lower rank are mapped.
+    /// During the job's ramp-up, the next answer is to rest on the chunks of a lower rank.
     pub horizon: Option<u32>,
+    /// Whether the maps of the table's own blocks have been given out yet.
+    pub is_table_placed: bool,
     /// Transient failures since the last answer.
     pub task_failures: u32,
     /// Coordinators that gave the job up since the last answer.
@@ -73,6 +75,7 @@ impl JobState {
             next_map_task: 0,
             usable: spec.blocking || start.is_some(),
             horizon: None,
+            is_table_placed: false,
             task_failures: 0,
             resigned: Vec::new(),
             chunks_discarded: 0,

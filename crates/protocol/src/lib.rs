@@ -52,7 +52,7 @@ mod stage_output;
 mod window_progress;
 mod worker;
 
-pub use coordinator::{Coordinator, CoordinatorAction, Verdict, successor};
+pub use coordinator::{Coordinator, CoordinatorAction, Verdict, lanes_held_by, successor};
 pub use floor::Floor;
 pub use job_state::{
     ChunkTotals, Commit, Costs, Digest, Ending, JobState, MapPurpose, MapTask, MapTaskId, ParcelId, ReduceTask,

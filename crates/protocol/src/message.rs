@@ -85,6 +85,8 @@ pub struct Report {
     pub task_failures: Vec<TaskFailure>,
     /// How many chunks the worker has mapped in all.
     pub chunks_mapped: u64,
+    /// Whether it has mapped all its chunks below the horizon. Its pace then says nothing of its speed.
+    pub is_at_horizon: bool,
     /// Whether its mapping waits for room, which a commit would free.
     pub lacks_room: bool,
     /// Whether its chunks' output is so large that each extra send loses much of the benefit of combining.

@@ -9,6 +9,10 @@ use crate::Commit;
 /// Nearly every estimate is good long before this many chunks are in.
 const FIRST_RANKS: u32 = 2048;
 
+/// While a job waits for an answer from its sample, spare time is spent on ranks up to this many times its horizon. That
+/// is about what a few idle nodes map in the meantime, so a job that is alone does not stall.
+const RUN_AHEAD: u32 = 8;
+
 /// A reading of a clock that never goes back. Only differences between readings on one node are used.
 pub type Time = Duration;
 
@@ -57,6 +61,8 @@ pub struct JobSpec {
     pub every: Duration,
     /// Whether each map is sent whole, when it ends.
     pub blocking: bool,
+    /// Whether the job ends once its estimate is precise enough.
+    pub stops_early: bool,
     /// The stream and its windows, if the job is continuous.
     pub continuous: Option<Continuous>,
 }
@@ -74,12 +80,24 @@ impl JobSpec {
     /// proportion to the table, which a first estimate should not wait for.
     pub(crate) fn first_chunks_in(&self, label: &Label) -> (Vec<Chunk>, Label) {
         let is_long = self.continuous.is_none() && label.len() > u64::from(FIRST_RANKS);
-        let first = if is_long { self.scan.first_chunks_in(label, FIRST_RANKS) } else { Vec::new() };
+        let first =
+            if is_long { self.scan.first_chunks_in(label, self.scan.sample_len() + FIRST_RANKS) } else { Vec::new() };
         if first.is_empty() {
             return (self.chunks_in(label), Label::default());
         }
         let rest = label.minus(&first.iter().map(|chunk| chunk.id).collect());
         (first, rest)
+    }
+
+    /// Whether the job's first chunks are a sample's.
+    pub(crate) fn opens_with_sample(&self) -> bool {
+        self.scan.sample_len() > 0
+    }
+
+    /// The rank below which chunks may be mapped ahead of `horizon`. Without a sample, only a large cluster has a
+    /// horizon, and most of its nodes are waiting anyway.
+    pub(crate) fn run_ahead_limit(&self, horizon: u32) -> u32 {
+        if self.opens_with_sample() { horizon.saturating_mul(RUN_AHEAD) } else { horizon }
     }
 
     /// Whether the partial results at this cut come from stages. A blocking job runs them only at its last.
@@ -96,6 +114,7 @@ impl From<&Plan> for JobSpec {
             stage_graph: plan.stage_graph.clone(),
             every: plan.options.every,
             blocking: plan.options.blocking,
+            stops_early: plan.options.until_error.is_some(),
             continuous: plan.continuous.clone(),
         }
     }

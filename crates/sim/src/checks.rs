@@ -114,6 +114,14 @@ impl World {
         if !cuts.contains(&job_state.commit.cut) {
             cuts.push(job_state.commit.cut.clone());
         }
+        if before.is_some_and(|before| before.commit.seq < job_state.commit.seq) {
+            self.outcome.cut_sizes.push(job_state.commit.cut.chunk_count());
+        }
+        if self.outcome.usable_at.is_none() {
+            let (opening, tasks) = (&mut self.outcome.opening, job_state.map_tasks.iter());
+            opening.writes += 1;
+            opening.most_spans = opening.most_spans.max(tasks.map(|task| task.todo.spans().len()).sum());
+        }
         if let Some(before) = before {
             self.mark_decisions(before, job_state);
             if let Some(ending) = &before.ending {

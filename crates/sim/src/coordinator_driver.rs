@@ -288,6 +288,9 @@ impl World {
                 if verdict.as_ref().is_ok_and(|&verdict| verdict != Verdict::NoAnswer) {
                     world.coordinator_driver(id).answer = Some(answer);
                 }
+                if matches!(verdict, Ok(Verdict::Usable | Verdict::Sufficient)) {
+                    world.outcome.usable_at.get_or_insert(world.now);
+                }
                 world.tell_coordinator(id, |coordinator, now| coordinator.on_finished(now, verdict));
             }
         });
@@ -339,7 +342,9 @@ impl World {
         } else if percent >= self.scenario.usable_percent {
             Ok(Verdict::Usable)
         } else {
-            Ok(Verdict::Imprecise)
+            let needed = f64::from(self.scenario.usable_percent) / 100.0 * f64::from(self.scenario.chunks);
+            let shortfall = needed / answer.commit.cut.chunk_count() as f64;
+            Ok(Verdict::Imprecise { doublings: shortfall.log2().ceil() as u8 })
         }
     }
 

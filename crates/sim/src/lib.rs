@@ -40,6 +40,6 @@ mod world;
 pub use checks::{Check, Violation};
 pub use faults::{FOREVER, Fault, Harm, Moment, Victim};
 pub use marks::Mark;
-pub use outcome::{CallTimes, Outcome, SeedReport};
+pub use outcome::{CallTimes, OpeningCosts, Outcome, SeedReport};
 pub use scenario::{FIRST_CONTINUOUS_SEED, FIRST_SAMPLED_SEED, FIRST_STAGED_SEED, Hazards, Poison, Scenario};
 pub use windows::SimStream;

@@ -24,6 +24,12 @@ pub struct Outcome {
     pub struck_at: Vec<Time>,
     /// When the first client was given an answer with more coverage.
     pub refreshed_at: Vec<Time>,
+    /// When a coordinator first had a usable estimate.
+    pub usable_at: Option<Time>,
+    /// What the job had cost by then.
+    pub opening: OpeningCosts,
+    /// How many chunks each stored cut had.
+    pub cut_sizes: Vec<u64>,
     /// When each chunk was mapped, reruns included.
     pub mapped_at: Vec<Time>,
     /// When each window was published.
@@ -38,6 +44,17 @@ pub struct Outcome {
     pub reports: CallTimes,
     /// What they spent on being polled.
     pub polls: CallTimes,
+}
+
+/// What a job has cost until its estimate is usable.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OpeningCosts {
+    /// How many job states were stored.
+    pub writes: u32,
+    /// The most spans of chunks in the map tasks of any of them.
+    pub most_spans: usize,
+    /// How many nodes were sent the plan.
+    pub nodes: u32,
 }
 
 impl Outcome {

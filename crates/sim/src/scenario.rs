@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use firstlight_model::{BlockId, Partition, Scan, StageGraph};
+use firstlight_model::{BlockId, Partition, SampleLevel, Scan, StageGraph};
 use firstlight_protocol::Time;
 
 use crate::rng::{Rng, millis};
@@ -21,6 +21,9 @@ pub const FIRST_CONTINUOUS_SEED: u64 = 2_000_000_000;
 
 /// The seeds from this one on draw jobs whose scans start with the table's kept sample.
 pub const FIRST_SAMPLED_SEED: u64 = 3_000_000_000;
+
+/// The rows in a block of a sample. They decide how many maps a level has, and how many levels are read first.
+const SAMPLE_BLOCK_ROWS: u64 = 1 << 17;
 
 /// A cluster, a job, and the faults that strike them.
 #[derive(Clone, Debug)]
@@ -271,8 +274,11 @@ impl Scenario {
     /// The job's scan of the blocks `0..chunks`. As in a real table, the sample's are numbered after the table's own.
     pub(crate) fn scan(&self) -> Scan {
         let own = self.chunks - self.sample_levels.iter().sum::<u32>();
-        let mut sampled = own..self.chunks;
-        let levels = self.sample_levels.iter().map(|&chunks| sampled.by_ref().take(chunks as usize).collect());
+        let mut blocks = own..own;
+        let levels = self.sample_levels.iter().map(|&chunks| {
+            blocks = blocks.end..blocks.end + chunks;
+            SampleLevel::whole(blocks.clone(), u64::from(chunks) * SAMPLE_BLOCK_ROWS)
+        });
         Scan::new(self.seed, self.maps, 0..own).starting_with_sample(&Vec::from_iter(levels))
     }
 

@@ -69,6 +69,7 @@ impl World {
                 tasks_begun: 0,
                 unfolded: BTreeMap::new(),
             });
+            self.outcome.opening.nodes += u32::from(self.outcome.usable_at.is_none());
             self.tick(id);
         }
     }

@@ -82,8 +82,8 @@ impl World {
         let Scenario { seed, reducers, every, blocking, .. } = scenario;
         let (scan, stage_graph) = (scenario.scan(), scenario.stage_graph.clone());
         let log = scenario.stream.map(|stream| Log::new(stream, seed, &scan.end()));
-        let spec =
-            Arc::new(JobSpec { scan, reducers, stage_graph, every, blocking, continuous: log.as_ref().map(Log::plan) });
+        let (stops_early, continuous) = (scenario.sufficient_percent.is_some(), log.as_ref().map(Log::plan));
+        let spec = Arc::new(JobSpec { scan, reducers, stage_graph, every, blocking, stops_early, continuous });
         let mut rng = Rng::new(!seed);
         World {
             now: Time::ZERO,

@@ -1,5 +1,5 @@
 //! The largest job that the engine is meant for: 6,000 maps and 200 reducers, on 1,000 nodes. And the opening,
-//! which only a large cluster has.
+//! whose cost must not grow with the cluster.
 
 use std::time::Duration;
 
@@ -78,6 +78,41 @@ fn a_first_estimate_costs_the_same_on_any_large_cluster() {
         assert_eq!(job_state.commit.cut.prefixes().iter().sum::<u32>(), 128, "the first cut is a whole round");
         assert!(job_state.costs.len() <= 128 + 1, "{} nodes took part", job_state.costs.len());
     }
+}
+
+#[test]
+fn an_estimate_from_a_sample_costs_the_same_on_any_cluster() {
+    let cost_on = |nodes: u32, first_answer_suffices: bool| {
+        let outcome = Scenario {
+            nodes,
+            maps: 8 * nodes,
+            chunks: 6400,
+            sample_levels: vec![4, 4, 8, 16, 32, 64, 128, 256],
+            reducers: 1,
+            sufficient_percent: Some(if first_answer_suffices { 0 } else { 1 }),
+            usable_percent: 1,
+            map_time: Duration::from_millis(2),
+            ..Scenario::calm(1)
+        }
+        .run();
+        assert_eq!(outcome.violation, None);
+        println!("{nodes} nodes: {:?} and {} chunks", outcome.opening, outcome.mapped_at.len());
+        (outcome.cut_sizes, outcome.opening, outcome.job_state.expect("the job began").costs.len())
+    };
+    let first = cost_on(4, true);
+    assert_eq!((&first.0[..], first.1.writes, first.1.nodes, first.2), (&[4][..], 2, 4, 4));
+    assert_eq!([cost_on(64, true), cost_on(1000, true)], [first.clone(), first]);
+
+    let usable = cost_on(64, false);
+    assert_eq!((&usable.0[..], usable.1.nodes, usable.2), (&[4, 64][..], 8, 8));
+    assert_eq!(cost_on(1000, false), usable);
+}
+
+#[test]
+fn a_job_of_few_blocks_is_heard_of_by_few_nodes() {
+    let outcome = Scenario { nodes: 100, maps: 800, chunks: 5, reducers: 1, ..Scenario::calm(1) }.run();
+    assert_eq!(outcome.violation, None);
+    assert!(outcome.job_state.expect("the job began").costs.len() <= 5 + 1);
 }
 
 #[test]

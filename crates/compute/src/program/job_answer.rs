@@ -25,6 +25,8 @@ pub struct ProgramAnswer {
     pub unseen_share: Option<f64>,
     /// How precise an estimate is.
     pub precision: Precision,
+    /// If it is imprecise, about how many times as many rows a usable one needs.
+    pub shortfall: f64,
     /// The files that hold an exact answer's rows, in order, if the plan has an output: see [`crate::output`].
     pub written: Option<Vec<Part>>,
     /// The key under which a [`ResultSpill`](crate::ResultSpill) stored an exact answer's rows, if they are too many
@@ -37,6 +39,9 @@ pub struct ProgramAnswer {
 }
 
 impl ProgramAnswer {
+    /// The shortfall to assume where there is no interval to forecast from.
+    pub const UNKNOWN_SHORTFALL: f64 = 4.0;
+
     /// An answer with no intervals, which more time will not make more precise.
     pub fn plain(row_count: u64, rows: ArrowRows) -> ProgramAnswer {
         ProgramAnswer {
@@ -47,6 +52,7 @@ impl ProgramAnswer {
             unscaled_rows: None,
             unseen_share: None,
             precision: Precision::Usable,
+            shortfall: ProgramAnswer::UNKNOWN_SHORTFALL,
             written: None,
             spilled: None,
             counters: Counters::new(),

@@ -4,7 +4,7 @@
 use arrow::array::Array;
 use firstlight_compute::aggregate::Observe;
 use firstlight_compute::{Coverage, Page, Precision};
-use firstlight_model::{BlockId, Chunk, Cut, Level, Scan, mix};
+use firstlight_model::{BlockId, Chunk, Cut, Level, SampleLevel, Scan, mix};
 
 use super::gate::{Misses, is_usable, usual};
 use super::log::{Rng, Row, log};
@@ -27,6 +27,7 @@ type Answer = (Evaluated, Intervals);
 struct SampledJob<'a> {
     query: &'a TestQuery,
     estimator: Estimator,
+    maps: u32,
     /// In the planned order, each chunk with its weight and its page.
     chunks: Vec<(Chunk, u64, Page)>,
 }
@@ -47,8 +48,8 @@ impl<'a> SampledJob<'a> {
         let weights = Vec::from_iter(blocks.iter().map(|rows| rows.len() as u64));
         let statistics = if job.has_statistics { query.statistics() } else { BlockStatistics::default() };
         let own = Scan::new(job.seed, MAPS, 0..query.blocks());
-        let sample_blocks = Vec::from_iter(query.blocks()..blocks.len() as BlockId);
-        let levels = Vec::from_iter(sample_blocks.chunks(BLOCKS_PER_LEVEL).map(<[_]>::to_vec));
+        let starts = (query.blocks()..blocks.len() as BlockId).step_by(BLOCKS_PER_LEVEL);
+        let levels = Vec::from_iter(starts.map(|start| SampleLevel::whole(start..start + BLOCKS_PER_LEVEL as u32, 0)));
         let scan = prioritize_scan(own, |block| weights[block as usize], &statistics).starting_with_sample(&levels);
         let plan = query::plan(job, scan, weights.iter().sum(), query.blocks());
 
@@ -62,13 +63,18 @@ impl<'a> SampledJob<'a> {
         });
         let chunks = chunks.collect();
         let estimator = Estimator::new(&plan, move |block| weights[block as usize], statistics);
-        SampledJob { query, estimator: estimator.with_row_sample(&plan, SHARES.to_vec()), chunks }
+        SampledJob {
+            query,
+            estimator: estimator.with_row_sample(&plan, SHARES.to_vec()),
+            maps: plan.scan.maps(),
+            chunks,
+        }
     }
 
     /// The answer after so many chunks, and whether the table's own blocks have taken over.
     fn answer(&self, chunks: usize, outputs: &[OutputColumn<'_>]) -> (Answer, bool) {
         let (aggregation, read) = (&self.query.aggregation, &self.chunks[..chunks]);
-        let mut prefixes = vec![0; MAPS as usize];
+        let mut prefixes = vec![0; self.maps as usize];
         read.iter().for_each(|(chunk, ..)| prefixes[chunk.id.map as usize] += 1);
         let weight = read.iter().map(|(_, weight, _)| weight).sum();
         let coverage = Coverage { cut: Cut::from(prefixes), weight, complete: false, windows: 0..0 };
@@ -143,6 +149,18 @@ fn median_width_ratio((after_rows, after): &Answer, (before_rows, before): &Answ
 
 fn table(mut row: impl FnMut(&mut Rng, f64) -> Row) -> TestQuery {
     TestQuery::new(log(&BLOCKS, 1, |rng, at| Some(row(rng, at))), false)
+}
+
+#[test]
+fn a_low_level_forecasts_the_rows_that_a_usable_estimate_needs() {
+    // A count is within 5% after 1,537 rows of its group, and the lowest two levels hold one row in 128.
+    for groups in [10, 40] {
+        let query = table(|rng, _| rng.row(groups));
+        let needed = 1537.0 * groups as f64 / (BLOCKS.iter().sum::<u64>() as f64 * SHARES[1]);
+        let ((_, intervals), _) = SampledJob::new(&query, JOB).answer(2 * BLOCKS_PER_LEVEL, &[plain("n", COUNT)]);
+        let forecast = crate::shortfall(&intervals.grades, false);
+        assert!((0.9..1.6).contains(&(forecast / needed)), "{forecast} times as many rows, and not {needed}");
+    }
 }
 
 #[test]

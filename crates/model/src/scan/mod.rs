@@ -14,6 +14,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::sample::{SampleLevel, ScanLevel};
 use crate::order::StratifiedOrder;
 use crate::{BlockId, ChunkId, Cut, Label, MapId, mix};
 
@@ -40,6 +41,7 @@ pub struct Chunk {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scan {
     seed: u64,
+    /// How many maps the table's own blocks have.
     maps: u32,
     /// The stripe that the table's first block is in. See [`Scan::numbered_from`].
     first_stripe: u32,
@@ -53,10 +55,8 @@ pub struct Scan {
     prioritized: Vec<(BlockId, u32)>,
     /// The blocks that count only for themselves in an estimate, sorted. They are among the first to be read.
     take_all: Vec<BlockId>,
-    /// The needed blocks of the table's kept sample, which are read first and in order. Their positions are their ranks.
-    sample: Vec<Needed>,
-    /// For each level of that sample, the rank after its last chunk. It is empty if the scan does without a sample.
-    level_ends: Vec<u32>,
+    /// The levels of the table's kept sample, which are read first. It is empty if the scan does without a sample.
+    levels: Vec<ScanLevel>,
 }
 
 /// Neighbouring blocks that the job must read.
@@ -93,8 +93,7 @@ impl Scan {
             table_blocks: None,
             prioritized: Vec::new(),
             take_all: Vec::new(),
-            sample: Vec::new(),
-            level_ends: Vec::new(),
+            levels: Vec::new(),
         }
     }
 
@@ -147,8 +146,13 @@ impl Scan {
         self.seed
     }
 
-    /// How many maps there are. Some may be empty.
+    /// How many maps there are, the sample's included. Some may be empty.
     pub fn maps(&self) -> u32 {
+        self.levels.last().map_or(self.maps, |level| level.maps.end)
+    }
+
+    /// How many maps read the table's own blocks. They have the lowest numbers.
+    pub fn own_maps(&self) -> u32 {
         self.maps
     }
 
@@ -181,16 +185,19 @@ impl Scan {
         let others =
             blocks.zip(0..).filter(move |(_, usual)| prioritized.binary_search_by_key(usual, |it| it.0).is_err());
         let blocks = self.prioritized.iter().copied().chain(others).map(|(block, _)| block);
-        (0..self.len()).zip(self.sample_blocks().chain(blocks)).map(move |(rank, block)| {
+        self.sample_chunks().chain((self.sample_len()..self.len()).zip(blocks).map(move |(rank, block)| {
             let map = self.map_of(block);
             let seq = next_seq[map as usize];
             next_seq[map as usize] += 1;
             Chunk { id: ChunkId { map, seq }, rank, block }
-        })
+        }))
     }
 
     /// One map's chunks, in order.
     pub fn chunks_of(&self, map: MapId) -> Vec<Chunk> {
+        if let Some(level) = self.levels.iter().find(|level| level.maps.contains(&map)) {
+            return level.chunks().filter(|chunk| chunk.id.map == map).collect();
+        }
         let prioritized = self.prioritized_ranks();
         // A block that is not prioritized moves back by one for each prioritized block that came after it.
         let actual_rank = |usual: u32| match prioritized.binary_search_by_key(&usual, |it| it.0) {
@@ -198,19 +205,12 @@ impl Scan {
             Err(earlier) => usual + (prioritized.len() - earlier) as u32,
         };
         let mut ranked = Vec::new();
-        let ranges =
-            self.sample.iter().map(|range| (range, true)).chain(self.needed.iter().map(|range| (range, false)));
-        for (Needed { blocks, position }, is_sample) in ranges {
+        for Needed { blocks, .. } in &self.needed {
             for stripe in (blocks.start + self.lead) / self.maps..=(blocks.end - 1 + self.lead) / self.maps {
                 let place = stripe * self.maps + (map + self.maps - self.first_map_of(stripe)) % self.maps;
                 let block = place.wrapping_sub(self.lead);
                 if blocks.contains(&block) {
-                    let rank = if is_sample {
-                        position + block - blocks.start
-                    } else {
-                        self.sample_len() + actual_rank(self.rank_of(block))
-                    };
-                    ranked.push((rank, block));
+                    ranked.push((self.sample_len() + actual_rank(self.rank_of(block)), block));
                 }
             }
         }
@@ -246,7 +246,7 @@ impl Scan {
     pub fn end(&self) -> Cut {
         let mut lengths = vec![0; self.maps as usize];
         let mut whole_stripes = 0;
-        for Needed { blocks, .. } in self.sample.iter().chain(&self.needed) {
+        for Needed { blocks, .. } in &self.needed {
             // Any `maps` blocks that make up whole stripes give one to each map, so only the ragged ends are walked.
             let first_whole = ((blocks.start + self.lead).next_multiple_of(self.maps) - self.lead).min(blocks.end);
             let stripes = (blocks.end - first_whole) / self.maps;
@@ -255,7 +255,10 @@ impl Scan {
                 lengths[self.map_of(block) as usize] += 1;
             }
         }
-        lengths.into_iter().map(|length| length + whole_stripes).collect::<Vec<_>>().into()
+        lengths.iter_mut().for_each(|length| *length += whole_stripes);
+        lengths.resize(self.maps() as usize, 0);
+        self.sample_chunks().for_each(|chunk| lengths[chunk.id.map as usize] += 1);
+        lengths.into()
     }
 
     /// The usual and the actual rank of each prioritized block, sorted.

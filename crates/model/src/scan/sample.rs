@@ -1,72 +1,172 @@
 //! The part of a scan that reads the table's kept sample.
 //!
-//! Invariant: the sample's chunks have the lowest ranks, level by level. So in every map they come before the table's own
-//! blocks, and the order of those is just what it would be without a sample.
+//! Each level has maps of its own, as many as its size calls for. So a level can be given out without any other, and a
+//! low level goes to a few nodes however large the cluster is. A level's blocks take turns among its maps, whatever the
+//! query, so that a node can keep the blocks of one such *lane* in its cache.
+//!
+//! Invariant: the sample's chunks have the lowest ranks, level by level, and its maps are numbered after the table's.
+//! So the table's own blocks have the order and the maps that they would have without a sample.
 
-use super::{Needed, Scan};
-use crate::{BlockId, Cut, Level};
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Chunk, Needed, Scan};
+use crate::{BlockId, ChunkId, Cut, Level, MapId};
+
+/// A lane has at most about this many rows, which take a node some milliseconds. With fewer, compiling the query on one
+/// more node would cost more than that node saves.
+const LANE_ROWS: u64 = 600_000;
+const LANES_MIN: u32 = 4;
+const LANES_MAX: u32 = 1024;
+
+/// The first estimate waits for this many rows. Fewer are seldom usable, and say little of how many would be.
+const FIRST_ESTIMATE_ROWS: u64 = 500_000;
+
+/// One level of a table's sample, and what a query needs of it.
+#[derive(Clone, Debug)]
+pub struct SampleLevel {
+    /// All the level's blocks, numbered as they are in a scan.
+    pub blocks: Range<BlockId>,
+    /// The rows in them.
+    pub rows: u64,
+    /// Those of the blocks that the query must read, in rising order.
+    pub needed: Vec<BlockId>,
+}
+
+impl SampleLevel {
+    /// A level of which every block is needed.
+    pub fn whole(blocks: Range<BlockId>, rows: u64) -> SampleLevel {
+        SampleLevel { needed: blocks.clone().collect(), blocks, rows }
+    }
+
+    /// How many lanes the level has. It is a power of two, and does not depend on the query.
+    pub fn lanes(&self) -> u32 {
+        let by_rows = self.rows.div_ceil(LANE_ROWS).clamp(LANES_MIN.into(), LANES_MAX.into()) as u32;
+        by_rows.min(self.blocks.len() as u32).next_power_of_two()
+    }
+
+    /// The blocks of one lane.
+    pub fn blocks_in(&self, lane: u32) -> impl Iterator<Item = BlockId> + use<> {
+        self.blocks.clone().skip(lane as usize).step_by(self.lanes() as usize)
+    }
+}
+
+/// A level's place in a scan.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScanLevel {
+    /// The ranks of the level's chunks.
+    pub ranks: Range<u32>,
+    /// The level's maps, one for each lane. Some may be empty.
+    pub maps: Range<MapId>,
+    first_block: BlockId,
+    needed: Vec<Needed>,
+    /// About how many rows the needed blocks have.
+    rows: u64,
+}
+
+impl ScanLevel {
+    /// The level's chunks, in order.
+    pub(super) fn chunks(&self) -> impl Iterator<Item = Chunk> + '_ {
+        let mut next_seq = vec![0; self.maps.len()];
+        let blocks = self.needed.iter().flat_map(|needed| needed.blocks.clone());
+        blocks.zip(self.ranks.clone()).map(move |(block, rank)| {
+            let lane = (block - self.first_block) as usize % next_seq.len();
+            let id = ChunkId { map: self.maps.start + lane as MapId, seq: next_seq[lane] };
+            next_seq[lane] += 1;
+            Chunk { id, rank, block }
+        })
+    }
+}
 
 impl Scan {
-    /// The same scan, starting with the needed blocks of each level of a sample. Their numbers must rise, and lie above
-    /// those of the table's own blocks. This must be the last change to a scan.
-    pub fn starting_with_sample(self, levels: &[Vec<BlockId>]) -> Scan {
-        let level_ends = levels.iter().scan(0, |end, level| {
-            *end += level.len() as u32;
-            Some(*end)
+    /// The same scan, starting with the needed blocks of each level of a sample. Their numbers must lie above those of
+    /// the table's own blocks. This must be the last change to a scan.
+    pub fn starting_with_sample(self, levels: &[SampleLevel]) -> Scan {
+        let (mut ranks, mut maps) = (0..0, self.maps..self.maps);
+        let levels = levels.iter().map(|level| {
+            ranks = ranks.end..ranks.end + level.needed.len() as u32;
+            maps = maps.end..maps.end + level.lanes();
+            ScanLevel {
+                ranks: ranks.clone(),
+                maps: maps.clone(),
+                first_block: level.blocks.start,
+                needed: Needed::ranges(level.needed.iter().copied()),
+                rows: level.rows * level.needed.len() as u64 / level.blocks.len().max(1) as u64,
+            }
         });
-        Scan { sample: Needed::ranges(levels.iter().flatten().copied()), level_ends: level_ends.collect(), ..self }
+        Scan { levels: levels.collect(), ..self }
     }
 
     /// The scan of just the table's own blocks.
     pub fn without_sample(&self) -> Scan {
-        Scan { sample: Vec::new(), level_ends: Vec::new(), ..self.clone() }
+        Scan { levels: Vec::new(), ..self.clone() }
     }
 
     /// Whether the scan starts with a sample, and so leaves the sampled rows out of the table's own blocks. That is so
     /// even if statistics show that it needs none of the sample's blocks.
     pub fn has_sample(&self) -> bool {
-        !self.level_ends.is_empty()
+        !self.levels.is_empty()
+    }
+
+    /// The levels of the sample, from the lowest.
+    pub fn levels(&self) -> &[ScanLevel] {
+        &self.levels
     }
 
     /// How many chunks read the sample.
     pub fn sample_len(&self) -> u32 {
-        self.level_ends.last().copied().unwrap_or(0)
+        self.levels.last().map_or(0, |level| level.ranks.end)
     }
 
     /// The needed blocks of the sample, in the planned order.
     pub fn sample_blocks(&self) -> impl Iterator<Item = BlockId> + '_ {
-        self.sample.iter().flat_map(|needed| needed.blocks.clone())
+        self.levels.iter().flat_map(|level| &level.needed).flat_map(|needed| needed.blocks.clone())
+    }
+
+    pub(super) fn sample_chunks(&self) -> impl Iterator<Item = Chunk> + '_ {
+        self.levels.iter().flat_map(ScanLevel::chunks)
+    }
+
+    /// The rank at the end of the levels that a first estimate should rest on.
+    pub fn first_levels_end(&self) -> u32 {
+        let mut rows = 0;
+        let last = self.levels.iter().find(|level| {
+            rows += level.rows;
+            rows >= FIRST_ESTIMATE_ROWS
+        });
+        last.map_or(self.sample_len(), |level| level.ranks.end)
     }
 
     /// How many of the sample's levels end at or before this rank.
     pub fn levels_before(&self, rank: u32) -> Level {
-        self.level_ends.partition_point(|&end| end <= rank) as Level
+        self.levels.partition_point(|level| level.ranks.end <= rank) as Level
     }
 
     /// How many levels, from the lowest, are wholly in `cut`.
     pub fn whole_levels(&self, cut: &Cut) -> Level {
-        let first_missing = self.in_order().take(self.sample_len() as usize).find(|chunk| !cut.contains(chunk.id));
-        self.levels_before(first_missing.map_or(u32::MAX, |chunk| chunk.rank))
+        let is_whole =
+            |level: &&ScanLevel| level.maps.clone().map(|map| cut.prefix(map)).sum::<u32>() == level.ranks.len() as u32;
+        self.levels.iter().take_while(is_whole).count() as Level
     }
 
     /// What `cut` holds of the table's own blocks, as a cut of [`Scan::without_sample`].
     pub fn own_part_of(&self, cut: &Cut) -> Cut {
-        let mut prefixes = cut.prefixes().to_vec();
-        for block in self.sample_blocks() {
-            let prefix = &mut prefixes[self.map_of(block) as usize];
-            *prefix = prefix.saturating_sub(1);
-        }
-        prefixes.into()
+        cut.prefixes()[..self.maps as usize].to_vec().into()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Chunk;
 
     fn scan() -> Scan {
-        let levels = [vec![100, 101, 103], vec![], vec![110, 111, 112, 113, 120]];
+        let level = |blocks, needed| SampleLevel { blocks, rows: 400_000, needed };
+        let levels = [
+            level(100..104, vec![100, 101, 103]),
+            level(104..110, vec![]),
+            level(110..121, vec![110, 111, 112, 114, 120]),
+        ];
         Scan::new(9, 7, 20..90).in_order_of_table(100).with_take_all(vec![33], 4).starting_with_sample(&levels)
     }
 
@@ -74,21 +174,45 @@ mod tests {
     fn the_sample_comes_first_and_changes_nothing_of_the_rest() {
         let scan = scan();
         let chunks = Vec::from_iter(scan.in_order());
-        let blocks = Vec::from_iter(chunks.iter().map(|chunk| chunk.block));
-        assert_eq!(blocks[..8], [100, 101, 103, 110, 111, 112, 113, 120]);
-        assert_eq!(blocks[8..], Vec::from_iter(scan.without_sample().in_order().map(|chunk| chunk.block)));
+        assert_eq!(Vec::from_iter(chunks[..8].iter().map(|it| it.block)), [100, 101, 103, 110, 111, 112, 114, 120]);
+        let own = scan.without_sample();
+        assert_eq!(chunks[8..], Vec::from_iter(own.in_order().map(|it| Chunk { rank: it.rank + 8, ..it })));
         assert_eq!(scan.chunks_in(&scan.end().label()), chunks);
-        assert_eq!(scan.own_part_of(&scan.end()), scan.without_sample().end());
+        assert_eq!(scan.own_part_of(&scan.end()), own.end());
     }
 
     #[test]
     fn a_level_is_whole_only_with_all_the_lower_ones() {
         let scan = scan();
         let after = |chunks: usize| {
-            let mut prefixes = vec![0; 7];
+            let mut prefixes = vec![0; scan.maps() as usize];
             scan.in_order().take(chunks).for_each(|Chunk { id, .. }| prefixes[id.map as usize] += 1);
             scan.whole_levels(&prefixes.into())
         };
         assert_eq!([0, 2, 3, 7, 8, 50].map(after), [0, 0, 2, 2, 3, 3]);
+    }
+
+    #[test]
+    fn a_block_keeps_its_lane_whatever_the_filter() {
+        let level = SampleLevel::whole(100..140, 4_000_000);
+        assert_eq!(level.lanes(), 8);
+        let scan = Scan::new(1, 3, 0..100)
+            .starting_with_sample(&[SampleLevel { needed: vec![105, 113, 122], ..level.clone() }]);
+        for chunk in scan.sample_chunks() {
+            assert!(level.blocks_in(chunk.id.map - 3).any(|block| block == chunk.block));
+        }
+    }
+
+    #[test]
+    fn a_narrow_filter_puts_more_levels_into_the_first_estimate() {
+        let levels_in_first = |needed: u32| {
+            let levels = (0..8).map(|number: u32| SampleLevel {
+                needed: (100 + 16 * number..).take(needed as usize).collect(),
+                ..SampleLevel::whole(100 + 16 * number..116 + 16 * number, 150_000 << number.saturating_sub(1))
+            });
+            let scan = Scan::new(1, 3, 0..100).starting_with_sample(&Vec::from_iter(levels));
+            scan.levels_before(scan.first_levels_end())
+        };
+        assert_eq!([16, 4, 1].map(levels_in_first), [3, 5, 7]);
     }
 }

@@ -178,7 +178,7 @@ impl CoordinatorRunner {
             file_check.await?;
         }
         let verdict = match finished.precision {
-            Precision::Imprecise => Verdict::Imprecise,
+            Precision::Imprecise => Verdict::Imprecise { doublings: finished.shortfall.log2().ceil() as u8 },
             Precision::Usable => Verdict::Usable,
             Precision::Sufficient => Verdict::Sufficient,
         };

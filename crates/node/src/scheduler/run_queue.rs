@@ -9,6 +9,8 @@
 //!    nothing starves. While a job's refresh is overdue, as in a recovery, the share is half, and goes to that job.
 //!    Upkeep, such as building a table's sample, gets a small fraction of a user's share.
 //!
+//! Chunks that lie past a job's horizon are background work, even while the job's tasks are in the foreground.
+//!
 //! A job runs its own tasks before it maps more chunks, since those turn what has been mapped into an answer. A job's
 //! background time is multiplied by the number of jobs that its user is running, so the equal shares go to users rather
 //! than jobs. `journal/18-scheduling.md` has the measurements.
@@ -165,7 +167,7 @@ impl<E> RunQueue<E> {
             self.owed_to_background -= BACKGROUND_QUANTUM;
             return None;
         }
-        let waiting = self.jobs.iter().filter(|(_, entry)| entry.has_work());
+        let waiting = self.jobs.iter().filter(|(_, entry)| entry.has_work() && !entry.is_running_ahead());
         let (_, job) = waiting.filter_map(|(&job, entry)| Some((self.foreground_order(entry)?, job))).min()?;
         Some(WorkItem::Job { job, task: self.jobs.get_mut(&job)?.tasks.pop_front(), background: false })
     }
@@ -218,14 +220,16 @@ impl<E> RunQueue<E> {
             MapPriority::Imprecise { round } if time < FOREGROUND_ALLOWANCE => {
                 round.max(time.div_duration_f32(ROUND_ALLOWANCE) as u32)
             }
-            MapPriority::Imprecise { .. } | MapPriority::Usable => return None,
+            MapPriority::Ahead if time < FOREGROUND_ALLOWANCE => time.div_duration_f32(ROUND_ALLOWANCE) as u32,
+            MapPriority::Imprecise { .. } | MapPriority::Ahead | MapPriority::Usable => return None,
         };
         Some((round, entry.submitted))
     }
 
     /// An overdue job competes for the background's share even if it is also in the foreground.
     fn waits_in_background(&self, entry: &JobEntry<E>) -> bool {
-        entry.has_work() && (entry.demand.is_overdue || self.foreground_order(entry).is_none())
+        entry.has_work()
+            && (entry.demand.is_overdue || entry.is_running_ahead() || self.foreground_order(entry).is_none())
     }
 
     fn background_has_work(&self) -> bool {
@@ -236,6 +240,11 @@ impl<E> RunQueue<E> {
 impl<E> JobEntry<E> {
     fn has_work(&self) -> bool {
         self.demand.has_chunk || !self.tasks.is_empty()
+    }
+
+    /// Whether the job's next work item would be a chunk past its horizon.
+    fn is_running_ahead(&self) -> bool {
+        self.demand.priority == MapPriority::Ahead && self.tasks.is_empty()
     }
 }
 
@@ -293,6 +302,15 @@ mod tests {
             shares(&[("ann", MapPriority::Imprecise { round: 1 }), ("bob", IMPRECISE), ("cy", IMPRECISE)], 10),
             [0, 10, 0]
         );
+    }
+
+    #[test]
+    fn chunks_past_a_horizon_are_background_work_but_their_jobs_tasks_are_not() {
+        let later_round = MapPriority::Imprecise { round: 5 };
+        assert_eq!(shares(&[("ann", MapPriority::Ahead), ("bob", later_round)], 120), [20, 100]);
+        let mut queue = busy_with(&[("ann", MapPriority::Ahead), ("bob", later_round)]);
+        queue.push(Priority::Of(JobId(0)), "ann's evaluation");
+        assert!(matches!(queue.next(), Some(WorkItem::Job { task: Some(_), background: false, .. })));
     }
 
     #[test]

@@ -70,7 +70,10 @@ pub enum CoordinatorAction {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// The intervals are too wide to act on, so the next estimate is urgent.
-    Imprecise,
+    Imprecise {
+        /// How many times the rows read must probably double for the estimate to be usable.
+        doublings: u8,
+    },
     /// The estimate can be acted on, so the job can refresh at its normal period.
     Usable,
     /// The estimate meets the error that the user asked for, so the job can stop.

@@ -3,10 +3,11 @@
 //! Invariant: a parcel is committed only if every current reducer holds its slice, it is the next of its map task, and
 //! it starts exactly where the cut ends. So no chunk is committed twice, even if two map tasks have it.
 //!
-//! The cut advances only once the last one has been answered, because a reducer cannot undo a merge. While the estimate
-//! is imprecise, the cut advances whenever the map tasks finish a round; the last few are waited for briefly, then left
-//! out. Once the estimate is usable, the cut advances once a period, and if the state or the cluster is large only some
-//! of the map tasks send each time.
+//! The cut advances only once the last one has been answered, because a reducer cannot undo a merge. It then advances
+//! once a period, and if the state or the cluster is large only some of the map tasks send each time. While the estimate
+//! is imprecise it also advances sooner. In a sample, that is when all the levels below the horizon are offered, since
+//! part of a level improves nothing. Among the table's blocks, it is whenever the map tasks finish a round; the last
+//! few are waited for briefly, then left out.
 //!
 //! Stages can take many seconds at each cut, however little is in it. So a job that has them pauses after every
 //! estimate, and abandons an estimate rather than keep the exact answer waiting.
@@ -41,12 +42,17 @@ const LEFT_OUT_ALLOWED: usize = 3;
 /// An estimate whose stages have run for this long is abandoned, once the final cut could be made.
 const STAGED_ESTIMATE_GRACE: Duration = Duration::from_secs(1);
 
+/// After this long without an answer, what was mapped past the horizon is committed, so that refreshes go on. By then a
+/// dead node's chunks have been mapped elsewhere, and so have a straggler's, so the cause is a chunk that is slow anywhere.
+const HELD_BACK_MAX: Duration = Duration::from_secs(6);
+
 /// Decides when to make the next cut, and makes it.
 pub(super) struct CutAdvancer {
     spec: Arc<JobSpec>,
     /// The cut to reach: all of a batch job's chunks, or a continuous job's target frontier.
     end: Cut,
     started: Time,
+    last_answered: Time,
     refresh: RefreshTimer,
     waiting: OfferWait,
     /// The last answer's verdict, until it is recorded in the job state.
@@ -68,6 +74,8 @@ struct OfferWait {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Parcels {
     First,
+    /// All those of the tasks that have chunks below the horizon, and none of the others.
+    Due,
     All,
 }
 
@@ -77,6 +85,7 @@ impl CutAdvancer {
         CutAdvancer {
             end: frontier.unwrap_or_else(|| spec.scan.end()),
             started: now,
+            last_answered: now,
             refresh: RefreshTimer::new(now, spec.every),
             waiting: OfferWait::default(),
             unrecorded: None,
@@ -106,6 +115,7 @@ impl CutAdvancer {
         after_recovery: bool,
     ) {
         self.unrecorded = Some(verdict);
+        self.last_answered = now;
         self.refresh.on_answered(now, effort, after_recovery);
         // The first answer also waited for the constant stages, which are not run again.
         if self.spec.runs_stages_at(commit) && commit.seq > 1 && !after_recovery {
@@ -113,11 +123,16 @@ impl CutAdvancer {
         }
     }
 
-    /// Records the last answer in the job state. Returns whether there was a new one.
-    pub(super) fn record_answer(&mut self, writer: &mut StateWriter) -> bool {
-        let Some(verdict) = self.unrecorded.take() else { return false };
+    /// Whether the next answer has waited for its levels as long as it may.
+    pub(super) fn is_held_back(&self, now: Time) -> bool {
+        now - self.last_answered > HELD_BACK_MAX
+    }
+
+    /// Records the last answer in the job state. Returns its verdict, if there was a new one.
+    pub(super) fn record_answer(&mut self, writer: &mut StateWriter) -> Option<Verdict> {
+        let verdict = self.unrecorded.take()?;
         // This goes both ways: more data can show that an estimate was not as good as it seemed.
-        let usable = verdict != Verdict::Imprecise;
+        let usable = !matches!(verdict, Verdict::Imprecise { .. });
         if writer.state().usable != usable {
             writer.edit().usable = usable;
         }
@@ -125,7 +140,7 @@ impl CutAdvancer {
         let state = writer.edit_deferred();
         state.task_failures = 0;
         state.resigned.clear();
-        true
+        Some(verdict)
     }
 
     /// Returns the parcels to commit, if it is time for a cut. May ask map tasks to send.
@@ -143,21 +158,33 @@ impl CutAdvancer {
         if !(is_answered || self.may_abandon_estimate(now, state, answer)) || state.commit.complete {
             return None;
         }
-        let due_tasks = state.advancing().filter(|task| ramp_up.is_due(task));
-        let offers: BTreeMap<MapTaskId, &[Offer]> =
-            due_tasks.map(|task| (task.id, offers_of(task, state, peers))).collect();
-        let offered: u64 = offers.values().copied().flatten().map(|offer| offer.label.len()).sum();
+        let (due, ahead): (Vec<&MapTask>, Vec<&MapTask>) = state.advancing().partition(|task| ramp_up.is_due(task));
+        let chunks_offered = |tasks: &[&MapTask]| -> u64 {
+            tasks.iter().flat_map(|task| offers_of(task, state, peers)).map(|offer| offer.label.len()).sum()
+        };
+        let (offered, offered_ahead) = (chunks_offered(&due), chunks_offered(&ahead));
         let awaited: BTreeSet<MapTaskId> =
-            offers.iter().filter(|(_, offers)| offers.is_empty()).map(|(&id, _)| id).collect();
-        let reaches_end = offered >= state.chunks_before(&self.end);
-        // The pause after stages is for the sake of mapping, so it ends when mapping waits for a commit.
-        let is_paused = || self.refresh.is_paused(now) && !mapping_lacks_room(state, peers);
+            due.iter().filter(|task| offers_of(task, state, peers).is_empty()).map(|task| task.id).collect();
+        let reaches_end = offered + offered_ahead >= state.chunks_before(&self.end);
+        // The pause after stages is for the sake of mapping, so it ends when mapping waits for an answer or a commit.
+        let is_paused = || self.refresh.is_paused(now) && !ramp_up.is_under_way() && !mapping_lacks_room(state, peers);
         if !reaches_end && (!is_answered || is_paused()) {
             return None;
         }
         if state.window_progress.is_some() {
             // Short of its target frontier a cut closes no window, so it is made only to free room.
             return (reaches_end || mapping_lacks_room(state, peers)).then_some(Parcels::All);
+        }
+
+        if ramp_up.is_in_sample() {
+            if offered > 0 && offered >= ramp_up.uncommitted(state) {
+                // However quick the job, its first answer is an estimate.
+                return Some(if reaches_end && state.commit.seq > 0 { Parcels::All } else { Parcels::Due });
+            }
+            let cannot_wait = mapping_lacks_room(state, peers) || self.is_held_back(now);
+            if cannot_wait && offered + offered_ahead > 0 {
+                return Some(Parcels::All);
+            }
         }
 
         let has_large_output = peers.reports().any(|(_, report)| report.has_large_output);
@@ -173,11 +200,12 @@ impl CutAdvancer {
             self.waiting.timeout_at = None;
             return None;
         }
-        let few_are_awaited = awaited.len() <= (offers.len() / LEFT_OUT_ONE_IN).max(LEFT_OUT_ALLOWED);
+        let few_are_awaited = awaited.len() <= (due.len() / LEFT_OUT_ONE_IN).max(LEFT_OUT_ALLOWED);
         let is_ready = match &self.waiting.asked {
             _ if reaches_end => true,
             Some((_, asked)) => asked.is_disjoint(&awaited) || self.has_timed_out(now),
             None if is_due => true,
+            None if ramp_up.is_in_sample() => false,
             None if state.usable => awaited.is_empty() && !has_large_output && !self.spec.blocking,
             None => awaited.is_empty() || few_are_awaited && self.has_timed_out(now),
         };
@@ -187,17 +215,24 @@ impl CutAdvancer {
         if !is_ready || !ramp_up.is_under_way() && state.reduce_tasks.iter().any(is_quiet) {
             return None;
         }
-        // However quick the job, its first answer is an estimate.
         let would_skip_estimates = reaches_end && state.commit.seq == 0 && !self.spec.blocking;
-        Some(if would_skip_estimates { Parcels::First } else { Parcels::All })
+        Some(if would_skip_estimates { Parcels::First } else { Parcels::Due })
     }
 
     /// Extends the cut by the offered parcels that continue it. Returns whether there were any.
-    pub(super) fn commit(&mut self, now: Time, which: Parcels, writer: &mut StateWriter, peers: &mut Peers) -> bool {
+    pub(super) fn commit(
+        &mut self,
+        now: Time,
+        which: Parcels,
+        ramp_up: &RampUp,
+        writer: &mut StateWriter,
+        peers: &mut Peers,
+    ) -> bool {
         let state = writer.edit_deferred();
         let limit = if which == Parcels::First { 1 } else { usize::MAX };
+        let tasks = state.advancing().filter(|task| which == Parcels::All || ramp_up.is_due(task));
         let mut offers: BTreeMap<MapTaskId, &[Offer]> =
-            state.advancing().map(|task| (task.id, offers_of(task, state, peers))).collect();
+            tasks.map(|task| (task.id, offers_of(task, state, peers))).collect();
         let mut parcels = Vec::new();
         for task in &mut state.map_tasks {
             for offer in offers.remove(&task.id).unwrap_or_default().iter().take(limit) {
@@ -229,8 +264,8 @@ impl CutAdvancer {
     fn withdraw_spent_map_tasks(&self, now: Time, writer: &mut StateWriter, peers: &mut Peers) {
         let cut = writer.state().commit.cut.clone();
         let has_lost = |task: &MapTask| task.todo.spans().iter().any(|span| span.start != cut.prefix(span.map));
-        if self.spec.continuous.is_some() {
-            // Otherwise the next target frontier's chunks would go to the same straggler, and be late again.
+        if self.spec.continuous.is_some() || writer.state().horizon.is_some() {
+            // Otherwise the next target frontier's chunks, or the next level's, would go to the same straggler, and be late again.
             for task in writer.state().map_tasks.iter().filter(|task| task.is_speculated() && has_lost(task)) {
                 peers.exclude(now, task.node);
             }
@@ -305,12 +340,16 @@ mod tests {
             let offer = Offer { index: 0, label: chunks(0..4), totals, placement: 0 };
             peers.on_report(at(1), node(seat), report_of(1, seat.into(), 6, vec![offer]));
         }
+        let ramp_up = RampUp::new(spec.clone(), None);
         let mut cuts = CutAdvancer::new(at(0), spec, writer.state());
-        assert!(cuts.commit(at(2), Parcels::All, &mut writer, &mut peers));
+        assert!(cuts.commit(at(2), Parcels::All, &ramp_up, &mut writer, &mut peers));
 
         let JobState { commit, map_tasks, .. } = writer.state();
         assert_eq!((commit.cut.label(), commit.totals.weight), (chunks(0..4), 4));
         assert_eq!(Vec::from_iter(map_tasks.iter().map(|task| &task.todo)), [&chunks(4..10)]);
-        assert!(!cuts.commit(at(3), Parcels::All, &mut writer, &mut peers), "the same reports add nothing more");
+        assert!(
+            !cuts.commit(at(3), Parcels::All, &ramp_up, &mut writer, &mut peers),
+            "the same reports add nothing more"
+        );
     }
 }

@@ -32,6 +32,7 @@ pub(super) fn batch_spec() -> JobSpec {
         stage_graph: StageGraph::default(),
         every: at(1000),
         blocking: false,
+        stops_early: false,
         continuous: None,
     }
 }

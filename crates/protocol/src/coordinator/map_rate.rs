@@ -25,12 +25,11 @@ impl MapRate {
         let elapsed = now - std::mem::replace(&mut self.reported, now);
         let progress =
             |it: &Report| (it.chunks_mapped, it.costs.shuffle_bytes, it.map_tasks.last().map(|map_task| map_task.id));
-        if last.map(progress) != Some(progress(report)) {
+        if last.is_none_or(|last| last.is_at_horizon || progress(last) != progress(report)) {
             self.progressed = now;
         }
-        let Some(last) = last.filter(|last| last.map_tasks.iter().any(|map_task| map_task.unmapped > 0)) else {
-            return;
-        };
+        let had_work = |last: &&Report| !last.is_at_horizon && last.map_tasks.iter().any(|task| task.unmapped > 0);
+        let Some(last) = last.filter(had_work) else { return };
         self.busy += elapsed;
         self.chunks += report.chunks_mapped.saturating_sub(last.chunks_mapped) as f64;
         if self.chunks > RECENT_CHUNKS {

@@ -1,16 +1,17 @@
 //! Giving out map tasks and taking them back.
 //!
 //! Invariant: the unspeculated map tasks overlap neither the cut nor each other. After [`assign_unassigned`] they hold
-//! every chunk that is still to be committed. So failure, draining and joining need no rules of their own: each
-//! withdraws some map tasks, and their chunks are assigned again.
+//! every chunk that is still to be committed, or while the job's horizon is in its sample, every chunk below that. So
+//! failure, draining and joining need no rules of their own: each withdraws some map tasks, and their chunks are
+//! assigned again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use firstlight_model::{Cut, Label, NodeId};
+use firstlight_model::{Cut, Label, NodeId, Span};
 
 use super::peers::Peers;
-use super::placement::{assign_by_affinity, assign_first, assign_to_sequencers};
+use super::placement::{assign_by_affinity, assign_first, assign_to_sequencers, place_lanes, whole_maps};
 use super::writer::StateWriter;
 use crate::message::placement;
 use crate::{JobSpec, JobState, MapPurpose, MapTask, Offer, Time};
@@ -55,15 +56,17 @@ pub(super) fn withdraw_for_new_nodes(
 ) {
     let state = writer.state();
     let busy: BTreeSet<NodeId> = state.map_tasks.iter().map(|task| task.node).collect();
-    let is_new = |node: NodeId| peers.report(node).is_some_and(|report| report.chunks_mapped == 0);
+    let is_new = |node: NodeId| peers.report(node).is_none_or(|report| report.chunks_mapped == 0);
     if !trusted.iter().any(|&node| !busy.contains(&node) && is_new(node)) {
         return;
     }
     let Some(per_chunk) = peers.median_chunk_time(now) else { return };
     let unmapped = |task: &MapTask| peers.map_task_report(task).map_or(0, |report| u64::from(report.unmapped));
-    // A blocking job commits only whole maps, so those that are begun stay where they are.
-    let movable: Vec<&MapTask> =
-        state.unspeculated().filter(|task| !spec.blocking || unmapped(task) == task.todo.len()).collect();
+    // A blocking job commits only whole maps, so those that are begun stay where they are. So do a sample's, which would
+    // only go back to the nodes that hold them.
+    let reads_sample = |task: &MapTask| task.todo.spans().iter().any(|span| span.map >= spec.scan.own_maps());
+    let is_movable = |task: &&MapTask| !reads_sample(task) && (!spec.blocking || unmapped(task) == task.todo.len());
+    let movable: Vec<&MapTask> = state.unspeculated().filter(is_movable).collect();
     // With fewer maps than nodes, some node would still be idle afterward, and this would repeat for ever.
     if movable.iter().map(|task| task.todo.spans().len()).sum::<usize>() < trusted.len() {
         return;
@@ -77,19 +80,60 @@ pub(super) fn withdraw_for_new_nodes(
     }
 }
 
-/// Gives out the chunks before `end` that are neither committed nor in an unspeculated map task.
-pub(super) fn assign_unassigned(spec: &JobSpec, end: &Cut, writer: &mut StateWriter, trusted: &[NodeId]) {
+/// Gives out the chunks before `end` that are neither committed nor in an unspeculated map task. Those that lie past a
+/// horizon in the sample go only to nodes that are in the job already.
+pub(super) fn assign_unassigned(
+    spec: &JobSpec,
+    end: &Cut,
+    writer: &mut StateWriter,
+    peers: &Peers,
+    trusted: &[NodeId],
+) {
     let state = writer.state();
     // By the invariant, counting is enough to tell whether anything is left out.
     if state.unspeculated().map(|task| task.todo.len()).sum::<u64>() == state.chunks_before(end) {
         return;
     }
     let assigned: Label = state.unspeculated().flat_map(|task| task.todo.spans()).copied().collect();
-    let unassigned = end.label().minus(&state.commit.cut.label()).minus(&assigned);
-    let by_node = match (&spec.continuous, state.next_map_task) {
-        (Some(continuous), _) => assign_to_sequencers(&unassigned, spec.scan.maps(), trusted, continuous.stream),
-        (None, 0) => assign_first(&unassigned, spec.scan.maps(), trusted),
-        (None, _) => assign_by_affinity(&unassigned, trusted),
+    let horizon = state.horizon.filter(|_| spec.opens_with_sample());
+    let task_nodes = state.map_tasks.iter().map(|it| it.node).chain(state.reduce_tasks.iter().map(|it| it.node));
+    let mut in_job: BTreeSet<NodeId> = task_nodes.chain(peers.reports().map(|(node, _)| node)).collect();
+    let limit = horizon.map_or(u32::MAX, |horizon| spec.run_ahead_limit(horizon));
+
+    // A node sends once for all the levels that are due. Each later level is a task of its own, so that a cut can take
+    // the levels that the next horizon turns out to need, and leave the rest.
+    let mut sample_tasks = BTreeMap::<(Option<u32>, NodeId), Vec<Span>>::new();
+    for level in spec.scan.levels().iter().take_while(|level| level.ranks.start < limit) {
+        let rest_of = |map| Span { map, start: state.commit.cut.prefix(map), end: end.prefix(map) };
+        let unassigned = level.maps.clone().map(rest_of).collect::<Label>().minus(&assigned);
+        if unassigned.is_empty() {
+            continue;
+        }
+        let ahead = horizon.is_some_and(|horizon| level.ranks.end > horizon).then_some(level.ranks.end);
+        let nodes = place_lanes(level.maps.len() as u32, peers.me(), trusted);
+        for &span in unassigned.spans() {
+            let node = nodes[(span.map - level.maps.start) as usize];
+            if ahead.is_none() || in_job.contains(&node) {
+                in_job.insert(node);
+                sample_tasks.entry((ahead, node)).or_default().push(span);
+            }
+        }
+    }
+    add(spec, writer, sample_tasks.into_iter().map(|((_, node), spans)| (node, spans.into())).collect(), 0);
+
+    if horizon.is_none() || limit > spec.scan.sample_len() && trusted.iter().all(|node| in_job.contains(node)) {
+        assign_own_blocks(spec, end, &assigned, writer, trusted);
+    }
+}
+
+fn assign_own_blocks(spec: &JobSpec, end: &Cut, assigned: &Label, writer: &mut StateWriter, trusted: &[NodeId]) {
+    let maps = spec.scan.own_maps();
+    let state = writer.edit_deferred();
+    let unassigned = end.label().intersection(&whole_maps(maps)).minus(&state.commit.cut.label()).minus(assigned);
+    let by_node = match (&spec.continuous, std::mem::replace(&mut state.is_table_placed, true)) {
+        (Some(continuous), _) => assign_to_sequencers(&unassigned, maps, trusted, continuous.stream),
+        (None, false) => assign_first(&unassigned, maps, trusted),
+        (None, true) => assign_by_affinity(&unassigned, trusted),
     };
     add(spec, writer, by_node, 0);
 }

@@ -49,7 +49,7 @@ use self::cuts::CutAdvancer;
 use self::failures::TaskFailures;
 use self::handover::Handover;
 use self::peers::Peers;
-pub use self::placement::successor;
+pub use self::placement::{lanes_held_by, successor};
 use self::ramp_up::{RampUp, first_horizon};
 use self::recompute::Recomputes;
 use self::recovery::Recovery;
@@ -95,7 +95,7 @@ impl Coordinator {
             // The predecessor's answer died with it, so the stored cut is answered again.
             answer: if state.commit.seq > 0 { AnswerState::gathering(now) } else { AnswerState::Made },
             cuts: CutAdvancer::new(now, spec.clone(), &state),
-            ramp_up: RampUp::new(now, &spec, state.horizon),
+            ramp_up: RampUp::new(spec.clone(), state.horizon),
             windows: WindowPublisher::default(),
             termination: Termination::new(&spec, &state),
             recovery: Recovery::new(now, !predecessors.is_empty()),
@@ -283,10 +283,13 @@ impl Coordinator {
     }
 
     fn advance_cut(&mut self, now: Time, actions: &mut Vec<CoordinatorAction>) {
-        let was_answered = self.cuts.record_answer(&mut self.writer);
-        self.ramp_up.move_horizon(now, &self.spec, &mut self.writer, was_answered);
+        if let Some(verdict) = self.cuts.record_answer(&mut self.writer) {
+            self.ramp_up.on_answered(verdict, &mut self.writer);
+        } else if self.cuts.is_held_back(now) {
+            self.ramp_up.on_held_back(&mut self.writer);
+        }
         let due = self.cuts.poll(now, &mut self.writer, &self.peers, &self.answer, &self.ramp_up, actions);
-        if due.is_some_and(|parcels| self.cuts.commit(now, parcels, &mut self.writer, &mut self.peers)) {
+        if due.is_some_and(|parcels| self.cuts.commit(now, parcels, &self.ramp_up, &mut self.writer, &mut self.peers)) {
             self.answer = AnswerState::gathering(now);
             windows::close_windows(self.writer.edit());
         }
@@ -315,16 +318,17 @@ impl Coordinator {
         map_tasks::withdraw(writer, peers, |task| is_distrusted(task.node));
         if spec.continuous.is_some() {
             recovery.rebalance_reduce_tasks(now, writer, peers, &trusted);
-        } else if !recovery.is_under_way() {
+        } else if !recovery.is_under_way() && !self.ramp_up.is_under_way() {
             map_tasks::withdraw_for_new_nodes(now, spec, writer, peers, &trusted);
         }
 
         // Give out whatever now has no task.
-        map_tasks::assign_unassigned(spec, self.cuts.end(), writer, &trusted);
+        map_tasks::assign_unassigned(spec, self.cuts.end(), writer, peers, &trusted);
         self.recomputes.poll(now, writer, peers, recovery, &trusted);
-        // During the ramp-up most nodes are idle on purpose, and a rebuild makes healthy nodes look slow.
-        if !self.ramp_up.is_under_way() && !recovery.distorts_map_rates(now, writer.state()) {
-            self.speculation.poll(now, spec, writer, peers, &trusted);
+        // A task that runs on past the horizon cannot be finished, and a rebuild makes healthy nodes look slow.
+        let can_finish = self.ramp_up.is_in_sample() || !self.ramp_up.is_under_way();
+        if can_finish && !recovery.distorts_map_rates(now, writer.state()) {
+            self.speculation.poll(now, spec, writer, peers, &trusted, |task| self.ramp_up.is_due(task));
         }
     }
 }

@@ -44,9 +44,49 @@ pub(super) fn assign_by_affinity(label: &Label, nodes: &[NodeId]) -> Vec<(NodeId
 /// Places all of a job's `maps`, even those in which it has no chunks, and then keeps only `label`. Otherwise a query's
 /// filter would change where the other maps go, and leave their caches cold.
 pub(super) fn assign_first(label: &Label, maps: u32, nodes: &[NodeId]) -> Vec<(NodeId, Label)> {
-    let all: Label = (0..maps).map(|map| Span { map, start: 0, end: u32::MAX }).collect();
+    let all = whole_maps(maps);
     let by_node = assign_by_affinity(&all, nodes).into_iter().map(|(node, chunks)| (node, chunks.intersection(label)));
     by_node.filter(|(_, chunks)| !chunks.is_empty()).collect()
+}
+
+/// The node for each of the `lanes` of a sample's level: of those that hold the lane, the next from `coordinator` on.
+///
+/// So a job opens on its coordinator and a few neighbours, and jobs with different coordinators spread over the cluster.
+pub(super) fn place_lanes(lanes: u32, coordinator: NodeId, nodes: &[NodeId]) -> Vec<NodeId> {
+    let nearest =
+        |holders: Vec<NodeId>| holders.into_iter().min_by_key(|node| node.seat.wrapping_sub(coordinator.seat));
+    lane_holders(lanes, nodes).into_iter().map(|holders| nearest(holders).expect("every lane is held")).collect()
+}
+
+/// Which of the `lanes` of a sample's level `node` may be asked to map, and so should have in its cache. `members` must
+/// be sorted.
+pub fn lanes_held_by(node: NodeId, lanes: u32, members: &[NodeId]) -> Vec<u32> {
+    (0..).zip(lane_holders(lanes, members)).filter(|(_, holders)| holders.contains(&node)).map(|it| it.0).collect()
+}
+
+/// The nodes that hold each lane. With more nodes than lanes each node holds one, and otherwise each lane has one node.
+/// A change of members moves few lanes.
+fn lane_holders(lanes: u32, nodes: &[NodeId]) -> Vec<Vec<NodeId>> {
+    let mut holders = vec![Vec::new(); lanes as usize];
+    if nodes.len() <= holders.len() {
+        for (node, label) in assign_by_affinity(&whole_maps(lanes), nodes) {
+            label.spans().iter().for_each(|span| holders[span.map as usize].push(node));
+        }
+        return holders;
+    }
+    // Widths are powers of two. So the nearest holder of a lane is also the nearest of one lane of the next level, and
+    // a job that widens keeps the nodes that it has.
+    nodes.iter().for_each(|&node| holders[(node.seat % lanes) as usize].push(node));
+    while let Some(unheld) = holders.iter().position(Vec::is_empty) {
+        let spare = holders.iter_mut().max_by_key(|holders| holders.len()).and_then(Vec::pop);
+        holders[unheld].extend(spare);
+    }
+    holders
+}
+
+/// Every chunk that the first `maps` could have.
+pub(super) fn whole_maps(maps: u32) -> Label {
+    (0..maps).map(|map| Span { map, start: 0, end: u32::MAX }).collect()
 }
 
 /// Gives each of a stream's `maps` to the node that sequences it, which has its chunks decoded already.
@@ -106,6 +146,22 @@ mod tests {
         let stayed: usize =
             before.iter().zip(&after).map(|((_, old), (_, new))| old.intersection(new).spans().len()).sum();
         assert!(stayed > 190, "only {stayed} of 240 maps stayed");
+    }
+
+    #[test]
+    fn a_level_is_spread_evenly_over_its_coordinator_and_nodes_that_hold_its_lanes() {
+        for (count, lanes) in [(1, 4), (3, 4), (4, 16), (5, 4), (17, 16), (400, 4), (400, 32)] {
+            let mut nodes = Vec::from_iter((0..count).map(|it| NodeId { seat: mix(1, it) as u32, incarnation: 1 }));
+            nodes.sort_unstable();
+            for &coordinator in nodes.iter().take(20) {
+                let placed = place_lanes(lanes, coordinator, &nodes);
+                assert!(placed.contains(&coordinator));
+                for (lane, &node) in (0..).zip(&placed) {
+                    let held = lanes_held_by(node, lanes, &nodes);
+                    assert!(held.contains(&lane) && held.len() as u32 <= lanes.div_ceil(count as u32));
+                }
+            }
+        }
     }
 
     #[test]

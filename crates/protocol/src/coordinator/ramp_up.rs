@@ -1,104 +1,174 @@
-//! How a job starts on a large cluster: on only the nodes that hold its first blocks.
+//! How a job starts: on a few nodes, and only as far as its next answer needs.
 //!
-//! An estimate needs a hundred or so blocks, however large the table. So at first only the chunks whose rank is below a
-//! *horizon* are mapped, and a node that has none of those does not hear of the job. The horizon moves out until the
-//! estimate is usable, or nearly every node has a part. `journal/35-the-opening.md` has the measurements.
+//! Until its estimate is usable, a job has a *horizon*: the rank up to which its next answer is to rest. Only the nodes
+//! that have a chunk below it hear of the job. Each imprecise answer forecasts how many more rows are needed, and the
+//! horizon moves straight there. So a job widens because of an answer, and never because time has passed.
 //!
-//! All map tasks are in the job state from the start. The horizon decides only when their nodes are told.
+//! | | With a kept sample | Without |
+//! | --- | --- | --- |
+//! | The horizon is | the end of a level | a number of blocks |
+//! | A job has one | on any cluster, until the sample ends | only while it spares most nodes of a large cluster |
+//! | Map tasks are given out | level by level, so each lies wholly on one side of it | all at once |
+//! | Past the horizon | nodes that are in the job already use their spare time | nothing is mapped |
+//!
+//! `journal/35-the-opening.md` and `journal/77-pacing-a-job-by-its-answers.md` have the measurements.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::sync::Arc;
 
 use firstlight_model::{Label, NodeId};
 
+use super::action::Verdict;
 use super::peers::Peers;
 use super::writer::StateWriter;
-use crate::{JobSpec, JobState, MapTask, Time};
+use crate::{JobSpec, JobState, MapTask};
 
-/// Most estimates are usable after this many blocks, and on a large cluster they take no longer than one block.
-const FIRST_HORIZON: u32 = 128;
+/// Most estimates from blocks are usable after this many, and on a large cluster they take no longer than one block.
+const FIRST_BLOCKS: u32 = 128;
 
-/// Each move multiplies the horizon by this.
-const GROWTH: u32 = 4;
+/// With this many blocks for each node below the horizon, hardly any node would be spared.
+const BLOCKS_FOR_A_NODE_MAX: u32 = 4;
 
-/// With this many chunks for each node below the horizon, hardly any node would be spared.
-const CHUNKS_FOR_A_NODE_MAX: u32 = 4;
-
-/// Chunks that take longer than this are not worth keeping most of the cluster idle for.
-const HORIZON_TIMEOUT: Duration = Duration::from_secs(2);
+/// A forecast from few rows tends to be too high, so the horizon doubles at most this often in one move.
+const DOUBLINGS_MAX: u8 = 4;
 
 /// The job state's horizon, in the form that the coordinator needs.
 pub(super) struct RampUp {
+    spec: Arc<JobSpec>,
     /// The chunks below the horizon. `None` once there is no horizon.
     within: Option<Label>,
-    /// When the horizon moves out, unless an answer moves it first.
-    moves_at: Time,
 }
 
 impl RampUp {
-    pub(super) fn new(now: Time, spec: &JobSpec, horizon: Option<u32>) -> RampUp {
+    pub(super) fn new(spec: Arc<JobSpec>, horizon: Option<u32>) -> RampUp {
         let below = |horizon: u32| spec.scan.in_order().take(horizon as usize).map(|chunk| chunk.id).collect();
-        RampUp { within: horizon.map(below), moves_at: now + HORIZON_TIMEOUT }
+        RampUp { within: horizon.map(below), spec }
     }
 
     pub(super) fn is_under_way(&self) -> bool {
         self.within.is_some()
     }
 
-    /// Whether `task` has anything to do yet.
+    /// Whether the horizon is the end of one of the sample's levels.
+    pub(super) fn is_in_sample(&self) -> bool {
+        self.is_under_way() && self.spec.opens_with_sample()
+    }
+
+    /// Whether the next answer waits for `task`.
     pub(super) fn is_due(&self, task: &MapTask) -> bool {
         task.is_recompute() || self.within.as_ref().is_none_or(|within| !task.todo.intersection(within).is_empty())
     }
 
-    /// Brings in the nodes that have something to do. After the ramp-up that is all nodes, since any may be needed.
-    pub(super) fn enlist(&self, state: &JobState, peers: &mut Peers) {
-        if !self.is_under_way() {
-            return peers.enlist(|_| true);
-        }
-        let mappers = state.map_tasks.iter().filter(|task| self.is_due(task)).map(|task| task.node);
-        let reducers = state.reduce_tasks.iter().map(|task| task.node);
-        let wanted: BTreeSet<NodeId> = mappers.chain(reducers).chain([peers.me()]).collect();
-        peers.enlist(|node| wanted.contains(&node));
+    /// How many chunks below the horizon are not yet committed.
+    pub(super) fn uncommitted(&self, state: &JobState) -> u64 {
+        let spans = self.within.iter().flat_map(Label::spans);
+        spans.map(|span| u64::from(span.end.saturating_sub(state.commit.cut.prefix(span.map)))).sum()
     }
 
-    /// Moves the horizon out after each answer or timeout, and removes it after a usable answer.
-    pub(super) fn move_horizon(&mut self, now: Time, spec: &JobSpec, writer: &mut StateWriter, was_answered: bool) {
-        if !self.is_under_way() || now < self.moves_at && !was_answered {
-            return;
+    /// Brings in the nodes that have something to do. A continuous job has all nodes, since its tasks come and go.
+    pub(super) fn enlist(&self, state: &JobState, peers: &mut Peers) {
+        let mappers = state.map_tasks.iter().filter(|task| self.is_due(task)).map(|task| task.node);
+        let reducers = state.reduce_tasks.iter().map(|task| task.node);
+        // A successor does not know whom its predecessor told. Those that reported hold retained parcels.
+        let former = state.costs.keys().copied();
+        let wanted: BTreeSet<NodeId> = mappers.chain(reducers).chain(former).chain([peers.me()]).collect();
+        peers.enlist(|node| self.spec.continuous.is_some() || wanted.contains(&node));
+    }
+
+    /// Moves the horizon out, or removes it, as the answer at the current cut calls for.
+    pub(super) fn on_answered(&mut self, verdict: Verdict, writer: &mut StateWriter) {
+        let state = writer.state();
+        let Some(horizon) = state.horizon else { return };
+        let further = match verdict {
+            Verdict::Imprecise { doublings } => self.further(horizon, doublings, state),
+            // The job will probably stop before it needs the whole cluster.
+            Verdict::Usable if self.spec.stops_early => self.further(horizon, 1, state),
+            Verdict::Usable | Verdict::NoAnswer => None,
+            Verdict::Sufficient => state.horizon,
+        };
+        if further != state.horizon {
+            writer.edit().horizon = further;
+            *self = RampUp::new(self.spec.clone(), further);
         }
-        let state = writer.edit();
-        let further = state.horizon.map(|horizon| horizon * GROWTH).filter(|_| !state.usable);
-        state.horizon = further.filter(|&horizon| spares_nodes(horizon, spec, state.map_tasks.len()));
-        *self = RampUp::new(now, spec, state.horizon);
+    }
+
+    /// A slow chunk holds the next answer up. If the rest of the sample is committed, nothing is left for a refresh. The
+    /// answer on the whole sample would remove the horizon whatever it said, so that is not waited for.
+    pub(super) fn on_held_back(&mut self, writer: &mut StateWriter) {
+        let (state, sample_len) = (writer.state(), self.spec.scan.sample_len());
+        if state.horizon == Some(sample_len) && (1..=u64::from(sample_len / 4)).contains(&self.uncommitted(state)) {
+            writer.edit().horizon = None;
+            self.within = None;
+        }
+    }
+
+    /// The horizon after an answer that needs more rows. It stays if the answer was only a refresh, made while the
+    /// chunks below it were still being mapped: a job that is merely slow must not grow wider.
+    fn further(&self, horizon: u32, doublings: u8, state: &JobState) -> Option<u32> {
+        let (scan, doublings) = (&self.spec.scan, doublings.clamp(1, DOUBLINGS_MAX));
+        // A round of blocks leaves its stragglers out. A level cannot, and a straggler's part of it is run elsewhere.
+        let enough = if self.is_in_sample() { horizon } else { horizon / 2 };
+        if state.commit.cut.chunk_count() < enough.into() {
+            return Some(horizon);
+        }
+        if !self.is_in_sample() {
+            return Some(horizon << doublings).filter(|&it| spares_nodes(it, &self.spec, state.map_tasks.len()));
+        }
+        // Each level doubles the rows. The whole sample gets an answer of its own, since the next better one is far off.
+        let levels_left = &scan.levels()[scan.levels_before(horizon).into()..];
+        levels_left.iter().take(doublings.into()).next_back().map(|it| it.ranks.end).filter(|&it| it < scan.len())
     }
 }
 
-/// The horizon that a new job starts with, if it gives estimates and the cluster is large enough to gain from one.
+/// The horizon that a new job starts with, if it gives estimates and gains from one.
 pub(super) fn first_horizon(spec: &JobSpec, nodes: usize) -> Option<u32> {
-    let is_estimated = !spec.blocking && spec.continuous.is_none();
-    Some(FIRST_HORIZON).filter(|&horizon| is_estimated && spares_nodes(horizon, spec, nodes))
+    if spec.blocking || spec.continuous.is_some() {
+        None
+    } else if spec.opens_with_sample() {
+        Some(spec.scan.first_levels_end()).filter(|&horizon| horizon < spec.scan.len())
+    } else {
+        Some(FIRST_BLOCKS).filter(|&horizon| spares_nodes(horizon, spec, nodes))
+    }
 }
 
 fn spares_nodes(horizon: u32, spec: &JobSpec, nodes: usize) -> bool {
-    horizon < spec.scan.len().min(CHUNKS_FOR_A_NODE_MAX * nodes as u32)
+    horizon < spec.scan.len().min(BLOCKS_FOR_A_NODE_MAX * nodes as u32)
 }
 
 #[cfg(test)]
 mod tests {
+    use firstlight_model::{SampleLevel, Scan};
+
     use super::*;
-    use crate::MapPurpose;
-    use crate::coordinator::fixtures::{at, batch_spec, chunks, node, stored_writer};
+    use crate::coordinator::fixtures::{batch_spec, stored_writer};
+
+    /// The horizon after an answer on the first `chunks`, in a sample of eight levels of ten chunks each.
+    fn horizon_after(horizon: u32, chunks: usize, verdict: Verdict, stops_early: bool) -> Option<u32> {
+        let levels = Vec::from_iter((10..18).map(|tens| SampleLevel::whole(10 * tens..10 * tens + 10, 200_000)));
+        let scan = Scan::new(1, 4, 0..100).starting_with_sample(&levels);
+        let spec = Arc::new(JobSpec { scan, stops_early, ..batch_spec() });
+        let mut writer = stored_writer(&spec);
+        writer.edit().horizon = Some(horizon);
+        assert!(writer.edit().commit.cut.extend(&spec.scan.in_order().take(chunks).map(|it| it.id).collect()));
+        RampUp::new(spec, Some(horizon)).on_answered(verdict, &mut writer);
+        writer.state().horizon
+    }
 
     #[test]
-    fn a_map_task_past_the_horizon_waits_until_the_horizon_times_out() {
-        let spec = batch_spec();
-        let mut writer = stored_writer(&spec);
-        writer.edit().horizon = Some(4);
-        writer.edit().add_map_task(node(1), chunks(4..10), MapPurpose::Advance { attempt: 0, speculated: false });
-        let mut ramp_up = RampUp::new(at(0), &spec, Some(4));
-        for (now, is_due) in [(HORIZON_TIMEOUT / 2, false), (HORIZON_TIMEOUT, true)] {
-            ramp_up.move_horizon(now, &spec, &mut writer, false);
-            assert_eq!(ramp_up.is_due(&writer.state().map_tasks[0]), is_due);
-        }
+    fn the_horizon_jumps_to_the_forecast_level_and_stops_once_at_the_samples_end() {
+        let after =
+            |horizon, doublings| horizon_after(horizon, horizon as usize, Verdict::Imprecise { doublings }, false);
+        assert_eq!([0, 1, 3, 200].map(|doublings| after(30, doublings)), [40, 40, 60, 70].map(Some));
+        assert_eq!([after(70, 4), after(80, 1)], [Some(80), None]);
+    }
+
+    #[test]
+    fn a_refresh_of_part_of_a_level_does_not_widen_the_job() {
+        assert_eq!(horizon_after(30, 29, Verdict::Imprecise { doublings: 4 }, false), Some(30));
+    }
+
+    #[test]
+    fn a_usable_answer_removes_the_horizon_unless_the_job_will_stop_early() {
+        assert_eq!([false, true].map(|stops| horizon_after(30, 30, Verdict::Usable, stops)), [None, Some(40)]);
     }
 }

@@ -28,7 +28,8 @@ pub(super) struct Speculation {
 }
 
 impl Speculation {
-    /// Starts speculative runs for at most one map task, since they take up all the idle nodes.
+    /// Starts speculative runs for at most one map task, since they take up all the idle nodes. Tasks that are not
+    /// yet due are left out of account.
     pub(super) fn poll(
         &mut self,
         now: Time,
@@ -36,10 +37,12 @@ impl Speculation {
         writer: &mut StateWriter,
         peers: &Peers,
         trusted: &[NodeId],
+        is_due: impl Fn(&MapTask) -> bool,
     ) {
         let state = writer.state();
         let offered = |task| offers_of(task, state, peers).iter().map(|offer| offer.label.len()).sum::<u64>();
-        let unfinished: Vec<&MapTask> = state.advancing().filter(|&task| offered(task) != task.todo.len()).collect();
+        let unfinished: Vec<&MapTask> =
+            state.advancing().filter(|&task| is_due(task) && offered(task) != task.todo.len()).collect();
         let busy: BTreeSet<NodeId> = unfinished.iter().map(|task| task.node).collect();
         let mut idle: Vec<NodeId> = trusted.iter().copied().filter(|node| !busy.contains(node)).collect();
         if idle.is_empty() {
@@ -100,7 +103,7 @@ mod tests {
 
         let mut speculation = Speculation::default();
         let mut tasks_at = |now| {
-            speculation.poll(now, &spec, &mut writer, &peers, &[node(0), node(1)]);
+            speculation.poll(now, &spec, &mut writer, &peers, &[node(0), node(1)], |_| true);
             Vec::from_iter(writer.state().map_tasks.iter().map(|task| (task.node, task.is_speculated())))
         };
         assert_eq!(tasks_at(at(5000)), [(node(1), false)]);

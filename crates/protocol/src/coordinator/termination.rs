@@ -57,7 +57,7 @@ mod tests {
         termination.request_stop();
         termination.on_answered(Verdict::NoAnswer);
         assert_eq!(termination.take_ending(), None);
-        termination.on_answered(Verdict::Imprecise);
+        termination.on_answered(Verdict::Imprecise { doublings: 1 });
         assert_eq!(termination.take_ending(), Some(Ending::Stopped));
     }
 }

@@ -31,6 +31,8 @@ pub(super) struct Mapper<D> {
     evictable: usize,
     chunks_mapped: u64,
     bytes_mapped: u64,
+    /// Whether the job's blocks are in an object store.
+    pub(super) reads_remotely: bool,
 }
 
 struct MapCursor<D> {
@@ -39,6 +41,8 @@ struct MapCursor<D> {
     unstarted: VecDeque<Chunk>,
     /// Unstarted chunks that come after those, and are put in order only once those have run out.
     deferred: Label,
+    /// The rank of the chunk that was started last.
+    last_rank: u32,
     /// Uncommitted parcels, oldest first. Only the last can be open.
     parcels: VecDeque<Parcel<D>>,
     next_index: u32,
@@ -50,7 +54,15 @@ struct MapCursor<D> {
 
 impl<D: Clone> Mapper<D> {
     pub(super) fn new(spec: Arc<JobSpec>) -> Self {
-        Mapper { spec, cursors: BTreeMap::new(), retained: Vec::new(), evictable: 0, chunks_mapped: 0, bytes_mapped: 0 }
+        Mapper {
+            spec,
+            cursors: BTreeMap::new(),
+            retained: Vec::new(),
+            evictable: 0,
+            chunks_mapped: 0,
+            bytes_mapped: 0,
+            reads_remotely: false,
+        }
     }
 
     pub(super) fn apply_assignment<'a>(&mut self, map_tasks: impl Iterator<Item = &'a MapTask>) {
@@ -101,31 +113,60 @@ impl<D: Clone> Mapper<D> {
 
     pub(super) fn map_priority(&self, assignment: &Assignment) -> Option<MapPriority> {
         let (_, cursor) = self.next_map_task(assignment.horizon)?;
-        // All that lies below a horizon is one round.
-        let rank = assignment.horizon.unwrap_or(cursor.unstarted.front()?.rank);
-        Some(match (&cursor.recompute, assignment.usable) {
-            (Some(_), _) => MapPriority::Rerun,
-            (None, false) => MapPriority::Imprecise { round: round_of(self.spec.scan.len(), rank) },
-            (None, true) => MapPriority::Usable,
+        let rank = cursor.unstarted.front()?.rank;
+        Some(match (&cursor.recompute, assignment.usable, assignment.horizon) {
+            (Some(_), ..) => MapPriority::Rerun,
+            (None, true, _) => MapPriority::Usable,
+            (None, false, Some(horizon)) if rank >= horizon => MapPriority::Ahead,
+            // All that lies below a horizon is one round.
+            (None, false, horizon) => {
+                MapPriority::Imprecise { round: round_of(self.spec.scan.len(), horizon.unwrap_or(rank)) }
+            }
         })
     }
 
     pub(super) fn upcoming(&self, assignment: &Assignment, count: usize) -> impl Iterator<Item = Chunk> {
         let next = self.next_map_task(assignment.horizon).and_then(|(_, cursor)| cursor.unstarted.front());
-        let queues = self.cursors.values().map(|cursor| &cursor.unstarted).filter(|queue| !queue.is_empty());
+        // Fetching what lies past the horizon would delay the blocks that the next answer waits for.
+        let is_due = |horizon: &u32| next.is_some_and(|next| next.rank < *horizon);
+        let limit = assignment.horizon.filter(is_due).or(self.rank_limit(assignment.horizon));
+        let is_wanted = move |chunk: &&Chunk| limit.is_none_or(|limit| chunk.rank < limit);
+        let queues = self.cursors.values().map(|cursor| &cursor.unstarted);
+        let queues = queues.filter(move |queue| queue.front().as_ref().is_some_and(is_wanted));
         let per_queue = count.div_ceil(queues.clone().count().max(1));
-        next.into_iter().chain(queues.flat_map(move |queue| queue.iter().take(per_queue))).copied()
+        let later = queues.flat_map(move |queue| queue.iter().take(per_queue).take_while(is_wanted));
+        next.into_iter().chain(later).copied()
+    }
+
+    /// Whether the job has a horizon, and no chunk that an answer waits for is unmapped here.
+    pub(super) fn is_at_horizon(&self, horizon: Option<u32>) -> bool {
+        let is_short_of = |cursor: &MapCursor<D>, horizon: u32| {
+            let running = cursor.parcels.iter().any(|parcel| parcel.running() > 0).then_some(cursor.last_rank);
+            let lowest = running.or(cursor.unstarted.front().map(|chunk| chunk.rank));
+            lowest.is_some_and(|rank| rank < horizon || cursor.recompute.is_some())
+        };
+        horizon.is_some_and(|horizon| !self.cursors.values().any(|cursor| is_short_of(cursor, horizon)))
+    }
+
+    /// The rank below which chunks may be started. A remote table's own blocks are not read ahead of the horizon: this
+    /// node's spare time says nothing of the store's.
+    fn rank_limit(&self, horizon: Option<u32>) -> Option<u32> {
+        let limit = self.spec.run_ahead_limit(horizon?);
+        Some(if self.reads_remotely { limit.min(self.spec.scan.sample_len()).max(horizon?) } else { limit })
     }
 
     pub(super) fn next_chunk(&mut self, assignment: &Assignment, open: impl FnOnce(bool) -> D) -> Option<ChunkWork<D>> {
-        let policy = match assignment.horizon {
+        let policy = match self.rank_limit(assignment.horizon) {
             _ if self.spec.blocking || self.spec.continuous.is_some() => SendPolicy::OnRequest,
-            Some(horizon) => SendPolicy::At(horizon),
-            None => SendPolicy::of(assignment.usable, self.has_large_output() || assignment.has_many_senders),
+            Some(limit) => SendPolicy::At(limit),
+            None => {
+                SendPolicy::of(&self.spec, assignment.usable, self.has_large_output() || assignment.has_many_senders)
+            }
         };
         let (map_task, _) = self.next_map_task(assignment.horizon)?;
         let cursor = self.cursors.get_mut(&map_task)?;
         let chunk = cursor.unstarted.pop_front()?;
+        cursor.last_rank = chunk.rank;
         if cursor.unstarted.is_empty() {
             cursor.unstarted = self.spec.chunks_in(&std::mem::take(&mut cursor.deferred)).into();
         }
@@ -141,7 +182,7 @@ impl<D: Clone> Mapper<D> {
         parcel.start(chunk.id);
         let chunk_work = ChunkWork { chunk, parcel: parcel.id, into: parcel.data.clone(), rerun };
         cursor.close_wanted |= parcel.open_chunks().zip(parcel.repeats).is_some_and(|(chunks, repeats)| {
-            policy.is_full(chunks, repeats, self.spec.scan.len().div_ceil(self.spec.scan.maps()))
+            policy.is_full(chunks, repeats, self.spec.scan.len().div_ceil(self.spec.scan.own_maps()))
         });
 
         match cursor.unstarted.front() {
@@ -248,9 +289,10 @@ impl<D: Clone> Mapper<D> {
     /// The map task to take a chunk from: a recompute, or else the one that is furthest behind in the planned order.
     /// A blocking job takes its maps one after another instead, as a batch engine would.
     fn next_map_task(&self, horizon: Option<u32>) -> Option<(MapTaskId, &MapCursor<D>)> {
+        let limit = self.rank_limit(horizon);
         let place = |(&id, cursor): (&MapTaskId, &MapCursor<D>)| {
             let rank = cursor.unstarted.front()?.rank;
-            let is_due = cursor.recompute.is_some() || horizon.is_none_or(|horizon| rank < horizon);
+            let is_due = cursor.recompute.is_some() || limit.is_none_or(|limit| rank < limit);
             is_due.then_some((cursor.recompute.is_none(), if self.spec.blocking { 0 } else { rank }, id))
         };
         let (.., id) = self.cursors.iter().filter_map(place).min()?;
@@ -276,6 +318,7 @@ impl<D: Clone> MapCursor<D> {
             },
             unstarted: unstarted.into(),
             deferred,
+            last_rank: 0,
             parcels: VecDeque::new(),
             next_index: map_task.committed_parcels,
             close_wanted: false,

@@ -184,6 +184,9 @@ pub enum MapPriority {
         /// How far the scan has got here. Every node numbers the rounds alike.
         round: u32,
     },
+    /// The job has no good estimate yet, but the chunk lies past its horizon. No answer waits for the chunk, though one
+    /// may wait for the job's other tasks.
+    Ahead,
     /// The job has a good estimate.
     Usable,
 }
@@ -198,7 +201,6 @@ pub struct Worker<D> {
     stages: StageRunner<D>,
     lacks_room: bool,
     slowdown: u32,
-    reads_remotely: bool,
     task_failures: Vec<TaskFailure>,
     costs: Costs,
     reports_sent: u64,
@@ -217,7 +219,6 @@ impl<D: Clone> Worker<D> {
             spec,
             lacks_room: false,
             slowdown: 1,
-            reads_remotely: false,
             task_failures: Vec::new(),
             costs: Costs::default(),
             reports_sent: 0,
@@ -262,7 +263,7 @@ impl<D: Clone> Worker<D> {
 
     /// The job's blocks have turned out to be [in an object store](Report::reads_remotely).
     pub fn on_remote_reads(&mut self) {
-        self.reads_remotely = true;
+        self.mapper.reads_remotely = true;
     }
 
     /// The node has measured its [slowdown](Report::slowdown) again.
@@ -461,10 +462,11 @@ impl<D: Clone> Worker<D> {
             unreached: self.mapper.unreached(),
             task_failures: self.task_failures.clone(),
             chunks_mapped: self.mapper.chunks_mapped(),
+            is_at_horizon: self.mapper.is_at_horizon(self.assignment.horizon),
             lacks_room: self.lacks_room,
             has_large_output: self.mapper.has_large_output(),
             slowdown: self.slowdown,
-            reads_remotely: self.reads_remotely,
+            reads_remotely: self.mapper.reads_remotely,
             state_bytes: self.reducers.values().map(|reducer| reducer.bytes).sum(),
             costs: self.costs,
         }

@@ -6,6 +6,8 @@
 
 use firstlight_model::Scan;
 
+use crate::JobSpec;
+
 /// The first round of a large scan. Fewer blocks than this seldom give an honest interval.
 const FIRST_ROUND_CHUNKS: u32 = 16;
 
@@ -18,7 +20,7 @@ const COMBINING_FORGONE: f32 = 0.2;
 /// How eagerly a map task sends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum SendPolicy {
-    /// When the scan reaches the job's horizon.
+    /// When the scan reaches this rank, past which it may not go yet.
     At(u32),
     /// Each time the scan has grown by √2.
     Eager,
@@ -32,11 +34,13 @@ pub(super) enum SendPolicy {
 
 impl SendPolicy {
     /// A send is `costly` if the state is large, or the senders many.
-    pub(super) fn of(usable: bool, costly: bool) -> SendPolicy {
+    pub(super) fn of(spec: &JobSpec, usable: bool, costly: bool) -> SendPolicy {
         match (usable, costly) {
-            (false, false) => SendPolicy::Eager,
-            (false, true) | (true, false) => SendPolicy::Doubling,
             (true, true) => SendPolicy::WhenFull,
+            // The table's blocks may never do better than its sample did, so they are not worth many estimates.
+            (true, false) if spec.opens_with_sample() && !spec.stops_early => SendPolicy::WhenFull,
+            (false, false) if !spec.opens_with_sample() => SendPolicy::Eager,
+            _ => SendPolicy::Doubling,
         }
     }
 
@@ -45,10 +49,8 @@ impl SendPolicy {
         let (ended, begun) = (round_of(scan.len(), last), round_of(scan.len(), next));
         match self {
             SendPolicy::At(horizon) => next >= horizon,
-            // Only a whole level of the table's sample improves an estimate, and levels already double in size.
-            SendPolicy::Eager | SendPolicy::Doubling if last < scan.sample_len() => {
-                scan.levels_before(last) != scan.levels_before(next)
-            }
+            // The table's blocks improve on its sample only once they far outweigh it.
+            _ if next < 2 * scan.sample_len() => false,
             SendPolicy::Eager => ended != begun,
             SendPolicy::Doubling => ended != begun && (ended == 0 || ended / 2 != begun / 2),
             SendPolicy::WhenFull | SendPolicy::OnRequest => false,
@@ -72,6 +74,8 @@ pub(super) fn round_of(chunks: u32, rank: u32) -> u32 {
 
 #[cfg(test)]
 mod tests {
+    use firstlight_model::SampleLevel;
+
     use super::*;
 
     fn ends(policy: SendPolicy, chunks: u32) -> Vec<u32> {
@@ -83,10 +87,9 @@ mod tests {
     }
 
     #[test]
-    fn rounds_in_a_sample_are_its_levels() {
-        let levels = [1000..1005, 1005..1020, 1020..1070].map(Vec::from_iter);
-        let scan = Scan::new(0, 1, 0..200).starting_with_sample(&levels);
-        assert_eq!(ends_in(SendPolicy::Doubling, &scan), [5, 20, 70, 128, 256]);
+    fn rounds_begin_well_after_the_sample() {
+        let scan = Scan::new(0, 1, 0..500).starting_with_sample(&[SampleLevel::whole(1000..1070, 1)]);
+        assert_eq!(ends_in(SendPolicy::Doubling, &scan), [256, 512]);
     }
 
     #[test]

@@ -5,6 +5,7 @@
 mod deaths;
 mod digests;
 mod heavy;
+mod opening;
 mod regressions;
 mod stages;
 mod starvation;

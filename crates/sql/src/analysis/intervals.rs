@@ -196,11 +196,20 @@ impl IntervalAnalysis {
         if self.estimated.is_empty() {
             return Precision::Usable;
         }
-        // A row that an outer join added has no grade, and is skipped.
-        let grades = rows.carried.last().into_iter().flat_map(|grades| grades.as_primitive::<UInt64Type>()).flatten();
-        firstlight_estimator::precision(
-            &UInt64Array::from_iter_values(grades),
-            self.limited && !self.ranked_by.is_empty(),
-        )
+        firstlight_estimator::precision(&grades_of(rows), self.limited && !self.ranked_by.is_empty())
     }
+
+    /// About how many times as many rows the answer needs to be usable.
+    pub(crate) fn shortfall(&self, rows: &RowBatch) -> f64 {
+        if self.estimated.is_empty() {
+            return 1.0;
+        }
+        firstlight_estimator::shortfall(&grades_of(rows), self.limited && !self.ranked_by.is_empty())
+    }
+}
+
+/// The grades that `rows` carry. A row that an outer join added has none, and is skipped.
+fn grades_of(rows: &RowBatch) -> UInt64Array {
+    let grades = rows.carried.last().into_iter().flat_map(|grades| grades.as_primitive::<UInt64Type>()).flatten();
+    UInt64Array::from_iter_values(grades)
 }

@@ -243,7 +243,10 @@ impl AnswerBuilder {
         let may_lack_groups = self.has_keys
             && sampled_rows.is_some_and(|rows| rows < MIN_ROWS_FOR_ALL_GROUPS)
             && !partials.iter().any(|partial| partial.blocks_took_over);
+        let for_all_groups =
+            sampled_rows.filter(|_| may_lack_groups).map_or(1.0, |rows| MIN_ROWS_FOR_ALL_GROUPS as f64 / rows as f64);
         Ok(ProgramAnswer {
+            shortfall: self.analysis.shortfall(&shown.rows).max(for_all_groups),
             // Without `GROUP BY` there is no group that could be missing.
             unseen_share: sampled_rows.map(|rows| if self.has_keys { unseen_share(rows) } else { 0.0 }),
             intervals: Some(ArrowRows::intervals(&self.analysis.bounds(&shown.rows), shown.rows.count)?),

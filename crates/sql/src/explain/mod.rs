@@ -39,7 +39,7 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     }
 
     let read: Vec<&str> = path.schema.fields().iter().map(|field| field.name().as_str()).collect();
-    lines.push(format!("\nMaps ({})", scan.maps()));
+    lines.push(format!("\nMaps ({})", scan.own_maps()));
     lines.push(format!("  Read: {}", if read.is_empty() { "no columns".to_owned() } else { read.join(", ") }));
     let mapped = path.row_wise().len() + usize::from(split.grouping.is_some());
     let reduced = path.operators.len() - split.on_coordinator.len();

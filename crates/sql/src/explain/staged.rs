@@ -19,7 +19,7 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
         None => "No table is sampled".to_owned(),
     }];
     if let Some((branch, output_mode)) = &physical.map {
-        lines.push(format!("\nMaps ({})", plan.scan.maps()));
+        lines.push(format!("\nMaps ({})", plan.scan.own_maps()));
         lines.extend(of_branch(branch).into_iter().chain([of_output_mode(output_mode)]));
     }
     for (stage_plan, stage) in physical.stages.iter().zip(0..) {

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the choice affects only how soon estimates are usable. Either way, the chunks hold every row once.
 
-use firstlight_model::{BlockId, Plan};
+use firstlight_model::{BlockId, Plan, SampleLevel};
 use firstlight_storage::tables::Sample;
 
 use crate::execution::sample_reader::{over_sample, weight_in_scan};
@@ -12,8 +12,8 @@ use crate::operators::ScanPath;
 pub(super) struct NeededSample<'a> {
     path: &'a ScanPath,
     sample: &'a Sample,
-    /// By level, the blocks that statistics do not rule out, numbered as they are in a scan.
-    levels: Vec<Vec<BlockId>>,
+    /// The levels, each with the blocks that statistics do not rule out.
+    levels: Vec<SampleLevel>,
 }
 
 impl<'a> NeededSample<'a> {
@@ -24,10 +24,10 @@ impl<'a> NeededSample<'a> {
         if !path.needed_blocks().into_iter().all(|block| path.table.is_covered_by_sample(block)) {
             return None;
         }
-        let mut levels = vec![Vec::new(); usize::from(sample.design().levels)];
+        let mut levels = sample.levels_from(path.table.block_count());
         let mut weight = 0;
         for block in over_sample(path, sample).needed_blocks().into_iter().filter(|&block| sample.weight(block) > 0) {
-            levels[usize::from(sample.level_of(block))].push(path.table.block_count() + block);
+            levels[usize::from(sample.level_of(block))].needed.push(path.table.block_count() + block);
             weight += sample.weight(block);
         }
         (weight < own_weight).then_some(NeededSample { path, sample, levels })

@@ -55,6 +55,8 @@ impl WorkerDriver {
         // A user's code may block for minutes, and only background work yields its thread meanwhile. Upkeep has
         // no estimate to hurry for.
         let is_background = self.scope.is_user_code() || self.scope.job.plan.work.is_upkeep();
+        // A stage is offered as a chunk, and the next answer waits for it.
+        let next = next.filter(|&next| next != MapPriority::Ahead || !self.stage_runner.has_waiting());
         let priority = if is_background { MapPriority::Usable } else { next.unwrap_or(when_idle) };
         let JobSpec { blocking, every, .. } = *self.scope.job.spec;
         // A continuous job that keeps up has little to do, and its windows cannot wait, so it always counts as overdue.

@@ -23,7 +23,7 @@ mod writer;
 use std::sync::Arc;
 
 use firstlight_model::api::BlockReceipt;
-use firstlight_model::{BlockId, Failure, Level, PinnedTable, SegmentId, TableVersion};
+use firstlight_model::{BlockId, Failure, Level, PinnedTable, SampleLevel, SegmentId, TableVersion};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::coverage::{SampleCoverage, SegmentCoverage};
@@ -159,6 +159,18 @@ impl Sample {
     pub fn level_of(&self, block: BlockId) -> Level {
         let SampleBlock { segment, level, .. } = self.index.blocks[block as usize];
         self.index.segments[segment].stored.levels[level].level
+    }
+
+    /// Every level, with the sample's blocks numbered from `first_block` and none of them marked as needed.
+    pub fn levels_from(&self, first_block: BlockId) -> Vec<SampleLevel> {
+        let level_of = |block: &SampleBlock| self.index.segments[block.segment].stored.levels[block.level].level;
+        let start_of = |level| self.index.blocks.partition_point(|block| level_of(block) < level) as BlockId;
+        let describe = |level| {
+            let (start, end) = (start_of(level), start_of(level + 1));
+            let rows = (start..end).map(|block| self.files.weight(block)).sum();
+            SampleLevel { blocks: first_block + start..first_block + end, rows, needed: Vec::new() }
+        };
+        (0..self.design().levels).map(describe).collect()
     }
 
     /// The weight of a block, in the sampled table's unit. It is zero if all its rows are of files that are gone.

@@ -1,0 +1,82 @@
+//! Stories of how a job opens on its table's sample.
+
+use std::time::Duration;
+
+use firstlight_sim::{Fault, Harm, Mark, Moment, Outcome, Scenario, Victim};
+
+use super::{for_good, longest, moves, run_story, seconds};
+
+/// The sample is 4% of the table, and its first 64 chunks make the estimate usable.
+fn sampled(calm: Scenario) -> Scenario {
+    Scenario { sample_levels: vec![4, 4, 8, 16, 32, 64], usable_percent: 2, reducers: 1, ..calm }
+}
+
+fn at_the_start(victim: Victim, harm: Harm) -> Fault {
+    Fault { moment: Moment::Start, delay: Duration::from_millis(20), ..for_good(0, victim, harm) }
+}
+
+#[test]
+fn the_second_answer_is_usable_and_holds_no_more_than_it_needs() {
+    for nodes in [1, 4, 8, 64] {
+        for outcome in run_story(|calm| Scenario { nodes, map_time: Duration::from_millis(5), ..sampled(calm) }) {
+            assert_eq!(outcome.cut_sizes[..2], [4, 64], "on {nodes} nodes");
+        }
+    }
+}
+
+#[test]
+fn a_job_that_is_alone_maps_on_while_it_waits_for_its_answers() {
+    let job = |calm| Scenario { nodes: 4, map_time: Duration::from_millis(10), ..sampled(calm) };
+    for usable_percent in [2, 100] {
+        let with = run_story(|calm| Scenario { usable_percent, ..job(calm) });
+        let without = run_story(|calm| Scenario { sample_levels: Vec::new(), usable_percent, ..job(calm) });
+        let [with, without] = [with, without].map(|outcomes| longest(&outcomes, |it| it.ended_at.unwrap()));
+        println!("usable at {usable_percent}%: exact after {with:.2?} with a sample, and {without:.2?} without");
+        assert!(with.div_duration_f64(without) < 1.05);
+    }
+}
+
+/// Each answer takes longer than any straggler's timeout, and all that time the nodes have chunks that they may not map.
+#[test]
+fn waiting_at_the_horizon_is_not_straggling_and_does_not_widen_the_job() {
+    for outcome in run_story(|calm| Scenario { nodes: 4, reduce_time: seconds(8), ..sampled(calm) }) {
+        assert_eq!((outcome.count(Mark::SpeculativeRun), moves(&outcome)), (0, 0));
+        let early = outcome.mapped_at.iter().filter(|&&at| at < outcome.refreshed_at[0]).count();
+        assert!(early <= 8 * 4, "{early} chunks were mapped before the first answer");
+    }
+}
+
+#[test]
+fn a_fault_of_an_opening_node_costs_one_timeout() {
+    use Harm::*;
+    // A deaf node's timeout runs only from its next assignment. A slow coordinator is a slow reducer too, and cannot tell.
+    let stories = [Crash, Freeze, Isolate, Mute, NoRoom].map(|harm| (harm, [5, 4]));
+    for (harm, limits_s) in stories.into_iter().chain([(Deafen, [5, 5]), (Slow, [20, 8])]) {
+        for nodes in [4, 64] {
+            let waits = [Victim::Coordinator, Victim::Seats(1..2)].map(|victim| {
+                let faults = vec![at_the_start(victim, harm)];
+                let outcomes = run_story(|calm| Scenario { nodes, faults: faults.clone(), ..sampled(calm) });
+                assert!(longest(&outcomes, Outcome::longest_refresh_gap) < seconds(10));
+                longest(&outcomes, |outcome| outcome.usable_at.unwrap())
+            });
+            println!("{harm:?} of the coordinator, another opening node, of {nodes}: usable after {waits:.1?}");
+            // Without any fault, eight threads take a second over the levels.
+            assert!(waits.into_iter().zip(limits_s).all(|(wait, limit_s)| wait < seconds(limit_s)));
+        }
+    }
+}
+
+/// As when one of the sample's blocks is lost, and must be made again from the table.
+#[test]
+fn a_chunk_that_is_slow_everywhere_does_not_stop_the_refreshes() {
+    for (nodes, huge_block) in [(4, 3200 - 128), (4, 3199), (64, 3200 - 128), (64, 3199)] {
+        let job = |calm| Scenario { nodes, huge_block: Some(huge_block), usable_percent: 50, ..sampled(calm) };
+        let outcomes = run_story(|calm| Scenario { map_time: seconds(1) / 4, ..job(calm) });
+        // Once all else is mapped, there is nothing more to show.
+        let gaps = |outcome: &Outcome| {
+            let pairs = outcome.refreshed_at.windows(2).filter(|pair| pair[0] < outcome.mapped_at[2000]);
+            pairs.map(|pair| pair[1] - pair[0]).max().unwrap()
+        };
+        assert!(longest(&outcomes, gaps) < seconds(10), "block {huge_block}, on {nodes} nodes");
+    }
+}
