@@ -16,6 +16,7 @@ use super::anomalies::UnseenAnomalies;
 use super::estimator::{Estimator, Population, RowDesign};
 use super::floats::{from_floats, round_to_bits, to_floats};
 use super::frame::SamplingFrame;
+use super::key_sample::{KeyDesign, may_be_one_key};
 use super::strata::{BlockTotals, Strata, StratumShare};
 use super::tails::Tails;
 
@@ -43,6 +44,8 @@ pub struct CutSamples<'a> {
 pub struct CutSample<'a> {
     /// If this is a sample of rows, how many of its levels are wholly in the cut. Only `tails` and `scan` then matter.
     pub(super) whole_levels: Option<Level>,
+    /// Present if those levels hold whole keys.
+    pub(super) keys: Option<&'a KeyDesign>,
     tails: Option<&'a BTreeMap<usize, Tails>>,
     stratification: Option<&'a Strata>,
     pub(super) until_error: Option<f64>,
@@ -85,7 +88,8 @@ impl Estimator {
         };
         let whole_levels = rows.scan.whole_levels(&coverage.cut);
         let primary = CutSample::of_rows(self, rows, whole_levels, coverage)?;
-        if usize::from(whole_levels) < rows.shares.len() {
+        // Blocks split keys, so they cannot estimate a count of them.
+        if usize::from(whole_levels) < rows.shares.len() || self.keys.as_ref().is_some_and(KeyDesign::counts_keys) {
             return Ok(CutSamples { primary, challenger: None });
         }
         let sample_weight: u64 = rows.scan.sample_blocks().map(|block| (self.weight)(block)).sum();
@@ -101,16 +105,24 @@ impl Estimator {
 }
 
 impl<'a> CutSample<'a> {
-    fn of_rows(estimator: &Estimator, rows: &'a RowDesign, whole_levels: Level, coverage: &Coverage) -> Result<Self> {
+    fn of_rows(
+        estimator: &'a Estimator,
+        rows: &'a RowDesign,
+        whole_levels: Level,
+        coverage: &Coverage,
+    ) -> Result<Self> {
         // Until a level is whole, the cut is no random sample. It is scaled by its weight, and gets no intervals.
         let by_levels =
             whole_levels.checked_sub(1).map(|highest| rows.shares[usize::from(highest)] * rows.weight as f64);
         let frame = |weight| BlockTotals { blocks: 1, weight, ..BlockTotals::default() };
+        let may_scale = estimator.keys.as_ref().is_none_or(KeyDesign::may_scale_partial_keys);
+        let by_weight = if may_scale { coverage.weight } else { rows.weight };
         Ok(CutSample {
             whole_levels: Some(whole_levels),
+            keys: estimator.keys.as_ref(),
             tails: Some(estimator.row_tails(rows)?),
             until_error: estimator.until_error,
-            scan: SamplingFrame::new(frame(rows.weight as f64), frame(by_levels.unwrap_or(coverage.weight as f64))),
+            scan: SamplingFrame::new(frame(rows.weight as f64), frame(by_levels.unwrap_or(by_weight as f64))),
             read_take_all: Vec::from_iter(estimator.has_whole_rows.then_some(READ_WHOLE)),
             ..CutSample::default()
         })
@@ -177,6 +189,7 @@ impl<'a> CutSample<'a> {
         let largest_unread_stratum = unread.map(|frame| frame.whole.weight / total).fold(0.0, f64::max);
         Ok(CutSample {
             whole_levels: None,
+            keys: None,
             tails: Some(&population.tails),
             stratification: population.strata.as_ref(),
             anomalies: unseen_anomalies(estimator, population, &coverage.cut)?,
@@ -221,7 +234,8 @@ impl<'a> CutSample<'a> {
         if let Some((levels, observations)) = self.whole_levels.filter(|&it| it > 0).zip(aggregation.observations(page))
         {
             let mut totals = vec![vec![0.0; page.rows()]; aggregation.measures().len()];
-            for row in 0..page.rows() {
+            let is_scaled = |&row: &usize| self.keys.is_none() || !may_be_one_key(observations.of(row), levels);
+            for row in (0..page.rows()).filter(is_scaled) {
                 for level in observations.of(row).filter(|it| is_level_totals(it.block, levels)) {
                     totals.iter_mut().zip(level.measures).for_each(|(totals, amount)| totals[row] += amount);
                 }
@@ -251,10 +265,14 @@ impl<'a> CutSample<'a> {
     }
 
     /// How many of the query's rows `page` has in the whole levels, if this is a sample of rows. A join's copies of one
-    /// row count once.
+    /// row count once, as do the rows of one key in a sample of keys.
     pub fn sampled_rows(&self, aggregation: &Aggregation, page: &Page) -> Option<u64> {
         let (levels, observations) = (self.whole_levels?, aggregation.observations(page)?);
-        Some((0..page.rows()).map(|row| independent_rows(observations.of(row), levels).round() as u64).sum())
+        let of_group = |row: usize| match self.keys {
+            Some(keys) => keys.independent_rows(observations.of(row), levels, self.scan.scale()),
+            None => independent_rows(observations.of(row), levels),
+        };
+        Some((0..page.rows()).map(|row| of_group(row).round() as u64).sum())
     }
 
     /// Whether an observation with this number is of one of the units that this sample scales up.

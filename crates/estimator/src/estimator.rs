@@ -10,6 +10,7 @@ use firstlight_model::{BlockId, Plan, Scan};
 
 use super::anomalies::Anomalies;
 use super::block_statistics::{BlockStatistics, Role};
+use super::key_sample::KeyDesign;
 use super::strata::{BlockTotals, Strata, StratumShare};
 use super::tails::Tails;
 
@@ -27,6 +28,8 @@ pub struct Estimator {
     /// The scan of the table's own blocks, without the sample that the plan's may start with.
     pub(super) scan: Scan,
     pub(super) rows: Option<RowDesign>,
+    /// Present if the kept sample is of keys.
+    pub(super) keys: Option<KeyDesign>,
     pub(super) observed_ranks: u32,
     pub(super) until_error: Option<f64>,
     /// Whether the state also has rows that were read whole, which count only for themselves.
@@ -72,6 +75,7 @@ impl Estimator {
         Estimator {
             scan: plan.scan.without_sample(),
             rows: None,
+            keys: None,
             observed_ranks: plan.observed_ranks,
             until_error: plan.options.until_error.map(|share| share.fraction()),
             has_whole_rows: false,
@@ -92,6 +96,11 @@ impl Estimator {
     /// They must be observed as [`READ_WHOLE`](firstlight_compute::aggregate::READ_WHOLE).
     pub fn with_whole_rows(self, has_whole_rows: bool) -> Estimator {
         Estimator { has_whole_rows, ..self }
+    }
+
+    /// The same estimator, for a kept sample that holds all the rows of a key or none.
+    pub fn by_keys(self, keys: KeyDesign) -> Estimator {
+        Estimator { has_whole_rows: self.has_whole_rows || keys.counts_keys(), keys: Some(keys), ..self }
     }
 
     /// The tails of each call's argument, for a sample of rows. They are cached as the population is.

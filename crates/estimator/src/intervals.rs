@@ -119,7 +119,10 @@ impl ShownRows<'_> {
         calls: &[usize],
         is_known_indicator: bool,
     ) -> Result<Result<(&Groups<'_>, Vec<CallEstimate<'_>>), Reason>> {
-        if let Some(reason) = calls.iter().filter_map(|&call| Reason::of(self.aggregation.functions()[call])).min() {
+        let lacks_formula = |call: &&usize| self.aggregation.formulas()[**call].is_none();
+        if let Some(reason) =
+            calls.iter().filter(lacks_formula).filter_map(|&call| Reason::of(self.aggregation.functions()[call])).min()
+        {
             return Ok(Err(reason));
         }
         let groups = match &self.groups {

@@ -22,6 +22,7 @@
 //! | Point estimates | Ratio estimation within a sampling frame | `frame`, `cut_sample` |
 //! | Variances | Taylor linearisation, successive differences | `linearisation`, `residuals` |
 //! | Variances from rows | Horvitz-Thompson, and the handover to blocks | `row_sample` |
+//! | Samples of keys | Allowances for large keys and heavy hitters | `key_sample` |
 //! | What the sample missed | Bounds from block statistics | `tails`, `anomalies` |
 //! | Intervals | Student's t, widened for skew and selection bias | `margin`, `selection_bias`, `intervals` |
 //! | When to stop | A grade for each row | `precision` |
@@ -34,6 +35,7 @@ mod estimator;
 mod floats;
 mod frame;
 mod intervals;
+mod key_sample;
 mod linearisation;
 mod margin;
 mod precision;
@@ -54,6 +56,7 @@ pub use self::cell::{OutputColumn, Quantity};
 pub use self::cut_sample::{CutSample, CutSamples};
 pub use self::estimator::{Estimator, observed_ranks};
 pub use self::intervals::{ColumnIntervals, Intervals};
+pub use self::key_sample::{InnerGroups, KeyDesign};
 pub use self::precision::{precision, shortfall};
 pub use self::reason::Reason;
 pub use self::row_sample::{MIN_ROWS_FOR_ALL_GROUPS, blocks_take_over, unseen_share};

@@ -33,6 +33,8 @@ pub(super) struct Groups<'a> {
 /// One call's estimates for all the groups.
 pub(super) struct CallEstimate<'a> {
     groups: &'a Groups<'a>,
+    /// The call's position in the aggregation.
+    pub(super) call: usize,
     pub(super) formula: Formula,
     /// Each group's point estimate, with NaN for NULL.
     values: Vec<f64>,
@@ -83,7 +85,7 @@ impl<'a> CallEstimate<'a> {
         let mean = total(sum) / total(count);
         let tails = groups.sample.tails(call);
         let anomalies = groups.sample.anomalies(call);
-        CallEstimate { groups, formula, values, tails, anomalies, count, sum, is_positive, is_indicator, mean }
+        CallEstimate { groups, call, formula, values, tails, anomalies, count, sum, is_positive, is_indicator, mean }
     }
 
     pub(super) fn value(&self, row: usize) -> f64 {
@@ -153,6 +155,14 @@ impl<'a> CallEstimate<'a> {
 
     /// How far a few rows unlike any seen would move the estimate. This keeps a rate of zero from seeming certain.
     pub(super) fn unseen_rows(&self, row: usize) -> f64 {
+        let in_large_key =
+            self.groups.sample.keys.map_or(0.0, |it| it.rows_in_a_large_key(self.groups, self.call, row));
+        let together = self.cluster_size(row).max(in_large_key);
+        UNSEEN_ROWS * self.groups.frames[row].unread() * self.effect_of_one_row(row) * together
+    }
+
+    /// How far one more sampled row could move the estimate.
+    pub(super) fn effect_of_one_row(&self, row: usize) -> f64 {
         let frame = self.groups.frames[row];
         let one_row = match self.formula {
             Formula::Count { .. } | Formula::Sum { .. } if self.is_indicator => frame.scale(),
@@ -166,7 +176,7 @@ impl<'a> CallEstimate<'a> {
             Formula::Mean { .. } => self.mean.abs() / self.rows(row),
             Formula::Variance { .. } => 0.0,
         };
-        UNSEEN_ROWS * frame.unread() * one_row.max(typical_row) * self.cluster_size(row)
+        one_row.max(typical_row)
     }
 
     /// How far the estimate may have been rounded.

@@ -168,7 +168,9 @@ pub(super) fn margins(
             }
             // Two margins for each call: its sampling error, which also moves the calls correlated with it, and the
             // allowance for what the sample has missed, which moves this call alone.
-            margins.push(Margin::along(component.slopes.iter().copied(), down, up));
+            // A bias is not an independent error, so it is added in full.
+            let bias = groups.sample.keys.map_or((0.0, 0.0), |keys| keys.bias(groups, estimate, row));
+            margins.push(Margin::along(component.slopes.iter().copied(), down + bias.0, up + bias.1));
             let alone = (0..estimates.len()).map(|other| f64::from(other == place));
             let rows = estimate.unseen_rows(row).hypot(estimate.unseen_anomalies(row)).hypot(estimate.rounding(row));
             margins.push(Margin::along(alone, rows.hypot(tails_down), rows.hypot(tails_up)));

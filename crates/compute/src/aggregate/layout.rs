@@ -10,6 +10,7 @@ use super::encoding::Encoding;
 use super::evaluation::{Evaluation, Finalizer, Moment};
 use super::moments::MomentLayout;
 use super::percentile::Percentile;
+use super::state::values::Lists;
 use super::state::{Addend, ComparedArgument, Selection, State, Sum};
 use super::{Argument, Call, Formula, Function, Measure};
 use crate::error::Result;
@@ -72,9 +73,23 @@ impl Layout {
     pub fn totals(&self, columns: &[ArrayRef]) -> Vec<Vec<f64>> {
         let totals = |&state: &usize| match &self.states[state] {
             State::Sum(sum) => sum.addend.to_floats(&columns[state], |_| 1.0),
+            State::Values { .. } => Lists::new(&columns[state]).lengths().iter().map(|&keys| keys as f64).collect(),
             _ => columns[state].as_primitive::<Int64Type>().values().iter().map(|&count| count as f64).collect(),
         };
         self.measured.iter().map(totals).collect()
+    }
+
+    /// The state behind each measure, with its column among a page's states.
+    pub fn measured_columns<'a>(&'a self, columns: &'a [ArrayRef]) -> impl Iterator<Item = (&'a State, &'a ArrayRef)> {
+        self.measured.iter().map(|&state| (&self.states[state], &columns[state]))
+    }
+
+    /// Gives a distinct count a measure, and so a formula.
+    pub fn measure_distinct(&mut self, call: usize) {
+        if let Finalizer::CountDistinct(state) = self.evaluations[call].finalizer {
+            self.formulas[call] = Some(Formula::Count { count: self.measure(state, Measure::Keys) });
+            self.plan_moments(&[Vec::from_iter(0..self.formulas.len())]);
+        }
     }
 
     /// Adds the states that a call needs, and returns how its value follows from them.

@@ -24,6 +24,8 @@ pub enum Measure {
     Sum,
     /// The sum of their squares.
     SumOfSquares,
+    /// The distinct values of the column by which the table is sampled. They add up over keys, though not over rows.
+    Keys,
 }
 
 /// How a call's value follows from measures. Each `usize` is a place in [`measures`](super::Aggregation::measures).

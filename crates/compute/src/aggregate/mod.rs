@@ -25,6 +25,7 @@ mod exact;
 mod grouper;
 mod grouping;
 mod hash;
+mod key_counts;
 mod layout;
 mod measures;
 mod moments;
@@ -50,8 +51,8 @@ pub use self::grouper::Grouper;
 use self::layout::Layout;
 pub use self::measures::{Formula, Measure, Observation, Observations, Observe};
 pub use self::moments::{
-    MomentLayout, Moments, READ_WHOLE, independent_rows, is_level_number, is_level_totals, level_number,
-    replicate_number,
+    MomentLayout, Moments, READ_WHOLE, independent_rows, is_level_number, is_level_totals, is_of_single_rows,
+    is_replicate_in, level_number, replicate_number, single_row_number,
 };
 pub use self::percentile::Percentile;
 use self::state::{GroupedRows, State};

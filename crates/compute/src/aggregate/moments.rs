@@ -34,10 +34,26 @@ pub fn replicate_number(level: Level, hash: u64) -> BlockId {
     level_number(level) + FIRST_REPLICATE_PART + (hash % REPLICATES as u64) as BlockId
 }
 
+/// Like [`replicate_number`], for a row that a sample of keys has drawn on its own: one of a heavy hitter, or of NULL. Such
+/// rows are in the same random groups as whole keys, but are observed apart, so that the two can be told from each other.
+pub fn single_row_number(level: Level, hash: u64) -> BlockId {
+    replicate_number(level, hash) + REPLICATES as BlockId
+}
+
+/// Whether the number of a random group's observation came from [`single_row_number`].
+pub fn is_of_single_rows(number: BlockId) -> bool {
+    number % PARTS_PER_LEVEL >= FIRST_REPLICATE_PART + REPLICATES as BlockId
+}
+
+/// Whether an observation with this number is of a random group in one of the first so many `levels`.
+pub fn is_replicate_in(number: BlockId, levels: Level) -> bool {
+    replicate_of(number).is_some_and(|(level, _)| is_level_totals(level, levels))
+}
+
 /// If an observation with this number is of a random group, the number of its level's totals, and the group's place.
 pub(super) fn replicate_of(number: BlockId) -> Option<(BlockId, usize)> {
     let part = number.checked_sub(FIRST_LEVEL_NUMBER)? % PARTS_PER_LEVEL;
-    Some((number - part, part.checked_sub(FIRST_REPLICATE_PART)? as usize))
+    Some((number - part, part.checked_sub(FIRST_REPLICATE_PART)? as usize % REPLICATES))
 }
 
 /// How many independently drawn rows one group's observations hold of the first so many `levels`.
@@ -100,6 +116,8 @@ pub struct Moments<'a> {
     recorded: Vec<f64>,
     /// By measure, the totals of the random groups, if those were observed in place of `recorded`.
     replicates: Vec<ReplicateTotals>,
+    /// How many of the random groups' observations were of whole clusters, which is at most how many of those were drawn.
+    pub clusters_seen: usize,
 }
 
 impl MomentLayout {
@@ -176,11 +194,12 @@ impl MomentLayout {
     pub fn sum<'a>(&self, observations: impl Iterator<Item = Observation<'a>>, levels: Level) -> Moments<'_> {
         let mut totals = vec![0.0; self.measures];
         let mut recorded = vec![0.0; self.recorded.len()];
-        let mut replicates = Vec::new();
+        let (mut replicates, mut clusters_seen) = (Vec::new(), 0);
         for observation in observations.filter(|it| (FIRST_LEVEL_NUMBER..level_number(levels)).contains(&it.block)) {
             if let Some((_, place)) = replicate_of(observation.block) {
                 replicates.resize(self.measures, [0.0; REPLICATES]);
                 replicates.iter_mut().zip(observation.measures).for_each(|(totals, amount)| totals[place] += amount);
+                clusters_seen += usize::from(!is_of_single_rows(observation.block) && observation.measures[0] > 0.0);
                 continue;
             }
             let sums = match ((observation.block - FIRST_LEVEL_NUMBER) % PARTS_PER_LEVEL) as usize {
@@ -193,7 +212,7 @@ impl MomentLayout {
         if !self.is_recorded() {
             replicates.resize(self.measures, [0.0; REPLICATES]);
         }
-        Moments { layout: self, totals, recorded, replicates }
+        Moments { layout: self, totals, recorded, replicates, clusters_seen }
     }
 }
 
@@ -230,7 +249,8 @@ impl Moments<'_> {
         (squares - rows * mean * mean, self.cube(sum) - 3.0 * mean * squares + 2.0 * rows * mean.powi(3))
     }
 
-    /// How many of the rows that a measure counts were drawn together, on average. It is one unless a join repeats rows.
+    /// How many of the rows that a measure counts were drawn together, on average. It is one unless a join repeats rows,
+    /// or the sample is of keys.
     pub fn cluster_size(&self, count: usize) -> f64 {
         self.replicates.get(count).map_or(1.0, replicates::cluster_size)
     }

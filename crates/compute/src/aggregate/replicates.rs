@@ -4,6 +4,8 @@
 //! up before they are squared. After a shuffle they may be on different nodes, where that cannot be done. So each
 //! sampled row is first assigned at random to one of [`REPLICATES`] groups, and only each group's totals are recorded.
 //! Totals add up across pages and nodes, and the spread between the groups estimates the clusters' moments without bias.
+//!
+//! In a sample of keys, all the rows of a key are one cluster, and the key's rank picks their random group.
 
 /// How many random groups there are. The width of an interval from this many has a standard error of 9%.
 pub const REPLICATES: usize = 64;

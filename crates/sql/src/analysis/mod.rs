@@ -3,9 +3,11 @@
 //! - [`split`]: which table is sampled, and which operators run in map tasks, on reducers and on the coordinator.
 //! - [`intervals`]: which columns of an estimate can have confidence intervals.
 //! - [`proportions`]: which of those columns are proportions, whose errors are judged in points.
+//! - [`sample_key`]: what more can be estimated if the table is sampled by a column.
 //! - [`block_statistics`]: what the table's index tells the estimator about the blocks that are still unread.
 
 pub(crate) mod block_statistics;
 pub(crate) mod intervals;
 mod proportions;
+pub(crate) mod sample_key;
 pub(crate) mod split;

@@ -9,7 +9,8 @@ use firstlight_model::{BlockId, Chunk, Plan};
 use super::scan_filter::ScanFilter;
 use super::scan_reader::ScanReader;
 use super::top_k::TopK;
-use super::units::{UnitGrouper, needs_replicates, read_with_units};
+use super::units::{UnitGrouper, needs_replicates, observing_single_rows, read_with_units};
+use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::operators::{Grouping, Pipeline, Sink};
@@ -21,18 +22,25 @@ pub(crate) struct Mapper {
     /// For a query with a `LIMIT` and no aggregate, the top-k that is pushed down into each chunk.
     limit: Option<TopK>,
     pub grouping: Grouping,
+    /// Whether this is an inner aggregate by the sample's key, in which only heavy hitters' groups are estimated.
+    is_nested: bool,
 }
 
 impl Mapper {
     pub(crate) fn new(split: &PlanSplit, plan: &Plan) -> Result<Mapper> {
+        let keys = KeyUse::of(split).filter(|_| plan.scan.has_sample()).map(|it| it.design).unwrap_or_default();
         let (grouping, limit) = match &split.grouping {
-            Some(node) => (Grouping::new(node, plan.observed_ranks > 0)?.with_joint_calls(&split.joint_calls()), None),
+            Some(node) => {
+                let grouping = Grouping::new(node, plan.observed_ranks > 0 || keys.counts_keys())?;
+                (grouping.with_key_counts(&keys.key_counts).with_joint_calls(&split.joint_calls()), None)
+            }
             None => (Grouping::of_rows(split.mapped_schema())?, Some(TopK::new(split)?).filter(TopK::is_limited)),
         };
         // Column pruning runs backwards: from what the aggregate reads, through the pipeline, to the scan.
         let live = grouping.inputs(split.mapped_schema().fields().len());
         let pipeline = Pipeline::feeding(ScanFilter::operators_after(&split.path), live)?;
-        Ok(Mapper { reader: ScanReader::new(&split.path, plan, &pipeline.inputs)?, pipeline, limit, grouping })
+        let reader = ScanReader::new(&split.path, plan, &pipeline.inputs)?;
+        Ok(Mapper { reader, pipeline, limit, grouping, is_nested: keys.inner_groups.is_some() })
     }
 
     pub(crate) fn fetch(&self, block: BlockId) -> Option<Fetch> {
@@ -41,10 +49,11 @@ impl Mapper {
 
     pub(crate) fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let (observe, weight) = (self.reader.observation(chunk), self.reader.weight(chunk.block));
-        if needs_replicates(observe, &self.grouping, self.pipeline.may_repeat_rows()) {
+        if needs_replicates(&self.reader, observe, &self.grouping, self.pipeline.may_repeat_rows()) {
             let mut grouper = UnitGrouper::new(&self.grouping);
             let scan = |sink: Sink<'_>| read_with_units(&self.reader, chunk, sink);
-            let skipped_records = self.pass(scan, &mut |rows| grouper.update(&rows))?;
+            let observed = |rows| if self.is_nested { observing_single_rows(rows) } else { rows };
+            let skipped_records = self.pass(scan, &mut |rows| grouper.update(&observed(rows)))?;
             return Ok(MapOutput { page: grouper.finish()?, weight, skipped_records });
         }
         let mut grouper = self.grouping.aggregation.grouper();

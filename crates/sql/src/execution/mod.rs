@@ -20,3 +20,4 @@ pub(crate) mod scan_filter;
 pub(crate) mod scan_reader;
 pub(crate) mod top_k;
 pub(crate) mod units;
+mod whole_keys;

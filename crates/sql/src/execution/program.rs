@@ -8,7 +8,7 @@ use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::{
     ArrowRows, Coverage, Fetch, MapOutput, Page, Pages, Precision, Program, ProgramAnswer, ResultSpill,
 };
-use firstlight_estimator::{Estimator, MIN_ROWS_FOR_ALL_GROUPS, unseen_share};
+use firstlight_estimator::{BlockStatistics, Estimator, MIN_ROWS_FOR_ALL_GROUPS, unseen_share};
 use firstlight_model::api::Column;
 use firstlight_model::{Chunk, Failure, Plan};
 
@@ -19,8 +19,10 @@ use super::output::{Destination, destination, encoded, exact};
 use super::partial_result::{CandidateRows, PartialResult};
 use super::reducer::Reducer;
 use super::sample_reader::{sample_of, weight_in_scan};
+use super::whole_keys::WholeKeys;
 use crate::analysis::block_statistics::block_statistics;
 use crate::analysis::intervals::IntervalAnalysis;
+use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::language::Query;
@@ -43,6 +45,7 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
     Ok(Arc::new(SampledProgram {
         schema,
         mapper: Mapper::new(&split, plan)?,
+        whole_keys: WholeKeys::new(&split, plan, &columns)?,
         answers: AnswerBuilder::new(&split, plan, columns, result_spill)?,
     }))
 }
@@ -52,6 +55,8 @@ struct SampledProgram {
     schema: SchemaRef,
     mapper: Mapper,
     answers: AnswerBuilder,
+    /// Builds the early answers instead, if the query counts the keys by which its table is sampled.
+    whole_keys: Option<WholeKeys>,
 }
 
 impl Program for SampledProgram {
@@ -72,11 +77,17 @@ impl Program for SampledProgram {
     }
 
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<Bytes> {
-        self.answers.reduce(&self.mapper.grouping, state, coverage)
+        match self.whole_keys.as_ref().filter(|_| !coverage.complete) {
+            Some(whole_keys) => whole_keys.reduce((&self.answers, &self.mapper.grouping), state, coverage),
+            None => self.answers.reduce(&self.mapper.grouping, state, coverage),
+        }
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
-        self.answers.finish(&self.mapper.grouping, partitions, coverage)
+        match self.whole_keys.as_ref().filter(|_| !coverage.complete) {
+            Some(whole_keys) => whole_keys.finish((&self.answers, &self.mapper.grouping), partitions, coverage),
+            None => self.answers.finish(&self.mapper.grouping, partitions, coverage),
+        }
     }
 }
 
@@ -130,6 +141,11 @@ impl AnswerBuilder {
             columns,
             destination: destination(plan),
         })
+    }
+
+    /// The same builder, for an aggregate of inner groups, with early answers scaled up by `estimator`.
+    pub(super) fn scaled_by(self, estimator: Estimator) -> AnswerBuilder {
+        AnswerBuilder { estimator: Some(estimator), ..self }
     }
 
     /// Turns one partition's state into its encoded partial result.
@@ -259,12 +275,19 @@ impl AnswerBuilder {
 }
 
 fn estimator_for(split: &PlanSplit, plan: &Plan) -> Estimator {
+    let estimator = estimator_with(split, plan, block_statistics(split));
+    match KeyUse::of(split).filter(|_| plan.scan.has_sample()) {
+        Some(key_use) => estimator.by_keys(key_use.design),
+        None => estimator,
+    }
+}
+
+pub(super) fn estimator_with(split: &PlanSplit, plan: &Plan, statistics: BlockStatistics) -> Estimator {
     let table = split.path.table.clone();
     let sample = sample_of(&table, &plan.scan).cloned();
     let design = sample.as_ref().map(|sample| sample.design().clone());
-    let estimator =
-        Estimator::new(plan, move |block| weight_in_scan(&table, sample.as_ref(), block), block_statistics(split))
-            .with_whole_rows(split.has_whole_rows);
+    let estimator = Estimator::new(plan, move |block| weight_in_scan(&table, sample.as_ref(), block), statistics)
+        .with_whole_rows(split.has_whole_rows);
     match design {
         Some(design) => {
             estimator.with_row_sample(plan, (0..design.levels).map(|level| design.share_through(level)).collect())

@@ -5,10 +5,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, BooleanBufferBuilder};
+use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, UInt32Array};
 use arrow::compute::filter_record_batch;
+use firstlight_compute::aggregate::{replicate_number, single_row_number};
 use firstlight_compute::{Fetch, budget};
-use firstlight_model::{BlockId, Level, Scan};
+use firstlight_model::{BlockId, Level, Scan, mix};
 use firstlight_storage::tables::{Sample, Table, UnsampledRows};
 use futures::FutureExt;
 
@@ -54,8 +55,18 @@ impl SampleReader {
 
     /// A fetch that fails is no reason to fail the chunk: `read` makes a lost block again from the table.
     pub(crate) fn fetch(&self, sample_block: BlockId) -> Option<Fetch> {
-        let fetch = self.sample.files().fetch(sample_block, &self.scan_filter.for_block(sample_block).columns)?;
-        Some(fetch.map(|_| Ok(())).boxed())
+        let columns = self.with_key(&self.scan_filter.for_block(sample_block).columns);
+        Some(self.sample.files().fetch(sample_block, &columns)?.map(|_| Ok(())).boxed())
+    }
+
+    /// The column by which the table is sampled, if any.
+    pub(crate) fn key_column(&self) -> Option<usize> {
+        self.sample.design().key.as_ref().map(|key| key.column)
+    }
+
+    /// These columns and the sample's key, which is read whatever the query needs.
+    pub(crate) fn with_key(&self, columns: &[usize]) -> Vec<usize> {
+        columns.iter().copied().chain(self.key_column().filter(|key| !columns.contains(key))).collect()
     }
 
     /// Whether the sample or the table is in an object store, so that some of the job's chunks are worth prefetching.
@@ -63,20 +74,38 @@ impl SampleReader {
         self.table.is_remote() || self.sample.files().is_remote()
     }
 
-    /// Gives `sink` the rows of one of the sample's blocks that pass the scan filter.
+    /// Gives `sink` the rows of one of the sample's blocks that pass the scan filter. In a sample of keys, they carry
+    /// their sampling units.
     pub(crate) fn read(&self, sample_block: BlockId, sink: Sink<'_>) -> Result<()> {
         let filter = self.scan_filter.for_block(sample_block);
         let batches = self.sample.read(&self.table, sample_block, &filter.columns, &budget::check)?;
         let (wanted, mut first_row) = (self.rows_of_needed_blocks(sample_block), 0);
+        let units = self.units_by_key(sample_block)?;
         for mut batch in batches {
-            if let Some(wanted) = &wanted {
-                let rows = batch.num_rows();
-                batch = filter_record_batch(&batch, &wanted.slice(first_row, rows))?;
-                first_row += rows;
+            let rows = batch.num_rows();
+            let mut carried = units.as_ref().map(|all| all.slice(first_row, rows));
+            if let Some(wanted) = wanted.as_ref().map(|all| all.slice(first_row, rows)) {
+                batch = filter_record_batch(&batch, &wanted)?;
+                carried = carried.map(|it| arrow::compute::filter(&it, &wanted)).transpose()?;
             }
-            sink(filter.apply(batch, None)?)?;
+            first_row += rows;
+            sink(filter.apply_carrying(batch, Vec::from_iter(carried), None)?)?;
         }
         Ok(())
+    }
+
+    /// The [sampling unit](super::units) of each row of a block, if the sample is of keys.
+    fn units_by_key(&self, sample_block: BlockId) -> Result<Option<ArrayRef>> {
+        let Some(key_bytes) = self.sample.key_bytes(&self.table, sample_block, &budget::check)? else {
+            return Ok(None);
+        };
+        let level = self.level_of(sample_block);
+        // A rank's high bits decide its level, so its low ones are free to pick a random group.
+        let units = key_bytes.iter().zip(0..).map(|(key_byte, row)| match key_byte {
+            Some(byte) => replicate_number(level, byte.into()),
+            None => single_row_number(level, mix(sample_block.into(), row)),
+        });
+        Ok(Some(Arc::new(UInt32Array::from_iter_values(units))))
     }
 
     /// Marks the rows of a sample's block that are not from skipped blocks, or gives `None` if that is all of them.

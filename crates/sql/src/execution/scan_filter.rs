@@ -89,12 +89,22 @@ impl BlockFilter {
     ///
     /// With `wanted`, only the rows that it marks may pass.
     pub(crate) fn apply(&self, batch: RecordBatch, wanted: Option<BooleanArray>) -> Result<RowBatch> {
+        self.apply_carrying(batch, Vec::new(), wanted)
+    }
+
+    /// Like [`BlockFilter::apply`], with hidden columns for the rows to carry.
+    pub(crate) fn apply_carrying(
+        &self,
+        batch: RecordBatch,
+        carried: Vec<ArrayRef>,
+        wanted: Option<BooleanArray>,
+    ) -> Result<RowBatch> {
         let (_, columns, count) = batch.into_parts();
         let mut columns = columns.into_iter();
         let unread = || Arc::new(NullArray::new(count)) as ArrayRef;
         let placed =
             self.decoded.iter().map(|decoded| decoded.then(|| columns.next()).flatten().unwrap_or_else(unread));
-        let rows = RowBatch::new(placed.collect(), count);
+        let rows = RowBatch { columns: placed.collect(), carried, count };
         // The two masks are joined first, so that the columns are copied only once.
         let passed = match (self.condition.as_ref().map(|condition| condition.test(&rows)).transpose()?, wanted) {
             (Some(passed), Some(wanted)) => and(&passed, &wanted)?,

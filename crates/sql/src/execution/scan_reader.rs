@@ -39,8 +39,9 @@ impl ScanReader {
 
     /// Describes the read-ahead for `block`, covering only the columns that will be decoded.
     pub(crate) fn fetch(&self, block: BlockId) -> Option<Fetch> {
-        let own = || self.table.fetch(block, &self.scan_filter.for_block(block).columns);
-        let Some(sample) = &self.sample else { return own() };
+        let columns = || &self.scan_filter.for_block(block).columns;
+        let Some(sample) = &self.sample else { return self.table.fetch(block, columns()) };
+        let own = || self.table.fetch(block, &sample.with_key(columns()));
         // The table and its sample may be in different stores, and a job must prefetch all its chunks or none.
         let nothing = || sample.is_any_remote().then(|| std::future::ready(Ok(())).boxed());
         sample.locate(block).map_or_else(own, |block| sample.fetch(block)).or_else(nothing)
@@ -60,6 +61,11 @@ impl ScanReader {
             sink(filter.apply(batch, wanted)?)?;
         }
         Ok(batches.skipped_records())
+    }
+
+    /// Whether the scan starts with a sample of keys, whose rows carry their sampling units as they are read.
+    pub(crate) fn is_sampled_by_key(&self) -> bool {
+        self.sample.as_ref().is_some_and(|sample| sample.key_column().is_some())
     }
 
     /// What a block adds to a cut's coverage.

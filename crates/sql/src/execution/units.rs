@@ -12,7 +12,7 @@ use std::sync::Arc;
 use arrow::array::{AsArray, UInt32Array};
 use arrow::datatypes::UInt32Type;
 use firstlight_compute::Page;
-use firstlight_compute::aggregate::{Grouper, Observe, READ_WHOLE, replicate_number};
+use firstlight_compute::aggregate::{Grouper, Observe, READ_WHOLE, is_of_single_rows, replicate_number};
 use firstlight_model::{BlockId, Chunk, mix};
 
 use super::scan_reader::ScanReader;
@@ -20,9 +20,16 @@ use crate::error::{Error, Result};
 use crate::operators::{Grouping, RowBatch, Sink};
 
 /// Whether a chunk that is aggregated where it is read must record random groups, rather than the moments of its rows.
-/// Those moments hold only if each aggregated row was drawn independently, which the copies of one row are not.
-pub(crate) fn needs_replicates(observe: Option<Observe>, grouping: &Grouping, may_repeat_rows: bool) -> bool {
-    matches!(observe, Some(Observe::Level(_))) && (may_repeat_rows || !grouping.aggregation.moments().is_recorded())
+/// Those moments hold only if each aggregated row was drawn independently, which the copies of one row are not,
+/// nor the rows of one key in a sample of keys.
+pub(crate) fn needs_replicates(
+    reader: &ScanReader,
+    observe: Option<Observe>,
+    grouping: &Grouping,
+    may_repeat_rows: bool,
+) -> bool {
+    let has_clusters = may_repeat_rows || reader.is_sampled_by_key();
+    matches!(observe, Some(Observe::Level(_))) && (has_clusters || !grouping.aggregation.moments().is_recorded())
 }
 
 /// Like [`ScanReader::read`], with each row carrying its unit.
@@ -32,6 +39,8 @@ pub(crate) fn read_with_units(reader: &ScanReader, chunk: &Chunk, sink: Sink<'_>
         let places = rows_before..rows_before + rows.count as u64;
         rows_before = places.end;
         let units = match observe {
+            // A key's rows span chunks, so they can only get one unit from the key itself. The reader has seen to that.
+            Some(Observe::Level(_)) if reader.is_sampled_by_key() => return sink(rows),
             Some(Observe::Level(level)) => {
                 let seed = mix(0, chunk.block.into());
                 UInt32Array::from_iter_values(places.map(|place| replicate_number(level, mix(seed, place))))
@@ -49,7 +58,14 @@ pub(crate) fn as_read_whole(rows: RowBatch) -> RowBatch {
     carrying(rows, units)
 }
 
-fn carrying(rows: RowBatch, units: UInt32Array) -> RowBatch {
+/// Of the rows of a sample of keys, leaves only those that were drawn singly to be observed.
+pub(crate) fn observing_single_rows(rows: RowBatch) -> RowBatch {
+    let units = rows.carried[0].as_primitive::<UInt32Type>();
+    let units = units.unary_opt(|unit| is_of_single_rows(unit).then_some(unit));
+    carrying(rows, units)
+}
+
+pub(crate) fn carrying(rows: RowBatch, units: UInt32Array) -> RowBatch {
     RowBatch { carried: vec![Arc::new(units)], ..rows }
 }
 

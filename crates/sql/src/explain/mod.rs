@@ -7,6 +7,7 @@ use datafusion::logical_expr::LogicalPlan;
 use firstlight_model::Plan;
 
 use crate::analysis::intervals::IntervalAnalysis;
+use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::PlanSplit;
 use crate::continuous;
 use crate::error::Result;
@@ -50,7 +51,9 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     lines.extend(split.on_coordinator.iter().flat_map(describe_operator));
 
     lines.push("\nEarly answers".to_owned());
-    lines.extend(early_answers(&split, &IntervalAnalysis::new(&split, &query.columns)?, plan));
+    let nested = KeyUse::of(&split).filter(|_| scan.has_sample()).and_then(|key_use| key_use.nested);
+    let estimated = nested.as_ref().map_or(&split, |nested| &nested.outer);
+    lines.extend(early_answers(estimated, &IntervalAnalysis::new(estimated, &query.columns)?, plan));
     Ok(lines.join("\n"))
 }
 
@@ -61,9 +64,10 @@ fn early_answers(split: &PlanSplit, analysis: &IntervalAnalysis, plan: &Plan) ->
     }
     let mut lines = Vec::new();
     let estimated: Vec<&str> = analysis.estimated().collect();
-    if split.is_estimated() && plan.observed_ranks > 0 && !estimated.is_empty() {
+    let is_scaled = split.is_estimated() && (plan.observed_ranks > 0 || plan.scan.has_sample());
+    if is_scaled && !estimated.is_empty() {
         lines.push(format!("  Estimated, with intervals wherever honest ones exist: {}", estimated.join(", ")));
-    } else if split.is_estimated() && plan.observed_ranks > 0 {
+    } else if is_scaled {
         lines.push("  Sums and counts are scaled up".to_owned());
     } else {
         lines.push("  The result so far, not scaled up".to_owned());

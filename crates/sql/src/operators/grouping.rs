@@ -104,6 +104,11 @@ impl Grouping {
         })
     }
 
+    /// See [`Aggregation::with_key_counts`].
+    pub(crate) fn with_key_counts(self, calls: &[usize]) -> Grouping {
+        Grouping { aggregation: self.aggregation.with_key_counts(calls), ..self }
+    }
+
     /// Marks which of the `width` input columns are read.
     pub(crate) fn inputs(&self, width: usize) -> Vec<bool> {
         let mut live = vec![false; width];
@@ -139,7 +144,12 @@ impl Grouping {
     /// Aggregates `rows` onto `pages`. They are merged once the newer pages are as large as the first, which amortises
     /// the cost of merging.
     pub(crate) fn fold(&self, pages: &mut Vec<Page>, rows: &RowBatch) -> Result<()> {
-        pages.push(self.page_of(rows)?);
+        self.fold_page(pages, self.page_of(rows)?)
+    }
+
+    /// Like [`Grouping::fold`], for rows that are a page already.
+    pub(crate) fn fold_page(&self, pages: &mut Vec<Page>, page: Page) -> Result<()> {
+        pages.push(page);
         if pages[1..].iter().map(Page::rows).sum::<usize>() >= pages[0].rows() && pages.len() >= 8 {
             *pages = vec![self.aggregation.combine(pages)?];
         }

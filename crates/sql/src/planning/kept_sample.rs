@@ -20,7 +20,7 @@ impl<'a> NeededSample<'a> {
     /// `None` if the table has no sound sample, or the query needs less of the table (`own_weight`) than of the sample.
     /// That happens when a filter picks a stretch of the table that is shorter than the sample's blocks span.
     pub(super) fn of(path: &'a ScanPath, own_weight: u64) -> Option<NeededSample<'a>> {
-        let sample = path.table.sample().filter(|sample| !sample.is_damaged() && sample.design().key.is_none())?;
+        let sample = path.table.sample().filter(|sample| !sample.is_damaged())?;
         if !path.needed_blocks().into_iter().all(|block| path.table.is_covered_by_sample(block)) {
             return None;
         }

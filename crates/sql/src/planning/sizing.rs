@@ -14,6 +14,7 @@ use firstlight_model::{BlockId, Plan, Scan, StageGraph, Work};
 use super::kept_sample::NeededSample;
 use super::sample;
 use crate::analysis::block_statistics::block_statistics;
+use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::error::Result;
 use crate::execution::mapper::Mapper;
@@ -85,6 +86,13 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         wanted = wanted.min(reducers_for(forecast.group_bytes * most).max(REDUCERS_FOR_RECURRING_KEYS));
     }
     plan.reducers = options.reducers.unwrap_or(wanted.min(request.threads).min(MAX_REDUCERS)).max(1);
+    let counts_keys = !options.blocking && KeyUse::of(&split).is_some_and(|it| it.design.counts_keys());
+    if let Some(kept) = counts_keys.then(|| NeededSample::of(&split.path, plan.weight)).flatten() {
+        // Blocks split keys, so the table's own can never take over, and none is observed.
+        let own_blocks = Vec::from_iter(plan.scan.needed().flatten().filter(|&block| kept.weight(block) > 0));
+        set_scan(&mut plan, request, &split.path, own_blocks);
+        return Ok(kept.start(plan));
+    }
     if !estimable || !split.is_estimated() || options.blocking {
         return Ok(plan);
     }

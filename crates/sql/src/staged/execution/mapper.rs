@@ -56,7 +56,9 @@ impl StagedMapper {
     pub(super) fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let observe = self.reader.observation(chunk).filter(|_| self.observes);
         let carries_units = match &self.page_builder {
-            PageBuilder::Group(grouping) => needs_replicates(observe, grouping, chain::may_repeat_rows(&self.segments)),
+            PageBuilder::Group(grouping) => {
+                needs_replicates(&self.reader, observe, grouping, chain::may_repeat_rows(&self.segments))
+            }
             _ => self.observes,
         };
         let (batches, skipped_records) = self.read(chunk, carries_units)?;

@@ -14,6 +14,7 @@ mod checksums;
 mod coverage;
 mod design;
 mod key;
+mod key_bytes;
 mod read;
 mod segment;
 mod sizing;

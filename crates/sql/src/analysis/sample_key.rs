@@ -1,0 +1,109 @@
+//! How a query uses the column by which its table is sampled, and so what more a sample of keys can estimate for it.
+//!
+//! Invariant: only the bare column counts as the key. An expression of it may give one value to keys of several levels.
+
+use datafusion::logical_expr::{Aggregate, Expr};
+use firstlight_compute::aggregate::Function;
+use firstlight_estimator::{InnerGroups, KeyDesign};
+use firstlight_model::SampleKey;
+
+use super::split::PlanSplit;
+use crate::operators::lineage::{Lineage, Origin};
+use crate::operators::{Operator, ScanPath};
+use crate::semantics::function_of;
+
+/// The part that the sample's key plays in a query.
+pub(crate) struct KeyUse {
+    /// What the estimator is told.
+    pub design: KeyDesign,
+    /// Present for an aggregate of aggregates whose inner aggregate is grouped by the key.
+    pub nested: Option<Nested>,
+}
+
+/// An aggregate of aggregates that a sample of keys can estimate.
+pub(crate) struct Nested {
+    /// The key's place among the inner aggregate's keys.
+    pub key_place: usize,
+    /// The plan from the outer aggregate up, as if the inner groups were a table's rows.
+    pub outer: PlanSplit,
+    /// Whether the outer groups follow from inner counts or sums, as in a histogram. An inner group that is only partly
+    /// read then falls in an outer group that may not exist.
+    pub is_grouped_by_totals: bool,
+}
+
+impl KeyUse {
+    /// `None` unless the query aggregates a table that has a sample of keys.
+    pub(crate) fn of(split: &PlanSplit) -> Option<KeyUse> {
+        let (path, node) = (&split.path, split.grouping.as_ref()?);
+        let SampleKey { column, heavy_hitters, largest_whole_rows, .. } = path.table.sample()?.design().key.as_ref()?;
+        let mut lineage = Lineage::new(&path.schema);
+        path.row_wise().iter().for_each(|operator| lineage.pass(operator));
+        let is_key = |expr: &Expr| match lineage.origin(expr) {
+            Origin::Formula(Expr::Column(it)) => {
+                path.schema.maybe_index_of_column(&it).is_some_and(|place| path.columns[place] == *column)
+            }
+            _ => false,
+        };
+        let key_place = node.group_expr.iter().position(is_key).filter(|_| !has_grouping_sets(node));
+        let counts_keys = |(function, arguments): &(Function, Vec<Expr>)| {
+            split.is_estimated() && *function == Function::CountDistinct && arguments.iter().all(is_key)
+        };
+        let key_counts = calls_of(node)?.into_iter().enumerate().filter(|(_, call)| counts_keys(call));
+        let (nested, inner_groups) = key_place.and_then(|place| Nested::of(split, node, place)).unzip();
+        let design = KeyDesign {
+            is_grouped_by_key: key_place.is_some(),
+            largest_key_rows: *largest_whole_rows as f64,
+            table_rows: path.table_rows() as f64,
+            heavy_hitters: heavy_hitters.len(),
+            key_counts: key_counts.map(|(place, _)| place).collect(),
+            inner_groups,
+        };
+        Some(KeyUse { design, nested })
+    }
+}
+
+impl Nested {
+    fn of(split: &PlanSplit, inner: &Aggregate, key_place: usize) -> Option<(Nested, InnerGroups)> {
+        let node = split.regrouping.as_ref()?;
+        let operators = &split.path.operators[split.path.operators.len() - split.on_coordinator.len() - 1..];
+        let is_estimable = |(function, _): &(Function, _)| is_from_totals(*function);
+        if split.on_coordinator.iter().any(Operator::is_aggregate) || !calls_of(node)?.iter().any(is_estimable) {
+            return None;
+        }
+        let mut lineage = Lineage::new(&inner.schema);
+        split.on_reducers.iter().for_each(|operator| lineage.pass(operator));
+        let origins = Vec::from_iter(node.group_expr.iter().map(|key| lineage.origin(key)));
+
+        // The inner aggregate's output has its keys first.
+        let (keys, calls) = (inner.group_expr.len(), calls_of(inner)?);
+        let mut calls_in_keys = origins.iter().flat_map(|it| lineage.sources(it)).filter_map(|it| it.checked_sub(keys));
+        let is_grouped_by_totals = calls_in_keys.any(|call| !matches!(calls[call].0, Function::Min | Function::Max));
+        let is_outer_key = |place: usize| {
+            let is_column = |origin: &&Origin| matches!(origin, Origin::Formula(Expr::Column(_)));
+            origins.iter().filter(is_column).any(|origin| lineage.sources(origin) == [place])
+        };
+        let may_repeat = split.on_reducers.iter().any(|operator| !operator.other_inputs().is_empty());
+        let are_one_for_a_key = !may_repeat && (0..keys).all(|place| place == key_place || is_outer_key(place));
+
+        let outer = PlanSplit::along(ScanPath { operators: operators.to_vec(), ..split.path.clone() });
+        let inner_groups = InnerGroups { have_aggregates: !calls.is_empty(), are_one_for_a_key };
+        Some((Nested { key_place, outer, is_grouped_by_totals }, inner_groups))
+    }
+}
+
+fn is_from_totals(function: Function) -> bool {
+    matches!(function, Function::Count | Function::Sum | Function::Mean | Function::Variance { .. })
+}
+
+fn has_grouping_sets(node: &Aggregate) -> bool {
+    node.group_expr.iter().any(|key| matches!(key, Expr::GroupingSet(_)))
+}
+
+/// Each call's function and arguments.
+fn calls_of(node: &Aggregate) -> Option<Vec<(Function, Vec<Expr>)>> {
+    let call = |expr: &Expr| match expr.clone().unalias_nested().data {
+        Expr::AggregateFunction(call) => function_of(&call).ok().map(|(function, inputs)| (function, inputs.to_vec())),
+        _ => None,
+    };
+    node.aggr_expr.iter().map(call).collect()
+}
