@@ -30,8 +30,7 @@ impl SampleReader {
     /// The reader for a scan that starts with the sample. `live` marks the columns that are read after the filter.
     pub(crate) fn new(path: &ScanPath, scan: &Scan, live: &[bool]) -> Result<Option<SampleReader>> {
         let Some(sample) = sample_of(&path.table, scan) else { return Ok(None) };
-        let needed = Vec::from_iter(scan.sample_blocks().map(|block| block - path.table.block_count()));
-        let scan_filter = ScanFilter::new(&over_sample(path, sample), needed.iter().copied(), live)?;
+        let scan_filter = ScanFilter::new(&over_sample(path, sample), live)?;
         // A block that is wholly in the sample is left out of the scan even if its rows are needed.
         let has_own_rows = |block| weight_in_scan(&path.table, Some(sample), block) > 0;
         let mut is_skipped = Vec::from_iter((0..path.table.block_count()).map(has_own_rows));
@@ -84,12 +83,13 @@ impl SampleReader {
         for mut batch in batches {
             let rows = batch.num_rows();
             let mut carried = units.as_ref().map(|all| all.slice(first_row, rows));
-            if let Some(wanted) = wanted.as_ref().map(|all| all.slice(first_row, rows)) {
+            let mut wanted = wanted.as_ref().map(|all| all.slice(first_row, rows));
+            if let Some(wanted) = wanted.take_if(|_| filter.can_fail()) {
                 batch = filter_record_batch(&batch, &wanted)?;
                 carried = carried.map(|it| arrow::compute::filter(&it, &wanted)).transpose()?;
             }
             first_row += rows;
-            sink(filter.apply_carrying(batch, Vec::from_iter(carried), None)?)?;
+            sink(filter.apply_carrying(batch, Vec::from_iter(carried), wanted)?)?;
         }
         Ok(())
     }

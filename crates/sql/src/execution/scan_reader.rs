@@ -31,7 +31,7 @@ impl ScanReader {
     pub(crate) fn new(path: &ScanPath, plan: &Plan, live: &[bool]) -> Result<ScanReader> {
         Ok(ScanReader {
             table: path.table.clone(),
-            scan_filter: ScanFilter::new(path, plan.scan.needed().flatten(), live)?,
+            scan_filter: ScanFilter::new(path, live)?,
             sample: SampleReader::new(path, &plan.scan, live)?,
             observed_ranks: plan.scan.sample_len() + plan.observed_ranks,
         })
@@ -39,9 +39,9 @@ impl ScanReader {
 
     /// Describes the read-ahead for `block`, covering only the columns that will be decoded.
     pub(crate) fn fetch(&self, block: BlockId) -> Option<Fetch> {
-        let columns = || &self.scan_filter.for_block(block).columns;
-        let Some(sample) = &self.sample else { return self.table.fetch(block, columns()) };
-        let own = || self.table.fetch(block, &sample.with_key(columns()));
+        let columns = || self.scan_filter.for_block(block).columns;
+        let Some(sample) = &self.sample else { return self.table.fetch(block, &columns()) };
+        let own = || self.table.fetch(block, &sample.with_key(&columns()));
         // The table and its sample may be in different stores, and a job must prefetch all its chunks or none.
         let nothing = || sample.is_any_remote().then(|| std::future::ready(Ok(())).boxed());
         sample.locate(block).map_or_else(own, |block| sample.fetch(block)).or_else(nothing)

@@ -7,6 +7,7 @@
 //! memory, thread timing or a random seed, which is why whole plans are not handed to DataFusion's executor.
 
 mod batch;
+mod bounds_proof;
 mod broadcast_join;
 mod delegate;
 mod embedded;
@@ -33,6 +34,7 @@ use datafusion::common::DFSchemaRef;
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
 
 pub(super) use self::batch::{RowBatch, page_of, rows_of};
+pub(super) use self::bounds_proof::BoundsProof;
 pub(super) use self::expression::Expression;
 pub(super) use self::grouping::Grouping;
 pub(super) use self::join_index::any_null;

@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, BooleanArray};
 use datafusion::common::pruning::PruningStatistics;
 use datafusion::common::{Column, DFSchemaRef, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator as Op, binary_expr};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
 use firstlight_model::BlockId;
 use firstlight_storage::tables::{ColumnStatistics, Table};
@@ -85,25 +85,6 @@ impl ScanPath {
         needed
     }
 
-    /// For each block, whether its statistics prove that every row meets `condition`: no row can meet the negation, and
-    /// none is NULL.
-    ///
-    /// Only a comparison of a column with a constant is handled. Floats are excluded, because NaN lies outside their
-    /// bounds.
-    pub(crate) fn always_matches(&self, condition: &Expr) -> Option<Vec<bool>> {
-        let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return None };
-        let (Expr::Column(column), Expr::Literal(value, _)) = (&**left, &**right) else { return None };
-        if !matches!(op, Op::Lt | Op::LtEq | Op::Gt | Op::GtEq | Op::Eq)
-            || value.is_null()
-            || value.data_type().is_floating()
-        {
-            return None;
-        }
-        let may_fail = self.may_match(&binary_expr((**left).clone(), op.negate()?, (**right).clone())).ok()?;
-        let null_counts = &self.statistics(column)?.null_counts;
-        Some(may_fail.into_iter().zip(null_counts).map(|(may_fail, nulls)| !may_fail && nulls == Some(0)).collect())
-    }
-
     /// For each block, whether its statistics allow a row that meets `condition`.
     fn may_match(&self, condition: &Expr) -> datafusion::common::Result<Vec<bool>> {
         let builder = PruningPredicateBuilder::new().with_file_schema(self.schema.inner().clone());
@@ -131,7 +112,7 @@ impl ScanPath {
         self.table.format() == firstlight_storage::tables::Format::Parquet
     }
 
-    fn statistics(&self, column: &Column) -> Option<&ColumnStatistics> {
+    pub(super) fn statistics(&self, column: &Column) -> Option<&ColumnStatistics> {
         let place = self.schema.index_of_column_by_name(None, &column.name)?;
         Some(self.table.statistics(self.columns[place]))
     }
