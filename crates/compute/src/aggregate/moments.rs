@@ -26,6 +26,11 @@ const FIRST_REPLICATE_PART: BlockId = 0x80;
 /// Each moment takes a pass over the rows. With more than this many for each measure, random groups cost less.
 const MAX_MOMENTS_PER_MEASURE: usize = 16;
 
+/// Adding to a group's sum waits for the last addition to it, so a pass over the rows adds up this many side by side.
+const PRODUCTS_PER_PASS: usize = 4;
+/// A pass multiplies out this many rows at a time, which stay in the processor's nearest cache.
+const TILE_ROWS: usize = 256;
+
 /// The number under which rows are observed that were not sampled at all, but read whole before the first answer.
 pub const READ_WHOLE: BlockId = FIRST_LEVEL_NUMBER - 1;
 
@@ -172,21 +177,16 @@ impl MomentLayout {
     ) -> Vec<(BlockId, Vec<Vec<f64>>)> {
         let is_factor = |measure: usize| self.recorded.iter().any(|factors| factors.contains(&measure));
         let amounts = Vec::from_iter((0..self.measures).map(|it| is_factor(it).then(|| states[it].amounts(rows))));
-        let sum_by_group = |factors: &Vec<usize>| {
-            let factors = Vec::from_iter(factors.iter().filter_map(|&measure| amounts[measure].as_deref()));
-            let mut sums = vec![0.0; rows.groups];
-            for (row, &group) in rows.group_of_row.iter().enumerate() {
-                sums[group as usize] += factors.iter().map(|factor| factor[row]).product::<f64>();
-            }
-            sums
-        };
+        let factors_of =
+            |measures: &Vec<usize>| Vec::from_iter(measures.iter().filter_map(|&it| amounts[it].as_deref()));
+        let products = Vec::from_iter(self.recorded.iter().map(factors_of));
+        let mut sums = products.chunks(PRODUCTS_PER_PASS).flat_map(|products| sum_by_group(products, rows));
         // Every observation is as wide as the totals, so the moments are stored that many at a time, padded with zeros.
         let width = totals.len();
-        let parts = self.recorded.chunks(width).map(|part| {
-            let mut sums = Vec::from_iter(part.iter().map(sum_by_group));
-            sums.resize(width, vec![0.0; rows.groups]);
-            sums
-        });
+        let parts = self
+            .recorded
+            .chunks(width)
+            .map(|_| Vec::from_iter((0..width).map(|_| sums.next().unwrap_or_else(|| vec![0.0; rows.groups]))));
         (level_number(level)..).zip(std::iter::once(totals).chain(parts)).collect()
     }
 
@@ -214,6 +214,25 @@ impl MomentLayout {
         }
         Moments { layout: self, totals, recorded, replicates, clusters_seen }
     }
+}
+
+/// For each of at most [`PRODUCTS_PER_PASS`] `products`, given as columns of factors, its sum over each group's rows.
+fn sum_by_group(products: &[Vec<&[f64]>], rows: &GroupedRows) -> Vec<Vec<f64>> {
+    let mut sums = vec![[0.0; PRODUCTS_PER_PASS]; rows.groups];
+    let mut tile = [[0.0; TILE_ROWS]; PRODUCTS_PER_PASS];
+    for (groups, first_row) in rows.group_of_row.chunks(TILE_ROWS).zip((0..).step_by(TILE_ROWS)) {
+        for (terms, factors) in tile.iter_mut().zip(products) {
+            terms.fill(1.0);
+            for factor in factors {
+                terms.iter_mut().zip(&factor[first_row..]).for_each(|(term, amount)| *term *= amount);
+            }
+        }
+        for (row, &group) in (0..TILE_ROWS).zip(groups) {
+            let sums = &mut sums[group as usize];
+            *sums = std::array::from_fn(|product| sums[product] + tile[product][row]);
+        }
+    }
+    (0..products.len()).map(|product| sums.iter().map(|of_group| of_group[product]).collect()).collect()
 }
 
 impl Moments<'_> {

@@ -12,8 +12,8 @@ mod terms;
 mod union;
 pub(super) mod values;
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Float64Type};
+use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
 
 pub(super) use self::rows::{GroupedRows, Selection};
 pub(super) use self::sum::{Addend, Sum};
@@ -64,14 +64,11 @@ impl State {
     /// What each row adds to this count or sum, as a double. It is NaN where the argument has no such form.
     pub fn amounts(&self, rows: &GroupedRows) -> Vec<f64> {
         let count = rows.group_of_row.len();
-        let doubles = |argument: usize| match rows.whole(argument, &DataType::Float64) {
-            Ok(array) => array.as_primitive::<Float64Type>().values().to_vec(),
-            Err(_) => vec![f64::NAN; count],
-        };
+        let doubles = |argument: usize| rows.doubles(argument).unwrap_or_else(|_| vec![f64::NAN; count]);
         let (mut amounts, selection) = match self {
             State::Count(selection) => (vec![1.0; count], selection),
             State::Sum(Sum { argument, addend: Addend::Product(other), selection }) => {
-                (doubles(*argument).iter().zip(doubles(*other)).map(|(a, b)| a * b).collect(), selection)
+                (doubles(*argument).into_iter().zip(doubles(*other)).map(|(a, b)| a * b).collect(), selection)
             }
             State::Sum(Sum { argument, selection, .. }) => (doubles(*argument), selection),
             _ => return vec![f64::NAN; count],

@@ -5,12 +5,13 @@
 
 use std::borrow::Cow;
 
-use arrow::array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::concat;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Float64Type};
 
 use crate::aggregate::column::{for_each_null, nulls_of};
+use crate::aggregate::dictionary::{DictionaryEncoded, look_up};
 use crate::aggregate::encoding::cast;
 use crate::aggregate::error::failure;
 use crate::error::Result;
@@ -50,6 +51,17 @@ impl<'a> GroupedRows<'a> {
     pub(super) fn whole(&self, argument: usize, data_type: &DataType) -> Result<ArrayRef> {
         let batches = self.batches(argument).iter().map(|batch| cast(batch, data_type)).collect::<Result<Vec<_>>>()?;
         concat(&batches.iter().map(AsRef::as_ref).collect::<Vec<_>>()).map_err(failure)
+    }
+
+    /// An argument as a double for each row. The value under a NULL is arbitrary.
+    pub(super) fn doubles(&self, argument: usize) -> Result<Vec<f64>> {
+        let values = |array: ArrayRef| array.as_primitive::<Float64Type>().values().clone();
+        match DictionaryEncoded::of(self.batches(argument)) {
+            Some(DictionaryEncoded { entries, codes }) => {
+                Ok(look_up(&values(cast(&entries, &DataType::Float64)?), &codes).collect())
+            }
+            None => Ok(values(self.whole(argument, &DataType::Float64)?).into()),
+        }
     }
 
     /// Which rows are selected, unless all are.
