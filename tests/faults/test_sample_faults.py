@@ -78,7 +78,7 @@ def change_a_weight(file: Path) -> None:
     """Random doubles hardly compress, so the column still decodes."""
     metadata = pq.read_metadata(file)
     chunk = metadata.row_group(0).column(metadata.schema.names.index("kg"))
-    flip_a_bit(file, chunk.dictionary_page_offset + chunk.total_compressed_size // 2)
+    flip_a_bit(file, (chunk.dictionary_page_offset or chunk.data_page_offset) + chunk.total_compressed_size // 2)
 
 
 def misname_a_column(file: Path) -> None:

@@ -10,7 +10,7 @@ use firstlight_compute::aggregate::{
     Aggregation, READ_WHOLE, independent_rows, is_level_number, is_level_totals, level_number,
 };
 use firstlight_compute::{Coverage, Page, Result};
-use firstlight_model::{BlockId, Cut, Level};
+use firstlight_model::{BlockId, Chunk, Cut, Level};
 
 use super::anomalies::UnseenAnomalies;
 use super::estimator::{Estimator, Population, RowDesign};
@@ -111,18 +111,26 @@ impl<'a> CutSample<'a> {
         whole_levels: Level,
         coverage: &Coverage,
     ) -> Result<Self> {
+        // The extreme rows are not scaled up, so they are no part of the sampling frame.
+        let weight_of = |chunk: &Chunk| (estimator.weight)(chunk.block);
+        let whole = (rows.weight - rows.extreme_chunks.iter().map(weight_of).sum::<u64>()) as f64;
+        let extremes_read: u64 =
+            rows.extreme_chunks.iter().filter(|it| coverage.cut.contains(it.id)).map(weight_of).sum();
         // Until a level is whole, the cut is no random sample. It is scaled by its weight, and gets no intervals.
-        let by_levels =
-            whole_levels.checked_sub(1).map(|highest| rows.shares[usize::from(highest)] * rows.weight as f64);
+        let read = match whole_levels.checked_sub(1) {
+            Some(highest) => rows.shares[usize::from(highest)] * whole,
+            None if estimator.keys.as_ref().is_none_or(KeyDesign::may_scale_partial_keys) => {
+                (coverage.weight - extremes_read) as f64
+            }
+            None => whole,
+        };
         let frame = |weight| BlockTotals { blocks: 1, weight, ..BlockTotals::default() };
-        let may_scale = estimator.keys.as_ref().is_none_or(KeyDesign::may_scale_partial_keys);
-        let by_weight = if may_scale { coverage.weight } else { rows.weight };
         Ok(CutSample {
             whole_levels: Some(whole_levels),
             keys: estimator.keys.as_ref(),
             tails: Some(estimator.row_tails(rows)?),
             until_error: estimator.until_error,
-            scan: SamplingFrame::new(frame(rows.weight as f64), frame(by_levels.unwrap_or(by_weight as f64))),
+            scan: SamplingFrame::new(frame(whole), frame(read)),
             read_take_all: Vec::from_iter(estimator.has_whole_rows.then_some(READ_WHOLE)),
             ..CutSample::default()
         })

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use firstlight_compute::{Result, budget};
-use firstlight_model::{BlockId, Plan, Scan};
+use firstlight_model::{BlockId, Chunk, Plan, Scan};
 
 use super::anomalies::Anomalies;
 use super::block_statistics::{BlockStatistics, Role};
@@ -49,7 +49,9 @@ pub(super) struct RowDesign {
     pub(super) shares: Vec<f64>,
     /// The weight of all the scan's chunks.
     pub(super) weight: u64,
-    /// Unlike [`Population::tails`], these are of all the needed blocks: a sample of rows has no take-all stratum.
+    /// The first chunks of the scan, which hold the sample's extreme rows.
+    pub(super) extreme_chunks: Vec<Chunk>,
+    /// Unlike [`Population::tails`], these are of all the needed blocks: a sample of rows takes no block whole.
     tails: OnceLock<BTreeMap<usize, Tails>>,
 }
 
@@ -88,7 +90,13 @@ impl Estimator {
     /// The estimator for a plan whose scan starts with a kept sample. `shares` gives, for each level, the chance that a
     /// row is in it or a lower one.
     pub fn with_row_sample(self, plan: &Plan, shares: Vec<f64>) -> Estimator {
-        let rows = RowDesign { scan: plan.scan.clone(), shares, weight: plan.weight, tails: OnceLock::new() };
+        let rows = RowDesign {
+            scan: plan.scan.clone(),
+            shares,
+            weight: plan.weight,
+            extreme_chunks: Vec::new(),
+            tails: OnceLock::new(),
+        };
         Estimator { rows: Some(rows), ..self }
     }
 
@@ -101,6 +109,17 @@ impl Estimator {
     /// The same estimator, for a kept sample that holds all the rows of a key or none.
     pub fn by_keys(self, keys: KeyDesign) -> Estimator {
         Estimator { has_whole_rows: self.has_whole_rows || keys.counts_keys(), keys: Some(keys), ..self }
+    }
+
+    /// The estimator for a sample whose blocks hold extreme rows if their numbers in the scan are below `end`. They too
+    /// must be observed as rows that were read whole. Call this after [`Estimator::with_whole_rows`].
+    pub fn with_extreme_rows(mut self, end: BlockId) -> Estimator {
+        if let Some(rows) = &mut self.rows {
+            let of_sample = rows.scan.in_order().take(rows.scan.sample_len() as usize);
+            rows.extreme_chunks = of_sample.take_while(|chunk| chunk.block < end).collect();
+            self.has_whole_rows |= !rows.extreme_chunks.is_empty();
+        }
+        self
     }
 
     /// The tails of each call's argument, for a sample of rows. They are cached as the population is.

@@ -14,6 +14,9 @@ use super::tails::{SAFETY_FACTOR, Tails};
 /// The 97.5% upper confidence limit of a Poisson mean after no events: the two-sided form of the rule of three.
 const UNSEEN_ROWS: f64 = 3.7;
 
+/// The relative error that is allowed for in a difference of two totals.
+const ROUNDING: f64 = 1e-9;
+
 /// The groups that need intervals, one for each row of a page.
 pub(super) struct Groups<'a> {
     pub(super) sample: &'a CutSample<'a>,
@@ -80,8 +83,16 @@ impl<'a> CallEstimate<'a> {
             Some(moments) => moments.iter().all(|it| it.is_zero_or_one(count, sum)),
             None => entries().all(is_count_like),
         };
-        let is_indicator = count == sum || ((is_known_indicator || total(sum) > 0.0) && is_zero_or_one());
-        let is_positive = is_indicator || entries().all(|entry| entry[sum] >= 0.0);
+        // The rows that count only for themselves were chosen for being unlike the sampled ones, so they are checked too.
+        let unscaled = |measure: usize, row: usize| groups.totals[measure][row] - groups.sampled_totals[measure][row];
+        let is_unscaled_below = |sign: f64, limit: &dyn Fn(usize) -> f64| {
+            (0..values.len()).all(|row| sign * unscaled(sum, row) <= limit(row) + ROUNDING * groups.totals[count][row])
+        };
+        let has_no_negative = is_unscaled_below(-1.0, &|_| 0.0);
+        let is_within_counts = has_no_negative && is_unscaled_below(1.0, &|row| unscaled(count, row));
+        let is_indicator =
+            count == sum || ((is_known_indicator || total(sum) > 0.0) && is_within_counts && is_zero_or_one());
+        let is_positive = is_indicator || (has_no_negative && entries().all(|entry| entry[sum] >= 0.0));
         let mean = total(sum) / total(count);
         let tails = groups.sample.tails(call);
         let anomalies = groups.sample.anomalies(call);
@@ -121,6 +132,12 @@ impl<'a> CallEstimate<'a> {
     /// How many of a group's rows stem from one sampled row, on average.
     fn cluster_size(&self, row: usize) -> f64 {
         self.groups.moments.as_ref().map_or(1.0, |moments| moments[row].cluster_size(self.count))
+    }
+
+    /// Whether a group's sum comes from its extreme rows alone, as it does if the column is nearly always zero.
+    pub(super) fn is_all_extreme(&self, row: usize) -> bool {
+        let is_sampled_zero = |moments: &Vec<Moments<'_>>| moments[row].product(self.sum, self.sum) == 0.0;
+        self.groups.moments.as_ref().is_some_and(is_sampled_zero) && self.groups.totals[self.sum][row] != 0.0
     }
 
     fn mean_of(&self, row: usize) -> f64 {
@@ -167,6 +184,15 @@ impl<'a> CallEstimate<'a> {
         let one_row = match self.formula {
             Formula::Count { .. } | Formula::Sum { .. } if self.is_indicator => frame.scale(),
             Formula::Mean { .. } if self.is_indicator => 1.0 / self.rows(row),
+            // Any value that the sample has missed is taken to be like the only ones that are known, if bounds allow it.
+            _ if self.is_all_extreme(row) => {
+                let greatest = self.tails.map_or(f64::INFINITY, Tails::greatest_size);
+                (self.value(row).abs() / self.unscaled_rows(row)).min(match self.formula {
+                    Formula::Count { .. } | Formula::Sum { .. } => greatest * frame.scale(),
+                    Formula::Mean { .. } => greatest / self.rows(row),
+                    Formula::Variance { .. } => f64::INFINITY,
+                })
+            }
             _ => self.value(row).abs() / self.rows(row),
         };
         // If a group's rows were mostly read whole, they say nothing of its unread ones. The other groups' may.

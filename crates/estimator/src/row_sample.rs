@@ -59,8 +59,8 @@ pub(super) fn components(
         let has_rows = drawn(estimate.rows(row), estimate.count) >= MIN_GROUP_ROWS;
         match estimate.is_indicator {
             true if allow_rare => estimate.is_total() || has_rows,
-            true => drawn(moments.total(estimate.sum), estimate.sum) >= MIN_EVENTS,
-            false => has_rows && moments.product(estimate.sum, estimate.sum) > 0.0,
+            true => drawn(groups.totals[estimate.sum][row], estimate.sum) >= MIN_EVENTS,
+            false => has_rows && (moments.product(estimate.sum, estimate.sum) > 0.0 || estimate.is_all_extreme(row)),
         }
     };
     let is_sampled_enough = drawn(moments.total(0), 0) >= MIN_GROUP_ROWS && estimates.iter().all(is_known);

@@ -55,6 +55,11 @@ impl Tails {
             && self.lower.maxima.first().is_none_or(|&negated_least| negated_least <= 0.0)
     }
 
+    /// The greatest size, of either sign, that any block is known to hold.
+    pub(super) fn greatest_size(&self) -> f64 {
+        [&self.upper, &self.lower].iter().filter_map(|tail| tail.maxima.first().copied()).fold(0.0, f64::max)
+    }
+
     /// Whether the index had no bounds to give.
     pub(super) fn is_empty(&self) -> bool {
         self.upper.maxima.is_empty()

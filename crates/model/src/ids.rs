@@ -11,6 +11,10 @@ pub type BlockId = u32;
 /// A level of a table's kept sample, from zero. Each is about as large as all the lower ones together.
 pub type Level = u8;
 
+/// The level of a sample's extreme rows, which are chosen by their values and not by rank. It is read as the start of
+/// level zero, and its rows count only for themselves: no estimate may scale them up.
+pub const EXTREME_LEVEL: Level = Level::MAX;
+
 /// One of a job's maps, counted from zero.
 pub type MapId = u32;
 

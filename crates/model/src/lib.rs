@@ -23,7 +23,7 @@ mod windows;
 
 pub use cut::Cut;
 pub use failure::Failure;
-pub use ids::{BlockId, JobId, Level, MapId, NodeId, Partition};
+pub use ids::{BlockId, EXTREME_LEVEL, JobId, Level, MapId, NodeId, Partition};
 pub use label::{ChunkId, Label, Overlap, Span};
 pub use mix::mix;
 pub use plan::{Fraction, Options, OutputFormat, PinnedTable, Plan, SegmentId, TableVersion, Work};

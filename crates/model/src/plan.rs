@@ -65,6 +65,8 @@ pub enum Work {
         levels: Level,
         /// The column whose values rank the rows, if any.
         key: Option<crate::SampleKey>,
+        /// How mappers mark the rows that may be extreme, as the build encodes it.
+        screen: Vec<u8>,
     },
 }
 

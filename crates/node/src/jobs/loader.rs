@@ -73,9 +73,9 @@ impl ProgramLoader {
             (Some(continuous), _) => self.load_continuous(job, continuous, tables).await,
             (None, Work::Sql(_)) => self.load_query(job, tables).await,
             (None, Work::Program(program)) => self.hosting.load(job, self.account(job), program, tables).await,
-            (None, &Work::Sample { ref table, seed, one_in, levels, ref key }) => {
+            (None, &Work::Sample { ref table, seed, one_in, levels, ref key, ref screen }) => {
                 let (table, design) = (tables[table].clone(), SampleDesign { seed, one_in, levels, key: key.clone() });
-                Ok(Arc::new(SampleBuild::new(job, table, design, self.store.clone())?))
+                Ok(Arc::new(SampleBuild::new(job, table, design, screen, self.store.clone())?))
             }
         }
     }

@@ -6,6 +6,7 @@
 //! | `loader` | builds a job's program from its plan |
 //! | `hosting` | plans and loads users' programs, and keeps their files and logs |
 //! | `sample_build` | the plan and the program of the job that builds a table's sample |
+//! | `sample_shuffle` | how a sample's rows travel from that job's mappers to its reducers |
 //! | `event` | what a job tells its clients, as nodes send and store it |
 //! | `result` | a job's final result in the shared store |
 //! | `output` | commits the files that a job writes |
@@ -17,3 +18,4 @@ pub(crate) mod loader;
 pub(crate) mod output;
 pub(crate) mod result;
 pub(crate) mod sample_build;
+mod sample_shuffle;

@@ -1,10 +1,12 @@
 //! The job that builds a segment of a table's kept sample: its plan, and its [`Program`].
 //!
 //! ```text
-//! map      a block -> its sampled rows, under hashes that rise with the level and then with the table's order
-//!          a block of a segment that is being merged -> its rows, likewise
-//! combine  the union of the rows
-//! reduce   one range of hashes -> Parquet files
+//! map      a block -> its sampled rows, under hashes that rise with the level and then with the table's order;
+//!                     its candidates for extreme rows, under the lowest hashes; and their tally, for every partition
+//!          a block of a segment that is being merged -> its rows, in the level that they had
+//! combine  the union of the rows, and the sum of the tallies
+//! reduce   one range of hashes -> Parquet files, in which the candidates that the tally shows to be extreme are in the
+//!                     level of extreme rows and in no other
 //! finish   the list of all the files, in order
 //! ```
 //!
@@ -13,20 +15,22 @@
 //! Invariant: no data file's name is used twice, and no file is deleted while its build may still be attached. So the
 //! list that any coordinator saves, even a deposed one, names a whole segment.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, UInt64Array};
-use arrow::compute::{cast, concat_batches, take, take_record_batch};
-use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef, UInt32Type};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, UInt32Array, UInt64Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::{cast, filter_record_batch, take};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use bytes::Bytes;
 use chrono::Utc;
-use firstlight_compute::{
-    ArrowRows, Coverage, Fetch, HashRange, MapOutput, Page, Pages, Program, ProgramAnswer, Result, budget,
-};
-use firstlight_model::{BlockId, Chunk, Failure, JobId, Level, Options, Plan, Scan, StageGraph, Work};
+use firstlight_compute::{ArrowRows, Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, Result, budget};
+use firstlight_model::{BlockId, Chunk, EXTREME_LEVEL, Failure, JobId, Level, Options, Plan, Scan, StageGraph, Work};
 use firstlight_storage::shared::{SharedStore, is_damage};
-use firstlight_storage::tables::{BATCH_ROWS, Sample, SampleDesign, SampleFile, SampleWriter, SampledRow, Table};
+use firstlight_storage::tables::{
+    Sample, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen, Table, Tally, Thresholds,
+};
 use futures::FutureExt;
 use tokio::runtime::Handle;
 
@@ -34,6 +38,7 @@ use crate::cluster::catalog::{BuildInput, sample_folder};
 use crate::cluster::membership::Members;
 use crate::cluster::wire::{decode, encode};
 use crate::jobs::job::Job;
+use crate::jobs::sample_shuffle::{Coalescer, Entry, HashLayout, batch_of, uncopyable, unpacked};
 
 /// The user under whom builds are listed. No token can have this name, so a build is in nobody's quota.
 pub(crate) const USER: &str = "(cluster)";
@@ -42,8 +47,18 @@ pub(crate) const USER: &str = "(cluster)";
 const SAMPLE_BYTES_FOR_A_REDUCER: u64 = 1 << 20;
 const REDUCERS_MAX: u32 = 200;
 
+/// A piece's columns are the source block, the position in the file, whether the row is a candidate, and the table's own.
+const CANDIDATE_COLUMN: usize = 2;
+
+/// The screen for extreme rows of a job that builds a segment of this design. This reads a few batches of the table.
+pub(crate) async fn screen(input: &BuildInput, design: SampleDesign) -> Result<Screen> {
+    let (table, blocks) = (input.table.for_one_pass(), input.blocks.clone());
+    let pilot = tokio::task::spawn_blocking(move || Screen::from_pilot(&table, &design, &blocks));
+    pilot.await.map_err(|error| Failure::Permanent(format!("cannot read the table to sample it: {error}")))?
+}
+
 /// The plan of a job that builds a segment of this design, for the table called `name`.
-pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, members: &Members) -> Plan {
+pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, screen: &Screen, members: &Members) -> Plan {
     let (SampleDesign { seed, one_in, levels, key }, BuildInput { table, mut blocks }) = (design, input);
     let mut weight = blocks.iter().map(|&block| table.weight(block)).sum();
     if let Some(merged) = table.sample() {
@@ -61,7 +76,7 @@ pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, members:
         nonce: rand::random(),
         user: USER.to_owned(),
         submitted: Utc::now(),
-        work: Work::Sample { table: name.to_owned(), seed, one_in, levels, key },
+        work: Work::Sample { table: name.to_owned(), seed, one_in, levels, key, screen: encode(screen).into() },
         options: Options { blocking: true, ..Options::default() },
         sampled: Some(table.pin(name)),
         whole: Vec::new(),
@@ -105,58 +120,60 @@ pub(super) fn answer_schema() -> SchemaRef {
 /// The program of one build.
 pub(super) struct SampleBuild {
     job: JobId,
-    table: Arc<Table>,
+    table: Table,
     design: SampleDesign,
+    screen: Screen,
     hashes: HashLayout,
     /// Every column of the table.
     columns: Vec<usize>,
-    /// The hash, the source block, the position in the file, and then the table's columns.
-    page_schema: SchemaRef,
     store: SharedStore,
     runtime: Handle,
 }
 
 impl SampleBuild {
     /// Fails at once if the table is one that cannot be sampled.
-    pub(super) fn new(job: &Job, table: Arc<Table>, design: SampleDesign, store: SharedStore) -> Result<SampleBuild> {
+    pub(super) fn new(
+        job: &Job,
+        table: Arc<Table>,
+        design: SampleDesign,
+        screen: &[u8],
+        store: SharedStore,
+    ) -> Result<SampleBuild> {
         SampleWriter::new(&table, &design, &mut |_| Ok(String::new()))?;
-        let addresses = [("hash", DataType::UInt32), ("block", DataType::UInt32), ("position", DataType::Int64)];
-        let addresses = addresses.map(|(name, data_type)| Arc::new(Field::new(name, data_type, false)));
-        let fields = table.schema().fields();
         let blocks = sources_of(&table, &job.plan.scan);
         Ok(SampleBuild {
             job: job.id,
             hashes: HashLayout { levels: design.levels, blocks, reducers: job.plan.reducers },
             design,
-            columns: (0..fields.len()).collect(),
-            page_schema: Arc::new(Schema::new(Vec::from_iter(addresses.into_iter().chain(fields.iter().cloned())))),
-            table,
+            screen: decode(screen)?,
+            columns: (0..table.schema().fields().len()).collect(),
+            table: table.for_one_pass(),
             store,
             runtime: Handle::current(),
         })
     }
 
-    /// The page of the sampled `rows` of `batch`, which is the one numbered `number` in its block.
-    fn page_of(
+    /// Copies `rows` out of a batch of a block, with the columns of a piece.
+    fn copy_rows(
         &self,
         block: BlockId,
-        number: u64,
         batch: &RecordBatch,
-        mut rows: Vec<SampledRow>,
-    ) -> Result<Page, ArrowError> {
-        rows.sort_by_key(|row| row.level);
-        let hash_by_level = Vec::from_iter((0..self.design.levels).map(|level| self.hashes.hash(level, block, number)));
+        rows: &[SampledRow],
+        is_candidate: &BooleanBuffer,
+    ) -> Result<RecordBatch, ArrowError> {
+        let candidates = BooleanBuffer::collect_bool(rows.len(), |row| is_candidate.value(rows[row].place as usize));
         let mut columns: Vec<ArrayRef> = vec![
-            Arc::new(UInt32Array::from_iter_values(rows.iter().map(|row| hash_by_level[usize::from(row.level)]))),
             Arc::new(UInt32Array::from_value(block, rows.len())),
             Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.position as i64))),
+            Arc::new(BooleanArray::from(candidates)),
         ];
         let places = UInt32Array::from_iter_values(rows.iter().map(|row| row.place));
         for (column, field) in batch.columns().iter().zip(self.table.schema().fields()) {
-            // Picking rows before the cast means that a dictionary is unpacked only for the rows that are kept.
-            columns.push(cast(&take(column, &places, None)?, field.data_type())?);
+            // Strings keep their dictionary, which saves copying and hashing each row's value.
+            let taken = take(column, &places, None)?;
+            columns.push(if field.data_type() == &DataType::Utf8 { taken } else { unpacked(&taken)? });
         }
-        RecordBatch::try_new(self.page_schema.clone(), columns).map(Page::new)
+        batch_of(columns)
     }
 
     /// If a chunk's block is of one of the segments that are being merged: those segments, and its number among theirs.
@@ -169,24 +186,23 @@ impl SampleBuild {
         let columns = [&self.columns[..], &[merged.position_column()]].concat();
         let batches = merged.read(&self.table, block, &columns, &budget::check)?;
         let mut sources = merged.sources(block).flat_map(|(source, rows)| std::iter::repeat_n(source, rows as usize));
-        let with_addresses = |batch: &RecordBatch| {
+        let mut entries = Vec::new();
+        for batch in batches {
             let blocks = UInt32Array::from_iter_values(Vec::from_iter(sources.by_ref().take(batch.num_rows())));
-            let positions = cast(batch.column(self.columns.len()), &DataType::Int64)?;
-            let hash = |(&source, &position): (&BlockId, &i64)| {
-                self.hashes.hash(merged.level_of(block), source, position as u64 / BATCH_ROWS as u64)
-            };
-            let hashes = blocks.values().iter().zip(positions.as_primitive::<Int64Type>().values()).map(hash);
-            let mut columns: Vec<ArrayRef> =
-                vec![Arc::new(UInt32Array::from_iter_values(hashes)), Arc::new(blocks), positions];
-            for (column, field) in batch.columns().iter().zip(self.table.schema().fields()) {
-                columns.push(cast(column, field.data_type())?);
+            let (own_columns, positions) = batch.columns().split_at(self.columns.len());
+            let mut columns: Vec<ArrayRef> = vec![
+                Arc::new(blocks.clone()),
+                cast(&positions[0], &DataType::Int64).map_err(uncopyable)?,
+                Arc::new(BooleanArray::from(BooleanBuffer::new_unset(batch.num_rows()))),
+            ];
+            columns.extend(own_columns.iter().map(unpacked).collect::<Result<Vec<_>, _>>().map_err(uncopyable)?);
+            let (rows, mut first) = (batch_of(columns).map_err(uncopyable)?, 0);
+            for of_block in blocks.values().chunk_by(|a, b| a == b) {
+                entries.push(Entry::piece(&self.hashes, merged.level_of(block), &rows.slice(first, of_block.len()))?);
+                first += of_block.len();
             }
-            RecordBatch::try_new(self.page_schema.clone(), columns)
-        };
-        let rows = batches.iter().map(with_addresses).collect::<Result<Vec<_>, _>>();
-        // A stream's files change their order when they are compacted.
-        let page = rows.and_then(|rows| in_table_order(&concat_batches(&self.page_schema, &rows)?));
-        Ok(MapOutput { page: page.map_err(uncopyable)?, weight: merged.weight(block), skipped_records: 0 })
+        }
+        Ok(MapOutput { page: Entry::page_of(entries)?, weight: merged.weight(block), skipped_records: 0 })
     }
 
     /// Stores a data file under a new name, and gives its location.
@@ -218,47 +234,68 @@ impl Program for SampleBuild {
         }
         let mut ranks = self.design.ranks(&self.table, block)?;
         let mut batches = self.table.dictionary_batches(block, &self.columns)?;
-        let mut pages = Vec::new();
-        for (batch, number) in batches.by_ref().zip(0..) {
+        let mut by_level = BTreeMap::<Level, Coalescer>::new();
+        let (mut tally, mut entries) = (Tally::default(), Vec::new());
+        let mut emit = |level: Level, rows: Option<RecordBatch>| {
+            rows.map(|rows| Entry::piece(&self.hashes, level, &rows)).transpose().map(|piece| entries.extend(piece))
+        };
+        for batch in batches.by_ref() {
             budget::check()?;
             let batch = batch?;
-            let rows = ranks.next_sampled(batch.num_rows());
-            pages.push(self.page_of(block, number, &batch, rows).map_err(uncopyable)?);
+            let is_candidate = self.screen.candidates(&self.table, block, &batch, &mut tally).map_err(uncopyable)?;
+            let rows = ranks.next_by_level(&is_candidate);
+            let (copies, mut first) = (self.copy_rows(block, &batch, &rows, &is_candidate).map_err(uncopyable)?, 0);
+            for of_level in rows.chunk_by(|a, b| a.level == b.level) {
+                let level = of_level[0].level;
+                emit(level, by_level.entry(level).or_default().push(copies.slice(first, of_level.len()))?)?;
+                first += of_level.len();
+            }
         }
-        let page = match pages.len() {
-            0 => Page::new(RecordBatch::new_empty(self.page_schema.clone())),
-            1 => pages.remove(0),
-            _ => Page::interleave(&pages)?,
-        };
+        by_level.iter_mut().try_for_each(|(&level, rest)| emit(level, rest.take()?))?;
+        entries.extend(Entry::tallies(&self.hashes, &tally));
+        let page = Entry::page_of(entries)?;
         Ok(MapOutput { page, weight: self.table.weight(block), skipped_records: batches.skipped_records() })
     }
 
     fn combine(&self, pages: &[Page]) -> Result<Page> {
-        in_table_order(Page::interleave(pages)?.batch()).map_err(uncopyable)
+        Entry::page_of(pages.iter().flat_map(Entry::all_in).collect())
     }
 
     fn reduce(&self, state: Pages<'_>, _: &Coverage) -> Result<Bytes> {
         let mut store_file = |bytes: Bytes| self.store_file(&bytes);
         let mut writer = SampleWriter::new(&self.table, &self.design, &mut store_file)?;
-        let all_but_hash = Vec::from_iter(1..self.page_schema.fields().len());
+        let (mut thresholds, mut unwritten, mut their_level) = (Thresholds::default(), Coalescer::default(), 0);
         for page in state {
-            budget::check()?;
-            let page = page?;
-            for level in 0..self.design.levels {
-                let rows = page.within(self.hashes.range_of(level));
-                if rows.rows() > 0 {
-                    writer.write(level, &rows.batch().project(&all_but_hash).map_err(uncopyable)?)?;
+            for entry in Entry::all_in(&page?) {
+                budget::check()?;
+                let Some((_, level, _)) = entry.source else {
+                    thresholds = Thresholds::choose(&self.screen, &entry.tally()?);
+                    writer.set_thresholds(thresholds.clone());
+                    continue;
+                };
+                if level != their_level {
+                    unwritten.take()?.map_or(Ok(()), |rows| writer.write(their_level, &rows))?;
+                    their_level = level;
                 }
+                let rows = rows_of_level(entry.rows()?, level, &thresholds).map_err(uncopyable)?;
+                unwritten.push(rows)?.map_or(Ok(()), |rows| writer.write(level, &rows))?;
             }
         }
-        Ok(encode(&writer.finish()?))
+        unwritten.take()?.map_or(Ok(()), |rows| writer.write(their_level, &rows))?;
+        Ok(encode(&(thresholds, writer.finish()?)))
     }
 
     fn finish(&self, partitions: &[Bytes], _: &Coverage) -> Result<ProgramAnswer> {
-        let mut files = Vec::new();
-        for partition in partitions {
-            files.extend(decode::<Vec<SampleFile>>(partition)?);
+        let partitions =
+            partitions.iter().map(|it| decode(it)).collect::<Result<Vec<(Thresholds, Vec<SampleFile>)>>>()?;
+        // Reducers that disagreed could have put a row in two levels, or in none.
+        if partitions.windows(2).any(|pair| pair[0].0 != pair[1].0) {
+            return Err(Failure::Permanent(
+                "the nodes disagree on which rows are extreme; run one version everywhere, and add the table again"
+                    .into(),
+            ));
         }
+        let files = Vec::from_iter(partitions.into_iter().flat_map(|(_, files)| files));
         budget::suspended(|| self.runtime.block_on(self.store.put(&list_key(self.job), encode(&files))))?;
         let count = Arc::new(UInt64Array::from_value(files.len() as u64, 1));
         let answer = RecordBatch::try_new(answer_schema(), vec![count]).map_err(uncopyable)?;
@@ -266,84 +303,11 @@ impl Program for SampleBuild {
     }
 }
 
-/// Sorts rows by hash, block and position. Neighbouring blocks share a hash in a low level of a huge table, and the rows
-/// of one block may come from two blocks of a merged segment.
-fn in_table_order(rows: &RecordBatch) -> Result<Page, ArrowError> {
-    let [hashes, blocks] = [0, 1].map(|column| rows.column(column).as_primitive::<UInt32Type>().values());
-    let positions = rows.column(2).as_primitive::<Int64Type>().values();
-    let key = |row: u32| (hashes[row as usize], blocks[row as usize], positions[row as usize]);
-    if (0..rows.num_rows() as u32).is_sorted_by_key(key) {
-        return Ok(Page::new(rows.clone()));
-    }
-    let mut order = Vec::from_iter(0..rows.num_rows() as u32);
-    order.sort_by_key(|&row| key(row));
-    take_record_batch(rows, &UInt32Array::from(order)).map(Page::new)
-}
-
-fn uncopyable(error: ArrowError) -> Failure {
-    Failure::Permanent(format!("cannot copy rows into the table's sample: {error}; add the table with --sample off"))
-}
-
-/// Gives each level a range of hashes in proportion to its size, and each block an equal part of each level's range.
-/// The partitions are then about equally large.
-struct HashLayout {
-    levels: Level,
-    /// The blocks that the build covers, in order.
-    blocks: Vec<BlockId>,
-    reducers: u32,
-}
-
-impl HashLayout {
-    fn range_of(&self, level: Level) -> HashRange {
-        let end = HashRange::ALL.end >> (self.levels - 1 - level);
-        HashRange { start: if level == 0 { 0 } else { end / 2 }, end }
-    }
-
-    /// The hash of the rows of one level in one batch of a block. A block's batches get rising hashes where there is
-    /// room, because the rows of one hash are never split into pages, and a compressed text file is a single block.
-    fn hash(&self, level: Level, block: BlockId, batch_number: u64) -> u32 {
-        let HashRange { start, end } = self.range_of(level);
-        let count = self.blocks.len() as u64;
-        let place = self.blocks.partition_point(|&other| other < block) as u64;
-        let first_of = |place: u64| start + (end - start) * place / count;
-        let first = first_of(place);
-        // One writer must get all the rows of a level and block, so they stay in the partition of their first hash.
-        let partition = (((first + 1) * u64::from(self.reducers) - 1) >> u32::BITS) as u32;
-        let limit = first_of(place + 1).min(HashRange::of(partition, self.reducers).end);
-        (first + batch_number).min(limit.saturating_sub(1)).max(first) as u32
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn hashes_rise_in_the_order_of_the_sample_and_no_partition_divides_a_block() {
-        for (levels, blocks, reducers) in [(1, 0..1, 3), (4, 90..97, 5), (3, 0..8, 8), (24, 0..1_000, 200)] {
-            let layout = HashLayout { levels, blocks: blocks.clone().collect(), reducers };
-            let partition_of = |hash| (0..reducers).find(|&it| u64::from(hash) < HashRange::of(it, reducers).end);
-            let mut previous = 0;
-            for (level, block) in (0..levels).flat_map(|level| blocks.clone().map(move |block| (level, block))) {
-                let [first, last] = [0, u32::MAX.into()].map(|batch| layout.hash(level, block, batch));
-                let range = layout.range_of(level);
-                assert!(previous <= first && first <= last);
-                assert!(range.start <= first.into() && u64::from(last) < range.end);
-                assert_eq!(partition_of(first), partition_of(last));
-                previous = last;
-            }
-        }
-    }
-
-    #[test]
-    fn blocks_that_share_a_hash_are_put_in_order() -> Result<(), ArrowError> {
-        let rows = |[hashes, blocks, positions]: [[u32; 4]; 3]| {
-            let [hashes, blocks] = [hashes, blocks].map(|it| Arc::new(UInt32Array::from(it.to_vec())) as ArrayRef);
-            let positions = Arc::new(Int64Array::from(positions.map(i64::from).to_vec()));
-            RecordBatch::try_from_iter([hashes, blocks, positions].map(|column| ("", column)))
-        };
-        let ordered = in_table_order(&rows([[5, 5, 5, 6], [9, 9, 8, 0], [2, 1, 3, 4]])?)?;
-        assert_eq!(ordered.batch(), &rows([[5, 5, 5, 6], [8, 9, 9, 0], [3, 1, 2, 4]])?);
-        Ok(())
-    }
+/// The rows of a piece that belong in its level, with the columns that a [`SampleWriter`] takes. A candidate that was
+/// also drawn by rank has come in two pieces, and this keeps it in just one. Any other row stays where it is.
+fn rows_of_level(mut piece: RecordBatch, level: Level, thresholds: &Thresholds) -> Result<RecordBatch, ArrowError> {
+    let is_candidate = piece.remove_column(CANDIDATE_COLUMN).as_boolean().values().clone();
+    let is_extreme = thresholds.extremes(&piece.columns()[CANDIDATE_COLUMN..], &is_candidate)?;
+    let belongs = if level == EXTREME_LEVEL { &is_extreme | &!&is_candidate } else { !&is_extreme };
+    filter_record_batch(&piece, &belongs.into())
 }

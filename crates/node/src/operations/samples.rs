@@ -168,7 +168,9 @@ impl SampleKeeper {
 
     async fn submit(&self, job: JobId, table: &SampledTable) -> Result<BuildPhase, Failure> {
         let Some(input) = self.catalog.build_input(table).await? else { return Ok(BuildPhase::Ended) };
-        let plan = sample_build::plan(&table.name, input, table.sample.design.clone(), &self.membership.members());
+        let screen = sample_build::screen(&input, table.sample.design.clone()).await?;
+        let plan =
+            sample_build::plan(&table.name, input, table.sample.design.clone(), &screen, &self.membership.members());
         self.submitter.submit_planned(job, plan).await.map(|()| BuildPhase::Running)
     }
 

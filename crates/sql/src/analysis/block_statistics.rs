@@ -12,7 +12,7 @@ use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Case, Cast, Expr, Operator, when};
 use firstlight_compute::aggregate::Function;
 use firstlight_estimator::{BlockStatistics, ExpressionBounds, InputColumn, Role};
-use firstlight_storage::tables::ColumnStatistics;
+use firstlight_storage::tables::{ColumnStatistics, Sample};
 
 use super::split::PlanSplit;
 use crate::error::Error;
@@ -22,6 +22,12 @@ use crate::semantics::function_of;
 
 /// The statistics that bear on a query's first aggregate. They are empty if it has none.
 pub(crate) fn block_statistics(split: &PlanSplit) -> BlockStatistics {
+    block_statistics_after(split, None)
+}
+
+/// The same, for a scan that may start with `sample`. The sample's extreme rows are then known exactly, and need no
+/// allowance, so the bounds leave them out.
+pub(crate) fn block_statistics_after(split: &PlanSplit, sample: Option<&Sample>) -> BlockStatistics {
     let (path, Some(node)) = (&split.path, &split.grouping) else { return BlockStatistics::default() };
     let mut lineage = Lineage::new(&path.schema);
     path.row_wise().iter().for_each(|operator| lineage.pass(operator));
@@ -55,12 +61,12 @@ pub(crate) fn block_statistics(split: &PlanSplit) -> BlockStatistics {
         };
         found.extend(guarded.map(|value| (Role::Argument(place), value)));
     }
-    let expressions = found.into_iter().filter_map(|(role, expr)| bounds_of(path, role, &expr)).collect();
-    BlockStatistics { expressions, inputs: inputs(path, &lineage, &node.aggr_expr) }
+    let expressions = found.into_iter().filter_map(|(role, expr)| bounds_of(path, sample, role, &expr)).collect();
+    BlockStatistics { expressions, inputs: inputs(path, sample, &lineage, &node.aggr_expr) }
 }
 
 /// The numeric columns that each of the `calls` depends on, directly or through the query's filters.
-fn inputs(path: &ScanPath, lineage: &Lineage, calls: &[Expr]) -> Vec<InputColumn> {
+fn inputs(path: &ScanPath, sample: Option<&Sample>, lineage: &Lineage, calls: &[Expr]) -> Vec<InputColumn> {
     let filtered: Vec<usize> = path.conditions().iter().flat_map(|it| columns_of(it, &path.schema)).collect();
     let sources: Vec<Vec<usize>> = calls.iter().map(|call| lineage.sources(&lineage.origin(call))).collect();
     let input = |(place, &column): (usize, &usize)| {
@@ -68,7 +74,11 @@ fn inputs(path: &ScanPath, lineage: &Lineage, calls: &[Expr]) -> Vec<InputColumn
         let depends = |call: &usize| filtered.contains(&place) || sources[*call].contains(&place);
         let calls: Vec<usize> = (0..calls.len()).filter(depends).collect();
         let is_wanted = loose_bounds[0].data_type().is_numeric() && !calls.is_empty();
-        is_wanted.then(|| InputColumn { calls, bounds: loose_bounds.clone(), null_counts: null_counts.clone() })
+        is_wanted.then(|| InputColumn {
+            calls,
+            bounds: column_bounds(path, sample, column),
+            null_counts: null_counts.clone(),
+        })
     };
     path.columns.iter().enumerate().filter_map(input).collect()
 }
@@ -89,11 +99,19 @@ fn extreme_at_bounds(value: Expr) -> Option<Expr> {
     }
 }
 
+/// The lower and upper bounds, in each block, of one of the table's columns.
+fn column_bounds(path: &ScanPath, sample: Option<&Sample>, column: usize) -> [ArrayRef; 2] {
+    match sample {
+        Some(sample) => sample.ordinary_bounds(&path.table, column),
+        None => path.table.statistics(column).loose_bounds.clone(),
+    }
+}
+
 /// Pairs `expr` with the per-block bounds of its columns. The bounds of several columns are packed into a struct.
-fn bounds_of(path: &ScanPath, role: Role, expr: &Expr) -> Option<ExpressionBounds> {
+fn bounds_of(path: &ScanPath, sample: Option<&Sample>, role: Role, expr: &Expr) -> Option<ExpressionBounds> {
     let places = columns_of(expr, &path.schema);
-    let bounds = |end: fn(&ColumnStatistics) -> &ArrayRef| -> Option<ArrayRef> {
-        let columns = places.iter().map(|&place| end(path.table.statistics(path.columns[place])).clone());
+    let bounds = |end: usize| -> Option<ArrayRef> {
+        let columns = places.iter().map(|&place| column_bounds(path, sample, path.columns[place])[end].clone());
         let named = |column: ArrayRef| (Arc::new(Field::new("", column.data_type().clone(), true)), column);
         match &columns.collect::<Vec<_>>()[..] {
             [] => None,
@@ -101,8 +119,7 @@ fn bounds_of(path: &ScanPath, role: Role, expr: &Expr) -> Option<ExpressionBound
             several => Some(Arc::new(StructArray::from(Vec::from_iter(several.iter().cloned().map(named))))),
         }
     };
-    let (min, max) =
-        (bounds(|statistics| &statistics.loose_bounds[0])?, bounds(|statistics| &statistics.loose_bounds[1])?);
+    let (min, max) = (bounds(0)?, bounds(1)?);
     let (expression, width) = (Expression::compile(expr, &path.schema).ok()?, path.columns.len());
     let evaluate = move |values: &ArrayRef| {
         let given = values.as_struct_opt().map_or(std::slice::from_ref(values), StructArray::columns);

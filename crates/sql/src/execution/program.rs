@@ -20,7 +20,7 @@ use super::partial_result::{CandidateRows, PartialResult};
 use super::reducer::Reducer;
 use super::sample_reader::{sample_of, weight_in_scan};
 use super::whole_keys::WholeKeys;
-use crate::analysis::block_statistics::block_statistics;
+use crate::analysis::block_statistics::block_statistics_after;
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::PlanSplit;
@@ -275,7 +275,8 @@ impl AnswerBuilder {
 }
 
 fn estimator_for(split: &PlanSplit, plan: &Plan) -> Estimator {
-    let estimator = estimator_with(split, plan, block_statistics(split));
+    let statistics = block_statistics_after(split, sample_of(&split.path.table, &plan.scan));
+    let estimator = estimator_with(split, plan, statistics);
     match KeyUse::of(split).filter(|_| plan.scan.has_sample()) {
         Some(key_use) => estimator.by_keys(key_use.design),
         None => estimator,
@@ -285,13 +286,13 @@ fn estimator_for(split: &PlanSplit, plan: &Plan) -> Estimator {
 pub(super) fn estimator_with(split: &PlanSplit, plan: &Plan, statistics: BlockStatistics) -> Estimator {
     let table = split.path.table.clone();
     let sample = sample_of(&table, &plan.scan).cloned();
-    let design = sample.as_ref().map(|sample| sample.design().clone());
+    let design = sample.as_ref().map(|sample| (sample.design().clone(), sample.extreme_block_count()));
     let estimator = Estimator::new(plan, move |block| weight_in_scan(&table, sample.as_ref(), block), statistics)
         .with_whole_rows(split.has_whole_rows);
     match design {
-        Some(design) => {
-            estimator.with_row_sample(plan, (0..design.levels).map(|level| design.share_through(level)).collect())
-        }
+        Some((design, extreme_blocks)) => estimator
+            .with_row_sample(plan, (0..design.levels).map(|level| design.share_through(level)).collect())
+            .with_extreme_rows(split.path.table.block_count() + extreme_blocks),
         None => estimator,
     }
 }

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, UInt32Array};
 use arrow::compute::filter_record_batch;
-use firstlight_compute::aggregate::{replicate_number, single_row_number};
+use firstlight_compute::aggregate::{Observe, READ_WHOLE, replicate_number, single_row_number};
 use firstlight_compute::{Fetch, budget};
-use firstlight_model::{BlockId, Level, Scan, mix};
+use firstlight_model::{BlockId, EXTREME_LEVEL, Scan, mix};
 use firstlight_storage::tables::{Sample, Table, UnsampledRows};
 use futures::FutureExt;
 
@@ -43,8 +43,12 @@ impl SampleReader {
         block.checked_sub(self.table.block_count())
     }
 
-    pub(crate) fn level_of(&self, sample_block: BlockId) -> Level {
-        self.sample.level_of(sample_block)
+    /// What a chunk of the sample records for the estimator. Extreme rows count only for themselves.
+    pub(crate) fn observation(&self, sample_block: BlockId) -> Observe {
+        match self.sample.level_of(sample_block) {
+            EXTREME_LEVEL => Observe::Block(READ_WHOLE),
+            level => Observe::Level(level),
+        }
     }
 
     /// The rows of one of the table's own blocks that are still to be mapped.
@@ -99,7 +103,7 @@ impl SampleReader {
         let Some(key_bytes) = self.sample.key_bytes(&self.table, sample_block, &budget::check)? else {
             return Ok(None);
         };
-        let level = self.level_of(sample_block);
+        let level = self.sample.level_of(sample_block);
         // A rank's high bits decide its level, so its low ones are free to pick a random group.
         let units = key_bytes.iter().zip(0..).map(|(key_byte, row)| match key_byte {
             Some(byte) => replicate_number(level, byte.into()),

@@ -76,7 +76,7 @@ impl ScanReader {
     /// What a chunk records for the estimator, if anything.
     pub(crate) fn observation(&self, chunk: &Chunk) -> Option<Observe> {
         match self.in_sample(chunk.block) {
-            Some((sample, block)) => Some(Observe::Level(sample.level_of(block))),
+            Some((sample, block)) => Some(sample.observation(block)),
             None => (chunk.rank < self.observed_ranks).then_some(Observe::Block(chunk.block)),
         }
     }

@@ -27,7 +27,7 @@ impl<'a> NeededSample<'a> {
         let mut levels = sample.levels_from(path.table.block_count());
         let mut weight = 0;
         for block in over_sample(path, sample).needed_blocks().into_iter().filter(|&block| sample.weight(block) > 0) {
-            levels[usize::from(sample.level_of(block))].needed.push(path.table.block_count() + block);
+            levels[usize::from(sample.scan_level_of(block))].needed.push(path.table.block_count() + block);
             weight += sample.weight(block);
         }
         (weight < own_weight).then_some(NeededSample { path, sample, levels })

@@ -83,7 +83,8 @@ impl BlockBatches {
         for (place, &column) in columns.iter().enumerate() {
             let key = (table.files_version, id, column);
             let mut whole = None;
-            match table.decoded.as_ref().map(|decoded| decoded.look_up(key)) {
+            let look_up = if table.is_read_once { DecodedColumns::peek } else { DecodedColumns::look_up };
+            match table.decoded.as_ref().map(|decoded| look_up(decoded, key)) {
                 Some(Lookup::Hit(held)) => whole = Some(held),
                 Some(Lookup::RepeatedMiss) => fills.push(CacheFill { key, place, batches: Vec::new() }),
                 Some(Lookup::FirstMiss) | None => {}

@@ -75,6 +75,11 @@ impl DecodedColumns {
         }
     }
 
+    /// Like [`DecodedColumns::look_up`], but a miss is not recorded, and never asks for an insert.
+    pub(super) fn peek(&self, key: ColumnKey) -> Lookup {
+        self.columns.peek(&key).flatten().map_or(Lookup::FirstMiss, Lookup::Hit)
+    }
+
     pub(super) fn insert(&self, key: ColumnKey, column: ArrayRef) {
         self.columns.insert(key, Some(column));
     }

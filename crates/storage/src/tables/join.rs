@@ -74,6 +74,7 @@ impl Table {
             row_counts,
             total_weight: Default::default(),
             decoded: None,
+            is_read_once: false,
             cache: None,
             last_check_began: Arc::default(),
         })

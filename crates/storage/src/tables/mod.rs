@@ -57,8 +57,8 @@ use self::index::Index;
 use self::inspection::BlockSizes;
 pub use self::names::Format;
 pub use self::sample::{
-    Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleWriter, SampledRow, Segment, SegmentCoverage,
-    StoreFile, UnsampledRows,
+    EXAMINED_ROWS, Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen, Segment,
+    SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows,
 };
 pub use self::statistics::ColumnStatistics;
 pub(crate) use self::text::JsonColumns;
@@ -90,6 +90,8 @@ pub struct Table {
     row_counts: UInt64Array,
     total_weight: OnceLock<u64>,
     decoded: Option<Arc<DecodedColumns>>,
+    /// See [`Table::for_one_pass`].
+    is_read_once: bool,
     cache: Option<Arc<DiskCache>>,
     /// When the latest successful [`Table::check_files`] began.
     last_check_began: Arc<tokio::sync::Mutex<Option<Instant>>>,
@@ -165,6 +167,7 @@ impl Table {
             row_counts,
             total_weight: OnceLock::new(),
             decoded: None,
+            is_read_once: false,
             cache: None,
             last_check_began: Arc::default(),
         })
@@ -175,6 +178,12 @@ impl Table {
         self.sample = self.sample.take().map(|sample| sample.equipped(|files| files.sharing(decoded.clone())));
         // Text is not cached: every column must be parsed to find the bad records, whichever ones are requested.
         Table { decoded: (self.format() == Format::Parquet).then_some(decoded), ..self }
+    }
+
+    /// The same table, for a pass over columns that no query has asked for. It uses the decoded columns that are cached,
+    /// but adds none: they would cost fresh memory, and evict those that queries need.
+    pub fn for_one_pass(&self) -> Table {
+        Table { is_read_once: true, ..self.clone() }
     }
 
     /// The digest of [`Table::to_bytes`], and of the sample if there is one. Indexing unchanged files again gives the same version.

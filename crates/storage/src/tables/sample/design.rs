@@ -13,7 +13,7 @@
 
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
-use firstlight_model::{BlockId, Failure, Level, SampleKey, mix};
+use firstlight_model::{BlockId, EXTREME_LEVEL, Failure, Level, SampleKey, mix};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -119,6 +119,11 @@ impl Ranks {
     /// For each of the next `rows` rows, whether the sample lacks it.
     pub fn next_unsampled(&mut self, rows: usize) -> BooleanArray {
         let (limit, first) = (self.limits[self.limits.len() - 1], self.advance(rows));
+        if self.by_key.is_empty() {
+            // With no branch in it, this loop over every row of the table is quicker.
+            let file_key = self.file_key;
+            return BooleanBuffer::collect_bool(rows, |place| mix(file_key, first + place as u64) >= limit).into();
+        }
         BooleanBuffer::collect_bool(rows, |place| self.rank_at(first + place as u64) >= limit).into()
     }
 
@@ -129,9 +134,25 @@ impl Ranks {
         let describe = |place: usize| {
             let position = first + place as u64;
             let rank = self.rank_at(position);
-            SampledRow { place: place as u32, position, level: self.limits.partition_point(|&it| it <= rank) as Level }
+            // Counting is quicker than searching, whose branches are unpredictable.
+            SampledRow {
+                place: place as u32,
+                position,
+                level: self.limits.iter().filter(|&&it| it <= rank).count() as Level,
+            }
         };
         is_sampled.set_indices().map(describe).collect()
+    }
+
+    /// Those of the next rows that the sample may hold, level by level and then in order. The rows that `is_candidate`
+    /// marks are in [`EXTREME_LEVEL`], as well as in any level that their ranks give them.
+    pub fn next_by_level(&mut self, is_candidate: &BooleanBuffer) -> Vec<SampledRow> {
+        let first = self.position;
+        let mut by_level = vec![Vec::new(); self.limits.len()];
+        self.next_sampled(is_candidate.len()).into_iter().for_each(|row| by_level[usize::from(row.level)].push(row));
+        let candidate = |place| SampledRow { place, position: first + u64::from(place), level: EXTREME_LEVEL };
+        by_level.push(is_candidate.set_indices_u32().map(candidate).collect());
+        by_level.concat()
     }
 
     fn rank_at(&self, position: u64) -> u64 {

@@ -1,4 +1,5 @@
 //! A table's kept sample: a copy of the rows whose rank is below some share, split by rank into levels.
+//! The rows with the most extreme values are in a level of their own instead, whatever their ranks.
 //!
 //! A job that gives estimates reads the sample first, lowest level first, and then the table's own blocks without the
 //! sampled rows. The sample's blocks are numbered after the table's, so both keep their numbers whether or not a job
@@ -13,23 +14,32 @@
 mod checksums;
 mod coverage;
 mod design;
+mod encodings;
+mod extremes;
 mod key;
 mod key_bytes;
 mod read;
+mod screen;
 mod segment;
 mod sizing;
+mod thresholds;
 mod unsampled;
 mod writer;
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
 
+use arrow::array::ArrayRef;
 use firstlight_model::api::BlockReceipt;
-use firstlight_model::{BlockId, Failure, Level, PinnedTable, SampleLevel, SegmentId, TableVersion};
+use firstlight_model::{BlockId, EXTREME_LEVEL, Failure, Level, PinnedTable, SampleLevel, SegmentId, TableVersion};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::coverage::{SampleCoverage, SegmentCoverage};
 pub use self::design::{Ranks, SampleDesign, SampledRow};
+pub use self::encodings::EXAMINED_ROWS;
+pub use self::screen::{Screen, Tally};
 pub use self::segment::Segment;
+pub use self::thresholds::Thresholds;
 pub use self::unsampled::UnsampledRows;
 use self::writer::RowGroup;
 pub use self::writer::{SampleFile, SampleWriter, StoreFile};
@@ -46,10 +56,14 @@ struct SampleIndex {
     /// There is at least one, and they all have one design.
     segments: Vec<Arc<Segment>>,
     coverage: SampleCoverage,
-    /// The sample's blocks, by level, then by segment, and then in the table's order.
+    /// The sample's blocks, by level with the extreme rows first, then by segment, and then in the table's order.
     blocks: Vec<SampleBlock>,
     /// For each of the table's own blocks, the weight of the rows that the sample holds.
     sampled_weights: Vec<u64>,
+    /// For each of the table's own blocks that has extreme rows, its places among the segments and that one's sources.
+    extreme_sources: BTreeMap<BlockId, (usize, usize)>,
+    /// By column, what [`Sample::ordinary_bounds`] gives where that is not just the table's bounds.
+    narrowed_bounds: OnceLock<BTreeMap<usize, [ArrayRef; 2]>>,
 }
 
 /// Where one of the sample's blocks is described: its places among the segments, that one's levels, and their groups.
@@ -100,7 +114,7 @@ impl Table {
         for (place, segment) in segments.iter().enumerate() {
             levels.extend(segment.stored.levels.iter().enumerate().map(|(level, it)| (it.level, place, level)));
         }
-        levels.sort_unstable();
+        levels.sort_by_key(|&(level, ..)| (level != EXTREME_LEVEL, level));
         let parts = Vec::from_iter(levels.iter().map(|&(_, segment, level)| segments[segment].files[level].clone()));
         // The files' version depends only on the segments, so their decoded columns stay cached while the table changes.
         let files = match parts.is_empty() {
@@ -134,7 +148,12 @@ impl SampleIndex {
                 blocks.push(SampleBlock { segment, level, group, weight });
             }
         }
-        SampleIndex { segments, coverage, blocks, sampled_weights }
+        let mut extreme_sources = BTreeMap::new();
+        for (place, (segment, covered)) in segments.iter().zip(&coverage.segments).enumerate() {
+            let with_extremes = segment.stored.sources.iter().enumerate().filter(|(_, it)| !it.extremes.is_empty());
+            extreme_sources.extend(with_extremes.filter_map(|(at, _)| Some((covered.blocks[at]?, (place, at)))));
+        }
+        SampleIndex { segments, coverage, blocks, sampled_weights, extreme_sources, narrowed_bounds: OnceLock::new() }
     }
 }
 
@@ -156,16 +175,20 @@ impl Sample {
         layout.files.iter().map(|file| layout.folder.path_of(file).display().to_string()).collect()
     }
 
-    /// The level of a block.
+    /// The level of a block, which may be [`EXTREME_LEVEL`].
     pub fn level_of(&self, block: BlockId) -> Level {
         let SampleBlock { segment, level, .. } = self.index.blocks[block as usize];
         self.index.segments[segment].stored.levels[level].level
     }
 
+    /// The level in which a scan reads a block. No estimate is sound without the extreme rows, so they start level zero.
+    pub fn scan_level_of(&self, block: BlockId) -> Level {
+        self.scan_level(&self.index.blocks[block as usize])
+    }
+
     /// Every level, with the sample's blocks numbered from `first_block` and none of them marked as needed.
     pub fn levels_from(&self, first_block: BlockId) -> Vec<SampleLevel> {
-        let level_of = |block: &SampleBlock| self.index.segments[block.segment].stored.levels[block.level].level;
-        let start_of = |level| self.index.blocks.partition_point(|block| level_of(block) < level) as BlockId;
+        let start_of = |level| self.index.blocks.partition_point(|block| self.scan_level(block) < level) as BlockId;
         let describe = |level| {
             let (start, end) = (start_of(level), start_of(level + 1));
             let rows = (start..end).map(|block| self.files.weight(block)).sum();
@@ -209,6 +232,11 @@ impl Sample {
     /// The same sample, with its files changed by `equip`, which gives them caches.
     pub(super) fn equipped(self, equip: impl FnOnce(Table) -> Table) -> Sample {
         Sample { files: Arc::new(equip(Arc::unwrap_or_clone(self.files))), ..self }
+    }
+
+    fn scan_level(&self, block: &SampleBlock) -> Level {
+        let level = self.index.segments[block.segment].stored.levels[block.level].level;
+        if level == EXTREME_LEVEL { 0 } else { level }
     }
 
     fn group(&self, block: BlockId) -> &RowGroup {

@@ -10,7 +10,7 @@ use arrow::array::{
 use arrow::compute::{filter_record_batch, take_arrays};
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
-use firstlight_model::{BlockId, Failure};
+use firstlight_model::{BlockId, EXTREME_LEVEL, Failure};
 
 use super::writer::ROW_COLUMN;
 use super::{Sample, SampledRow};
@@ -80,12 +80,16 @@ impl Sample {
             let Some(source) = runs[0].0 else { continue };
             check()?;
             let (mut ranks, mut seen) = (self.design().ranks(table, source)?, 0);
+            let mut extremes = self.extreme_cursor(source);
             for batch in table.batches(source, own_columns)? {
                 let batch = batch?;
-                let mut rows = ranks.next_sampled(batch.num_rows());
+                let is_extreme = extremes.next_rows(batch.num_rows());
+                let mut rows = ranks.next_by_level(&is_extreme);
                 rows.retain(|row| {
-                    seen += u64::from(row.level == level);
-                    row.level == level && wanted.contains(&(seen - 1))
+                    let is_of_level =
+                        row.level == level && is_extreme.value(row.place as usize) == (level == EXTREME_LEVEL);
+                    seen += u64::from(is_of_level);
+                    is_of_level && wanted.contains(&(seen - 1))
                 });
                 if !rows.is_empty() {
                     batches.push(take_rows(&batch, &rows, own_columns.len() < columns.len()).map_err(unpickable)?);

@@ -13,6 +13,7 @@ use firstlight_model::{BlockId, Failure, JobId, Level, SegmentId, TableVersion};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::extremes::{ExtremeRows, note_extreme_rows};
 use super::writer::RowGroup;
 use super::{SampleDesign, SampleFile};
 use crate::tables::files::FileEntry;
@@ -46,6 +47,7 @@ pub(super) struct Source {
     pub(super) block: Block,
     /// How much of the block's weight the segment holds.
     pub(super) sampled_weight: u64,
+    pub(super) extremes: ExtremeRows,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,6 +77,7 @@ impl Segment {
             // Text is weighed in bytes, and nobody records how many the sampled records took.
             sources.iter_mut().for_each(|it| it.sampled_weight = it.block.weight / u64::from(design.one_in));
         }
+        note_extreme_rows(table, blocks, &files, &mut sources);
         files.sort_by_key(|file| file.level);
         let levels = files.chunk_by(|a, b| a.level == b.level).map(|files| index_level(table, files));
         let levels = levels.collect::<Result<_, _>>()?;
@@ -141,7 +144,11 @@ fn describe_sources(table: &Table, blocks: &[BlockId]) -> (Vec<FileEntry>, Vec<S
     let (mut files, mut sources) = (Vec::new(), Vec::new());
     for of_file in blocks.chunk_by(|a, b| a.file == b.file) {
         let file = files.len() as u32;
-        sources.extend(of_file.iter().map(|&block| Source { block: Block { file, ..block }, sampled_weight: 0 }));
+        sources.extend(of_file.iter().map(|&block| Source {
+            block: Block { file, ..block },
+            sampled_weight: 0,
+            extremes: ExtremeRows::default(),
+        }));
         files.push(layout.files[of_file[0].file as usize].clone());
     }
     (files, sources)

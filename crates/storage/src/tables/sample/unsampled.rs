@@ -9,6 +9,7 @@ use arrow::array::{AsArray, BooleanArray};
 use arrow::buffer::BooleanBuffer;
 use firstlight_model::{BlockId, Failure};
 
+use super::extremes::ExtremeCursor;
 use super::{Ranks, Sample};
 use crate::tables::decoded::Lookup;
 use crate::tables::{Format, Table};
@@ -23,7 +24,7 @@ enum Mask {
     /// The rest of a Parquet block's mask.
     Whole(BooleanArray),
     /// The rows of a text block are not counted until it has been read.
-    Streamed(Ranks),
+    Streamed(Ranks, ExtremeCursor),
     /// The sample does not cover the block, and so has none of its rows.
     All,
 }
@@ -36,14 +37,14 @@ impl Sample {
         }
         let ranks = || self.design().ranks(table, block);
         if table.format() != Format::Parquet {
-            return Ok(UnsampledRows(Mask::Streamed(ranks()?)));
+            return Ok(UnsampledRows(Mask::Streamed(ranks()?, self.extreme_cursor(block))));
         }
         // Unlike a column's key, this has the version that names the sample too.
         let key = (table.version(), block, MASK_COLUMN);
         if let Some(Lookup::Hit(mask)) = table.decoded.as_ref().map(|cache| cache.look_up(key)) {
             return Ok(UnsampledRows(Mask::Whole(mask.as_boolean().clone())));
         }
-        let mask = ranks()?.next_unsampled(table.weight(block) as usize);
+        let mask = next_unsampled(&mut ranks()?, &mut self.extreme_cursor(block), table.weight(block) as usize);
         table.decoded.iter().for_each(|cache| cache.insert(key, Arc::new(mask.clone())));
         Ok(UnsampledRows(Mask::Whole(mask)))
     }
@@ -54,7 +55,7 @@ impl UnsampledRows {
     pub fn next_rows(&mut self, rows: usize) -> Result<BooleanArray, Failure> {
         match &mut self.0 {
             Mask::All => Ok(BooleanBuffer::new_set(rows).into()),
-            Mask::Streamed(ranks) => Ok(ranks.next_unsampled(rows)),
+            Mask::Streamed(ranks, extremes) => Ok(next_unsampled(ranks, extremes, rows)),
             Mask::Whole(mask) if rows > mask.len() => Err(Failure::Permanent(
                 "a block has more rows than its file's footer says; write the file again".to_owned(),
             )),
@@ -65,4 +66,9 @@ impl UnsampledRows {
             }
         }
     }
+}
+
+/// For each of the next `rows` rows, whether it was neither drawn by its rank nor taken as extreme.
+fn next_unsampled(ranks: &mut Ranks, extremes: &mut ExtremeCursor, rows: usize) -> BooleanArray {
+    (ranks.next_unsampled(rows).values() & &!&extremes.next_rows(rows)).into()
 }

@@ -6,17 +6,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, StringArray};
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, UInt32Type};
+use arrow::array::{ArrayRef, AsArray, DictionaryArray, Int32Array, RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, SchemaRef, UInt32Type};
 use bytes::Bytes;
-use firstlight_model::{BlockId, Failure, Level};
+use firstlight_model::{BlockId, EXTREME_LEVEL, Failure, Level};
 use parquet::arrow::ArrowWriter;
-use parquet::basic::{Compression, Encoding, ZstdLevel};
-use parquet::file::properties::WriterProperties;
 use serde::{Deserialize, Serialize};
 
-use super::SampleDesign;
 use super::checksums::Checksums;
+use super::encodings::properties_for;
+use super::{SampleDesign, Thresholds};
 use crate::tables::Table;
 
 /// The columns that name the row which was copied.
@@ -24,9 +23,11 @@ const FILE_COLUMN: &str = "_file";
 pub(super) const ROW_COLUMN: &str = "_row";
 
 /// A level is cut into at least this many row groups, so that a filter on time can skip most of even a low level.
-const GROUPS_PER_LEVEL_MIN: u64 = 16;
+const GROUPS_PER_LEVEL_MIN: u64 = 8;
 /// Smaller row groups cost more in fixed overheads than in rows, and a larger one would be split into several blocks.
 const GROUP_ROWS: Range<u64> = 8 << 10..128 << 10;
+/// How many extreme rows there will be is not known until they have been written.
+const EXTREME_GROUP_ROWS: u64 = 64 << 10;
 /// A row group of wide rows ends early at this size, and a file ends with the row group that takes it past this size.
 const BUFFERED_BYTES_MAX: usize = 16 << 20;
 
@@ -37,6 +38,9 @@ pub struct SampleFile {
     pub location: String,
     pub(super) level: Level,
     pub(super) groups: Vec<RowGroup>,
+    /// In a file of extreme rows, each row's position in its file of the table, and the thresholds that chose them.
+    pub(super) extreme_positions: Vec<u64>,
+    pub(super) thresholds: Thresholds,
 }
 
 /// One row group of a sample's file, which is one block of the sample.
@@ -52,10 +56,11 @@ pub(super) struct RowGroup {
 /// Stores a finished file under a name that was never used before, and gives its full path or URL.
 pub type StoreFile<'a> = &'a mut dyn FnMut(Bytes) -> Result<String, Failure>;
 
-/// Writes a stretch of a sample. Its rows must come by level, and within a level in the table's order.
+/// Writes a stretch of a sample. Its rows must come level by level, and within a level in the table's order.
 pub struct SampleWriter<'a> {
     table: &'a Table,
     design: &'a SampleDesign,
+    thresholds: Thresholds,
     schema: SchemaRef,
     store: StoreFile<'a>,
     open: Option<OpenFile>,
@@ -81,20 +86,29 @@ impl<'a> SampleWriter<'a> {
         let addresses = [Field::new(FILE_COLUMN, DataType::Utf8, true), Field::new(ROW_COLUMN, DataType::Int64, true)];
         let fields = table.schema().fields().iter().cloned().chain(addresses.map(Arc::new));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
-        Ok(SampleWriter { table, design, schema, store, open: None, last_source: None, files: Vec::new() })
+        let thresholds = Thresholds::default();
+        Ok(SampleWriter { table, design, thresholds, schema, store, open: None, last_source: None, files: Vec::new() })
+    }
+
+    /// Notes the thresholds that chose the extreme rows, before any of those is written.
+    pub fn set_thresholds(&mut self, thresholds: Thresholds) {
+        self.thresholds = thresholds;
     }
 
     /// Appends rows of one level. Their columns are the source block (`UInt32`), the position in the file (`Int64`), and
-    /// then the table's own, in the table's types. All the rows of one level and block must go to one writer.
+    /// then the table's own, in the table's types or as dictionaries of strings. All the rows of one level and block must go to one writer.
     pub fn write(&mut self, level: Level, rows: &RecordBatch) -> Result<(), Failure> {
-        let wanted_rows = self.design.expected_rows(self.table, level) / GROUPS_PER_LEVEL_MIN;
+        let wanted_rows = match level {
+            EXTREME_LEVEL => EXTREME_GROUP_ROWS,
+            _ => self.design.expected_rows(self.table, level) / GROUPS_PER_LEVEL_MIN,
+        };
         let group_rows = wanted_rows.clamp(GROUP_ROWS.start, GROUP_ROWS.end) as usize;
         if self.open.as_ref().is_some_and(|open| open.description.level != level) {
             self.close_file()?;
         }
         let mut written = 0;
         while written < rows.num_rows() {
-            let mut open = self.open.take().map_or_else(|| self.open_file(level), Ok)?;
+            let mut open = self.open.take().map_or_else(|| self.open_file(level, rows), Ok)?;
             let count = (group_rows - open.writer.in_progress_rows()).min(rows.num_rows() - written);
             self.append(&mut open, &rows.slice(written, count))?;
             written += count;
@@ -116,20 +130,17 @@ impl<'a> SampleWriter<'a> {
         Ok(self.files)
     }
 
-    fn open_file(&self, level: Level) -> Result<OpenFile, Failure> {
-        let mut properties = WriterProperties::builder()
-            .set_compression(Compression::ZSTD(ZstdLevel::default()))
-            .set_max_row_group_row_count(None);
-        // Sampled rows lie far apart, so their times and positions hardly repeat, and a dictionary would only cost.
-        let is_distinct = |it: &&FieldRef| it.name() == ROW_COLUMN || matches!(it.data_type(), DataType::Timestamp(..));
-        for name in self.schema.fields().iter().filter(is_distinct).map(|field| field.name().as_str()) {
-            properties = properties
-                .set_column_dictionary_enabled(name.into(), false)
-                .set_column_encoding(name.into(), Encoding::DELTA_BINARY_PACKED);
-        }
-        let writer = ArrowWriter::try_new(Vec::new(), self.schema.clone(), Some(properties.build()));
-        let description = SampleFile { location: String::new(), level, groups: Vec::new() };
-        Ok(OpenFile { writer: writer.map_err(unwritable)?, description })
+    fn open_file(&self, level: Level, first_rows: &RecordBatch) -> Result<OpenFile, Failure> {
+        let properties = properties_for(&self.as_stored(first_rows)?);
+        let writer = ArrowWriter::try_new(Vec::new(), self.schema.clone(), Some(properties)).map_err(unwritable)?;
+        let description = SampleFile {
+            location: String::new(),
+            level,
+            groups: Vec::new(),
+            extreme_positions: Vec::new(),
+            thresholds: if level == EXTREME_LEVEL { self.thresholds.clone() } else { Thresholds::default() },
+        };
+        Ok(OpenFile { writer, description })
     }
 
     /// Adds rows to the open row group, and notes where they came from.
@@ -148,12 +159,27 @@ impl<'a> SampleWriter<'a> {
             }
             self.last_source = Some((source, rows_before + count));
         }
+        if description.level == EXTREME_LEVEL {
+            let positions = rows.column(1).as_primitive::<Int64Type>().values();
+            description.extreme_positions.extend(positions.iter().map(|&position| position as u64));
+        }
+        writer.write(&self.as_stored(rows)?).map_err(unwritable)
+    }
 
+    /// The same rows with the columns of a sample's file.
+    fn as_stored(&self, rows: &RecordBatch) -> Result<RecordBatch, Failure> {
         let layout = &self.table.index.layout;
-        let file_of = |&block: &BlockId| &layout.files[layout.blocks[block as usize].file as usize].path;
-        let files: ArrayRef = Arc::new(StringArray::from_iter_values(sources.iter().map(file_of)));
+        let (mut paths, mut keys) = (Vec::new(), Vec::with_capacity(rows.num_rows()));
+        for of_block in rows.column(0).as_primitive::<UInt32Type>().values().chunk_by(|a, b| a == b) {
+            keys.resize(keys.len() + of_block.len(), paths.len() as i32);
+            paths.push(layout.files[layout.blocks[of_block[0] as usize].file as usize].path.as_str());
+        }
+        let files: ArrayRef =
+            Arc::new(DictionaryArray::new(Int32Array::from(keys), Arc::new(StringArray::from(paths))));
         let columns = [&rows.columns()[2..], &[files, rows.column(1).clone()]].concat();
-        writer.write(&RecordBatch::try_new(self.schema.clone(), columns).map_err(unwritable)?).map_err(unwritable)
+        let fields = self.schema.fields().iter().zip(&columns);
+        let fields = fields.map(|(field, column)| Field::clone(field).with_data_type(column.data_type().clone()));
+        RecordBatch::try_new(Arc::new(Schema::new(Vec::from_iter(fields))), columns).map_err(unwritable)
     }
 
     fn close_file(&mut self) -> Result<(), Failure> {

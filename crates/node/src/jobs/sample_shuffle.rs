@@ -1,0 +1,221 @@
+//! How a sample's rows travel from the mappers of its build to the reducers.
+//!
+//! Rows of one level and block are encoded once, as a *piece*, which the shuffle then carries as a single opaque row. So
+//! merging, sending and keeping them only copies compressed bytes: a quarter of what the rows take in memory.
+//!
+//! Invariant: state is in order of hash, then of block, and then of position. A partition's first row is the [`Tally`] of all the chunks in
+//! the state, so every reducer knows the same thresholds before it meets a piece.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, LargeBinaryBuilder, RecordBatch, UInt8Array, UInt32Array, UInt64Array};
+use arrow::compute::{cast, concat};
+use arrow::datatypes::{Int64Type, UInt8Type, UInt32Type, UInt64Type};
+use arrow::error::ArrowError;
+use bytes::Bytes;
+use firstlight_compute::{HashRange, Page, Result, runs};
+use firstlight_model::{BlockId, EXTREME_LEVEL, Failure, Level};
+use firstlight_storage::tables::{BATCH_ROWS, EXAMINED_ROWS, Tally};
+
+use crate::cluster::wire::{decode, encode};
+
+/// The extreme rows get the lowest hashes, up to this one.
+const EXTREME_HASHES_END: u64 = HashRange::ALL.end / 64;
+
+/// One row of a build's state.
+#[derive(Clone)]
+pub(super) struct Entry {
+    hash: u32,
+    /// The block, level and first position of a piece, or `None` for a tally.
+    pub(super) source: Option<(BlockId, Level, u64)>,
+    bytes: Bytes,
+}
+
+impl Entry {
+    /// The piece of some `rows` of one level and block. Their first columns must be that block and their positions.
+    pub(super) fn piece(hashes: &HashLayout, level: Level, rows: &RecordBatch) -> Result<Entry> {
+        let block = rows.column(0).as_primitive::<UInt32Type>().value(0);
+        let position = rows.column(1).as_primitive::<Int64Type>().value(0) as u64;
+        // A dictionary that is longer than its rows saves nothing.
+        let columns = rows.columns().iter().map(|column| match column.as_any_dictionary_opt() {
+            Some(dictionary) if dictionary.values().len() > column.len() => unpacked(column),
+            _ => Ok(column.clone()),
+        });
+        let rows = columns.collect::<Result<_, _>>().and_then(batch_of).map_err(uncopyable)?;
+        let bytes = runs::encode(&Page::new(rows))?;
+        Ok(Entry {
+            hash: hashes.hash(level, block, position / BATCH_ROWS as u64),
+            source: Some((block, level, position)),
+            bytes,
+        })
+    }
+
+    /// A copy of a chunk's tally for every partition.
+    pub(super) fn tallies(hashes: &HashLayout, tally: &Tally) -> impl Iterator<Item = Entry> {
+        let (bytes, reducers) = (encode(tally), hashes.reducers);
+        let first_hashes = (0..reducers).map(move |partition| HashRange::of(partition, reducers).start as u32);
+        first_hashes.map(move |hash| Entry { hash, source: None, bytes: bytes.clone() })
+    }
+
+    pub(super) fn rows(&self) -> Result<RecordBatch> {
+        Ok(runs::decode(self.bytes.clone())?.batch().clone())
+    }
+
+    pub(super) fn tally(&self) -> Result<Tally> {
+        decode(&self.bytes)
+    }
+
+    /// The rows of a page. They share its memory.
+    pub(super) fn all_in(page: &Page) -> impl Iterator<Item = Entry> {
+        let blocks = page.batch().column(1).as_primitive::<UInt32Type>();
+        let levels = page.batch().column(2).as_primitive::<UInt8Type>();
+        let positions = page.batch().column(3).as_primitive::<UInt64Type>();
+        let contents = page.batch().column(4).as_binary::<i64>();
+        let (offsets, bytes) = (contents.value_offsets(), Bytes::from(contents.values().clone()));
+        blocks.iter().zip(levels).enumerate().map(move |(row, (block, level))| Entry {
+            hash: page.hashes()[row],
+            source: block.zip(level).map(|(block, level)| (block, level, positions.value(row))),
+            bytes: bytes.slice(offsets[row] as usize..offsets[row + 1] as usize),
+        })
+    }
+
+    /// The page of these entries, with each partition's tallies added up.
+    pub(super) fn page_of(mut entries: Vec<Entry>) -> Result<Page> {
+        entries.sort_by_key(|entry| (entry.hash, entry.source));
+        let mut merged = Vec::with_capacity(entries.len());
+        for same in entries.chunk_by(|a, b| a.hash == b.hash && a.source.is_none() && b.source.is_none()) {
+            let mut entry = same[0].clone();
+            if same.len() > 1 {
+                let mut sum = Tally::default();
+                same.iter().try_for_each(|it| it.tally().map(|tally| sum.add(&tally)))?;
+                entry.bytes = encode(&sum);
+            }
+            merged.push(entry);
+        }
+        let mut contents =
+            LargeBinaryBuilder::with_capacity(merged.len(), merged.iter().map(|it| it.bytes.len()).sum());
+        merged.iter().for_each(|entry| contents.append_value(&entry.bytes));
+        let columns: Vec<ArrayRef> = vec![
+            Arc::new(UInt32Array::from_iter_values(merged.iter().map(|entry| entry.hash))),
+            Arc::new(UInt32Array::from_iter(merged.iter().map(|entry| entry.source.map(|(block, ..)| block)))),
+            Arc::new(UInt8Array::from_iter(merged.iter().map(|entry| entry.source.map(|(_, level, _)| level)))),
+            Arc::new(UInt64Array::from_iter(merged.iter().map(|entry| entry.source.map(|(.., position)| position)))),
+            Arc::new(contents.finish()),
+        ];
+        batch_of(columns).map(Page::new).map_err(uncopyable)
+    }
+}
+
+/// Joins small batches, each of which would cost more in fixed overheads than in rows.
+#[derive(Default)]
+pub(super) struct Coalescer {
+    batches: Vec<RecordBatch>,
+    rows: usize,
+}
+
+impl Coalescer {
+    /// Adds rows, and gives all that it holds once they are enough.
+    pub(super) fn push(&mut self, rows: RecordBatch) -> Result<Option<RecordBatch>> {
+        self.rows += rows.num_rows();
+        self.batches.extend((rows.num_rows() > 0).then_some(rows));
+        if self.rows >= EXAMINED_ROWS { self.take() } else { Ok(None) }
+    }
+
+    /// Gives all that it holds, if anything.
+    pub(super) fn take(&mut self) -> Result<Option<RecordBatch>> {
+        let mut batches = std::mem::take(self).batches;
+        if batches.len() < 2 {
+            return Ok(batches.pop());
+        }
+        let joined = (0..batches[0].num_columns()).map(|column| {
+            let parts = batches.iter().map(|batch| unpacked(batch.column(column))).collect::<Result<Vec<_>, _>>()?;
+            concat(&Vec::from_iter(parts.iter().map(AsRef::as_ref)))
+        });
+        joined.collect::<Result<_, _>>().and_then(batch_of).map(Some).map_err(uncopyable)
+    }
+}
+
+/// The same values with no dictionary.
+pub(super) fn unpacked(column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    column.as_any_dictionary_opt().map_or_else(|| Ok(column.clone()), |it| cast(column, it.values().data_type()))
+}
+
+/// A batch whose columns are known by their places. Their types vary, as some are dictionary-encoded in some blocks.
+pub(super) fn batch_of(columns: Vec<ArrayRef>) -> Result<RecordBatch, ArrowError> {
+    RecordBatch::try_from_iter_with_nullable(columns.into_iter().map(|column| ("", column, true)))
+}
+
+pub(super) fn uncopyable(error: ArrowError) -> Failure {
+    Failure::Permanent(format!("cannot copy rows into the table's sample: {error}; add the table with --sample off"))
+}
+
+/// Gives each level a range of hashes in proportion to its size, and each block an equal part of each level's range.
+/// The partitions are then about equally large.
+pub(super) struct HashLayout {
+    pub(super) levels: Level,
+    /// The blocks that the build covers, in order.
+    pub(super) blocks: Vec<BlockId>,
+    pub(super) reducers: u32,
+}
+
+impl HashLayout {
+    fn range_of(&self, level: Level) -> HashRange {
+        if level == EXTREME_LEVEL {
+            return HashRange { start: 0, end: EXTREME_HASHES_END };
+        }
+        let end = (HashRange::ALL.end - EXTREME_HASHES_END) >> (self.levels - 1 - level);
+        HashRange { start: EXTREME_HASHES_END + if level == 0 { 0 } else { end / 2 }, end: EXTREME_HASHES_END + end }
+    }
+
+    /// The hash of one piece. A block's pieces get rising hashes where there is room, because the rows of one hash are
+    /// never split into pages, and a compressed text file is a single block.
+    fn hash(&self, level: Level, block: BlockId, batch_number: u64) -> u32 {
+        let HashRange { start, end } = self.range_of(level);
+        let count = self.blocks.len() as u64;
+        let place = self.blocks.partition_point(|&it| it < block) as u64;
+        let first_of = |place: u64| start + (end - start) * place / count;
+        let first = first_of(place);
+        // One writer must get all the rows of a level and block, so they stay in the partition of their first hash.
+        let partition = (((first + 1) * u64::from(self.reducers) - 1) >> u32::BITS) as u32;
+        let limit = first_of(place + 1).min(HashRange::of(partition, self.reducers).end);
+        (first + batch_number).min(limit.saturating_sub(1)).max(first) as u32
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hashes_rise_in_the_order_of_the_sample_and_no_partition_divides_a_block() {
+        for (levels, blocks, reducers) in [(1, 0..1, 3), (4, 90..97, 5), (3, 0..8, 8), (24, 0..1_000, 200)] {
+            let layout = HashLayout { levels, blocks: blocks.clone().collect(), reducers };
+            let partition_of = |hash| (0..reducers).find(|&it| u64::from(hash) < HashRange::of(it, reducers).end);
+            let mut previous = 0;
+            let levels = std::iter::once(EXTREME_LEVEL).chain(0..levels);
+            for (level, block) in levels.flat_map(|level| blocks.clone().map(move |block| (level, block))) {
+                let [first, last] = [0, u32::MAX.into()].map(|piece| layout.hash(level, block, piece));
+                let range = layout.range_of(level);
+                assert!(previous <= first && first <= last);
+                assert!(range.start <= first.into() && u64::from(last) < range.end);
+                assert_eq!(partition_of(first), partition_of(last));
+                previous = last;
+            }
+        }
+    }
+
+    #[test]
+    fn entries_that_share_a_hash_are_one_tally_and_then_pieces_in_the_tables_order() -> Result<()> {
+        let piece = |hash, block, number| Entry {
+            hash,
+            source: Some((block, 0, u64::from(number))),
+            bytes: vec![number].into(),
+        };
+        let tally = Entry { hash: 5, source: None, bytes: encode(&Tally::default()) };
+        let entries = vec![piece(6, 0, 4), piece(5, 9, 2), piece(5, 9, 1), tally.clone(), piece(5, 8, 3), tally];
+        let ordered = Vec::from_iter(Entry::all_in(&Entry::page_of(entries)?));
+        assert_eq!(ordered[0].source, None);
+        assert_eq!(Vec::from_iter(ordered[1..].iter().map(|entry| entry.bytes[0])), [3, 1, 2, 4]);
+        Ok(())
+    }
+}

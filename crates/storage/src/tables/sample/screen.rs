@@ -1,0 +1,247 @@
+//! The first step in finding a table's extreme rows: a screen that marks *candidates* as the build reads them.
+//!
+//! A pilot reads a few batches, and learns how far each numeric column usually lies from its centre. A row that lies
+//! further in any column is a candidate, and its distance is counted in a [`Tally`]. The tally of the whole table then
+//! decides which candidates are extreme (see `thresholds.rs`).
+//!
+//! Invariant: whether a row is a candidate never depends on its rank. So the other rows' levels stay a uniform sample of
+//! those rows, and a poor pilot costs time or precision, but biases nothing.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use arrow::array::{Array, AsArray, BooleanArray, Float64Array, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::{cast, filter, take};
+use arrow::datatypes::{DataType, Float64Type, UInt16Type};
+use arrow::error::ArrowError;
+use firstlight_model::{BlockId, Failure};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::SampleDesign;
+use crate::tables::Table;
+
+/// Every query reads the extreme rows before its first estimate, so there are at most this many...
+const EXTREME_ROWS_MAX: u64 = 1 << 20;
+/// ...and at most one in this many of the table's rows...
+const TABLE_ROWS_PER_EXTREME: u64 = 128;
+/// ...and one in this many of the sample's.
+const SAMPLED_ROWS_PER_EXTREME: u64 = 8;
+
+/// The pilot reads this many batches, from as many evenly spaced blocks.
+const PILOT_BATCHES: usize = 16;
+/// A batch's usual range leaves out one value in this many at each end.
+const TRIMMED_ONE_IN: usize = 100;
+/// A candidate lies this many times as far from the centre as the usual range reaches.
+const CANDIDATE_DISTANCE: f64 = 2.0;
+
+/// The pilot sees only the start of a compressed text file, so all later values of a rising column may seem far out. A
+/// block therefore gives only this many candidates for each column, and then one row in [`TABLE_ROWS_PER_EXTREME`].
+const BLOCK_CANDIDATES_MAX: u64 = 1 << 17;
+
+/// Distances are tallied by their exponent and the first three bits of their mantissa: eight buckets to a doubling.
+const BUCKET_SHIFT: u32 = f64::MANTISSA_DIGITS - 1 - 3;
+
+/// What the mappers of one build look for. The default screen marks nothing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Screen {
+    pub(super) columns: Vec<ScreenedColumn>,
+    /// The build may take one in this many of its rows as extreme, up to `rows_max`.
+    one_in: u64,
+    rows_max: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct ScreenedColumn {
+    /// Candidates lie beyond this.
+    pub(super) usual: Threshold,
+    /// The mean square of the values within `usual`, by the pilot. Other rows count as zeros.
+    pub(super) usual_square: f64,
+}
+
+/// A limit on how far one column's values lie from a centre.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Threshold {
+    pub(super) column: usize,
+    pub(super) centre: f64,
+    pub(super) distance: f64,
+}
+
+/// Neither number is ever NaN.
+impl Eq for Threshold {}
+
+/// How many rows were screened, and a histogram of the candidates' distances. It holds only counts, so tallies add up
+/// to the same bits in any order.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub(super) rows: u64,
+    /// By column, and then by bucket.
+    counts: BTreeMap<(usize, u16), u64>,
+}
+
+impl Screen {
+    /// The screen for a build that reads these blocks of `table`. This reads a few of the table's batches.
+    pub fn from_pilot(table: &Table, design: &SampleDesign, blocks: &[BlockId]) -> Result<Screen, Failure> {
+        let fields = table.schema().fields();
+        let numeric = Vec::from_iter((0..fields.len()).filter(|&column| fields[column].data_type().is_numeric()));
+        // A sample by a key must hold all of a key's rows in one level, so it can take none out.
+        if numeric.is_empty() || blocks.is_empty() || design.key.is_some() {
+            return Ok(Screen::default());
+        }
+        let batches = pilot_batches(table, blocks, &numeric)?;
+        let mut columns = Vec::new();
+        for (place, &column) in numeric.iter().enumerate() {
+            columns.extend(ScreenedColumn::of(column, Vec::from_iter(batches.iter().map(|batch| &batch[place]))));
+        }
+        // A build that extends a sample gets the new blocks' share of the limit.
+        let share = blocks.iter().map(|&block| table.weight(block)).sum::<u64>() as f64 / table.total_weight() as f64;
+        Ok(Screen {
+            columns,
+            one_in: TABLE_ROWS_PER_EXTREME.max(SAMPLED_ROWS_PER_EXTREME * u64::from(design.one_in)),
+            rows_max: (share * EXTREME_ROWS_MAX as f64) as u64,
+        })
+    }
+
+    /// Marks the candidates in the next `batch` of a block, which has all the table's columns. `tally` is that block's.
+    pub fn candidates(
+        &self,
+        table: &Table,
+        block: BlockId,
+        batch: &RecordBatch,
+        tally: &mut Tally,
+    ) -> Result<BooleanBuffer, ArrowError> {
+        tally.rows += batch.num_rows() as u64;
+        let mut is_candidate = BooleanBuffer::new_unset(batch.num_rows());
+        for ScreenedColumn { usual, .. } in &self.columns {
+            if usual.holds_for_block(table, block)? {
+                continue;
+            }
+            let values = batch.column(usual.column);
+            let is_beyond = usual.is_exceeded(values)?;
+            let earlier: u64 = tally.buckets(usual.column).map(|(_, count)| count).sum();
+            if earlier <= BLOCK_CANDIDATES_MAX + tally.rows / TABLE_ROWS_PER_EXTREME {
+                is_candidate = &is_candidate | &is_beyond;
+            }
+            for value in floats(&filter(values, &is_beyond.into())?)?.values() {
+                let bucket = ((value - usual.centre).abs().to_bits() >> BUCKET_SHIFT) as u16;
+                *tally.counts.entry((usual.column, bucket)).or_default() += 1;
+            }
+        }
+        Ok(is_candidate)
+    }
+
+    /// The most extreme rows that the build may take.
+    pub(super) fn budget(&self, tally: &Tally) -> u64 {
+        tally.rows.checked_div(self.one_in).unwrap_or(0).min(self.rows_max)
+    }
+}
+
+impl ScreenedColumn {
+    /// `None` if the pilot's batches have no value in this column.
+    fn of(column: usize, batches: Vec<&PilotValues>) -> Option<ScreenedColumn> {
+        let ordered = |statistic: fn(&[f64; 3]) -> f64| {
+            let mut values = Vec::from_iter(batches.iter().filter_map(|it| it.quantiles.as_ref()).map(statistic));
+            values.sort_unstable_by(f64::total_cmp);
+            values
+        };
+        let (lows, medians, highs) = (ordered(|it| it[0]), ordered(|it| it[1]), ordered(|it| it[2]));
+        let centre = *medians.get(medians.len() / 2)?;
+        // One batch may lie within an incident, whose rows are just those to be found.
+        let outermost = usize::from(medians.len() >= PILOT_BATCHES / 2);
+        let distance = CANDIDATE_DISTANCE * (highs[highs.len() - 1 - outermost] - centre).max(centre - lows[outermost]);
+
+        let values = batches.iter().flat_map(|batch| &batch.finite);
+        let squares: f64 = values.filter(|&value| (value - centre).abs() <= distance).map(|value| value * value).sum();
+        let usual_square = squares / batches.iter().map(|batch| batch.rows).sum::<usize>() as f64;
+        Some(ScreenedColumn { usual: Threshold { column, centre, distance }, usual_square })
+    }
+}
+
+impl Threshold {
+    /// Marks the values that lie beyond the threshold. An infinite one does not: no estimate could use it.
+    pub(super) fn is_exceeded(&self, values: &dyn Array) -> Result<BooleanBuffer, ArrowError> {
+        let marks = match values.as_any_dictionary_opt() {
+            Some(dictionary) => {
+                let of_entries = Vec::from_iter(&self.is_exceeded(dictionary.values())?);
+                match dictionary.keys().as_primitive_opt::<UInt16Type>() {
+                    // This is a pass over every row of the table, and several times as fast as taking bits.
+                    Some(keys) => BooleanArray::from_unary(keys, |key| of_entries.get(usize::from(key)) == Some(&true)),
+                    None => take(&BooleanArray::from(of_entries), dictionary.keys(), None)?.as_boolean().clone(),
+                }
+            }
+            None => BooleanArray::from_unary(&floats(values)?, |value| {
+                let distance = (value - self.centre).abs();
+                (distance > self.distance) & (distance < f64::INFINITY)
+            }),
+        };
+        Ok(marks.nulls().map_or_else(|| marks.values().clone(), |nulls| marks.values() & nulls.inner()))
+    }
+
+    /// Whether a block's statistics show that none of its values is beyond the threshold.
+    fn holds_for_block(&self, table: &Table, block: BlockId) -> Result<bool, ArrowError> {
+        for bounds in &table.statistics(self.column).loose_bounds {
+            let bound = floats(&bounds.slice(block as usize, 1))?;
+            if !(bound.is_valid(0) && (bound.value(0) - self.centre).abs() <= self.distance) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl Tally {
+    /// Adds the tally of other rows.
+    pub fn add(&mut self, other: &Tally) {
+        self.rows += other.rows;
+        other.counts.iter().for_each(|(&bucket, count)| *self.counts.entry(bucket).or_default() += count);
+    }
+
+    /// One column's buckets, nearest first: the distances in each, and its count.
+    pub(super) fn buckets(&self, column: usize) -> impl Iterator<Item = (Range<f64>, u64)> {
+        let start_of = |bucket: u16| f64::from_bits(u64::from(bucket) << BUCKET_SHIFT);
+        let buckets = self.counts.range((column, 0)..=(column, u16::MAX));
+        buckets.map(move |(&(_, bucket), &count)| (start_of(bucket)..start_of(bucket + 1), count))
+    }
+}
+
+/// One column of one of the pilot's batches.
+struct PilotValues {
+    rows: usize,
+    finite: Vec<f64>,
+    /// The low end of the usual range, the median, and the high end.
+    quantiles: Option<[f64; 3]>,
+}
+
+impl PilotValues {
+    fn of(values: &dyn Array) -> Result<PilotValues, ArrowError> {
+        let mut finite = Vec::from_iter(floats(values)?.iter().flatten().filter(|value| value.is_finite()));
+        let (count, trimmed) = (finite.len(), finite.len() / TRIMMED_ONE_IN);
+        let quantiles = (count > 0).then(|| {
+            [trimmed, count / 2, count - 1 - trimmed].map(|nth| *finite.select_nth_unstable_by(nth, f64::total_cmp).1)
+        });
+        Ok(PilotValues { rows: values.len(), finite, quantiles })
+    }
+}
+
+/// These columns of the first batches of some evenly spaced ones among `all` the blocks, by batch and then by column.
+fn pilot_batches(table: &Table, all: &[BlockId], columns: &[usize]) -> Result<Vec<Vec<PilotValues>>, Failure> {
+    let blocks = PILOT_BATCHES.min(all.len());
+    let of_block = |nth: usize| {
+        let block = all[(2 * nth + 1) * all.len() / (2 * blocks)];
+        let batches = table.batches(block, columns)?.take(PILOT_BATCHES / blocks).map(|batch| {
+            let columns = batch?.columns().iter().map(|it| PilotValues::of(it)).collect::<Result<Vec<_>, _>>();
+            columns.map_err(|error| Failure::Permanent(format!("cannot read a column as numbers: {error}")))
+        });
+        batches.collect::<Result<Vec<_>, Failure>>()
+    };
+    // The pool ends with the pilot, because idle threads would hold on to the memory that they had used.
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(blocks).build();
+    let threads = threads.map_err(|error| Failure::Transient(format!("cannot start threads to sample: {error}")))?;
+    let by_block = threads.install(|| (0..blocks).into_par_iter().map(of_block).collect::<Result<Vec<_>, _>>())?;
+    Ok(by_block.into_iter().flatten().collect())
+}
+
+fn floats(values: &dyn Array) -> Result<Float64Array, ArrowError> {
+    Ok(cast(values, &DataType::Float64)?.as_primitive::<Float64Type>().clone())
+}
