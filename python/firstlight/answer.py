@@ -55,6 +55,10 @@ class Answer:
         self.row_count: int = event["row_count"]
         #: By column, why some or all of its cells have no interval.
         self.no_interval: dict[str, str] = event.get("no_interval", {})
+        #: The columns that are not estimates: their values are over the input read so far, and are not scaled up.
+        self.so_far: list[str] = event.get("so_far", [])
+        #: How many groups `HAVING` or `LIMIT` hides by their estimates, although they could be in the exact answer.
+        self.undecided: int = event.get("undecided", 0)
         #: What an estimate rests on: random "rows" from the table's sample, or whole "blocks". `None` if it is exact.
         self.basis: Literal["rows", "blocks"] | None = event.get("basis")
         #: If the basis is rows, the largest share of the matching rows that a missing group can hold, at 95%.

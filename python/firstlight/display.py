@@ -2,7 +2,7 @@
 
 Invariant: nobody could take an estimate for an exact answer, even with no colour or with one cell copied out. It is
 headed ESTIMATE, each estimated value carries its margin or a question mark, and none has a digit finer than its margin.
-Coverage is shown as 100% only for an exact answer.
+A value that is no estimate is marked "so far". Coverage is shown as 100% only for an exact answer.
 """
 
 from __future__ import annotations
@@ -94,10 +94,14 @@ def _notes(answer: Answer) -> list[str]:
         notes[0] += " · ± is a 95% interval"
     if answer.basis and answer.coverage > 0:
         notes.append(_basis_note(answer))
+    if answer.undecided:
+        groups = "1 group that is" if answer.undecided == 1 else f"{answer.undecided} groups that are"
+        notes.append(f"{groups} not shown could still be in the exact answer.")
     if not answer.exact:
-        for reason in dict.fromkeys(answer.no_interval.values()):
-            names = ", ".join(name for name, why in answer.no_interval.items() if why == reason)
-            notes.append(f"± ? in {names}: {reason}")
+        names: dict[tuple[str, str], list[str]] = {}
+        for name, reason in answer.no_interval.items():
+            names.setdefault(("Only so far" if name in answer.so_far else "± ?", reason), []).append(name)
+        notes += [f"{mark} in {', '.join(columns)}: {reason}" for (mark, reason), columns in names.items()]
     if answer.skipped_records:
         notes.append(f"Bad records skipped: {answer.skipped_records:,}")
     return notes
@@ -119,9 +123,9 @@ def _cells(answer: Answer) -> list[list[str]]:
             return "NULL"
         if name not in answer.estimated:
             return str(value)
-        if not _is_number(sql_type) or not math.isfinite(float(value)):
-            return f"{value} ± ?"
-        return with_margin(value, interval)
+        is_finite = _is_number(sql_type) and math.isfinite(float(value))
+        shown = with_margin(value, interval) if is_finite else f"{value} ± ?"
+        return f"{shown.removesuffix(' ± ?')} so far" if name in answer.so_far else shown
 
     all_intervals: Iterable[dict[str, Interval]] = repeat({}) if answer.exact else answer.intervals
     return [

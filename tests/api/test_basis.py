@@ -99,6 +99,44 @@ def test_the_page_says_it(cluster):
         assert "Based on" not in tab.page.locator(".notes").inner_text()
 
 
+def test_every_client_marks_values_so_far_and_counts_undecided_groups(cluster):
+    # Only `air` is shown. The mean of `rail` is about 5, so no estimate can rule out that it is exactly that.
+    sql = endless.SQL.replace("AS mean_kg", "AS mean_kg, count(DISTINCT id) AS ids").replace(
+        "ORDER BY lane", "HAVING lane = 'air' OR lane = 'rail' AND avg(kg) = 5"
+    )
+    hint = "1 group that is not shown could still be in the exact answer."
+    job = cluster.api.submit(sql, every="10ms")
+    estimate = next(it for it in cluster.api.watch(job) if any(it.get("intervals") or []))
+    assert (estimate["so_far"], estimate["undecided"]) == (["ids"], 1)
+    cluster.api.cancel(job)
+
+    watched = cluster.firstlight.attempt("watch", job, cluster=cluster.urls)
+    answer = connect(cluster.folder).watch(job).wait()
+    assert (answer.so_far, answer.undecided) == (["ids"], 1)
+    with running_chromium() as browser:
+        tab = Tab(browser)
+        tab.sign_in(cluster.api)
+        tab.page.goto(f"{cluster.api.url}/#/jobs/{job}")
+        tab.wait_for(re.compile(hint))
+        page = tab.page.locator("main").inner_text()
+    for text in (watched.stdout + watched.stderr, repr(answer), answer._repr_html_(), page):
+        assert hint in text
+        assert re.search(r"\d,\d{3} so far", text)
+        assert "Only so far in ids" in text
+
+
+def test_the_postgres_notice_names_values_so_far_and_undecided_groups(cluster):
+    # The lanes are of equal size, so any of them could be the largest, and none by much.
+    sql = endless.SQL.replace("AS mean_kg", "AS mean_kg, count(DISTINCT id) AS ids")
+    notices = []
+    with psycopg.connect(cluster.nodes[0].postgres, password=cluster.api.token, autocommit=True) as db:
+        db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        db.execute("SET firstlight.until_error = '20%'")
+        db.execute(sql.replace("ORDER BY lane", "ORDER BY n DESC LIMIT 1"))
+    assert re.search(r"\n[123] groups? that \w+ not shown could still be", notices[0])
+    assert "ids is not an estimate" in notices[0]
+
+
 def test_python_chooses_a_sample_waits_for_it_and_drops_the_table(cluster, endless_tables):
     db, path = connect(cluster.folder), endless_tables["endless"].path
 

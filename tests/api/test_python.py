@@ -1,6 +1,7 @@
 """The Python package, as an analyst uses it. `test_programs.py` has its jobs, and `test_notebook.py` its live cell."""
 
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -133,7 +134,7 @@ def test_an_estimate_brings_its_intervals_into_every_kind_of_frame(db):
             assert pd.isna(row["n_low_high"])
     assert answer.to_pandas().attrs == {"exact": False, "coverage": answer.coverage}
     assert repr(answer).startswith("ESTIMATE · stopped")
-    assert repr(answer).count(" ± ?") == len(endless.LANES)
+    assert len(re.findall(r"\.\d+ so far", repr(answer))) == len(endless.LANES)
     with pytest.raises(FirstlightError, match="stopped at an estimate"):
         query.to_pandas()
 

@@ -57,6 +57,13 @@ CASES = {
         "drifting",
         TOTALS + ", stddev_samp({v}) AS spread, sum({v}) / count(*) FILTER (WHERE {v} > 8) AS ratio",
     ),
+    "percentiles of a sorted table": Case(
+        "sorted",
+        "drifting",
+        "count(*) AS n, median({v}) AS middle, quantile_disc(ceil({v}), 0.9) AS tied,"
+        " quantile_cont(pareto, 0.75) FILTER (WHERE mixed < 8) AS heavy",
+        until_error="10%",
+    ),
     "a short incident": Case("mixed", "incident", "count(*) AS n, avg({v}) AS fault_rate", until_error="10%"),
     "rare groups": Case("skewed", "drifting", "count(*) AS n, avg({v}) AS mean", until_error="15%", settles=False),
     "a lognormal tail": Case("sorted", "lognormal", settles=False),
@@ -132,3 +139,57 @@ def test_intervals_do_not_widen_when_the_tables_own_blocks_begin(cluster, tables
     for after in later:
         assert after.keys() == first.keys()
         assert median(after[cell] / first[cell] for cell in first) <= 1
+
+
+PERCENTILES = [
+    "median(drifting)",
+    "approx_median(drifting)",
+    "percentile_cont(0.3) WITHIN GROUP (ORDER BY drifting DESC)",
+    "percentile_disc(0.9) WITHIN GROUP (ORDER BY drifting::DECIMAL(9, 2))",
+    "quantile_cont(drifting::FLOAT, 0.25) FILTER (WHERE mixed < 6)",
+    "quantile_disc((100 * drifting)::INT, 0.75)",
+    "quantile(drifting, 0.5)",
+    "approx_quantile(drifting, 0.5)",
+    "approx_percentile_cont(drifting, 0.5)",
+    "epoch(median(to_timestamp(instant))) - 1800000000",
+]
+
+
+def test_every_spelling_of_a_percentile_stops_early_with_an_interval(cluster, tables):
+    cluster.add_sampled_table("t", tables["t"], "1/8")
+    columns = ", ".join(f"{call} AS p{place}" for place, call in enumerate(PERCENTILES))
+    slowly = DRAG.replace(", 8)", ", 40)")
+    exact = cluster.api.run(f"SELECT {columns} FROM t")[-1]["rows"][0]
+    stopped = cluster.api.run(f"SELECT {columns} FROM t WHERE {slowly}", every="10ms", until_error="3%")[-1]
+    assert (stopped["type"], stopped["basis"]) == ("stopped", "rows")
+    assert stopped["intervals"][0].keys() == exact.keys()
+    for name, (low, high) in stopped["intervals"][0].items():
+        assert float(low) - (width := float(high) - float(low)) <= float(exact[name]) <= float(high) + width, name
+
+
+def test_a_stopped_answer_has_just_the_groups_that_pass_having(cluster, tables):
+    """The groups shrink steadily in size, and one of them is 0.3% above the threshold."""
+    cluster.add_table("t", tables["t"].path)
+    counts = sorted(row["n"] for row in cluster.api.run("SELECT count(*) AS n FROM t GROUP BY sorted")[-1]["rows"])
+    sql = f"SELECT sorted, count(*) AS n FROM t WHERE {DRAG} GROUP BY sorted HAVING count(*) > {counts[-3] * 0.997}"
+    for seed in range(6):
+        cluster.add_sampled_table("t", tables["t"], "1/8", seed)
+        events = cluster.api.run(sql, every="10ms", until_error="10%", reducers=1 + seed % 3)
+        assert events[-1]["row_count"] == 3
+        assert all(estimate["row_count"] + estimate.get("undecided", 0) >= 3 for estimate in estimates(events)[-1:])
+
+
+@pytest.mark.parametrize(
+    ("rows", "options"),
+    [
+        ("SELECT drifting AS v FROM t WHERE {} UNION ALL SELECT 100 FROM t WHERE mixed < 6", {"small_rows": 1000}),
+        ("SELECT drifting AS v FROM t JOIN (VALUES (0), (0), (1)) r(parity) ON parity = mixed % 2 WHERE {}", {}),
+    ],
+    ids=["a branch that is read whole", "a join that repeats rows"],
+)
+def test_a_percentile_weighs_each_row_by_what_it_stands_for(cluster, tables, rows, options):
+    cluster.add_sampled_table("t", tables["t"], "1/8")
+    sql = f"SELECT median(v) AS middle FROM ({rows.format(DRAG.replace(', 8)', ', 20)'))})"
+    events = cluster.api.run(sql, every="10ms", **options)
+    low, high = first_with_intervals(events)["intervals"][0]["middle"]
+    assert low - (high - low) <= events[-1]["rows"][0]["middle"] <= high + (high - low) < 1.1 * low

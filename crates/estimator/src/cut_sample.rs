@@ -66,6 +66,8 @@ pub struct CutSample<'a> {
     pub(super) evenness: f64,
     /// The largest share of the weight that lies in one stratum of which nothing has been read.
     pub(super) largest_unread_stratum: f64,
+    /// Whether the index shows a key that no block in the cut can hold.
+    pub(super) lacks_outlying_key: bool,
 }
 
 /// The additive measures of some groups, by measure and then by group.
@@ -209,13 +211,16 @@ impl<'a> CutSample<'a> {
             informative_blocks,
             evenness,
             largest_unread_stratum,
+            lacks_outlying_key: population.outlying_keys.is_any_unread(&coverage.cut),
         })
     }
 
     /// Like [`Aggregation::evaluate`], with sums and counts scaled up, and with the take-all stratum given no more than
-    /// its own weight in means and variances. Every other call has its value so far.
+    /// its own weight in means and variances. Percentiles are those of a sample of rows, if this is one. Every other
+    /// call has its value so far.
     pub fn evaluate(&self, aggregation: &Aggregation, page: &Page) -> Result<(Vec<ArrayRef>, Vec<ArrayRef>)> {
         let (keys, mut values) = aggregation.evaluate(page)?;
+        self.estimate_percentiles(aggregation, page, &mut values)?;
         let frames = self.frames(&keys, page.rows())?;
         let weighted = self.is_reweighted().then(|| self.totals(aggregation, page, &frames).weighted);
         // While some take-all blocks are unread, they are assumed to be like the sampled ones.

@@ -11,6 +11,7 @@ use firstlight_model::{BlockId, Chunk, Plan, Scan};
 use super::anomalies::Anomalies;
 use super::block_statistics::{BlockStatistics, Role};
 use super::key_sample::KeyDesign;
+use super::outlying_keys::OutlyingKeys;
 use super::strata::{BlockTotals, Strata, StratumShare};
 use super::tails::Tails;
 
@@ -64,6 +65,7 @@ pub(super) struct Population {
     pub(super) tails: BTreeMap<usize, Tails>,
     /// The anomalous blocks of each input column, by its position in [`BlockStatistics::inputs`].
     pub(super) anomalies: BTreeMap<usize, Anomalies>,
+    pub(super) outlying_keys: OutlyingKeys,
 }
 
 impl Estimator {
@@ -169,6 +171,7 @@ impl Estimator {
         let mut whole = BlockTotals::default();
         needed.iter().for_each(|&block| whole.add(&StratumShare::whole((self.weight)(block))));
         let strata = Strata::new(&self.statistics.expressions, &needed, &self.weight).ok().flatten();
-        Population { whole, strata, tails: self.tails_in(&needed), anomalies: anomalies.collect() }
+        let outlying_keys = OutlyingKeys::new(&self.statistics.expressions, &self.scan, &all_needed, &self.weight);
+        Population { whole, strata, tails: self.tails_in(&needed), anomalies: anomalies.collect(), outlying_keys }
     }
 }

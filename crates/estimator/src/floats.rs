@@ -11,6 +11,11 @@ pub(super) fn to_floats(array: &ArrayRef) -> Result<Float64Array> {
     Ok(cast(array, &DataType::Float64).map_err(failure)?.as_primitive::<Float64Type>().clone())
 }
 
+/// An array's values as floats, with NaN for NULL.
+pub(super) fn floats(array: &ArrayRef) -> Result<Vec<f64>> {
+    Ok(to_floats(array)?.iter().map(|value| value.unwrap_or(f64::NAN)).collect())
+}
+
 /// Converts floats to the nearest values of `data_type`. A value that does not fit becomes NULL.
 pub(super) fn from_floats(floats: &Float64Array, data_type: &DataType) -> Result<ArrayRef> {
     if data_type.is_integer() {

@@ -9,9 +9,10 @@ use firstlight_compute::{Page, Result};
 
 use super::cell::{CellEstimate, OutputColumn, Quantity};
 use super::cut_sample::{CutSample, MeasureTotals};
-use super::floats::{from_floats, to_floats};
+use super::floats::{floats, from_floats};
 use super::linearisation::{CallEstimate, Groups};
 use super::margin::{self, MIN_BLOCKS_FOR_INTERVALS, Margin};
+use super::percentiles::{PercentileEstimate, Percentiles};
 use super::precision::{Grade, proportion_error_scale};
 use super::reason::Reason;
 use super::selection_bias::{Selection, SelectionBias};
@@ -49,6 +50,7 @@ struct ShownRows<'a> {
     keys: usize,
     rows: usize,
     groups: Result<Groups<'a>, Reason>,
+    percentiles: Percentiles<'a>,
 }
 
 impl CutSample<'_> {
@@ -63,8 +65,9 @@ impl CutSample<'_> {
         let (keys, values) = self.evaluate(aggregation, page)?;
         let sampled = aggregation.retain_observations(page, |number| self.is_sampled_unit(number))?;
         let groups = self.groups(aggregation, page, aggregation.observations(&sampled), &keys)?;
+        let (rows, percentiles) = (page.rows(), self.percentiles(aggregation, page));
         let shown =
-            ShownRows { aggregation, keys: keys.len(), columns: [keys, values].concat(), rows: page.rows(), groups };
+            ShownRows { aggregation, keys: keys.len(), columns: [keys, values].concat(), rows, groups, percentiles };
         let bias = shown.bias(selection)?;
         let mut grades: Vec<Grade> = (0..shown.rows).map(|row| Grade::new(shown.groups.as_ref().ok(), row)).collect();
 
@@ -144,13 +147,57 @@ impl ShownRows<'_> {
         for &call in selection.calls.iter().filter(|_| selection.candidates > self.rows) {
             if let Ok((groups, estimates)) = self.estimates(&[call], false)? {
                 bias.add(selection, groups, call, &estimates);
+            } else if let Some(percentile) = self.percentile(call).filter(|_| self.is_number(call)) {
+                let (values, variances) = percentile.values_and_variances()?;
+                bias.add_by_crowding(selection, self.rows, values, variances);
             }
         }
         Ok(bias)
     }
 
-    /// One column's interval in each row.
+    /// The estimate of `call`, if it is a percentile and the sample is large enough for intervals.
+    fn percentile(&self, call: usize) -> Option<PercentileEstimate<'_>> {
+        let (sampled, groups) = (self.percentiles.get(&call)?, self.groups.as_ref().ok()?);
+        Some(PercentileEstimate { sampled, groups, columns: &self.columns, column: self.keys + call })
+    }
+
+    fn is_number(&self, call: usize) -> bool {
+        self.columns[self.keys + call].data_type().is_numeric()
+    }
+
+    /// One column's interval in each row: that from its other calls, widened for each of its percentiles.
     fn cells(&self, output: &OutputColumn<'_>, bias: SelectionBias) -> Result<Vec<Result<CellEstimate, Reason>>> {
+        let (percentiles, calls): (Vec<usize>, _) =
+            output.calls.iter().partition(|call| self.percentiles.contains_key(call));
+        let mut cells = if calls.is_empty() && !percentiles.is_empty() {
+            self.points(output)?
+        } else {
+            self.cells_from_measures(&OutputColumn { calls, evaluate: Box::new(&output.evaluate), ..*output }, bias)?
+        };
+        for percentile in percentiles.into_iter().filter_map(|call| self.percentile(call)) {
+            percentile.widen(output, bias.errors, &mut cells);
+        }
+        Ok(cells)
+    }
+
+    /// A column's values, as intervals of no width.
+    fn points(&self, output: &OutputColumn<'_>) -> Result<Vec<Result<CellEstimate, Reason>>> {
+        let column = (output.evaluate)(&self.columns)?;
+        let point =
+            |value: f64| if value.is_finite() { Effects::default().around(value) } else { Err(Reason::NoValue) };
+        Ok(match &self.groups {
+            _ if !column.data_type().is_numeric() => vec![Err(Reason::NotANumber); self.rows],
+            Err(reason) => vec![Err(*reason); self.rows],
+            Ok(_) => floats(&column)?.into_iter().map(point).collect(),
+        })
+    }
+
+    /// One column's interval in each row, from the errors of calls that follow from additive measures.
+    fn cells_from_measures(
+        &self,
+        output: &OutputColumn<'_>,
+        bias: SelectionBias,
+    ) -> Result<Vec<Result<CellEstimate, Reason>>> {
         let column = (output.evaluate)(&self.columns)?;
         let is_number = column.data_type().is_numeric() && !output.calls.is_empty();
         let is_known_indicator = matches!(output.quantity, Quantity::Proportion { of_indicators: true, .. });
@@ -265,9 +312,4 @@ impl Effects {
         let is_monotonic = self.turning <= (self.below + self.above) / 16.0;
         if is_monotonic && (cell.high - cell.low).is_finite() { Ok(cell) } else { Err(Reason::Erratic) }
     }
-}
-
-/// An array's values as floats, with NaN for NULL.
-fn floats(array: &ArrayRef) -> Result<Vec<f64>> {
-    Ok(to_floats(array)?.iter().map(|value| value.unwrap_or(f64::NAN)).collect())
 }

@@ -23,9 +23,10 @@
 //! | Variances | Taylor linearisation, successive differences | `linearisation`, `residuals` |
 //! | Variances from rows | Horvitz-Thompson, and the handover to blocks | `row_sample` |
 //! | Samples of keys | Allowances for large keys and heavy hitters | `key_sample` |
-//! | What the sample missed | Bounds from block statistics | `tails`, `anomalies` |
+//! | Percentiles from rows | Woodruff's intervals | `percentiles` |
+//! | What the sample missed | Bounds from block statistics | `tails`, `anomalies`, `outlying_keys` |
 //! | Intervals | Student's t, widened for skew and selection bias | `margin`, `selection_bias`, `intervals` |
-//! | When to stop | A grade for each row | `precision` |
+//! | When to stop | A grade for each row, and limits for the hidden ones | `precision`, `limits` |
 
 mod anomalies;
 mod block_statistics;
@@ -36,8 +37,11 @@ mod floats;
 mod frame;
 mod intervals;
 mod key_sample;
+mod limits;
 mod linearisation;
 mod margin;
+mod outlying_keys;
+mod percentiles;
 mod precision;
 mod reason;
 mod residuals;
@@ -57,7 +61,9 @@ pub use self::cut_sample::{CutSample, CutSamples};
 pub use self::estimator::{Estimator, observed_ranks};
 pub use self::intervals::{ColumnIntervals, Intervals};
 pub use self::key_sample::{InnerGroups, KeyDesign};
-pub use self::precision::{precision, shortfall};
+pub use self::limits::Limits;
+pub use self::percentiles::is_inner_percentile;
+pub use self::precision::{MIN_GROUP_SHARE, precision, shortfall};
 pub use self::reason::Reason;
 pub use self::row_sample::{MIN_ROWS_FOR_ALL_GROUPS, blocks_take_over, unseen_share};
 pub use self::scan_order::prioritize_scan;

@@ -11,7 +11,7 @@ use super::linearisation::Groups;
 use super::reason::Reason;
 
 /// A group counts toward the verdict if it has this share of the rows.
-pub(super) const MIN_GROUP_SHARE: f64 = 0.001;
+pub const MIN_GROUP_SHARE: f64 = 0.001;
 /// An estimate is usable once all but a tenth of its cells are within 5%, both in their intervals and in truth.
 const USABLE_ERROR: f64 = 0.05;
 /// The share of cells that may be outside [`USABLE_ERROR`] in a usable estimate.
@@ -121,6 +121,7 @@ impl Grade {
             groups.moments.is_some()
                 || groups.sample.scan.read.blocks >= MIN_BLOCKS_FOR_USABLE
                     && groups.sample.largest_unread_stratum < MIN_GROUP_SHARE
+                    && !groups.sample.lacks_outlying_key
                     && (groups.observations.of(row).len() > 1 || groups.frames[row].is_complete)
         });
         let rows = groups.map_or(0.0, |groups| groups.totals[0][row] * groups.frames[row].scale()) as f32;

@@ -3,6 +3,8 @@
 use firstlight_compute::aggregate::Function;
 use serde::{Deserialize, Serialize};
 
+use super::percentiles::is_inner_percentile;
+
 /// Why a cell has no interval, as a sentence for an analyst. If several apply to a column, the first in this order is
 /// shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
@@ -12,7 +14,7 @@ pub enum Reason {
     Extreme,
     #[error("Distinct values cannot be scaled up from a part of the table, so this is the value so far.")]
     Distinct,
-    #[error("Percentiles are not tracked block by block, so this is the value so far.")]
+    #[error("Percentiles can be estimated only from a table's sample of rows, so this is the value so far.")]
     Percentile,
     #[error("Covariances and correlations are not tracked block by block, so this is the value so far.")]
     Paired,
@@ -35,17 +37,23 @@ pub enum Reason {
 }
 
 impl Reason {
-    /// The reason why a function can never have an interval, if it is not a function of additive measures.
-    pub(super) fn of(function: Function) -> Option<Reason> {
+    /// The reason why a function has no interval from blocks, if it is not a function of additive measures.
+    pub fn of(function: Function) -> Option<Reason> {
         match function {
             Function::Count | Function::Sum | Function::Mean | Function::Variance { .. } => None,
             Function::Min | Function::Max => Some(Reason::Extreme),
             Function::Covariance { .. } | Function::Correlation => Some(Reason::Paired),
-            Function::Percentile { .. } => Some(Reason::Percentile),
+            Function::Percentile { .. } if is_inner_percentile(function) => Some(Reason::Percentile),
+            Function::Percentile { .. } => Some(Reason::Extreme),
             Function::CountDistinct | Function::SumDistinct | Function::MeanDistinct | Function::ApproxDistinct => {
                 Some(Reason::Distinct)
             }
         }
+    }
+
+    /// Whether the cell is no estimate at all, but only a value over the rows that have been read.
+    pub fn is_value_so_far(self) -> bool {
+        self <= Reason::Nested
     }
 
     /// Whether no amount of reading, short of all, will give an interval.

@@ -45,8 +45,6 @@ impl SelectionBias {
         call: usize,
         estimates: &[CallEstimate<'_>],
     ) {
-        // The maximum of n standard normal errors is about sqrt(2 ln n), which bounds the bias.
-        let max_errors = (2.0 * (selection.candidates as f64 / groups.frames.len() as f64).max(1.0).ln()).sqrt();
         let mut values = Vec::new();
         let mut variances = Vec::new();
         let mut own_shares = Vec::new();
@@ -56,15 +54,28 @@ impl SelectionBias {
             variances.push(components[0].error.variance);
             own_shares.push((estimates[0].unit_variance(row) / components[0].error.variance).min(1.0));
         }
-        let Some((middle, variance)) = median(&mut values).zip(median(&mut variances)) else { return };
-        // The scale of an exponential distribution is its median over ln 2. The cut-off may be at either end.
-        let gap = (middle - values[0]).min(values[values.len() - 1] - middle) / std::f64::consts::LN_2;
-        self.errors = self.errors.max((variance.sqrt() / gap).min(max_errors));
+        self.add_by_crowding(selection, groups.frames.len(), values, variances);
 
         // An error common to all groups changes no ranking, so only a group's independent part causes bias. For a
         // total, that is at least the Poisson error of its count.
         let own_share = median(&mut own_shares).filter(|_| selection.keeps_greatest && estimates[0].is_total());
         self.raised = own_share.map(|share| (call, (SHRINKAGE_SHARE * share * self.errors).min(MAX_SHRINKAGE)));
+    }
+
+    /// Adds the bias that follows from how closely the `values` of the `shown` rows crowd the cut-off.
+    pub(super) fn add_by_crowding(
+        &mut self,
+        selection: &Selection,
+        shown: usize,
+        mut values: Vec<f64>,
+        mut variances: Vec<f64>,
+    ) {
+        // The maximum of n standard normal errors is about sqrt(2 ln n), which bounds the bias.
+        let max_errors = (2.0 * (selection.candidates as f64 / shown as f64).max(1.0).ln()).sqrt();
+        let Some((middle, variance)) = median(&mut values).zip(median(&mut variances)) else { return };
+        // The scale of an exponential distribution is its median over ln 2. The cut-off may be at either end.
+        let gap = (middle - values[0]).min(values[values.len() - 1] - middle) / std::f64::consts::LN_2;
+        self.errors = self.errors.max((variance.sqrt() / gap).min(max_errors));
     }
 
     /// The margins of the estimates of `calls`, widened on whichever sides the bias may have acted.

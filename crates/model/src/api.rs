@@ -1,6 +1,6 @@
 //! What clients send and see, as JSON. `docs/api.md` lists the requests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
@@ -161,6 +161,12 @@ pub struct Answer<Rows> {
     /// By column name, why some or all of its cells have no interval.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub no_interval: BTreeMap<String, String>,
+    /// Those of them that are not estimates: their values are over the input read so far, and are not scaled up.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub so_far: BTreeSet<String>,
+    /// How many groups `HAVING` or `LIMIT` hides by their estimates, although they could be in the exact answer.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub undecided: Option<u64>,
     /// What an estimate is drawn from. An exact answer has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub basis: Option<Basis>,
@@ -214,6 +220,15 @@ impl<Rows> Answer<Rows> {
         })
     }
 
+    /// Says how many hidden groups could be in the exact answer, if any could. The other clients have this sentence too.
+    pub fn undecided_note(&self) -> Option<String> {
+        let groups = match self.undecided? {
+            1 => "1 group that is".to_owned(),
+            many => format!("{many} groups that are"),
+        };
+        Some(format!("{groups} not shown could still be in the exact answer."))
+    }
+
     fn try_map_rows<Other, E>(
         self,
         mut convert: impl FnMut(Rows, RowsKind) -> Result<Other, E>,
@@ -232,6 +247,8 @@ impl<Rows> Answer<Rows> {
             rows,
             intervals,
             no_interval,
+            so_far: self.so_far,
+            undecided: self.undecided,
             basis: self.basis,
             unseen: self.unseen,
             usable: self.usable,

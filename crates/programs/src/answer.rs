@@ -135,6 +135,7 @@ pub(super) fn finish(partitions: &[Bytes], coverage: &Coverage, receipt: bool) -
         answer.written = Some(parts);
     } else {
         answer.no_interval.insert("value".to_owned(), SO_FAR.to_owned());
+        answer.so_far.insert("value".to_owned());
         answer.unscaled_rows = receipt.then(|| answer.rows.clone());
     }
     Ok(answer)

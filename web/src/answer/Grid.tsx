@@ -1,6 +1,6 @@
 // A sortable table that draws only the rows in view.
 //
-// Invariant: a value that can still change is never shown bare. It has a margin, or a question mark for one.
+// Invariant: a value that can still change is never shown bare. It has a margin, a question mark, or "so far".
 
 import { useRef, useState } from "preact/hooks";
 import type { Column } from "../api/types";
@@ -23,7 +23,7 @@ interface Props {
   onChoose?(place: number): void;
 }
 
-export function Grid({ sheet: { columns, lines, inexact }, sort, onSort, chosen, onChoose }: Props) {
+export function Grid({ sheet: { columns, lines, inexact, soFar }, sort, onSort, chosen, onChoose }: Props) {
   const [scrolledPx, setScrolledPx] = useState(0);
   const box = useRef<HTMLDivElement>(null);
   const count = Math.min(lines.length, ROWS_MAX);
@@ -91,7 +91,12 @@ export function Grid({ sheet: { columns, lines, inexact }, sort, onSort, chosen,
                 onClick={() => onChoose?.(first + offset)}
               >
                 {columns.map((column) => (
-                  <Cell line={line} column={column} isInexact={inexact.has(column.name)} />
+                  <Cell
+                    line={line}
+                    column={column}
+                    isInexact={inexact.has(column.name)}
+                    isSoFar={soFar?.includes(column.name) ?? false}
+                  />
                 ))}
               </tr>
             ))}
@@ -106,7 +111,14 @@ export function Grid({ sheet: { columns, lines, inexact }, sort, onSort, chosen,
   );
 }
 
-function Cell({ line, column, isInexact }: { line: Line; column: Column; isInexact: boolean }) {
+interface CellProps {
+  line: Line;
+  column: Column;
+  isInexact: boolean;
+  isSoFar: boolean;
+}
+
+function Cell({ line, column, isInexact, isSoFar }: CellProps) {
   const value = line.row[column.name] ?? null;
   const kind = isNumeric(column) ? "number" : "";
   // Integers are as often years or ids as amounts, and those read badly with commas.
@@ -118,7 +130,7 @@ function Cell({ line, column, isInexact }: { line: Line; column: Column; isInexa
         {plain}
       </td>
     );
-  if (!line.intervals)
+  if (isSoFar || !line.intervals)
     return (
       <td class={`${kind} inexact`}>
         {plain} <span class="margin">so far</span>

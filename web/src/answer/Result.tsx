@@ -16,7 +16,7 @@ export function Result({ watch, answer, columns }: { watch: Watch; answer: Answe
   const [history, isExact] = [watch.history.value, answer.type === "final"];
   const sheet = useMemo(() => {
     const lines = answer.rows.map((row, place) => ({ row, intervals: answer.intervals?.[place] ?? {} }));
-    return { columns, lines: sorted(lines, columns, sort), inexact: estimatedIn(answer) };
+    return { columns, lines: sorted(lines, columns, sort), inexact: estimatedIn(answer), soFar: answer.so_far };
   }, [answer, sort]);
   const { keys, measures } = useMemo(
     () => roles(columns, estimatedIn(history.findLast(({ type }) => type !== "final") ?? answer)),
@@ -29,7 +29,8 @@ export function Result({ watch, answer, columns }: { watch: Watch; answer: Answe
     if (isExact) return <Empty title="No rows">The query ran to its end, and nothing matched.</Empty>;
     return (
       <Empty title="No rows so far">
-        Nothing in the {percent(answer.coverage)} that was read has matched. The rest still might. {basisNote(answer)}
+        Nothing in the {percent(answer.coverage)} that was read has matched. The rest still might.{" "}
+        {[...basisNote(answer), ...undecidedNote(answer)].join(" ")}
       </Empty>
     );
   }
@@ -102,19 +103,27 @@ function basisNote({ basis, coverage, unseen }: Answer) {
   ];
 }
 
+function undecidedNote({ undecided }: Answer) {
+  if (!undecided) return [];
+  const groups = undecided === 1 ? "1 group that is" : `${undecided} groups that are`;
+  return [`${groups} not shown could still be in the exact answer.`];
+}
+
 function notes(answer: Answer) {
-  const { type, rows, row_count, no_interval, skipped_records } = answer;
+  const { type, rows, row_count, no_interval, so_far, skipped_records } = answer;
   const count =
     rows.length < row_count
       ? `The first ${grouped(rows.length)} of ${counted(row_count, "row")}`
       : counted(row_count, "row");
   const skipped = skipped_records ? [`${counted(skipped_records, "bad record")} skipped.`] : [];
   if (type === "final") return [`${count}.`, ...skipped];
-  const reasons = Object.entries(no_interval ?? {}).map(([column, why]) => `± ? in ${column}: ${why}`);
+  const mark = (column: string) => (so_far?.includes(column) ? "Only so far" : "± ?");
+  const reasons = Object.entries(no_interval ?? {}).map(([column, why]) => `${mark(column)} in ${column}: ${why}`);
   const partial = rows.length < row_count ? "; only those are sorted and saved" : "";
   return [
     `${count} so far${partial}. ± is a 95% interval: it misses the exact value about one time in twenty.`,
     ...basisNote(answer),
+    ...undecidedNote(answer),
     ...reasons,
     ...skipped,
   ];

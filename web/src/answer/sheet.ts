@@ -12,6 +12,8 @@ export interface Sheet {
   lines: Line[];
   /** The columns whose values are still to change. It is empty for an exact answer. */
   inexact: Set<string>;
+  /** Those of them that are not estimates, but only values over the input read so far. */
+  soFar?: string[];
 }
 
 export const isInteger = (column: Column) => /^U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?( UNSIGNED)?$/i.test(column.type);
@@ -67,9 +69,10 @@ function compareTexts(a: Value, b: Value) {
 }
 
 /** An estimate says so in the file too: it gains the ends of each interval, and its `coverage` in every row. */
-export function toCsv({ columns, lines, inexact }: Sheet, coverage?: number) {
+export function toCsv({ columns, lines, inexact, soFar }: Sheet, coverage?: number) {
   const fields = columns.flatMap(({ name }): [string, (line: Line) => Value | undefined][] => {
     if (coverage === undefined || !inexact.has(name)) return [[name, ({ row }) => row[name]]];
+    if (soFar?.includes(name)) return [[`${name}_so_far`, ({ row }) => row[name]]];
     return [
       [`${name}_estimate`, ({ row }) => row[name]],
       [`${name}_low`, ({ intervals }) => intervals?.[name]?.[0]],

@@ -14,6 +14,8 @@ export interface Answer {
   rows: Row[];
   intervals?: Intervals[];
   no_interval?: Record<string, string>;
+  so_far?: string[];
+  undecided?: number;
   basis?: "rows" | "blocks";
   unseen?: number;
   skipped_records?: number;

@@ -84,18 +84,23 @@ impl ParsedAnswer {
             return Cell::Estimate(value, Some(margin));
         }
         let shown = if is_integer || is_decimal(column) { figures::grouped(&digits) } else { figures::roughly(value) };
+        if self.event.so_far.contains(&column.name) {
+            return Cell::SoFar(shown);
+        }
         Cell::Estimate(shown, interval.filter(|[low, high]| low == high).map(|_| "0".into()))
     }
 
     /// Notes to print with the rows: what an estimate rests on, why cells have no interval, skipped records, counters
     /// and the output folder.
     pub fn caveats(&self) -> Vec<String> {
-        let mut columns_by_reason: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
+        let mut columns_by_reason: BTreeMap<(&str, &str), Vec<&str>> = BTreeMap::new();
         for (column, reason) in self.event.no_interval.iter().filter(|_| !self.is_exact) {
-            columns_by_reason.entry(reason).or_default().push(column);
+            let mark = if self.event.so_far.contains(column) { "Only so far" } else { "± ?" };
+            columns_by_reason.entry((mark, reason)).or_default().push(column);
         }
-        let reasons =
-            columns_by_reason.iter().map(|(reason, columns)| format!("± ? in {}: {reason}", columns.join(", ")));
+        let reasons = columns_by_reason
+            .iter()
+            .map(|((mark, reason), columns)| format!("{mark} in {}: {reason}", columns.join(", ")));
         let skipped = self.event.skipped_records.filter(|&records| records > 0);
         let skipped = skipped.map(|records| format!("{} skipped", counted(records, "bad record")));
         let counters = self.event.counters.iter().flat_map(|(group, counters)| {
@@ -105,7 +110,8 @@ impl ParsedAnswer {
         });
         let rows = counted(self.event.row_count, "row");
         let written = self.event.output.iter().map(|folder| format!("Wrote {rows} to {folder}"));
-        self.event.basis_note().into_iter().chain(reasons).chain(skipped).chain(counters).chain(written).collect()
+        let unknowns = self.event.basis_note().into_iter().chain(self.event.undecided_note());
+        unknowns.chain(reasons).chain(skipped).chain(counters).chain(written).collect()
     }
 }
 

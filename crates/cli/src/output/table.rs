@@ -13,6 +13,8 @@ pub enum Cell {
     Number(String),
     /// An estimate: a number, and how far off it may be, if that is known.
     Estimate(String, Option<String>),
+    /// A number over the input read so far, which is no estimate of the exact one.
+    SoFar(String),
     /// SQL's NULL.
     Null,
 }
@@ -48,6 +50,7 @@ struct ColumnLayout {
     text: usize,
     value: Digits,
     margin: Option<Digits>,
+    has_so_far: bool,
     least_width: usize,
 }
 
@@ -104,16 +107,22 @@ fn join(cells: impl Iterator<Item = String>) -> String {
 impl ColumnLayout {
     const NULL: &str = "NULL";
     const UNKNOWN_MARGIN: &str = "?";
+    const SO_FAR: &str = "so far";
     const PLUS_OR_MINUS_WIDTH: usize = 3;
 
     fn fitting<'a>(name: &str, cells: impl Iterator<Item = &'a Cell>) -> ColumnLayout {
         let name = name.replace(char::is_control, " ");
-        let mut column = ColumnLayout { name, text: 0, value: Digits::default(), margin: None, least_width: 0 };
+        let mut column =
+            ColumnLayout { name, text: 0, value: Digits::default(), margin: None, has_so_far: false, least_width: 0 };
         for cell in cells {
             match cell {
                 Cell::Text(text) => column.text = column.text.max(measure_text_width(text)),
                 Cell::Null => column.text = column.text.max(Self::NULL.len()),
                 Cell::Number(number) => column.value.widen_for(number),
+                Cell::SoFar(number) => {
+                    column.value.widen_for(number);
+                    column.has_so_far = true;
+                }
                 Cell::Estimate(number, margin) => {
                     column.value.widen_for(number);
                     column.margin.get_or_insert_default().widen_for(margin.as_deref().unwrap_or(Self::UNKNOWN_MARGIN));
@@ -124,7 +133,8 @@ impl ColumnLayout {
     }
 
     fn margin_width(&self) -> usize {
-        self.margin.map_or(0, |margin| Self::PLUS_OR_MINUS_WIDTH + margin.width())
+        let for_so_far = if self.has_so_far { 1 + Self::SO_FAR.len() } else { 0 };
+        self.margin.map_or(0, |margin| Self::PLUS_OR_MINUS_WIDTH + margin.width()).max(for_so_far)
     }
 
     fn width(&self) -> usize {
@@ -142,6 +152,7 @@ impl ColumnLayout {
             Cell::Text(text) => self.pad(text),
             Cell::Null => self.pad(&style(Self::NULL).dim().to_string()),
             Cell::Number(number) => self.pad(&(self.value.align(number) + &" ".repeat(self.margin_width()))),
+            Cell::SoFar(number) => self.pad(&format!("{} {}", self.value.align(number), style(Self::SO_FAR).yellow())),
             Cell::Estimate(number, margin) => {
                 let digits = self.margin.unwrap_or_default().align(margin.as_deref().unwrap_or(Self::UNKNOWN_MARGIN));
                 let margin = Style::new().dim().apply_to(format!("± {digits}"));
@@ -190,6 +201,13 @@ mod tests {
         let plain = |line: String| console::strip_ansi_codes(&line).trim_end().to_string();
         let rows: Vec<_> = table().lines().skip(2).map(plain).collect();
         assert_eq!(rows, ["東京   12.5   ± 1.5", "a\\nb    0.125 ± 0.010", "NULL    3     ± ?"]);
+    }
+
+    #[test]
+    fn a_value_so_far_has_no_margin() {
+        let table = Table::new(["ids"], vec![vec![Cell::SoFar("1,200".into())], vec![Cell::SoFar("7".into())]]);
+        let rows: Vec<_> = table.lines().skip(2).map(|line| console::strip_ansi_codes(&line).into_owned()).collect();
+        assert_eq!(rows, ["1,200 so far", "    7 so far"]);
     }
 
     #[test]

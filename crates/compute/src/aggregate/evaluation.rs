@@ -54,6 +54,9 @@ pub(super) enum Finalizer {
     ApproxDistinct(usize),
     Percentile {
         state: usize,
+        /// The state with the sampled values, and the measure that counts values. Only estimates use these.
+        sampled: usize,
+        count: usize,
         encoding: Encoding,
         percentile: Percentile,
     },
@@ -102,7 +105,7 @@ impl Evaluation {
             Finalizer::ApproxDistinct(state) => Arc::new(Int64Array::from_iter_values(
                 binary_rows(&[&states[*state]]).into_iter().map(sketch::estimate),
             )),
-            Finalizer::Percentile { state, encoding, percentile } => {
+            Finalizer::Percentile { state, encoding, percentile, .. } => {
                 percentile.evaluate(&Lists::new(&states[*state]), encoding, &self.output)?
             }
         };

@@ -136,11 +136,17 @@ impl Layout {
                 mean: call.function == Function::MeanDistinct,
             },
             (Function::ApproxDistinct, [x]) => Finalizer::ApproxDistinct(self.state(State::Sketch(input(x)?))),
-            (Function::Percentile { fraction, interpolate, descending }, [x]) => Finalizer::Percentile {
-                state: self.state(State::Values { input: input(x)?, counted: true }),
-                encoding: input(x)?.encoding,
-                percentile: Percentile::new(fraction, interpolate, descending)?,
-            },
+            (Function::Percentile { fraction, interpolate, descending }, [x]) => {
+                let state = self.state(State::Values { input: input(x)?, counted: true });
+                let count = self.state(State::Count(selection.clone()));
+                Finalizer::Percentile {
+                    state,
+                    sampled: self.state(State::SampledValues { all: state, encoding: input(x)?.encoding }),
+                    count: self.measure(count, Measure::Count),
+                    encoding: input(x)?.encoding,
+                    percentile: Percentile::new(fraction, interpolate, descending)?,
+                }
+            }
             _ => return Err(unsupported(call)),
         })
     }

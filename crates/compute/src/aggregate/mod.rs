@@ -18,6 +18,7 @@ mod arrays;
 mod call;
 mod column;
 mod dictionary;
+mod distribution;
 mod encoding;
 mod error;
 mod evaluation;
@@ -45,6 +46,7 @@ use firstlight_model::BlockId;
 
 use self::alignment::Alignment;
 pub use self::call::{Argument, Call, Function};
+pub use self::distribution::Distributions;
 use self::encoding::Encoding;
 use self::error::failure;
 pub use self::grouper::Grouper;
@@ -55,7 +57,7 @@ pub use self::moments::{
     is_replicate_in, level_number, replicate_number, single_row_number,
 };
 pub use self::percentile::Percentile;
-use self::state::{GroupedRows, State};
+use self::state::{GroupedRows, State, sampled_values};
 use crate::error::Result;
 use crate::page::Page;
 
@@ -73,7 +75,7 @@ impl Aggregation {
     pub fn new(key_types: &[DataType], calls: &[Call]) -> Result<Aggregation> {
         let keys = key_types.iter().map(Encoding::of_key).collect::<Result<_>>()?;
         let layout = Layout::new(calls)?;
-        let observable = layout.formulas.iter().any(Option::is_some);
+        let observable = !layout.measures.is_empty();
         Ok(Aggregation::assemble(keys, layout, observable))
     }
 
@@ -208,6 +210,19 @@ impl Aggregation {
 
     /// Completes a chunk's page, given its hashes and keys and then its states.
     fn first_page(&self, mut columns: Vec<ArrayRef>, rows: &GroupedRows, observe: Option<Observe>) -> Result<Page> {
+        let level = observe.and_then(|observe| match observe {
+            Observe::Level(level) => Some(level_number(level)),
+            Observe::Block(READ_WHOLE) => Some(READ_WHOLE),
+            Observe::Block(number) => moments::replicate_of(number).map(|(level, _)| level),
+        });
+        if let Some(level) = level {
+            let states = &mut columns[1 + self.keys.len()..];
+            for (place, state) in self.layout.states.iter().enumerate() {
+                if let State::SampledValues { all, .. } = state {
+                    states[place] = sampled_values::of_level(&states[*all], level)?;
+                }
+            }
+        }
         if self.observable {
             let totals = || self.layout.totals(&columns[1 + self.keys.len()..]);
             columns.push(match observe {

@@ -79,6 +79,12 @@ impl Percentile {
         }
     }
 
+    /// The share of the values, in ascending order, that lie below the percentile.
+    pub(super) fn share_below(&self) -> f64 {
+        let share = self.fraction as f64 / FRACTION_SCALE as f64;
+        if self.descending { 1.0 - share } else { share }
+    }
+
     fn interpolates(&self, output: &DataType) -> bool {
         self.interpolate && (output.is_numeric() || output.is_temporal() && !matches!(output, DataType::Interval(_)))
     }

@@ -1,6 +1,6 @@
 //! The answer that a program gives at one cut.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use firstlight_model::WindowId;
 use firstlight_model::api::Counters;
@@ -19,6 +19,10 @@ pub struct ProgramAnswer {
     pub intervals: Option<ArrowRows>,
     /// By column, why some or all of its cells have no interval.
     pub no_interval: BTreeMap<String, String>,
+    /// The columns that are not estimates, but only values over the input that has been read.
+    pub so_far: BTreeSet<String>,
+    /// How many groups `HAVING` or `LIMIT` hides by their estimates, although they could be in the exact answer.
+    pub undecided_groups: u64,
     /// An estimate's result before scaling, if the plan asks for receipts.
     pub unscaled_rows: Option<ArrowRows>,
     /// If an estimate rests on a sample of rows, the most that a group which it lacks can hold of the qualifying rows.
@@ -49,6 +53,8 @@ impl ProgramAnswer {
             rows,
             intervals: None,
             no_interval: BTreeMap::new(),
+            so_far: BTreeSet::new(),
+            undecided_groups: 0,
             unscaled_rows: None,
             unseen_share: None,
             precision: Precision::Usable,

@@ -380,3 +380,16 @@ fn expressions_with_steps_and_differences_pass() {
         check(output.name, &query, JOB, &[output], None);
     }
 }
+
+#[test]
+fn a_job_does_not_stop_before_it_has_read_a_key_that_the_index_shows() {
+    let short_lived = |rng: &mut Rng, at: f64| Some(rng.row(if (0.4..0.404).contains(&at) { 3 } else { 2 }));
+    let [mut query] = query(short_lived);
+    query.has_key_bounds = true;
+    let outputs = [plain("mean", MEAN)];
+    for seed in 0..FEW_SEEDS {
+        let mut answers = CUTS.iter().map(|&chunks| query.estimate(Job { seed, ..JOB }, chunks, &outputs, None));
+        let stopped = answers.find(|(_, intervals)| precision(&intervals.grades, false) == Precision::Sufficient);
+        assert!(stopped.is_none_or(|(shown, _)| shown.groups.len() == 3), "seed {seed}");
+    }
+}

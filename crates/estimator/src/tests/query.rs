@@ -25,6 +25,9 @@ pub const SUM: usize = 2;
 pub const MEAN: usize = 3;
 pub const STDDEV: usize = 4;
 pub const MAX: usize = 5;
+/// Only a query [with percentiles](TestQuery::with_percentiles) has these.
+pub const MEDIAN: usize = 6;
+pub const P99: usize = 7;
 /// There are two keys: a row's own, and its day (or zero, if the query is not by day).
 const KEYS: usize = 2;
 
@@ -46,6 +49,8 @@ pub struct TestQuery {
     pub aggregation: Aggregation,
     pub blocks: Vec<Block>,
     pub by_day: bool,
+    /// Whether the index has the bounds of a row's own key.
+    pub has_key_bounds: bool,
     /// For each block, its page when unobserved and when observed.
     pages: Vec<[Page; 2]>,
     /// The least and the greatest amount of each block.
@@ -61,6 +66,16 @@ pub struct Evaluated {
 
 impl TestQuery {
     pub fn new(blocks: Vec<Block>, by_day: bool) -> TestQuery {
+        TestQuery::with_calls(blocks, by_day, &[])
+    }
+
+    pub fn with_percentiles(blocks: Vec<Block>) -> TestQuery {
+        let median = Function::Percentile { fraction: 0.5, interpolate: true, descending: false };
+        let p99 = Function::Percentile { fraction: 0.01, interpolate: false, descending: true };
+        TestQuery::with_calls(blocks, false, &[median, p99])
+    }
+
+    fn with_calls(blocks: Vec<Block>, by_day: bool, more: &[Function]) -> TestQuery {
         let call = |function, argument: Option<usize>| {
             let arguments = argument.map(|index| Argument { index, data_type: DataType::Float64 });
             let output = if argument.is_some() { DataType::Float64 } else { DataType::Int64 };
@@ -68,7 +83,7 @@ impl TestQuery {
         };
         let of_amount = [Function::Sum, Function::Mean, Function::Variance { sample: true, sqrt: true }, Function::Max];
         let mut calls = vec![call(Function::Count, None), call(Function::Mean, Some(1))];
-        calls.extend(of_amount.map(|function| call(function, Some(0))));
+        calls.extend(of_amount.iter().chain(more).map(|&function| call(function, Some(0))));
         let aggregation = Aggregation::new(&[DataType::Int64, DataType::Int64], &calls).unwrap();
 
         let map = |(block, id): (&Block, u32)| {
@@ -79,7 +94,7 @@ impl TestQuery {
             let bounds = blocks.iter().map(|block| block.rows.iter().map(|(_, row)| row.amount).reduce(pick));
             Arc::new(bounds.collect::<Float64Array>()) as ArrayRef
         });
-        TestQuery { aggregation, blocks, by_day, pages, amounts }
+        TestQuery { aggregation, blocks, by_day, has_key_bounds: false, pages, amounts }
     }
 
     pub fn blocks(&self) -> u32 {
@@ -146,6 +161,16 @@ impl TestQuery {
             |end: fn(&Block) -> i64| Arc::new(TimestampSecondArray::from_iter_values(self.blocks.iter().map(end)));
         statistics
             .extend(self.by_day.then(|| day_bounds(times(|block| block.seconds.0), times(|block| block.seconds.1))));
+        let keys = |pick: fn(i64, i64) -> i64| {
+            let bounds = self.blocks.iter().map(|block| block.rows.iter().map(|(_, row)| row.key).reduce(pick));
+            Arc::new(bounds.collect::<Int64Array>())
+        };
+        statistics.extend(self.has_key_bounds.then(|| ExpressionBounds {
+            role: Role::Key(0),
+            min: keys(i64::min),
+            max: keys(i64::max),
+            evaluate: Box::new(|keys| Ok(keys.clone())),
+        }));
         let null_counts = self.blocks.iter().map(|_| 0).collect();
         let amounts = InputColumn { calls: vec![SUM, MEAN, STDDEV], bounds: self.amounts.clone(), null_counts };
         BlockStatistics { expressions: statistics, inputs: vec![amounts] }

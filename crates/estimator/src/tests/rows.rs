@@ -8,7 +8,9 @@ use firstlight_model::{BlockId, Chunk, Cut, Level, SampleLevel, Scan, mix};
 
 use super::gate::{Misses, is_usable, usual};
 use super::log::{Rng, Row, log};
-use super::query::{self, COUNT, Evaluated, JOB, Job, LATE_RATE, MAPS, MEAN, STDDEV, SUM, TestQuery, formula, plain};
+use super::query::{
+    self, COUNT, Evaluated, JOB, Job, LATE_RATE, MAPS, MEAN, MEDIAN, P99, STDDEV, SUM, TestQuery, formula, plain,
+};
 use crate::{BlockStatistics, CutSample, Estimator, Intervals, OutputColumn, Selection};
 use crate::{blocks_take_over, precision, prioritize_scan};
 
@@ -246,4 +248,60 @@ fn part_of_a_level_changes_no_estimate_and_alone_gives_no_interval() {
     assert!(job.answer(3, &outputs).0.1.columns.iter().all(|column| column.low.null_count() == column.low.len()));
     assert_eq!(job.answer(8, &outputs).0.0.values, job.answer(11, &outputs).0.0.values);
     assert_ne!(job.answer(8, &outputs).0.0.values, job.answer(12, &outputs).0.0.values);
+}
+
+/// A smaller table than the others, since every value is kept and sorted.
+fn table_with_percentiles(mut row: impl FnMut(&mut Rng, f64) -> Row) -> TestQuery {
+    TestQuery::with_percentiles(log(&[400; 400], 1, |rng, at| Some(row(rng, at))))
+}
+
+/// Holds percentiles to the gate at every whole level. Returns the median half-width at the last, as a share of the value.
+fn check_percentiles(name: &str, query: &TestQuery, outputs: &[OutputColumn<'_>]) -> f64 {
+    let (exact, mut widths) = (query.exact(outputs), Vec::new());
+    let mut misses: [Misses; SHARES.len()] = Default::default();
+    for seed in 0..SEEDS {
+        let job = SampledJob::new(query, Job { seed, ..JOB });
+        for (level, misses) in misses.iter_mut().enumerate() {
+            // Part of the next level, or a few of the table's own blocks, are in the cut too.
+            let (answer, _) = job.answer((level + 1) * BLOCKS_PER_LEVEL + 2, outputs);
+            misses.0.extend(Misses::of(&exact, &answer).0);
+            let cell = answer.1.columns[0].cells[0].filter(|_| level + 1 == SHARES.len());
+            widths.extend(cell.map(|cell| (cell.high - cell.low) / 2.0 / cell.value));
+        }
+    }
+    let shares = misses.each_ref().map(Misses::covered_and_far_off);
+    let shown = shares.map(|(covered, far_off)| format!("{:5.1} {:3.1}", 100.0 * covered, 100.0 * far_off)).join(" | ");
+    println!("{name:28} {shown}");
+    assert!(!shares.iter().any(|&(covered, far_off)| covered < 0.9 || far_off > 0.01), "{name} fails the gate");
+    assert_eq!(widths.len() as u64, SEEDS, "{name} lacks intervals");
+    widths.sort_unstable_by(f64::total_cmp);
+    widths[widths.len() / 2]
+}
+
+#[test]
+fn percentiles_pass_on_sorted_values_and_heavy_tails() {
+    let outputs = [plain("median", MEDIAN), plain("p99", P99)];
+    let sorted = table_with_percentiles(|rng, at| Row { amount: 1.0 + at, ..rng.row(5) });
+    // For 2,000 values of each group, uniform from 1 to 2, theory gives 1.96 * 0.5 / sqrt(2000) / 1.5 = 1.5%.
+    assert!(check_percentiles("sorted values", &sorted, &outputs) < 0.016);
+    let pareto =
+        table_with_percentiles(|rng, at| Row { key: (at * 5.0) as i64, amount: rng.pareto(0.5), ..rng.row(1) });
+    check_percentiles("Pareto 0.5, sorted by key", &pareto, &outputs);
+    let ratio = formula("ratio", &[MEDIAN, P99], |calls| calls[1] / calls[0]);
+    let sum = formula("sum", &[MEAN, MEDIAN], |calls| calls[0] + calls[1]);
+    check_percentiles("expressions", &sorted, &[ratio, sum]);
+}
+
+#[test]
+fn percentiles_pass_where_they_lie_between_tied_values() {
+    let outputs = [plain("median", MEDIAN), plain("p99", P99)];
+    let dice = table_with_percentiles(|rng, _| Row { amount: (1.0 + 6.0 * rng.unit()).floor(), ..rng.row(20) });
+    check_percentiles("dice", &dice, &outputs);
+    let gap = table_with_percentiles(|rng, _| {
+        let amount = rng.unit();
+        Row { amount: amount + if amount < 0.5 { 1.0 } else { 1000.0 }, ..rng.row(20) }
+    });
+    check_percentiles("a gap at the median", &gap, &outputs);
+    let mostly_one = table_with_percentiles(|rng, _| Row { amount: rng.pareto(3.0).floor(), ..rng.row(5) });
+    assert_eq!(check_percentiles("mostly one", &mostly_one, &outputs), 0.0);
 }

@@ -234,11 +234,12 @@ pub(super) fn check_types(found: impl Iterator<Item = Type>, described_types: &[
 /// The notice that tells a client that its rows are not exact.
 fn about_estimate(answer: &api::Answer<ArrowRows>) -> String {
     let mut notice = format!("this is an estimate, with coverage {:.2}% (job {})", answer.coverage * 100.0, answer.job);
-    if let Some(basis) = answer.basis_note() {
-        notice += &format!("\n{basis}");
+    for note in answer.basis_note().into_iter().chain(answer.undecided_note()) {
+        notice += &format!("\n{note}");
     }
     for (column, why) in &answer.no_interval {
-        notice += &format!("\n{column} has cells with no interval: {why}");
+        let lack = if answer.so_far.contains(column) { "is not an estimate" } else { "has cells with no interval" };
+        notice += &format!("\n{column} {lack}: {why}");
     }
     notice
         + "\nHint: RESET firstlight.until_error gives exact answers; `firstlight watch JOB` shows this one's intervals."

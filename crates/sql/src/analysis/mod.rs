@@ -4,10 +4,14 @@
 //! - [`intervals`]: which columns of an estimate can have confidence intervals.
 //! - [`proportions`]: which of those columns are proportions, whose errors are judged in points.
 //! - [`sample_key`]: what more can be estimated if the table is sampled by a column.
+//! - [`so_far`]: which columns are no estimates, but only values over the rows read so far.
+//! - [`membership`]: how `HAVING` and `LIMIT` choose groups by their estimates.
 //! - [`block_statistics`]: what the table's index tells the estimator about the blocks that are still unread.
 
 pub(crate) mod block_statistics;
 pub(crate) mod intervals;
+pub(crate) mod membership;
 mod proportions;
 pub(crate) mod sample_key;
+pub(crate) mod so_far;
 pub(crate) mod split;

@@ -98,8 +98,13 @@ impl PlanSplit {
 
     /// Whether the map phase neither drops nor aggregates rows, so that every row of the table reaches a reducer.
     pub(crate) fn passes_every_row(&self) -> bool {
+        self.grouping.is_none() && self.maps_every_row()
+    }
+
+    /// Whether each of the table's rows comes out of the map phase's row-wise operators, and only once.
+    pub(crate) fn maps_every_row(&self) -> bool {
         let drops_rows = |operator: &Operator| matches!(operator.plan, LogicalPlan::Filter(_) | LogicalPlan::Join(_));
-        self.grouping.is_none() && !self.path.row_wise().iter().any(drops_rows)
+        !self.path.row_wise().iter().any(drops_rows)
     }
 
     /// Whether the coordinator's first operator has a `LIMIT`, so that only the top k rows matter.

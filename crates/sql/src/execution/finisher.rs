@@ -68,7 +68,12 @@ impl Finisher {
 
     /// The answer when no partition has a group. An aggregate without keys returns one row even then.
     pub(crate) fn of_no_groups(&self, grouping: &Grouping, reducer: &Reducer, exact: bool) -> Result<AnswerRows> {
-        let feed = |sink: Sink<'_>| reducer.pipeline.run(grouping.finalize(&[])?, sink);
+        self.of_groups(grouping.finalize(&[])?, reducer, exact)
+    }
+
+    /// The answer, given the whole output of the first aggregate.
+    pub(crate) fn of_groups(&self, groups: RowBatch, reducer: &Reducer, exact: bool) -> Result<AnswerRows> {
+        let feed = |sink: Sink<'_>| reducer.pipeline.run(groups.clone(), sink);
         let rows = match &reducer.regrouping {
             Some(regrouping) => {
                 let mut pages = Vec::new();

@@ -9,6 +9,7 @@
 //! Invariant: the exact answer, including the order of its rows, does not depend on the number of maps or reducers.
 
 pub(crate) mod finisher;
+mod known_count;
 pub(crate) mod large_result;
 pub(crate) mod mapper;
 pub(crate) mod output;
@@ -19,5 +20,6 @@ pub(crate) mod sample_reader;
 pub(crate) mod scan_filter;
 pub(crate) mod scan_reader;
 pub(crate) mod top_k;
+mod undecided;
 pub(crate) mod units;
 mod whole_keys;

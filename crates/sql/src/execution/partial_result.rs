@@ -7,6 +7,7 @@ use firstlight_estimator::Reason;
 use firstlight_model::Failure;
 use serde::{Deserialize, Serialize};
 
+use super::undecided::Contender;
 use crate::error::Result;
 use crate::operators::RowBatch;
 
@@ -25,6 +26,8 @@ pub(crate) struct PartialResult {
     pub sampled_rows: u64,
     /// Whether `scaled` is estimated from the table's own blocks, although the job began with that sample.
     pub blocks_took_over: bool,
+    /// If estimates decide which groups are shown, those that are or could be.
+    pub contenders: Vec<Contender>,
     /// An error at this cut that may not recur at the final one, such as a division by a count that is still zero.
     pub failure: Option<String>,
 }

@@ -13,12 +13,14 @@ use firstlight_model::api::Column;
 use firstlight_model::{Chunk, Failure, Plan};
 
 use super::finisher::{AnswerRows, Finisher};
+use super::known_count;
 use super::large_result::LargeResult;
 use super::mapper::Mapper;
 use super::output::{Destination, destination, encoded, exact};
 use super::partial_result::{CandidateRows, PartialResult};
 use super::reducer::Reducer;
 use super::sample_reader::{sample_of, weight_in_scan};
+use super::undecided::Undecided;
 use super::whole_keys::WholeKeys;
 use crate::analysis::block_statistics::block_statistics_after;
 use crate::analysis::intervals::IntervalAnalysis;
@@ -108,6 +110,9 @@ pub(crate) struct AnswerBuilder {
     has_sample: bool,
     /// Whether the first aggregate has keys, so that a group could be missing from an estimate.
     has_keys: bool,
+    /// The table's rows, if they are all that the query counts.
+    known_count: Option<u64>,
+    may_stop_early: bool,
     /// Whether early answers also include their unscaled rows, which a client can verify.
     receipt: bool,
 }
@@ -137,6 +142,8 @@ impl AnswerBuilder {
             estimator: None,
             has_sample: plan.scan.has_sample(),
             has_keys: split.grouping.as_ref().is_some_and(|node| !node.group_expr.is_empty()),
+            known_count: known_count::of(split),
+            may_stop_early: plan.options.until_error.is_some(),
             receipt: plan.options.receipt,
             columns,
             destination: destination(plan),
@@ -239,36 +246,63 @@ impl AnswerBuilder {
     /// Assembles an estimate: its rows, their intervals, and the reasons for any that are missing.
     fn early_answer(&self, grouping: &Grouping, partials: &[PartialResult]) -> Result<ProgramAnswer> {
         let plain = || self.merge(grouping, partials, |partial| &partial.plain, false);
+        let unscaled_rows = self.receipt.then(|| encoded(&self.columns, &plain()?.rows)).transpose()?;
+        if let Some(count) = self.known_count.filter(|_| self.estimator.is_some()) {
+            let shown = self.finisher.of_groups(known_count::group(grouping, count), &self.reducer, false)?;
+            return Ok(ProgramAnswer {
+                unseen_share: self.has_sample.then_some(0.0),
+                intervals: Some(known_count::intervals(&self.columns, &self.analysis, &shown.rows)?),
+                unscaled_rows,
+                precision: if self.may_stop_early { Precision::Sufficient } else { Precision::Usable },
+                ..ProgramAnswer::plain(shown.row_count as u64, encoded(&self.columns, &shown.rows)?)
+            });
+        }
         let shown = if self.estimator.is_some() {
             self.merge(grouping, partials, |partial| &partial.scaled, false)?
         } else {
             plain()?
         };
 
-        let mut no_interval = self.analysis.no_interval.clone();
+        let (mut no_interval, mut so_far) = (self.analysis.no_interval.clone(), self.analysis.so_far.clone());
         for (place, name) in self.analysis.estimated().enumerate() {
             // Partitions may give different reasons. Taking the least makes the choice independent of their order.
             if let Some(reason) = partials.iter().filter_map(|partial| *partial.reasons.get(place)?).min() {
                 no_interval.insert(name.to_owned(), reason.to_string());
+                so_far.extend(reason.is_value_so_far().then(|| name.to_owned()));
             } else if partials.iter().all(|partial| partial.groups == 0) {
                 no_interval.insert(name.to_owned(), NOTHING_YET.to_owned());
+                so_far.insert(name.to_owned());
             }
         }
-        let sampled_rows = self.has_sample.then(|| partials.iter().map(|partial| partial.sampled_rows).sum());
+        let sampled_rows = self
+            .has_sample
+            .then(|| partials.iter().map(|partial| partial.sampled_rows).sum::<u64>() / grouping.sets() as u64);
         // Narrow intervals on the groups that are shown say nothing of a group that the sample has not met yet.
         let may_lack_groups = self.has_keys
             && sampled_rows.is_some_and(|rows| rows < MIN_ROWS_FOR_ALL_GROUPS)
             && !partials.iter().any(|partial| partial.blocks_took_over);
         let for_all_groups =
             sampled_rows.filter(|_| may_lack_groups).map_or(1.0, |rows| MIN_ROWS_FOR_ALL_GROUPS as f64 / rows as f64);
+        let undecided = self.reducer.membership.as_ref().map_or_else(Undecided::default, |membership| {
+            let offered: usize = partials.iter().map(|partial| partial.scaled.offered).sum();
+            let contenders = partials.iter().flat_map(|partial| &partial.contenders);
+            Undecided::among(membership, contenders, offered.saturating_sub(shown.row_count))
+        });
+        let at_most = match (may_lack_groups, undecided.forbids_stopping) {
+            (true, _) => Precision::Imprecise,
+            (false, true) => Precision::Usable,
+            (false, false) => Precision::Sufficient,
+        };
         Ok(ProgramAnswer {
             shortfall: self.analysis.shortfall(&shown.rows).max(for_all_groups),
             // Without `GROUP BY` there is no group that could be missing.
             unseen_share: sampled_rows.map(|rows| if self.has_keys { unseen_share(rows) } else { 0.0 }),
             intervals: Some(ArrowRows::intervals(&self.analysis.bounds(&shown.rows), shown.rows.count)?),
             no_interval,
-            unscaled_rows: self.receipt.then(|| encoded(&self.columns, &plain()?.rows)).transpose()?,
-            precision: if may_lack_groups { Precision::Imprecise } else { self.analysis.precision(&shown.rows) },
+            so_far,
+            undecided_groups: undecided.hidden_groups,
+            unscaled_rows,
+            precision: self.analysis.precision(&shown.rows).min(at_most),
             ..ProgramAnswer::plain(shown.row_count as u64, encoded(&self.columns, &shown.rows)?)
         })
     }

@@ -10,11 +10,13 @@ use arrow::datatypes::UInt32Type;
 use arrow::error::ArrowError;
 use firstlight_compute::aggregate::Aggregation;
 use firstlight_compute::{Page, Pages};
-use firstlight_estimator::CutSamples;
+use firstlight_estimator::{CutSamples, is_inner_percentile};
 
 use super::partial_result::{CandidateRows, PartialResult};
 use super::top_k::{TopK, TopKBuffer};
+use super::undecided::{Judge, LargestGroups};
 use crate::analysis::intervals::IntervalAnalysis;
+use crate::analysis::membership::Membership;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::operators::limits::{MAX_BYTES, too_many_rows};
@@ -26,6 +28,9 @@ pub(crate) struct Reducer {
     pub pipeline: Pipeline,
     pub regrouping: Option<Grouping>,
     pub top_k: TopK,
+    /// Present if estimates decide which groups are shown.
+    pub membership: Option<Membership>,
+    reducers: u32,
     /// The most that one partial result may hold. The coordinator holds all of them at once, so each gets twice its
     /// even part of [`MAX_BYTES`], which allows for skew.
     max_bytes: usize,
@@ -37,6 +42,8 @@ impl Reducer {
             pipeline: Pipeline::new(&split.on_reducers)?,
             regrouping: split.regrouping.as_ref().map(|node| Grouping::new(node, false)).transpose()?,
             top_k: TopK::new(split)?,
+            membership: Membership::of(split),
+            reducers,
             max_bytes: (MAX_BYTES / reducers as usize * 2).clamp(MAX_BYTES / 32, MAX_BYTES),
         })
     }
@@ -77,17 +84,26 @@ impl Reducer {
         // Which sample is the better is known only at the end, and the state can be read only once. So each ranks the
         // groups by its own estimates.
         let mut by_primary = self.top_k.start(false);
-        let mut by_challenger = samples.challenger.as_ref().map(|sample| (sample, self.top_k.start(false)));
+        // Blocks give no intervals for percentiles, so a query that has any stays with the rows.
+        let challenger = samples.challenger.as_ref();
+        let challenger = challenger.filter(|_| !aggregation.functions().iter().copied().any(is_inner_percentile));
+        let mut by_challenger = challenger.map(|sample| (sample, self.top_k.start(false)));
+        let mut largest = self.membership.as_ref().map(|it| (it, LargestGroups::new(aggregation, it, self.reducers)));
         let (mut groups, mut sampled_rows, mut best_plain) = (0, 0, self.top_k.start(false));
         for page in state {
             let page = page?;
             groups += page.rows();
             sampled_rows += samples.primary.sampled_rows(aggregation, &page).unwrap_or(0);
             let challenger = by_challenger.as_mut().map(|(sample, best)| (*sample, best));
+            let mut is_filtered_out = vec![false; page.rows()];
             for (sample, best) in [(&samples.primary, &mut by_primary)].into_iter().chain(challenger) {
                 let (keys, values) = sample.evaluate(aggregation, &page)?;
-                self.offer_with_state(RowBatch::new([keys, values].concat(), page.rows()), &page, best)?;
+                let passed = self.offer_with_state(RowBatch::new([keys, values].concat(), page.rows()), &page, best)?;
+                is_filtered_out.iter_mut().zip(passed).for_each(|(is_out, passed)| *is_out |= !passed);
                 self.check_size(best.held_bytes)?;
+            }
+            if let Some((membership, largest)) = &mut largest {
+                largest.offer(&page, |row| is_filtered_out[row] || membership.ranking.is_some())?;
             }
             if receipt {
                 self.pipeline.run(grouping.evaluate(&page)?, &mut |rows| best_plain.offer(rows, Ok))?;
@@ -106,6 +122,13 @@ impl Reducer {
         }
         let plain = CandidateRows::new(best_plain.offered, best_plain.into_rows()?)?;
         let mut partial = PartialResult { groups, plain, sampled_rows, blocks_took_over, ..PartialResult::default() };
+        if let Some((membership, largest)) = largest {
+            let judge = Judge { membership, sample, aggregation, pipeline: &self.pipeline };
+            let shown = survivors.as_ref().map(|survivors| &survivors.state);
+            for page in shown.into_iter().chain([&largest.without(shown)?]) {
+                partial.contenders.extend(judge.contenders(page)?);
+            }
+        }
         if let Some(Survivors { offered, mut rows, state }) = survivors {
             let selection = analysis.selection(groups, offered > rows.count);
             (rows.carried, partial.reasons) = analysis.intervals(sample, aggregation, &state, &selection)?;
@@ -119,8 +142,8 @@ impl Reducer {
     }
 
     /// Offers a page's `groups` to the top-k. Those that it keeps carry their aggregate state, to compute intervals
-    /// from.
-    fn offer_with_state(&self, mut groups: RowBatch, page: &Page, best: &mut TopKBuffer<'_>) -> Result<()> {
+    /// from. Returns whether each group passed the filters on the way.
+    fn offer_with_state(&self, mut groups: RowBatch, page: &Page, best: &mut TopKBuffer<'_>) -> Result<Vec<bool>> {
         // Only a row number goes through the pipeline. The wider state is attached once the row has been kept.
         groups.carried.push(Arc::new(UInt32Array::from_iter_values(0..page.rows() as u32)));
         let attach_state = |rows: RowBatch| {
@@ -128,7 +151,12 @@ impl Reducer {
             let state = page.batch().columns().iter().map(|column| take(column, places, None));
             Ok(RowBatch { carried: state.collect::<Result<_, ArrowError>>()?, ..rows })
         };
-        self.pipeline.run(groups, &mut |rows| best.offer(rows, attach_state))
+        let mut passed = vec![false; page.rows()];
+        self.pipeline.run(groups, &mut |rows| {
+            rows.carried[0].as_primitive::<UInt32Type>().values().iter().for_each(|&row| passed[row as usize] = true);
+            best.offer(rows, attach_state)
+        })?;
+        Ok(passed)
     }
 }
 

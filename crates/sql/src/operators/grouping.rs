@@ -109,6 +109,11 @@ impl Grouping {
         Grouping { aggregation: self.aggregation.with_key_counts(calls), ..self }
     }
 
+    /// How many groups each input row is added to.
+    pub(crate) fn sets(&self) -> usize {
+        if let Mode::Sets { sets, .. } = &self.mode { sets.len() } else { 1 }
+    }
+
     /// Marks which of the `width` input columns are read.
     pub(crate) fn inputs(&self, width: usize) -> Vec<bool> {
         let mut live = vec![false; width];

@@ -6,6 +6,7 @@ mod planning;
 mod proportions;
 mod repeatable;
 mod stages;
+mod unknowns;
 
 use std::fs::File;
 use std::sync::{Arc, LazyLock};

@@ -6,6 +6,7 @@
 mod count;
 mod extreme;
 mod rows;
+pub(super) mod sampled_values;
 pub(super) mod sketch;
 mod sum;
 mod terms;
@@ -33,6 +34,8 @@ pub(super) enum State {
     Extreme { input: ComparedArgument, greatest: bool },
     /// The distinct values in order, each with how often it occurred if `counted`.
     Values { input: ComparedArgument, counted: bool },
+    /// Those of the counted values in state `all` that came from the table's sample, with their levels.
+    SampledValues { all: usize, encoding: Encoding },
     /// A HyperLogLog sketch of the distinct values.
     Sketch(ComparedArgument),
 }
@@ -83,6 +86,7 @@ impl State {
             State::Sum(sum) => sum.stored_type(),
             State::Extreme { input, .. } => input.encoding.stored_type(),
             State::Values { input, counted } => values::stored_type(input.encoding.stored_type(), *counted),
+            State::SampledValues { encoding, .. } => sampled_values::stored_type(encoding.stored_type()),
             State::Sketch(_) => DataType::Binary,
         }
     }
@@ -94,6 +98,7 @@ impl State {
             State::Sum(sum) => sum.accumulate(rows),
             State::Extreme { input, greatest } => extreme::accumulate(input, *greatest, rows),
             State::Values { input, counted } => values::accumulate(input, *counted, rows),
+            State::SampledValues { encoding, .. } => sampled_values::none(encoding.stored_type(), rows.groups),
             State::Sketch(input) => sketch::accumulate(input, rows),
         }
     }
@@ -105,6 +110,7 @@ impl State {
             State::Sum(sum) => sum.merge(columns, alignment),
             State::Extreme { greatest, .. } => extreme::merge(columns, *greatest, alignment),
             State::Values { .. } => values::merge(columns, alignment),
+            State::SampledValues { .. } => sampled_values::merge(columns, alignment),
             State::Sketch(_) => sketch::merge(columns, alignment),
         }
     }

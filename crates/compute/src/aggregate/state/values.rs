@@ -83,7 +83,7 @@ fn merge_words<T: ArrowPrimitiveType<Native: Value>>(lists: &[Lists], alignment:
 }
 
 /// Returns where each group ends, the values, and their counts if the lists have any.
-fn merge_values<'a, V: Value + 'a>(
+pub(super) fn merge_values<'a, V: Value + 'a>(
     lists: &[Lists],
     values: impl Iterator<Item = &'a [V]>,
     alignment: &Alignment,

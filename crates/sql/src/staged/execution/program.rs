@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill, Stage};
 use firstlight_model::api::Column;
 use firstlight_model::{Chunk, Failure, Plan};
@@ -14,10 +13,10 @@ use super::estimating::EstimatingStage;
 use super::mapper::StagedMapper;
 use super::row_finalizer::RowFinalizer;
 use super::stage::SqlStage;
+use crate::analysis::so_far::columns_so_far;
 use crate::error::{Error, Result};
 use crate::language::Query;
-use crate::operators::lineage::Lineage;
-use crate::operators::{Operator, ScanPath};
+use crate::operators::ScanPath;
 use crate::staged::physical_plan::FinalStep;
 use crate::staged::planning::choice::Choices;
 use crate::staged::planning::query::plan_stages;
@@ -61,25 +60,10 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
     Ok(Arc::new(StagedProgram { schema: query.answer_schema(), mapper, stages, finalizer }))
 }
 
-/// Gives the reason for having no interval to each column that looks like an estimate: those computed from the last
-/// aggregate of the sampled table.
+/// Gives the reason for having no interval to each column that could be taken for an estimate.
 fn unscaled(path: &ScanPath, columns: &[Column]) -> BTreeMap<String, String> {
-    let mut reasons = BTreeMap::new();
-    for (place, Operator { plan, .. }) in path.operators.iter().enumerate() {
-        let LogicalPlan::Aggregate(node) = plan else { continue };
-        let (mut lineage, keys) = (Lineage::new(&node.schema), node.schema.fields().len() - node.aggr_expr.len());
-        let above = &path.operators[place + 1..];
-        if above.iter().any(Operator::is_aggregate) {
-            continue;
-        }
-        above.iter().for_each(|operator| lineage.pass(operator));
-        for (column, origin) in columns.iter().zip(&lineage.columns) {
-            if lineage.sources(origin).iter().any(|&source| source >= keys) {
-                reasons.insert(column.name.clone(), SO_FAR.to_owned());
-            }
-        }
-    }
-    reasons
+    let marked = columns.iter().zip(columns_so_far(path, |_, _| false)).filter(|(_, is_so_far)| *is_so_far);
+    marked.map(|(column, _)| (column.name.clone(), SO_FAR.to_owned())).collect()
 }
 
 struct StagedProgram {

@@ -96,6 +96,7 @@ impl RowFinalizer {
         Ok(ProgramAnswer {
             intervals: Some(ArrowRows::intervals(&[], shown.rows.count)?),
             no_interval: self.no_interval.clone(),
+            so_far: self.no_interval.keys().cloned().collect(),
             unscaled_rows: self.receipt.then(|| rows.clone()),
             ..ProgramAnswer::plain(shown.row_count as u64, rows)
         })

@@ -1,0 +1,138 @@
+//! Percentiles from a sample of rows, with Woodruff's intervals.
+//!
+//! The share of a group's sampled values that lie below its true percentile is binomial, whatever the values are. So an
+//! interval for that share, read back through the sampled distribution, is an interval for the percentile. It assumes
+//! nothing about tails, and holds for tied and discrete values.
+
+use std::collections::BTreeMap;
+
+use arrow::array::{ArrayRef, BooleanArray};
+use arrow::compute::kernels::zip::zip;
+use firstlight_compute::aggregate::{Aggregation, Distributions, Function};
+use firstlight_compute::{Page, Result};
+
+use super::cell::{CellEstimate, OutputColumn};
+use super::cut_sample::CutSample;
+use super::floats::{failure, floats};
+use super::linearisation::Groups;
+use super::reason::Reason;
+
+/// The standard errors on each side of a 95% interval.
+pub(super) const NORMAL_LIMIT: f64 = 1.96;
+/// The further standard errors that make it a 99.9% interval.
+const FAR_LIMIT: f64 = 1.35;
+
+/// The sampled values of every percentile call that can be estimated, by the call's position.
+pub(super) type Percentiles<'a> = BTreeMap<usize, Distributions<'a>>;
+
+/// Whether a function is a percentile that a sample can estimate. The 0th and 100th are a minimum and a maximum.
+pub fn is_inner_percentile(function: Function) -> bool {
+    matches!(function, Function::Percentile { fraction, .. } if 0.0 < fraction && fraction < 1.0)
+}
+
+impl CutSample<'_> {
+    /// What the whole levels hold of each percentile call. A sample of blocks has nothing.
+    pub(super) fn percentiles<'a>(&self, aggregation: &'a Aggregation, page: &Page) -> Percentiles<'a> {
+        if self.whole_levels.is_none() {
+            return Percentiles::new();
+        }
+        let scale = self.scan.scale().round() as i64;
+        let weight = |level| match self.is_sampled_unit(level) {
+            true => scale,
+            false => i64::from(self.has_whole_level() && self.read_take_all.binary_search(&level).is_ok()),
+        };
+        let calls = aggregation.functions().iter().enumerate().filter(|(_, function)| is_inner_percentile(**function));
+        let sampled = |call| aggregation.distributions(page, call, weight);
+        calls.filter_map(|(call, _)| Some((call, sampled(call)?))).collect()
+    }
+
+    /// Replaces the percentiles so far, among the calls' `values`, with those of the whole levels. A group with no value
+    /// in those keeps what it has.
+    pub(super) fn estimate_percentiles(
+        &self,
+        aggregation: &Aggregation,
+        page: &Page,
+        values: &mut [ArrayRef],
+    ) -> Result<()> {
+        for (call, sampled) in self.percentiles(aggregation, page) {
+            let is_empty = BooleanArray::from_iter((0..page.rows()).map(|row| Some(sampled.is_empty(row))));
+            values[call] = zip(&is_empty, &values[call], &sampled.percentiles()?).map_err(failure)?;
+        }
+        Ok(())
+    }
+}
+
+/// One percentile call of the rows that are shown.
+pub(super) struct PercentileEstimate<'a> {
+    pub(super) sampled: &'a Distributions<'a>,
+    pub(super) groups: &'a Groups<'a>,
+    /// The aggregation's estimated result, and the call's position among its columns.
+    pub(super) columns: &'a [ArrayRef],
+    pub(super) column: usize,
+}
+
+impl PercentileEstimate<'_> {
+    /// Widens the `cells` of `output` by what this call's error does to it, with `extra` standard errors to spare.
+    ///
+    /// How the error is correlated with those of other calls is not known, so the effects add up in full.
+    pub(super) fn widen(&self, output: &OutputColumn<'_>, extra: f64, cells: &mut [Result<CellEstimate, Reason>]) {
+        let errors = NORMAL_LIMIT + extra;
+        // An expression that fails at a trial value must not fail the query.
+        let at = |errors| {
+            let values = self.limits(errors).and_then(|limits| {
+                let mut columns = self.columns.to_vec();
+                columns[self.column] = limits;
+                floats(&(output.evaluate)(&columns)?)
+            });
+            values.unwrap_or_else(|_| vec![f64::NAN; self.groups.frames.len()])
+        };
+        let ends = [-errors, errors, -errors - FAR_LIMIT, errors + FAR_LIMIT].map(at);
+        for (row, cell) in cells.iter_mut().enumerate() {
+            *cell = cell.and_then(|cell| {
+                if !(0.0 <= self.share_at(row, -errors) && self.share_at(row, errors) < 1.0) {
+                    return Err(Reason::RareGroup);
+                }
+                let (below, above) = reach(ends.each_ref().map(|end| end[row] - cell.value)).ok_or(Reason::Erratic)?;
+                Ok(CellEstimate { low: cell.low - below, high: cell.high + above, ..cell })
+            });
+        }
+    }
+
+    /// Each group's value and variance, as if its errors were normal.
+    pub(super) fn values_and_variances(&self) -> Result<(Vec<f64>, Vec<f64>)> {
+        let [low, high] = [floats(&self.limits(-NORMAL_LIMIT)?)?, floats(&self.limits(NORMAL_LIMIT)?)?];
+        let variances = low.iter().zip(high).map(|(low, high)| ((high - low) / (2.0 * NORMAL_LIMIT)).powi(2));
+        let pairs = floats(&self.columns[self.column])?.into_iter().zip(variances);
+        Ok(pairs.filter(|(value, variance)| value.is_finite() && variance.is_finite()).unzip())
+    }
+
+    /// Each group's sampled value that is so many standard `errors` above its percentile.
+    fn limits(&self, errors: f64) -> Result<ArrayRef> {
+        self.sampled.quantiles(|row| self.share_at(row, errors))
+    }
+
+    /// The share of a group's sampled values below that limit. It is not from 0 to 1 if the group has too few.
+    fn share_at(&self, row: usize, errors: f64) -> f64 {
+        let Some(moments) = self.groups.moments.as_ref().map(|moments| &moments[row]) else { return f64::NAN };
+        let (count, share) = (self.sampled.count, self.sampled.share_below());
+        // Values that were drawn together may all be alike, so they count as one. Those that are not scaled up have no
+        // error, and can only make this one smaller.
+        let size = moments.total(count) / moments.cluster_size(count);
+        let standard_error = (share * (1.0 - share) * self.groups.frames[row].unread() / size).sqrt();
+        // One more value on each side makes up for the binomial's being discrete, and skewed in a tail.
+        share + errors * standard_error + errors.signum() / size
+    }
+}
+
+/// How far below and above its value a cell's interval reaches, given how the cell moves at the call's 95% limits and
+/// then at its 99.9% limits. There is no interval if the expression turns or is undefined between them.
+fn reach(moves @ [down, up, far_down, far_up]: [f64; 4]) -> Option<(f64, f64)> {
+    if !moves.iter().all(|by| by.is_finite()) || down * up > 0.0 {
+        return None;
+    }
+    let (below, above) = (-down.min(up), down.max(up));
+    // Among tied values, an interval such as "5 to 5" that misses at all misses by many times its width. So where the
+    // next value is that far off and still plausible, the interval takes it in.
+    let or_further = |near: f64, far: f64| if far > near + below + above { far } else { near };
+    Some((or_further(below, -far_down.min(far_up)), or_further(above, far_down.max(far_up))))
+}
