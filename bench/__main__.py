@@ -27,6 +27,7 @@ BENCHMARKS = {
     "outage": Benchmark("outage", "the wait for a usable estimate while a node dies or freezes"),
     "leaving": Benchmark("leaving", "the refreshes of a long job while a node drains"),
     "faults": Benchmark("faults", "the longest wait for a refresh around each kind of fault", SERVERS),
+    "calm": Benchmark("scale.calm", "a rush on 8 to 64 nodes that share four cores: its CPU, and its false alarms"),
     "crowd": Benchmark("scale.crowd", "6,000 maps and 200 reducers on 200 local nodes, through a kill", SERVERS),
     "stores": Benchmark("stores", "a slow object store, cold and warm, and a table of 200,000 files", SERVERS),
     "windows": Benchmark("streams.live", "200,000 scans a second through Kafka, and the delay of windows", SERVERS),

@@ -41,6 +41,21 @@ def raise_open_file_limit() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
 
 
+def last_cores(count: int) -> set[int]:
+    return set(sorted(os.sched_getaffinity(0))[-count:])
+
+
+@contextmanager
+def pinned_to(cores: set[int]) -> Iterator[None]:
+    """Processes that are started in the block keep to these cores for good."""
+    before = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, cores)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, before)
+
+
 def is_running(pid: int) -> bool:
     """Whether any thread is alive. A process's first thread may be a zombie while the others still hold its sockets."""
     try:

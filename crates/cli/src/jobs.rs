@@ -4,7 +4,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use chrono::Local;
 use firstlight_model::api::JobSummary;
-use firstlight_model::progress::{NodeProgress, Progress};
+use firstlight_model::progress::{NodeProgress, Progress, VerdictSummary};
 
 use crate::connect::Remote;
 use crate::output::{self, Cell, Screen, Table, counted, percent};
@@ -37,7 +37,7 @@ fn row(job: &JobSummary) -> Vec<Cell> {
 
 /// Prints how far a job has got, and each node's part in it.
 pub async fn progress(job: &str, remote: &Remote) -> Result<()> {
-    let Progress { summary, error, takeovers, stats, maps, reducers, nodes, .. } =
+    let Progress { summary, error, takeovers, stats, maps, reducers, nodes, verdicts, .. } =
         remote.client()?.progress(job).await?;
     let maps_done = maps.iter().filter(|map| map.committed == map.chunks).count();
     // A continuous job's input is unbounded, so it has a count of windows instead of a percentage.
@@ -55,6 +55,9 @@ pub async fn progress(job: &str, remote: &Remote) -> Result<()> {
             counted(stats.chunks_rerun, "chunk")
         ),
     ])?;
+    output::print(verdicts.iter().map(|VerdictSummary { node, reason, message, remedy, seq }| {
+        format!("  At cut {seq}, {node}: {}, because {message} ({reason}).", remedy.replace('_', " "))
+    }))?;
     output::print(error.into_iter().chain([String::new()]))?;
     let size = |bytes: Option<u64>| bytes.map_or("-".into(), |bytes| ByteSize(bytes).to_string());
     let row = |NodeProgress { node, chunks_left, shuffle_bytes, held }: &NodeProgress| {

@@ -27,6 +27,23 @@ pub struct Progress {
     pub reducers: Vec<ReducerProgress>,
     /// The nodes that have worked on it.
     pub nodes: Vec<NodeProgress>,
+    /// The latest times that work was taken from a node, oldest first.
+    pub verdicts: Vec<VerdictSummary>,
+}
+
+/// Why a job took work from a node.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct VerdictSummary {
+    /// The node's name.
+    pub node: String,
+    /// The reason, by its name in logs and metrics, such as `silent`.
+    pub reason: String,
+    /// The reason in words.
+    pub message: String,
+    /// What was done: `reducers_moved`, `maps_moved`, `speculated` or `coordinator_replaced`.
+    pub remedy: String,
+    /// The number of the job's cut at the time.
+    pub seq: u64,
 }
 
 /// How far one map has got.

@@ -36,7 +36,7 @@ fn fuzz_value<T: DeserializeOwned>(start: &[u8]) {
 
 #[test]
 fn what_nodes_send_and_store() {
-    (0..4).for_each(|kind| fuzz_value::<Message>(&[kind]));
+    (0..6).for_each(|kind| fuzz_value::<Message>(&[kind]));
     fuzz_value::<PeerRequest>(&[]);
     fuzz_value::<JobUpdate>(&[]);
     fuzz_value::<JobState>(&[]);

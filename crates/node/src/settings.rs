@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use firstlight_compute::runs::Limits;
+use firstlight_protocol::Timeouts;
 
 /// How to run one node.
 #[derive(Clone, clap::Args)]
@@ -98,6 +99,10 @@ pub struct Settings {
     /// How much of this node's folder may hold copies of what it has read of tables on S3 or HDFS.
     #[arg(long, default_value_t = DEFAULT_CACHE)]
     pub cache: ByteSize,
+
+    /// Multiplies every timeout after which a node is taken to be dead or slow. Give every node the same.
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, value_parser = timeout_scale)]
+    pub timeout_scale: f64,
 }
 
 const ANY_LOOPBACK_PORT: &str = "127.0.0.1:0";
@@ -121,6 +126,11 @@ pub fn digest_of(token: &[u8]) -> blake3::Hash {
 fn retention(text: &str) -> Result<Duration, String> {
     let time = humantime::parse_duration(text).map_err(|error| error.to_string())?;
     if time < Duration::from_secs(1) { Err("give at least 1s".to_owned()) } else { Ok(time) }
+}
+
+/// Below a half, a healthy node's ordinary delays would outlast the timeouts.
+fn timeout_scale(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|scale| (0.5..=100.0).contains(scale)).ok_or("give a number from 0.5 to 100")
 }
 
 impl Settings {
@@ -150,7 +160,12 @@ impl Settings {
             disk: DEFAULT_DISK,
             retention: retention(DEFAULT_RETENTION).expect("the default is valid"),
             cache: DEFAULT_CACHE,
+            timeout_scale: 1.0,
         }
+    }
+
+    pub(crate) fn timeouts(&self) -> Timeouts {
+        Timeouts::scaled(self.timeout_scale)
     }
 
     pub(crate) fn postgres_address(&self) -> SocketAddr {

@@ -12,7 +12,7 @@ use firstlight_model::api::Stats;
 use firstlight_model::{Cut, Label, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
-use crate::{JobSpec, WindowClose, WindowProgress};
+use crate::{JobSpec, VerdictLog, WindowClose, WindowProgress};
 
 /// A reducer that has lasted for this many cuts has shown that its partition is not too large for it.
 const LASTING_CUTS: u64 = 8;
@@ -46,6 +46,8 @@ pub struct JobState {
     pub task_failures: u32,
     /// Coordinators that gave the job up since the last answer.
     pub resigned: Vec<NodeId>,
+    /// Why work has been taken from nodes.
+    pub verdicts: VerdictLog,
     /// Chunks that were mapped and never committed, because their node was lost or another run of them won.
     pub chunks_discarded: u64,
     /// What each node last reported having spent.
@@ -78,6 +80,7 @@ impl JobState {
             is_table_placed: false,
             task_failures: 0,
             resigned: Vec::new(),
+            verdicts: VerdictLog::default(),
             chunks_discarded: 0,
             costs: BTreeMap::new(),
             departed_costs: Costs::default(),
@@ -88,12 +91,6 @@ impl JobState {
     /// The same job in a new epoch. Once that is stored, every write of an earlier coordinator fails.
     pub fn taken_over_by(self, coordinator: NodeId) -> JobState {
         JobState { epoch: self.epoch + 1, coordinator, ..self }
-    }
-
-    /// Whether the job may be taken from a coordinator that does not respond, though it holds a lease. Each side of a
-    /// network partition finds the other unresponsive, so without a limit they would take the job back and forth.
-    pub fn may_be_taken_early(&self) -> bool {
-        self.epoch <= 2
     }
 
     /// Whether `reduce_task` is where its partition is now.

@@ -2,7 +2,8 @@
 //!
 //! Events and the time go in; actions come out. The node carries the actions out with sockets and disks, and the
 //! simulator with seeded faults. A job has one [`Coordinator`], and a [`Worker`] on each node.
-//! Each partition of a stream has a [`Sequencer`].
+//! Each partition of a stream has a [`Sequencer`]. Each node has a [`Detector`], whose verdicts all its jobs share;
+//! [`Succession`] finds a job a new coordinator, and [`Failover`] leads a client's stream to it.
 //!
 //! ```text
 //!                 JobState ── stored first ──► Assignment
@@ -43,24 +44,31 @@
 //! The rest of the coordinator and the worker decides how soon an answer comes, and not what is in it.
 
 mod coordinator;
-mod floor;
+mod follower;
+mod health;
 mod job_state;
 mod message;
 mod sequencer;
 mod spec;
 mod stage_output;
+mod takeover;
 mod window_progress;
 mod worker;
 
-pub use coordinator::{Coordinator, CoordinatorAction, Verdict, lanes_held_by, successor};
-pub use floor::Floor;
+pub use coordinator::{Coordinator, CoordinatorAction, CoordinatorStart, Verdict, lanes_held_by};
+pub use follower::{Failover, Floor, Reconnect};
+pub use health::{
+    CpuShare, Detector, Findings, Health, HealthMessage, Liveness, NodeVerdict, Reason, Remedy, TICK, Timeouts,
+    VerdictLog, Vitals, Watchlist,
+};
 pub use job_state::{
     ChunkTotals, Commit, Costs, Digest, Ending, JobState, MapPurpose, MapTask, MapTaskId, ParcelId, ReduceTask,
 };
-pub use message::{Assignment, MapTaskReport, Offer, RebuildReport, Report, Slice, Task, TaskFailure};
+pub use message::{Assignment, MapTaskReport, Offer, RebuildReport, Report, Slice, Stall, Task, TaskFailure};
 pub use sequencer::{Probe, Sequencer};
 pub use spec::{JobSpec, Time};
 pub use stage_output::{Pull, StageOutputId, StageProgress, StageReport, StageRun, StageSlice};
+pub use takeover::{Succession, TakeoverStep};
 pub use window_progress::{Base, EmittedWindows, EpochStart, Published, WindowClose, WindowProgress};
 pub use worker::{
     BlockedOn, ChunkOutcome, ChunkWork, Delivery, FetchSource, Gathered, MapPriority, Piece, Pulled, StageResult,

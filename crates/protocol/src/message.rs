@@ -1,5 +1,7 @@
 //! The messages between coordinators and workers. Each carries full state, so only the newest one matters.
 
+use std::time::Duration;
+
 use firstlight_model::{Cut, Failure, Label, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -64,7 +66,7 @@ impl Assignment {
     }
 }
 
-/// All that a worker has to tell its coordinator. It is also the worker's heartbeat.
+/// All that a worker has to tell its coordinator. It is sent only when it has changed, or has been asked for.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     /// Rises with each report, so that a late one is ignored.
@@ -78,7 +80,7 @@ pub struct Report {
     /// The worker's stage runs: those for the current cut, and those of constant stages.
     pub stage_runs: Vec<StageReport>,
     /// Reducers that do not take its slices or give their stages' output, or do so far more slowly than the others.
-    pub stuck_on: Vec<ReduceTask>,
+    pub stuck_on: Vec<Stall>,
     /// Reducers to which the last attempt to send a slice failed. One such failure may mean nothing.
     pub unreached: Vec<ReduceTask>,
     /// Tasks that the worker has had to give up, and that are still in its assignment.
@@ -91,8 +93,9 @@ pub struct Report {
     pub lacks_room: bool,
     /// Whether its chunks' output is so large that each extra send loses much of the benefit of combining.
     pub has_large_output: bool,
-    /// The ratio of elapsed time to processor time in the node's recent work. It is high on a starved node.
-    pub slowdown: u32,
+    /// For how long in all the worker has had chunks to map or to send, less the time that they were queued behind the
+    /// node's other work. It stands still on a node that is busy, and runs on one that is slow.
+    pub map_time: Duration,
     /// Whether its blocks are in an object store, so that any other node would first have to fetch them.
     pub reads_remotely: bool,
     /// The size of its reducers' state, which would have to be rebuilt if they moved.
@@ -107,6 +110,31 @@ impl Report {
         self.stage_runs.iter().filter(|StageReport { run, .. }| {
             state.has_reduce_task(run.reduce_task) && run.stage_output.seq.is_none_or(|seq| seq == state.commit.seq)
         })
+    }
+}
+
+/// A reducer for which a worker has waited too long, by the timeouts of a calm cluster. Only the coordinator knows how
+/// busy that reducer's node is, and so whether to blame it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stall {
+    /// The reducer.
+    pub reduce_task: ReduceTask,
+    /// Whether the attempts fail, as opposed to being slow.
+    pub is_failing: bool,
+    /// How many whole timeouts have passed.
+    pub timeouts: u32,
+}
+
+impl Stall {
+    /// The stall, if a whole `timeout` has been `waited`.
+    pub(crate) fn after(
+        waited: Duration,
+        timeout: Duration,
+        reduce_task: ReduceTask,
+        is_failing: bool,
+    ) -> Option<Stall> {
+        let timeouts = waited.div_duration_f64(timeout) as u32;
+        (timeouts > 0).then_some(Stall { reduce_task, is_failing, timeouts })
     }
 }
 

@@ -1,4 +1,4 @@
-//! What the protocol needs to know of a plan, and how long it waits for things.
+//! What the protocol needs to know of a plan.
 
 use std::time::Duration;
 
@@ -16,37 +16,11 @@ const RUN_AHEAD: u32 = 8;
 /// A reading of a clock that never goes back. Only differences between readings on one node are used.
 pub type Time = Duration;
 
-/// A worker reports at least this often.
+/// A worker reports this often, while it has anything new to say.
 pub(crate) const HEARTBEAT: Duration = Duration::from_millis(400);
-
-/// A node that has not been heard, or cannot be reached, for this long is treated as failed.
-pub(crate) const SILENCE: Duration = Duration::from_secs(2);
 
 /// The most map tasks that are asked to send for one refresh, so that its cost does not grow with the cluster.
 pub(crate) const SENDERS_MAX: usize = 48;
-
-/// Nothing counts as slow before this.
-const STRAGGLER_TIMEOUT_MIN: Duration = Duration::from_secs(3);
-
-/// How long to wait for one of several similar operations, when the median one took `usual`.
-///
-/// Slowness is judged only against peers, so an overloaded cluster does not add to its load by moving tasks. Each step
-/// of `backoff_exponent`, such as having been as slow elsewhere, multiplies the timeout by four.
-pub(crate) fn straggler_timeout(usual: Duration, backoff_exponent: u32) -> Duration {
-    STRAGGLER_TIMEOUT_MIN.max(usual * 5) * backoff(backoff_exponent)
-}
-
-/// How long a run of a stage may stall, when half of the runs with as much to read took only `usual`.
-///
-/// This is shorter than [`straggler_timeout`], which must allow for queueing and for partitions of unequal size. A
-/// stage is timed without either, and its job has already paused for twice the length of an answer.
-pub(crate) fn stage_timeout(usual: Duration, backoff_exponent: u32) -> Duration {
-    SILENCE.max(usual * 3) * backoff(backoff_exponent)
-}
-
-fn backoff(backoff_exponent: u32) -> u32 {
-    4u32.pow(backoff_exponent.min(6))
-}
 
 /// The part of a plan that the protocol acts on.
 #[derive(Clone, Debug)]

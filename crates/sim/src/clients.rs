@@ -3,15 +3,14 @@
 //! A client here has no defences of its own: it believes all that it is sent, and may forget what it last saw when it
 //! attaches again. So promise 3 rests on the nodes' [`Floor`]s alone.
 //!
-//! A stream finds, loses and gives up on coordinators with the same steps and timeouts as a real node's follower, since
-//! the waits for a refresh depend on them. It differs only for the worse: a crash is found by its silence, and a
-//! deposed coordinator on the stream's own node is heard too.
+//! A stream's [`Failover`] is the real one. Its surroundings differ only for the worse: a crash is found by its silence,
+//! and a deposed coordinator on the stream's own node is heard too.
 
 use std::rc::Rc;
 use std::time::Duration;
 
 use firstlight_model::NodeId;
-use firstlight_protocol::{Ending, Floor, JobState, Published, Time};
+use firstlight_protocol::{Ending, Failover, Floor, JobState, Published, Time};
 
 use crate::Mark;
 use crate::checks::Answer;
@@ -28,13 +27,6 @@ const CLIENT_TIMEOUT: Duration = millis(1500);
 /// How often a stream looks at its feed.
 const RECONNECT_PAUSE: Duration = millis(100);
 
-/// After this long without an update, a stream reads the job state again.
-const RECHECK_PERIOD: Duration = millis(1500);
-const SUSPECT_RECHECK_PERIOD: Duration = millis(250);
-
-/// A stream ends once it has reached no coordinator for this long, though the job has one.
-const UNREACHED_MAX: Duration = millis(3500);
-
 /// A cancel that has had no effect for this long is refused, and the client asks the next node.
 const CANCEL_WAIT: Duration = millis(10_000);
 
@@ -46,8 +38,7 @@ pub(crate) struct SimClient {
     /// The stream's floor, once its node has read the job state.
     floor: Option<Floor>,
     feed: Option<Feed>,
-    /// Since when the stream has reached no coordinator.
-    lost_at: Option<Time>,
+    failover: Option<Failover>,
     served_at: Time,
     /// The cut of the last answer that it was given, and that answer's weight.
     pub(crate) seen: (u64, u64),
@@ -73,10 +64,10 @@ struct Feed {
     via: NodeId,
     /// When the route to the coordinator last worked.
     connected_at: Time,
-    /// When the last update came, or the job state was read for lack of one.
-    checked_at: Time,
     /// When the coordinator was last asked. Asking may be lost here, so it is repeated.
     asked_at: Time,
+    /// Whether an update has come. Repeated asking repeats the latest, which a real feed gives only once.
+    has_update: bool,
 }
 
 impl SimClient {
@@ -85,7 +76,7 @@ impl SimClient {
             stream,
             floor: None,
             feed: None,
-            lost_at: None,
+            failover: None,
             served_at: now,
             seen,
             windows: 0,
@@ -117,16 +108,28 @@ impl World {
             if via != stream.node {
                 return world.pass_on(via, stream.node, stream, answer);
             }
-            let now = world.now;
+            let now = world.clock(stream.node);
             world.catch_up(stream, &answer.published);
-            let Some(SimClient { floor: Some(floor), feed, seen, .. }) = world.client_of(stream) else { return };
-            if floor.admit(answer.commit.seq) {
-                feed.iter_mut().for_each(|feed| feed.checked_at = now);
+            let Some(SimClient { floor: Some(floor), feed, failover, seen, .. }) = world.client_of(stream) else {
+                return;
+            };
+            let is_first = feed.as_mut().is_some_and(|feed| !std::mem::replace(&mut feed.has_update, true));
+            let is_admitted = floor.admit(answer.commit.seq);
+            if let Some(failover) = failover.as_mut().filter(|_| is_first || is_admitted) {
+                failover.on_update(now);
+            }
+            if is_admitted {
                 world.give_answer(stream.client, Some(&answer));
             } else if answer.commit.seq < seen.0 {
                 world.mark(Mark::StaleAnswerRefused);
             }
         });
+    }
+
+    /// The coordinators that the streams on a node follow.
+    pub(crate) fn followed_from(&self, id: NodeId) -> impl Iterator<Item = NodeId> {
+        let served = self.clients.iter().filter(move |client| client.stream.node == id && !client.has_ending);
+        served.filter_map(|client| Some(client.failover?.coordinator()))
     }
 
     fn catch_up(&mut self, stream: EventStream, published: &Published) {
@@ -231,7 +234,9 @@ impl World {
 
     fn open_feed(&mut self, stream: EventStream, epoch: u32, owner: NodeId, via: NodeId) {
         let now = self.now;
-        let feed = Feed { epoch, owner, via, connected_at: now, checked_at: now, asked_at: now };
+        let feed = Feed { epoch, owner, via, connected_at: now, asked_at: now, has_update: false };
+        let failover = Failover::new(self.clock(stream.node), epoch, owner);
+        self.clients[stream.client].failover.get_or_insert(failover);
         self.clients[stream.client].feed = Some(feed);
         self.follow(stream, feed);
     }
@@ -248,40 +253,38 @@ impl World {
         let is_connected = self.is_linked(stream.node, feed.via) && self.is_linked(feed.via, feed.owner);
         let is_refused = is_connected && self.process(feed.owner).coordinator_driver.is_none();
         if is_refused || now - feed.connected_at >= CALL_SILENCE {
-            return self.on_feed_lost(stream, feed.epoch);
+            return self.on_feed_lost(stream);
         }
         if is_connected {
             feed.connected_at = now;
-            self.clients[stream.client].lost_at = None;
         }
         if now - feed.asked_at >= LOOK {
             feed.asked_at = now;
             self.follow(stream, feed);
         }
-        let recheck_period =
-            if self.suspects(stream.node, feed.owner) { SUSPECT_RECHECK_PERIOD } else { RECHECK_PERIOD };
-        if now - feed.checked_at >= recheck_period {
-            feed.checked_at = now;
+        let (clock, health) = (self.clock(stream.node), self.health(stream.node));
+        if self.clients[stream.client].failover.as_mut().is_some_and(|failover| failover.take_recheck(clock, &health)) {
             self.read_job_state(stream, move |world, job_state, _| {
-                let is_deposed = |open: &mut Feed| open.epoch == feed.epoch && open.epoch != job_state.epoch;
-                if world.clients[stream.client].feed.take_if(is_deposed).is_some() {
-                    world.on_feed_lost(stream, feed.epoch);
+                let SimClient { feed: open, failover, .. } = &mut world.clients[stream.client];
+                let is_superseded = failover.is_some_and(|failover| failover.is_superseded(job_state));
+                if open.take_if(|open| open.epoch == feed.epoch && is_superseded).is_some() {
+                    world.on_feed_lost(stream);
                 }
             });
         }
         self.clients[stream.client].feed = Some(feed);
     }
 
-    fn on_feed_lost(&mut self, stream: EventStream, epoch: u32) {
-        let lost_at = *self.clients[stream.client].lost_at.get_or_insert(self.now);
+    fn on_feed_lost(&mut self, stream: EventStream) {
         self.read_job_state(stream, move |world, job_state, holds_lease| {
-            let (owner, has_failed) = (job_state.coordinator, job_state.epoch == epoch);
-            if has_failed && holds_lease && world.now - lost_at > UNREACHED_MAX {
+            let (me, now, health) = (stream.node, world.clock(stream.node), world.health(stream.node));
+            let members = world.process(me).members.clone();
+            let Some(failover) = &mut world.clients[stream.client].failover else { return };
+            let reconnect = failover.on_feed_lost(now, job_state, me, &members, &health);
+            if reconnect.ends_if_leased && holds_lease {
                 return world.end_stream(stream);
             }
-            let members = world.process(stream.node).members.clone();
-            let via = if has_failed { world.pick_other(&members, &[owner, stream.node]) } else { None };
-            world.open_feed(stream, job_state.epoch, owner, via.unwrap_or(stream.node));
+            world.open_feed(stream, job_state.epoch, job_state.coordinator, reconnect.relay.unwrap_or(me));
         });
     }
 

@@ -1,13 +1,13 @@
-//! Drives the job's [`Coordinator`] as a node does, and finds the job a new one when it has none.
+//! Drives the job's [`Coordinator`] as a node does.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use firstlight_model::{Failure, JobId, NodeId, TargetFrontier};
+use firstlight_model::{Failure, NodeId, TargetFrontier};
 use firstlight_protocol::{
-    Commit, Coordinator, CoordinatorAction, JobState, Published, Report, Time, Verdict, successor,
+    Commit, Coordinator, CoordinatorAction, CoordinatorStart, JobState, Published, Reason, Report, Time, Verdict,
 };
 
 use crate::checks::{Answer, POISONED};
@@ -40,13 +40,17 @@ impl CoordinatorDriver {
     pub(crate) fn epoch(&self) -> u32 {
         self.coordinator.job_state().epoch
     }
+
+    pub(crate) fn watched(&self) -> impl Iterator<Item = NodeId> {
+        self.coordinator.watched()
+    }
 }
 
 impl World {
     pub(crate) fn submit(&mut self) {
         let id = self.nodes[0].id;
         self.store.hint = Some(id);
-        self.coordinate(id, 0, None);
+        self.coordinate(id, 0, None, None);
     }
 
     /// Gives the node's coordinator an event. Says whether it has one.
@@ -66,12 +70,8 @@ impl World {
 
     pub(crate) fn on_members(&mut self, id: NodeId, members: Rc<[NodeId]>) {
         let known = std::mem::replace(&mut self.process(id).members, members.clone());
-        if self.scenario.refuses || !Rc::ptr_eq(&known, &members) && known != members {
-            let (gone, living): (Vec<_>, Vec<_>) = members.iter().partition(|&&node| self.is_refused(id, node));
-            self.tell_coordinator(id, |coordinator, now| {
-                coordinator.on_members(now, &living);
-                gone.into_iter().for_each(|node| coordinator.on_absent(node));
-            });
+        if !Rc::ptr_eq(&known, &members) && known != members {
+            self.tell_coordinator(id, |coordinator, _| coordinator.on_members(&members));
         }
         let leaving = self.leaving.clone();
         if !leaving.is_empty() {
@@ -79,77 +79,18 @@ impl World {
         }
     }
 
-    /// Takes the job over if this node is responsible for it: the node that the hint names, or else its successor.
-    pub(crate) fn take_over_if_orphaned(&mut self, id: NodeId, named: NodeId) {
-        let members = self.process(id).members.clone();
-        let responds = |&node: &NodeId| !self.is_refused(id, node) && !self.suspects(id, node);
-        let responsible = match members.binary_search(&named).is_ok() && responds(&named) {
-            true => Some(named),
-            false => {
-                successor(JobId(self.scenario.seed), &members.iter().copied().filter(responds).collect::<Vec<_>>())
-            }
-        };
-        if responsible != Some(id) {
-            return;
-        }
-        if self.process(id).coordinator_driver.is_some() {
-            return self.replace_hint(id, named, Some(id));
-        }
-        self.ask_store(
-            id,
-            |world| world.store.read(),
-            move |world, stored| {
-                let Some((version, job_state)) = stored else { return };
-                if job_state.as_ref().is_some_and(|job_state| job_state.ending.is_some()) {
-                    return world.replace_hint(id, named, None);
-                }
-                let owner = job_state.as_ref().map_or(named, |job_state| job_state.coordinator);
-                let is_early =
-                    job_state.as_ref().is_some_and(|it| it.may_be_taken_early()) && world.is_absent(id, owner);
-                let holds_lease = move |world: &World| world.store.holds_lease(world.now, owner);
-                if is_early && holds_lease(world) {
-                    world.mark(Mark::EarlyTakeover);
-                }
-                let is_taken = move |world: &mut World| owner != id && !is_early && holds_lease(world);
-                world.ask_store(id, is_taken, move |world, is_taken| match is_taken {
-                    Some(true) => world.replace_hint(id, named, Some(owner)),
-                    Some(false) if world.process(id).coordinator_driver.is_none() => {
-                        world.coordinate(id, version, job_state)
-                    }
-                    _ => {}
-                });
-            },
-        );
-    }
-
-    /// Whether `coordinator` refuses connections, or seems silent both to `id` and to a witness, while `id` reaches
-    /// most other nodes. A real node asks only a few witnesses.
-    fn is_absent(&mut self, id: NodeId, coordinator: NodeId) -> bool {
-        let members = self.process(id).members.clone();
-        let asked = members.iter().filter(|&&node| node != id && node != coordinator && !self.is_refused(id, node));
-        let mut replying = asked.clone().filter(|&&node| self.is_linked(id, node));
-        self.is_refused(id, coordinator)
-            || self.suspects(id, coordinator)
-                && 2 * replying.clone().count() > asked.count()
-                && replying.any(|&witness| self.suspects(witness, coordinator))
-    }
-
-    fn replace_hint(&mut self, id: NodeId, previous: NodeId, hint: Option<NodeId>) {
-        let replace = move |world: &mut World| {
-            if world.store.hint == Some(previous) {
-                world.store.hint = hint;
-            }
-        };
-        if hint != Some(previous) {
-            self.ask_store(id, replace, |_, _| ());
-        }
-    }
-
-    fn coordinate(&mut self, id: NodeId, version: Version, stored: Option<Rc<JobState>>) {
+    pub(crate) fn coordinate(
+        &mut self,
+        id: NodeId,
+        version: Version,
+        stored: Option<Rc<JobState>>,
+        takeover_reason: Option<Reason>,
+    ) {
         trace!(self, "{id} takes the job on");
-        let (now, spec) = (self.clock(id), self.spec.clone());
-        let mut coordinator =
-            Coordinator::new(now, id, spec, stored.map(Rc::unwrap_or_clone), &self.process(id).members);
+        let (now, spec, health) = (self.clock(id), self.spec.clone(), self.health(id));
+        let (stored, members) = (stored.map(Rc::unwrap_or_clone), &self.process(id).members);
+        let start = CoordinatorStart { me: id, members, health, stored, takeover_reason };
+        let mut coordinator = Coordinator::new(now, spec, start);
         coordinator.on_leaving(&self.leaving);
         self.process(id).coordinator_driver = Some(CoordinatorDriver {
             coordinator,
@@ -186,9 +127,10 @@ impl World {
     }
 
     fn poll_coordinator(&mut self, id: NodeId) {
-        let (now, began) = (self.clock(id), Instant::now());
+        let (now, health, began) = (self.clock(id), self.health(id), Instant::now());
         let CoordinatorDriver { coordinator, poll_at, .. } = self.coordinator_driver(id);
         *poll_at = Time::MAX;
+        coordinator.on_health(health);
         let (actions, sleep) = (coordinator.poll(now), coordinator.next_wake(now) - now);
         self.outcome.polls.add(began.elapsed());
         self.poll_after(id, self.true_span(id, sleep));
@@ -206,7 +148,10 @@ impl World {
                 self.store_job_state(id, Rc::from(job_state));
             }
             CoordinatorAction::Assign { to, assignment, with_plan } => {
-                self.send(id, to, move |world| world.on_assignment(to, assignment, with_plan));
+                self.send(id, to, move |world| {
+                    world.on_heard(to, id, None);
+                    world.on_assignment(to, assignment, with_plan);
+                });
             }
             CoordinatorAction::Collect { to, map_task } => {
                 self.send(id, to, move |world| _ = world.tell_worker(to, |worker, _| worker.on_collect(map_task)));
@@ -221,6 +166,7 @@ impl World {
             }
             CoordinatorAction::FindFrontier { from, .. } => self.find_frontier(id, from),
             CoordinatorAction::Show => self.show(id),
+            CoordinatorAction::Record(verdict) => trace!(self, "{id} records {verdict:?}"),
             CoordinatorAction::Recovering(false) => {}
             CoordinatorAction::Recovering(true) => {
                 self.mark(Mark::Recovering);
@@ -230,7 +176,7 @@ impl World {
                 let successor = self.coordinator_driver(id).coordinator.job_state().coordinator;
                 self.process(id).coordinator_driver = None;
                 if successor != id {
-                    self.send(id, successor, move |world| world.take_over_if_orphaned(successor, successor));
+                    self.send(id, successor, move |world| world.check_job(successor, successor));
                 }
             }
         }

@@ -69,6 +69,8 @@ pub enum Harm {
     Slow,
     /// Only their reducers' work does.
     SlowReducing,
+    /// A hundred jobs share their threads, so that this one's work is as slow. That is no fault of theirs.
+    Busy,
     /// The victims have no room for more output.
     NoRoom,
     /// The victims reach neither the store nor the other nodes.
@@ -164,6 +166,7 @@ impl World {
                 [&mut active_faults.slow_mapping, &mut active_faults.slow_reducing].into_iter().for_each(prolong)
             }
             Harm::SlowReducing => prolong(&mut active_faults.slow_reducing),
+            Harm::Busy => prolong(&mut active_faults.busy),
             Harm::NoRoom => prolong(&mut active_faults.no_room),
             Harm::Isolate | Harm::CutFromStore => prolong(&mut active_faults.no_store),
             Harm::CutFromNodes | Harm::Mute | Harm::Deafen | Harm::CutFrom(_) => {}

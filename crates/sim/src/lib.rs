@@ -1,8 +1,9 @@
 //! The protocol under seeded faults: one job on a simulated cluster, in virtual time.
 //!
-//! The coordinator, the workers and the readers' floors are the real ones. Everything around them is a model of what a
-//! node does with their actions. A [`Scenario`] decides every event of a run, and a seed decides a scenario, so a
-//! failure replays exactly:
+//! The coordinator, the workers, the failure detectors, takeover and clients' failover are the real ones. Everything
+//! around them is a model of what a node does with their actions.
+//!
+//! A [`Scenario`] decides every event of a run, and a seed decides a scenario, so a failure replays exactly:
 //!
 //! ```text
 //! cargo run --release -p firstlight-sim -- 0..1000000   # a range of seeds
@@ -14,7 +15,7 @@
 //! | `world`, `node` | time, and processes that crash, freeze and keep their own clocks |
 //! | `network`, `store` | the exchange; the metadata store and the shared store |
 //! | `data` | run sets of state, as the chunks that are truly in them, whatever their labels say |
-//! | `worker_driver`, `coordinator_driver`, `clients` | the node's drivers, and the people who watch |
+//! | `worker_driver`, `coordinator_driver`, `health`, `clients` | the node's drivers, and the people who watch |
 //! | `stages` | jobs of several stages, which seeds from [`FIRST_STAGED_SEED`] on draw |
 //! | `windows` | continuous jobs and their streams, which seeds from [`FIRST_CONTINUOUS_SEED`] on draw |
 //! | `scenario`, `faults` | what goes wrong, and when; seeds from [`FIRST_SAMPLED_SEED`] on also draw a kept sample |
@@ -25,6 +26,7 @@ mod clients;
 mod coordinator_driver;
 mod data;
 mod faults;
+mod health;
 mod marks;
 mod network;
 mod node;

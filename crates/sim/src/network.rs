@@ -63,6 +63,7 @@ impl World {
         if self.is_alive(server) && self.send(caller, server, move |world| serve(world, served)) {
             self.watch(call);
         } else {
+            self.dial(caller, server);
             self.break_off(call);
         }
     }
@@ -75,6 +76,7 @@ impl World {
     }
 
     fn transmit(&mut self, from: NodeId, to: NodeId, receive: impl FnOnce(&mut World) + 'static) -> bool {
+        self.dial(from, to);
         if !self.is_heard(from, to) || self.hazard(self.scenario.hazards.loss_percent) {
             return false;
         }
@@ -84,6 +86,13 @@ impl World {
         }
         self.on(to, delay, receive);
         true
+    }
+
+    /// Tells the sender's detector if nothing listens at `to`.
+    fn dial(&mut self, from: NodeId, to: NodeId) {
+        if self.is_refused(from, to) && self.is_alive(from) {
+            self.process(from).detector.on_refused(to);
+        }
     }
 
     /// Whether a connection between the two carries its heartbeats.

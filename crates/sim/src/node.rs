@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use firstlight_model::NodeId;
-use firstlight_protocol::Time;
+use firstlight_protocol::{Detector, TICK, Time, Timeouts};
 
 use crate::Scenario;
 use crate::coordinator_driver::CoordinatorDriver;
@@ -19,9 +19,7 @@ use crate::world::{Callback, World, trace};
 /// How often a node renews its lease, and catches up with the store.
 const HEARTBEAT: Duration = millis(400);
 
-/// After this many beats a node has noticed that its coordinator is silent, or that it is slow itself. A real one does
-/// so in 1.25 to 1.75 s, and in about 2 s.
-const BEATS_TO_SUSPECT: u32 = 5;
+/// After this many beats a node has noticed that it is slow. A real one does so in about 2 s.
 const BEATS_TO_FEEL_SLOW: u32 = 6;
 
 /// How many times longer work takes on a node that has been slowed.
@@ -40,12 +38,12 @@ pub(crate) struct SimNode {
     work_percent: u32,
 }
 
-#[derive(Default)]
 pub(crate) struct Process {
     /// The nodes that held leases when it last heard.
     pub(crate) members: Rc<[NodeId]>,
-    /// For how many beats the job's coordinator, or its last, has been silent, and who that is.
-    unheard: Option<(NodeId, u32)>,
+    /// The job's hint when it last heard.
+    pub(crate) hint: Option<NodeId>,
+    pub(crate) detector: Detector,
     /// For how many heartbeats the node has been slow.
     slow_beats: u32,
     pub(crate) coordinator_driver: Option<CoordinatorDriver>,
@@ -60,6 +58,7 @@ pub(crate) struct ActiveFaults {
     pub(crate) frozen: Time,
     pub(crate) slow_mapping: Time,
     pub(crate) slow_reducing: Time,
+    pub(crate) busy: Time,
     pub(crate) no_room: Time,
     pub(crate) no_store: Time,
     /// By seat, until when this machine's messages do not reach that seat.
@@ -114,6 +113,7 @@ impl World {
     /// How long the node takes over work that usually takes `usual`, if it is slow at that until `slow_until`.
     pub(crate) fn time_for(&mut self, id: NodeId, usual: Duration, slow_until: Time) -> Duration {
         let healthy = self.rng.about(usual) * self.node(id).work_percent / 100;
+        let slow_until = slow_until.max(self.node(id).active_faults.busy);
         (healthy * SLOWDOWN).min(slow_until.saturating_sub(self.now) + healthy)
     }
 
@@ -122,27 +122,15 @@ impl World {
         self.node(id).work_percent * if is_felt { SLOWDOWN } else { 1 } / 100
     }
 
+    /// How many jobs share the node's threads, this one included.
+    pub(crate) fn competing_jobs(&self, id: NodeId) -> u32 {
+        if self.now < self.node(id).active_faults.busy { SLOWDOWN } else { 1 }
+    }
+
     /// Whether `id` would be told, if it dialled `peer`, that nothing listens there.
     pub(crate) fn is_refused(&self, id: NodeId, peer: NodeId) -> bool {
         let is_down = self.node(peer).process.is_none();
         self.scenario.refuses && is_down && self.is_heard(id, peer) && self.is_heard(peer, id)
-    }
-
-    /// Whether `id` has found its coordinator, `peer`, to be silent.
-    pub(crate) fn suspects(&self, id: NodeId, peer: NodeId) -> bool {
-        let unheard = self.node(id).process.as_ref().and_then(|process| process.unheard);
-        unheard.is_some_and(|(node, beats)| node == peer && beats >= BEATS_TO_SUSPECT)
-    }
-
-    fn keep_watch(&mut self, id: NodeId) {
-        let coordinator = self.process(id).worker_driver.as_ref().map(WorkerDriver::coordinator);
-        let former = self.process(id).unheard.map(|(node, _)| node);
-        let silent = coordinator.into_iter().chain(former).find(|&node| !self.is_linked(id, node));
-        let is_slow = self.now < self.node(id).active_faults.slow_reducing;
-        let process = self.process(id);
-        let beats = process.unheard.filter(|&(node, _)| Some(node) == silent).map_or(0, |(_, beats)| beats);
-        process.unheard = silent.map(|node| (node, beats + 1));
-        process.slow_beats = if is_slow { process.slow_beats + 1 } else { 0 };
     }
 
     pub(crate) fn start_cluster(&mut self) {
@@ -158,10 +146,20 @@ impl World {
         let node = &mut self.nodes[seat as usize];
         node.id.incarnation += 1;
         let id = node.id;
-        node.process = Some(Process { members: [id].into(), ..Process::default() });
+        let detector = Detector::new(self.clock(id), id, Timeouts::default());
+        self.node_mut(id).process = Some(Process {
+            members: [id].into(),
+            hint: None,
+            detector,
+            slow_beats: 0,
+            coordinator_driver: None,
+            worker_driver: None,
+            tombstone_until: Time::ZERO,
+        });
         trace!(self, "{id} starts");
         let phase = self.rng.up_to(HEARTBEAT);
         self.on(id, phase, move |world| world.beat(id));
+        self.on(id, phase.mul_f64(TICK.div_duration_f64(HEARTBEAT)), move |world| world.tick_detector(id));
         id
     }
 
@@ -183,7 +181,9 @@ impl World {
 
     fn beat(&mut self, id: NodeId) {
         self.on(id, HEARTBEAT, move |world| world.beat(id));
-        self.keep_watch(id);
+        let is_slow = self.now < self.node(id).active_faults.slow_reducing;
+        let process = self.process(id);
+        process.slow_beats = if is_slow { process.slow_beats + 1 } else { 0 };
         let renew = move |world: &mut World| {
             world.store.renew_lease(world.now, id);
             (world.store.members(world.now), world.store.hint)
@@ -191,8 +191,9 @@ impl World {
         self.ask_store(id, renew, move |world, view| {
             let Some((members, hint)) = view else { return };
             world.on_members(id, members);
+            world.process(id).hint = hint;
             match hint {
-                Some(named) => world.take_over_if_orphaned(id, named),
+                Some(_) => world.take_over_if_orphaned(id),
                 None => world.end_work(id),
             }
         });

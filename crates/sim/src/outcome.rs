@@ -91,6 +91,11 @@ pub struct CallTimes {
 }
 
 impl CallTimes {
+    /// How many calls there were.
+    pub fn calls(&self) -> u32 {
+        self.calls
+    }
+
     pub(crate) fn add(&mut self, took: Duration) {
         *self = CallTimes { calls: self.calls + 1, total: self.total + took, longest: self.longest.max(took) };
     }

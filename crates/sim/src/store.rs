@@ -7,14 +7,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use firstlight_model::{ChunkId, Label, NodeId};
-use firstlight_protocol::{Digest, EpochStart, JobState, ReduceTask, Time};
+use firstlight_protocol::{Digest, EpochStart, JobState, ReduceTask, Time, Timeouts};
 
 use crate::checks::Answer;
 use crate::rng::millis;
 use crate::windows::Saved;
 use crate::world::World;
-
-const LEASE: Duration = millis(3000);
 
 /// How long a node waits for the store before it gives a request up.
 const REQUEST_TIMEOUT: Duration = millis(1000);
@@ -71,7 +69,7 @@ impl Store {
     pub(crate) fn renew_lease(&mut self, now: Time, node: NodeId) {
         let was_member = self.holds_lease(now, node);
         let lease = self.leases.entry(node.seat).or_insert((node, now));
-        *lease = (*lease).max((node, now + LEASE));
+        *lease = (*lease).max((node, now + Timeouts::default().lease));
         if !was_member {
             self.members.1 = Time::ZERO;
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use firstlight_model::{ChunkId, Failure, Label, NodeId, Partition};
 use firstlight_protocol::{
     Assignment, ChunkOutcome, ChunkTotals, ChunkWork, Commit, Delivery, Digest, FetchSource, MapPriority, Piece,
-    ReduceTask, Slice, Time, Worker, WorkerAction,
+    ReduceTask, Slice, TICK, Time, Worker, WorkerAction,
 };
 
 use crate::checks::POISONED;
@@ -17,8 +17,6 @@ use crate::rng::millis;
 use crate::store::Checkpoint;
 use crate::world::{Callback, World, trace};
 use crate::{Mark, Poison};
-
-const TICK: Duration = millis(100);
 
 /// How long a slice may wait for the assignment that makes a node its reducer, and how often it looks.
 const ASSIGNMENT_WAIT: Duration = millis(1000);
@@ -41,12 +39,6 @@ pub(crate) struct WorkerDriver {
     tasks_begun: u64,
     /// The slices that each reducer was given and has not folded, to see which it drops.
     unfolded: BTreeMap<ReduceTask, Vec<Weak<RunSet>>>,
-}
-
-impl WorkerDriver {
-    pub(crate) fn coordinator(&self) -> NodeId {
-        self.worker.assignment().coordinator
-    }
 }
 
 /// Saved state on its way to a reducer.
@@ -94,8 +86,12 @@ impl World {
     }
 
     fn tick(&mut self, id: NodeId) {
-        let slowdown = self.slowdown(id);
-        if self.tell_worker(id, |worker, _| worker.on_slowdown(slowdown)).is_some() {
+        // A job among a hundred has a thread at one tick in a hundred.
+        let (health, threads, jobs) = (self.health(id), self.scenario.threads, self.competing_jobs(id));
+        let is_queued = jobs > 1 && self.rng.within(1..=jobs) > 1;
+        let own_threads = self.process(id).worker_driver.as_ref().map_or(0, |driver| driver.busy_threads);
+        let busy_threads = own_threads + if is_queued { threads } else { 0 };
+        if self.tell_worker(id, |worker, now| worker.on_tick(now, health, busy_threads, threads)).is_some() {
             self.on(id, TICK, move |world| world.tick(id));
         }
     }
@@ -177,7 +173,11 @@ impl World {
         match action {
             WorkerAction::Report { to, report } => {
                 trace!(self, "    {id} to {to}: {report:?}");
-                self.send(id, to, move |world| world.on_report(to, id, report));
+                let vitals = self.health(id).own_vitals();
+                self.send(id, to, move |world| {
+                    world.on_heard(to, id, Some(vitals));
+                    world.on_report(to, id, report);
+                });
             }
             WorkerAction::Retain(parcel) => {
                 if self.rng.percent(self.scenario.eviction_percent) {

@@ -7,7 +7,7 @@
 use std::convert::Infallible;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
@@ -19,24 +19,42 @@ use crate::link::{Incoming, Link};
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(250);
 /// After this many heartbeats of silence, the peer is pinged.
 const PING_AT_SILENT_HEARTBEATS: u32 = 2;
-/// After this many, the peer is reported as unresponsive.
-const SUSPECT_SILENT_HEARTBEATS: u32 = 5;
-/// After this many, the link is closed.
-const MAX_SILENT_HEARTBEATS: u32 = 8;
 
-/// Whether the peer has been silent for long enough to be reported as unresponsive.
-pub(crate) fn is_silent(link: &Link) -> bool {
-    link.silent_heartbeats.load(Ordering::Relaxed) >= SUSPECT_SILENT_HEARTBEATS
+/// How long a peer may be silent before its link is closed. The node's failure detector adjusts it.
+pub(crate) struct SilenceTimeout {
+    millis: AtomicU64,
+}
+
+impl SilenceTimeout {
+    pub(crate) fn get(&self) -> Duration {
+        Duration::from_millis(self.millis.load(Ordering::Relaxed))
+    }
+
+    pub(crate) fn set(&self, timeout: Duration) {
+        self.millis.store(timeout.as_millis() as u64, Ordering::Relaxed);
+    }
+}
+
+impl Default for SilenceTimeout {
+    fn default() -> SilenceTimeout {
+        SilenceTimeout { millis: AtomicU64::new(2000) }
+    }
 }
 
 /// Reads, writes and sends heartbeats on `stream`, until the link is closed. The first error closes it.
-pub(crate) async fn carry(link: &Arc<Link>, stream: impl AsyncRead + AsyncWrite, arrivals: &mpsc::Sender<Incoming>) {
+pub(crate) async fn carry(
+    link: &Arc<Link>,
+    stream: impl AsyncRead + AsyncWrite,
+    arrivals: &mpsc::Sender<Incoming>,
+    silence_timeout: &SilenceTimeout,
+) {
     let (source, sink) = tokio::io::split(stream);
-    let silent_heartbeats = &link.silent_heartbeats;
+    // How many heartbeats have passed since anything arrived from the peer. Idle time is not counted.
+    let silent_heartbeats = &AtomicU32::new(0);
     let Err(error) = tokio::select! {
         stopped = read_frames(link, source, arrivals, silent_heartbeats) => stopped,
         stopped = write_frames(link, sink) => stopped,
-        stopped = send_heartbeats(link, silent_heartbeats) => stopped,
+        stopped = send_heartbeats(link, silent_heartbeats, silence_timeout) => stopped,
         () = link.broken.cancelled() => return,
     };
     match error.kind() {
@@ -112,7 +130,11 @@ async fn write_frames(link: &Link, mut sink: impl AsyncWrite + Unpin) -> io::Res
     }
 }
 
-async fn send_heartbeats(link: &Link, silent_heartbeats: &AtomicU32) -> io::Result<Infallible> {
+async fn send_heartbeats(
+    link: &Link,
+    silent_heartbeats: &AtomicU32,
+    timeout: &SilenceTimeout,
+) -> io::Result<Infallible> {
     loop {
         // An idle link has no heartbeats, so a large cluster at rest sends nothing.
         while !link.needs_heartbeats() {
@@ -121,8 +143,8 @@ async fn send_heartbeats(link: &Link, silent_heartbeats: &AtomicU32) -> io::Resu
         }
         tokio::time::sleep(HEARTBEAT_PERIOD).await;
         let silent = silent_heartbeats.fetch_add(1, Ordering::Relaxed) + 1;
-        if silent >= MAX_SILENT_HEARTBEATS {
-            let silence = HEARTBEAT_PERIOD * MAX_SILENT_HEARTBEATS;
+        let silence = HEARTBEAT_PERIOD * silent;
+        if silence >= timeout.get() {
             return Err(io::Error::new(ErrorKind::TimedOut, format!("it has been silent for {silence:?}")));
         }
         // Only silence causes a ping. Pinging at every heartbeat would add load to a busy cluster, whose calls would

@@ -9,7 +9,8 @@
 //! - A call that is being read makes progress, however many others are not. Jobs share the connection round-robin,
 //!   frame by frame.
 //! - Data that no one has asked to read is bounded, for each call and for each job.
-//! - Every call ends: it fails if its connection breaks, or if the peer is silent for two seconds.
+//! - Every call ends: it fails if its connection breaks, or if the peer is silent for too long (two seconds,
+//!   unless [`Exchange::set_silence_timeout`] says otherwise).
 //!
 //! Only [`Exchange::start`] must be called on the runtime. A compute thread may use the rest, through `block_on`.
 //!
@@ -33,9 +34,9 @@ mod peers;
 mod tests;
 mod tls;
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_model::{JobId, NodeId};
@@ -45,7 +46,6 @@ use tokio_util::sync::DropGuard;
 
 pub use frame::{MAX_CONTROL_BYTES, MAX_DATA_BYTES};
 pub use link::{Call, CallReceiver, CallSender, Incoming};
-pub use peers::PeerFailure;
 use peers::Peers;
 pub use tls::{Channel, Tls, certify};
 
@@ -72,13 +72,18 @@ impl Exchange {
         self.peers.set_addresses(addresses.into_iter().collect());
     }
 
-    /// The peers that have recently failed to respond. Idle links are not monitored, so a dead peer appears here only
-    /// once something has been sent to it.
-    pub fn unresponsive(&self) -> BTreeMap<NodeId, PeerFailure> {
-        self.peers.unresponsive()
+    /// Sets how long a call or a dial waits for a silent peer before it fails.
+    pub fn set_silence_timeout(&self, timeout: Duration) {
+        self.peers.silence_timeout.set(timeout);
     }
 
-    /// Starts a liveness check of `peer`. If the peer fails it, [`Exchange::unresponsive`] will list it.
+    /// The peers whose machines have refused a connection since the last call, which means that their processes have
+    /// exited. A peer is dialled only when something is sent to it.
+    pub fn take_refusals(&self) -> Vec<NodeId> {
+        self.peers.take_refusals()
+    }
+
+    /// Checks the connection to `peer`, and closes it if it stays silent. Messages alone would never notice.
     pub fn probe(&self, peer: NodeId) {
         self.peers.link_to(peer).check_liveness();
     }

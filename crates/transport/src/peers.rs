@@ -5,7 +5,7 @@
 //! a connection that was not chosen, so simultaneous dials lose nothing. The two nodes never disagree on the
 //! connection: by the time that the higher one hears of a new choice, the lower has given up the old one.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{HashMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -21,14 +21,11 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::connection;
+use crate::connection::{self, SilenceTimeout};
 use crate::frame::MAX_FRAGMENT_BYTES;
 use crate::handshake::Credentials;
 use crate::link::{Incoming, Link};
 use crate::tls::Channel;
-
-/// How long a link waits for a connection, and a connection for its handshake.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How long a link waits for an address: a node can hear of a peer just before its directory does.
 const ADDRESS_TIMEOUT: Duration = Duration::from_millis(750);
@@ -39,21 +36,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// Each failed dial doubles the wait before the next, up to this.
 const MAX_BACKOFF: Duration = Duration::from_millis(400);
 
-/// How long a peer's failure is reported, unless it connects meanwhile. By then a dead node's lease has expired, and
-/// the membership shows that instead.
-const FAILURE_EXPIRY: Duration = Duration::from_secs(3);
-
 /// The byte by which the node with the lower id accepts a connection.
 const CHOSEN: u8 = 0xc5;
-
-/// The way in which a peer fails to respond.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum PeerFailure {
-    /// The peer's machine refuses connections, so the process has exited.
-    Gone,
-    /// A reply is expected from the peer, and nothing has arrived for over a second.
-    Silent,
-}
 
 /// This node's links, and the tasks that dial and accept connections for them.
 pub(crate) struct Peers {
@@ -62,6 +46,8 @@ pub(crate) struct Peers {
     runtime: Handle,
     closed: CancellationToken,
     table: Mutex<PeerTable>,
+    /// It also bounds a link's wait for a connection, and a connection's for its handshake.
+    pub(crate) silence_timeout: SilenceTimeout,
 }
 
 #[derive(Default)]
@@ -69,8 +55,8 @@ struct PeerTable {
     addresses: HashMap<NodeId, SocketAddr>,
     links: HashMap<NodeId, LinkSlot>,
     backoffs: HashMap<NodeId, Backoff>,
-    /// The latest failure to reach each peer, and when it happened.
-    failures: HashMap<NodeId, (PeerFailure, Instant)>,
+    /// The peers that have refused a connection, until the node is told.
+    refusals: HashSet<NodeId>,
 }
 
 struct LinkSlot {
@@ -91,7 +77,14 @@ impl Peers {
         arrivals: mpsc::Sender<Incoming>,
     ) -> (Arc<Self>, DropGuard) {
         let (runtime, closed) = (Handle::current(), CancellationToken::new());
-        let peers = Arc::new(Self { credentials, arrivals, runtime, closed: closed.clone(), table: Mutex::default() });
+        let peers = Arc::new(Self {
+            credentials,
+            arrivals,
+            runtime,
+            closed: closed.clone(),
+            table: Mutex::default(),
+            silence_timeout: SilenceTimeout::default(),
+        });
         peers.spawn(peers.clone().listen(listener));
         (peers, closed.drop_guard())
     }
@@ -109,12 +102,8 @@ impl Peers {
         table.addresses = addresses;
     }
 
-    pub(crate) fn unresponsive(&self) -> BTreeMap<NodeId, PeerFailure> {
-        let table = &mut *self.table.lock();
-        table.failures.retain(|_, (_, at)| at.elapsed() < FAILURE_EXPIRY);
-        let open = table.links.values().map(|slot| &slot.link).filter(|link| !link.broken.is_cancelled());
-        let silent = open.filter(|link| connection::is_silent(link)).map(|link| (link.peer, PeerFailure::Silent));
-        silent.chain(table.failures.iter().map(|(&peer, &(failure, _))| (peer, failure))).collect()
+    pub(crate) fn take_refusals(&self) -> Vec<NodeId> {
+        self.table.lock().refusals.drain().collect()
     }
 
     /// The open link to `peer`. If there is none, this makes one and starts dialling.
@@ -153,7 +142,7 @@ impl Peers {
             self.offer(peer, stream).await;
             io::Result::Ok(())
         };
-        if let Err(error) = timeout(CONNECT_TIMEOUT, handshake).await.map_err(io::Error::from).flatten() {
+        if let Err(error) = timeout(self.silence_timeout.get(), handshake).await.map_err(io::Error::from).flatten() {
             tracing::debug!(%address, %error, "a connection was turned away");
         }
     }
@@ -164,7 +153,7 @@ impl Peers {
         if link.peer == self.credentials.id {
             return connection::loop_back(link, &self.arrivals).await;
         }
-        let dialled = timeout(CONNECT_TIMEOUT, self.dial_until_connected(link)).await;
+        let dialled = timeout(self.silence_timeout.get(), self.dial_until_connected(link)).await;
         if let Err(error) = dialled.unwrap_or_else(|_| Err(io::Error::new(ErrorKind::TimedOut, "it does not answer"))) {
             self.table.lock().give_up_unless_connected(link, error);
         }
@@ -207,12 +196,7 @@ impl Peers {
             if we_choose && let Err(error) = stream.write_u8(CHOSEN).await {
                 return link.close(error);
             }
-            connection::carry(link, stream, &this.arrivals).await;
-            let mut table = this.table.lock();
-            // The link is closed now, so its silence must be recorded for `unresponsive` to go on reporting it.
-            if connection::is_silent(link) && table.open_slot(peer).is_none_or(|slot| !slot.connected) {
-                table.failures.insert(peer, (PeerFailure::Silent, Instant::now()));
-            }
+            connection::carry(link, stream, &this.arrivals, &this.silence_timeout).await;
         });
     }
 }
@@ -233,12 +217,7 @@ impl PeerTable {
 
     fn give_up_unless_connected(&mut self, link: &Arc<Link>, error: io::Error) {
         if self.is_waiting(link) {
-            let failure = match error.kind() {
-                ErrorKind::ConnectionRefused => Some(PeerFailure::Gone),
-                ErrorKind::TimedOut => Some(PeerFailure::Silent),
-                _ => None,
-            };
-            self.failures.extend(failure.map(|failure| (link.peer, (failure, Instant::now()))));
+            self.refusals.extend((error.kind() == ErrorKind::ConnectionRefused).then_some(link.peer));
             link.close(error);
             let wait = self.backoffs.get(&link.peer).map_or(RETRY_PAUSE, |last| MAX_BACKOFF.min(last.wait * 2));
             self.backoffs.insert(link.peer, Backoff { failed_at: Instant::now(), wait });
@@ -248,7 +227,7 @@ impl PeerTable {
     /// The link that a new connection is to carry, or `None` if we choose to keep the connection that we have.
     fn claim(&mut self, peer: NodeId, we_choose: bool) -> Option<Arc<Link>> {
         self.backoffs.remove(&peer);
-        self.failures.remove(&peer);
+        self.refusals.remove(&peer);
         let slot = match self.open_slot(peer) {
             Some(slot) if !slot.connected => slot,
             Some(slot) if we_choose => {

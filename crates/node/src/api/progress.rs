@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use firstlight_model::progress::{MapProgress, NodeProgress, Progress, ReducerProgress};
+use firstlight_model::progress::{MapProgress, NodeProgress, Progress, ReducerProgress, VerdictSummary};
 use firstlight_model::{NodeId, Plan};
 use firstlight_protocol::{Ending, JobState, MapPurpose};
 use firstlight_transport::Exchange;
@@ -40,6 +40,13 @@ pub(super) async fn of(job: &Job, job_state: &JobState, members: &Members, excha
         .reduce_tasks
         .iter()
         .map(|reduce_task| ReducerProgress { node: members.name_of(reduce_task.node), moves: reduce_task.moves });
+    let verdicts = job_state.verdicts.latest().map(|verdict| VerdictSummary {
+        node: members.name_of(verdict.node),
+        reason: verdict.reason.name().to_owned(),
+        message: verdict.reason.meaning().to_owned(),
+        remedy: verdict.remedy.name().to_owned(),
+        seq: verdict.seq,
+    });
     Progress {
         summary: summary(job.id, &job.plan, job_state, members),
         error: if let Some(Ending::Failed(why)) = &job_state.ending { Some(why.clone()) } else { None },
@@ -50,6 +57,7 @@ pub(super) async fn of(job: &Job, job_state: &JobState, members: &Members, excha
         maps: maps(&job.plan, job_state, members),
         reducers: reducers.collect(),
         nodes,
+        verdicts: verdicts.collect(),
     }
 }
 

@@ -6,10 +6,11 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use firstlight_model::api::NodeSummary;
 use firstlight_model::{Failure, NodeId};
-use firstlight_storage::meta::{DEFAULT_TTL, Lease, Listing, MetaStore, Put};
+use firstlight_storage::meta::{Lease, Listing, MetaStore, Put};
 use firstlight_storage::retry::retry_transient;
 use firstlight_transport::Exchange;
 use serde::{Deserialize, Serialize};
@@ -43,7 +44,10 @@ impl Member {
 }
 
 /// The members at one moment, by name. They always include this node.
-pub(crate) struct Members(BTreeMap<String, Member>);
+pub(crate) struct Members {
+    by_name: BTreeMap<String, Member>,
+    sorted_ids: Vec<NodeId>,
+}
 
 impl Members {
     /// The members in a listing that run this node's build, one for each name.
@@ -53,15 +57,22 @@ impl Members {
         // The last entry under each name wins. A restarted node's former incarnation may still hold its lease, but is
         // known to be over; and a notice of leaving overrides the same node's ordinary entry.
         members.sort_by_key(|member| (member.id == me.id, member.id.incarnation, member.is_leaving));
-        Members(members.into_iter().map(|member| (member.name.clone(), member)).collect())
+        let by_name: BTreeMap<_, _> = members.into_iter().map(|member| (member.name.clone(), member)).collect();
+        let mut sorted_ids: Vec<NodeId> = by_name.values().map(|member| member.id).collect();
+        sorted_ids.sort_unstable();
+        Members { by_name, sorted_ids }
     }
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Member> {
-        self.0.values()
+        self.by_name.values()
     }
 
     pub(crate) fn ids(&self) -> Vec<NodeId> {
         self.iter().map(|member| member.id).collect()
+    }
+
+    pub(crate) fn sorted_ids(&self) -> &[NodeId] {
+        &self.sorted_ids
     }
 
     /// The members that are draining.
@@ -83,13 +94,19 @@ pub(crate) struct Membership {
     meta: MetaStore,
     me: Arc<Member>,
     members: watch::Receiver<Arc<Members>>,
+    lease_time: Duration,
 }
 
 impl Membership {
     /// Takes a lease, and from then on keeps the exchange's list of peers up to date.
-    pub(crate) async fn join(meta: &MetaStore, me: &Member, exchange: Exchange) -> Result<(Self, Lease), Failure> {
+    pub(crate) async fn join(
+        meta: &MetaStore,
+        me: &Member,
+        exchange: Exchange,
+        lease_time: Duration,
+    ) -> Result<(Self, Lease), Failure> {
         let key = key_of(me.id);
-        let lease = retry_transient(|| meta.announce(&key, encode(me), DEFAULT_TTL)).await?;
+        let lease = retry_transient(|| meta.announce(&key, encode(me), lease_time)).await?;
         let mut listings = retry_transient(|| meta.watch(PREFIX)).await?;
 
         let this_node = me.clone();
@@ -102,7 +119,7 @@ impl Membership {
         tokio::spawn(async move {
             while listings.changed().await.is_ok() && sender.send(publish(&listings.borrow_and_update())).is_ok() {}
         });
-        Ok((Membership { meta: meta.clone(), me: Arc::new(me.clone()), members }, lease))
+        Ok((Membership { meta: meta.clone(), me: Arc::new(me.clone()), members, lease_time }, lease))
     }
 
     /// Tells every node that this one is leaving. The notice has a key of its own, so that the node never has to give
@@ -110,7 +127,7 @@ impl Membership {
     pub(crate) async fn announce_leaving(&self) -> Result<Lease, Failure> {
         let (key, me) =
             (format!("{}-leaving", key_of(self.me.id)), Member { is_leaving: true, ..Member::clone(&self.me) });
-        self.meta.announce(&key, encode(&me), DEFAULT_TTL).await
+        self.meta.announce(&key, encode(&me), self.lease_time).await
     }
 
     /// This node's id.

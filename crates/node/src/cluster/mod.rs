@@ -3,7 +3,7 @@
 //! | Module | Role |
 //! | --- | --- |
 //! | `membership` | which nodes there are, by their leases in the metadata store |
-//! | `suspicion` | which peers have stopped responding, and how starved of CPU this node is |
+//! | `health` | runs the failure detector, whose verdicts all jobs share |
 //! | `load` | asks a node how busy it is |
 //! | `wire` | the messages and requests between nodes |
 //! | `secret` | what nodes authenticate each other with |
@@ -19,6 +19,7 @@
 pub(crate) mod blobs;
 pub(crate) mod catalog;
 pub(crate) mod clock;
+pub(crate) mod health;
 pub(crate) mod lifecycle;
 pub(crate) mod load;
 pub(crate) mod membership;
@@ -26,6 +27,5 @@ pub(crate) mod quarantine;
 pub(crate) mod records;
 pub(crate) mod rollback;
 pub(crate) mod secret;
-pub(crate) mod suspicion;
 pub(crate) mod versions;
 pub(crate) mod wire;

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
-use firstlight_storage::meta::{DEFAULT_TTL, MetaStore};
+use firstlight_storage::meta::MetaStore;
 use firstlight_storage::retry::retry_transient;
 use tokio::time::{Instant, sleep};
 
@@ -29,7 +29,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(200);
 
 /// Fails if the cluster's records are in another format, or a member runs another build. Call it before any other use
 /// of the stores.
-pub(crate) async fn check(meta: &MetaStore) -> anyhow::Result<()> {
+pub(crate) async fn check(meta: &MetaStore, lease_time: Duration) -> anyhow::Result<()> {
     let stored: u32 = loop {
         match retry_transient(|| meta.get(FORMAT_KEY)).await? {
             Some(entry) => break decode(&entry.value)?,
@@ -43,7 +43,7 @@ pub(crate) async fn check(meta: &MetaStore) -> anyhow::Result<()> {
     );
 
     // A node that was killed a moment ago still holds its lease.
-    let deadline = Instant::now() + 2 * DEFAULT_TTL;
+    let deadline = Instant::now() + 2 * lease_time;
     while let Some((build, name)) = retry_transient(|| membership::member_of_another_build(meta, BUILD)).await? {
         if Instant::now() > deadline {
             bail!(

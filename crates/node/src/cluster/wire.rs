@@ -7,11 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use firstlight_model::stream::StreamId;
 use firstlight_model::{Failure, JobId, Label, NodeId, Partition, Plan};
-use firstlight_protocol::{Assignment, MapTaskId, Pull, ReduceTask, Report, Slice};
+use firstlight_protocol::{Assignment, HealthMessage, MapTaskId, Pull, ReduceTask, Report, Slice, Vitals};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// A one-way message about one job. It may be lost, and whatever matters is sent again.
+/// A one-way message. It may be lost, and whatever matters is sent again.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Message {
     /// A coordinator's tasks for one worker. The plan comes along until the worker is known to have it.
@@ -19,11 +19,13 @@ pub(crate) enum Message {
     /// A coordinator asks a map task to send what it has mapped so far.
     Collect(JobId, MapTaskId),
     /// A worker tells its coordinator what it has done and holds.
-    Report(JobId, Box<Report>),
+    Report(JobId, Box<Report>, Vitals),
     /// A client has cancelled the job. The request is also stored, so this only saves time.
     Cancel(JobId),
     /// The stored job state names the receiver as the coordinator.
     HandOver(JobId),
+    /// One node's failure detector speaks to another's.
+    Health(Vitals, HealthMessage),
 }
 
 /// The header of a call, which says what is streamed in each direction.
@@ -43,8 +45,6 @@ pub(crate) enum PeerRequest {
     Follow,
     /// The replies are the job's updates, forwarded from this coordinator, which the caller cannot reach.
     FollowFor(NodeId),
-    /// The reply is whether the receiver suspects that node too.
-    IsSuspected(NodeId),
     /// The reply is the receiver's wall clock.
     Time,
     /// The reply is the receiver's load, and the memory and disk that this job takes there.

@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use firstlight_model::api::Event;
 use firstlight_model::{Failure, TargetFrontier};
-use firstlight_protocol::{Coordinator, CoordinatorAction, JobState, Time};
+use firstlight_protocol::{Coordinator, CoordinatorAction, CoordinatorStart, JobState, NodeVerdict, Reason, Time};
 use firstlight_storage::meta::Version;
-use firstlight_transport::PeerFailure;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -21,6 +20,7 @@ use super::latency::LatencyTimers;
 use super::registry::{Claim, CoordinatorInput};
 use super::runner::{CoordinatorRunner, ExternalRows, FileCheck, FinishedCut, StoredJobState};
 use super::window_driver::{WindowCutOutcome, WindowDriver};
+use crate::cluster::health::Watch;
 use crate::cluster::records::{Halt, Stored};
 use crate::cluster::wire::{Message, encode};
 use crate::jobs::event::{EncodedEvent, JobUpdate};
@@ -43,6 +43,8 @@ struct CoordinatorDriver {
     claim: Claim,
     job: Arc<Job>,
     coordinator: Coordinator,
+    /// The nodes that the failure detector watches for this job.
+    watch: Watch,
     /// The version of the last job state that this coordinator read or wrote. The next write is conditional on it.
     version: Option<Version>,
     /// The latest answer computed. Followers get it only on [`CoordinatorAction::Show`].
@@ -76,32 +78,48 @@ enum ActionOutcome {
 }
 
 impl CoordinatorRunner {
-    /// Starts coordinating the job in a new epoch, from its `stored` job state if it has one. The coordinator runs
-    /// until the job ends or another node takes it over.
-    pub(crate) fn start(self: &Arc<Self>, claim: Claim, job: Arc<Job>, stored: Option<Stored<JobState>>) {
+    /// Starts coordinating a new job. The coordinator runs until the job ends or another node takes it over.
+    pub(crate) fn start(self: &Arc<Self>, claim: Claim, job: Arc<Job>) {
+        self.take_over(claim, job, None, None);
+    }
+
+    /// Coordinates the job in a new epoch, from its `stored` job state if it has one. `reason` says what became of the
+    /// last coordinator, unless it handed the job over.
+    pub(super) fn take_over(
+        self: &Arc<Self>,
+        claim: Claim,
+        job: Arc<Job>,
+        stored: Option<Stored<JobState>>,
+        reason: Option<Reason>,
+    ) {
         claim.mark_coordinating();
-        self.lifecycle.spawn(drive(self.clone(), claim, job, stored));
+        self.lifecycle.spawn(drive(self.clone(), claim, job, stored, reason));
     }
 }
 
 /// Runs the event loop until the job ends or moves to another node.
-async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, stored: Option<Stored<JobState>>) {
+async fn drive(
+    runner: Arc<CoordinatorRunner>,
+    claim: Claim,
+    job: Arc<Job>,
+    stored: Option<Stored<JobState>>,
+    takeover_reason: Option<Reason>,
+) {
     let mut members = runner.membership.changes();
     let (version, job_state) = stored.map(|stored| (stored.version, stored.value)).unzip();
     let latency = LatencyTimers::of(&job.plan, job_state.as_ref());
     let has_published =
         job_state.as_ref().and_then(|it| it.window_progress.as_ref()).is_some_and(|it| it.published.count() > 0);
-    let mut suspects = runner.suspicion.suspects();
+    let mut health = runner.health.changes();
     let mut halts = runner.records.halt_changes();
-    let mut coordinator = Coordinator::new(
-        runner.clock.now(),
-        runner.membership.id(),
-        job.spec.clone(),
-        job_state,
-        &members.borrow_and_update().ids(),
-    );
-    // Start without any suspected node: that costs nothing yet. Once a node has work, it gets longer to respond.
-    suspects.borrow_and_update().keys().for_each(|&node| coordinator.on_absent(node));
+    let start = CoordinatorStart {
+        me: runner.membership.id(),
+        members: &members.borrow_and_update().ids(),
+        health: runner.health.current(),
+        stored: job_state,
+        takeover_reason,
+    };
+    let coordinator = Coordinator::new(runner.clock.now(), job.spec.clone(), start);
     // The check runs concurrently with the job, so that the first estimate does not wait for it.
     let file_check = runner.clone().check_files(job.clone(), has_published).boxed().shared();
     let pending_actions = FuturesUnordered::from_iter([file_check.clone().map(ActionOutcome::FilesChecked).boxed()]);
@@ -112,6 +130,7 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, stor
         provisional: (0, None),
         job,
         coordinator,
+        watch: runner.health.watch(),
         version,
         answer: None,
         external_rows: ExternalRows::NONE,
@@ -130,9 +149,13 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, stor
         while let Ok(input) = driver.claim.inputs.try_recv() {
             driver.on_input(input);
         }
+        driver.coordinator.on_health(runner.health.current());
         let began = runner.clock.now();
         let actions = driver.coordinator.poll(began);
         let pause = if actions.is_empty() { (runner.clock.now() - began) * PAUSE_PER_POLL } else { Duration::ZERO };
+        if actions.iter().any(|action| matches!(action, CoordinatorAction::Assign { .. })) {
+            driver.watch.set_nodes(driver.coordinator.watched());
+        }
         for action in actions {
             if !driver.perform(action) {
                 return;
@@ -146,7 +169,7 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, stor
             Some(outcome) = driver.pending_actions.next() => if !driver.on_outcome(outcome) { return },
             Some(input) = driver.claim.inputs.recv() => driver.on_input(input),
             Ok(()) = members.changed() => driver.on_members(),
-            Ok(()) = suspects.changed() => driver.on_members(),
+            Ok(()) = health.changed() => {}
             Ok(()) = halts.changed() => driver.on_halts(),
             () = sleep(driver.coordinator.next_wake(now) - now) => {}
         }
@@ -154,16 +177,11 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, stor
 }
 
 impl CoordinatorDriver {
-    /// Passes on the membership. A node whose process is known to be dead is left out, though its lease has not
-    /// expired.
     fn on_members(&mut self) {
-        let suspects = self.runner.suspicion.suspects().borrow().clone();
         let members = self.runner.membership.members();
-        let (gone, alive): (Vec<_>, Vec<_>) =
-            members.ids().into_iter().partition(|node| suspects.get(node) == Some(&PeerFailure::Gone));
-        self.coordinator.on_members(self.runner.clock.now(), &alive);
-        gone.into_iter().for_each(|node| self.coordinator.on_absent(node));
+        self.coordinator.on_members(members.sorted_ids());
         self.coordinator.on_leaving(&members.leaving());
+        self.watch.set_nodes(self.coordinator.watched());
     }
 
     /// Applies a stored cancel or fatal error. They are stored so that they reach whichever node coordinates the job.
@@ -309,6 +327,12 @@ impl CoordinatorDriver {
             CoordinatorAction::Recovering(recovering) => {
                 runner.metrics.recoveries.inc_by(recovering.into());
                 self.claim.publish(JobUpdate::Status(events::recovery_event(recovering)))
+            }
+            CoordinatorAction::Record(NodeVerdict { node, reason, remedy, seq }) => {
+                let (node, meaning) = (runner.membership.members().name_of(node), reason.meaning());
+                let (reason, remedy) = (reason.name(), remedy.name());
+                tracing::info!(job = %job.id, node, reason, remedy, seq, "took work from a node: {meaning}");
+                runner.metrics.verdicts.get_or_create(&[("reason", reason)]).inc();
             }
             CoordinatorAction::Retire => {
                 let job_state = self.coordinator.job_state();

@@ -19,10 +19,10 @@ use futures::future::{BoxFuture, Shared};
 use super::events::{self, ArrowAnswer};
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::MonotonicClock;
+use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
-use crate::cluster::suspicion::Suspicion;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of, state_of};
 use crate::jobs::loader::ProgramLoader;
@@ -33,7 +33,7 @@ use crate::scheduler::Priority;
 /// Starts coordinators on this node, and holds the services that carry out their actions.
 pub(crate) struct CoordinatorRunner {
     pub(crate) membership: Membership,
-    pub(crate) suspicion: Arc<Suspicion>,
+    pub(crate) health: Arc<HealthMonitor>,
     pub(crate) records: Arc<JobRecords>,
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) streams: Arc<Streams>,

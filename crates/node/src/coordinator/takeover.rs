@@ -1,31 +1,25 @@
 //! Takes over jobs that have lost their coordinator, and cleans up after jobs that have ended.
 //!
-//! Each running job has a hint in the metadata store, which names its coordinator. One node is responsible for the job:
-//! the node that the hint names, or its successor if that node is suspected or has lost its lease. A lease takes
-//! seconds to expire, so the successor acts sooner if the coordinator's process is dead, or if two nodes find it
-//! silent.
-//!
-//! Invariant: hints affect only speed. Two nodes may briefly both take a job over, and the conditional write of the job
-//! state then fences one of them.
+//! [`Succession`] decides which jobs this node is responsible for, and what each needs. This module reads the hints, job
+//! states and leases that it decides from, and carries its steps out.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{TimeDelta, Utc};
-use firstlight_model::{Failure, JobId, NodeId};
-use firstlight_protocol::{JobState, successor};
+use firstlight_model::{Failure, JobId};
+use firstlight_protocol::{JobState, Reason, Succession, TakeoverStep, Watchlist};
 use firstlight_storage::meta::Version;
 use firstlight_storage::streams::Streams;
-use firstlight_transport::{Exchange, PeerFailure};
 use futures::StreamExt;
 use tokio::time::sleep;
 
 use super::registry::{Claim, CoordinatorInput, CoordinatorRegistry};
 use super::runner::CoordinatorRunner;
+use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::{Hint, JobRecords, Stored};
-use crate::cluster::suspicion::Suspicion;
 use crate::cluster::versions;
 use crate::jobs::job::{Jobs, summary};
 use crate::jobs::output;
@@ -42,10 +36,9 @@ const PLAN_TIMEOUT: TimeDelta = TimeDelta::hours(1);
 /// Finds jobs that have lost their coordinator, and starts one here if this node is the successor.
 pub(crate) struct Takeover {
     pub(crate) membership: Membership,
-    pub(crate) suspicion: Arc<Suspicion>,
+    pub(crate) health: Arc<HealthMonitor>,
     pub(crate) records: Arc<JobRecords>,
     pub(crate) streams: Arc<Streams>,
-    pub(crate) exchange: Exchange,
     pub(crate) jobs: Arc<Jobs>,
     pub(crate) registry: Arc<CoordinatorRegistry>,
     pub(crate) runner: Arc<CoordinatorRunner>,
@@ -58,25 +51,14 @@ impl Takeover {
     /// change.
     pub(crate) async fn take_over_orphans(self: Arc<Self>) {
         let (mut member_changes, mut hint_changes) = (self.membership.changes(), self.records.hint_changes());
-        let mut suspect_changes = self.suspicion.suspects();
+        let (mut health_changes, watch) = (self.health.changes(), self.health.watch());
         loop {
-            let suspects = suspect_changes.borrow_and_update().clone();
-            let members = self.membership.members().ids();
-            let responsive: Vec<NodeId> = members.iter().copied().filter(|node| !suspects.contains_key(node)).collect();
-            let responsible_node = |job, named| match responsive.contains(&named) {
-                true => Some(named),
-                false => successor(job, &responsive),
-            };
-            let mut mine = Vec::new();
-            for (job, hint) in self.records.hints() {
-                match responsible_node(job, hint.value.coordinator) {
-                    Some(node) if node == self.membership.id() => mine.push((job, hint)),
-                    // Failures are often correlated. Probe the successor: if it is dead too, the job may fall to this
-                    // node.
-                    Some(node) if node != hint.value.coordinator => self.exchange.probe(node),
-                    _ => {}
-                }
-            }
+            let (members, health) = (self.membership.members(), health_changes.borrow_and_update().clone());
+            let succession = Succession { me: self.membership.id(), members: members.sorted_ids(), health: &health };
+            let (mut mine, mut watchlist) = (self.records.hints(), Watchlist::default());
+            mine.iter().for_each(|(&job, hint)| succession.watch(job, hint.value.coordinator, &mut watchlist));
+            watch.set(watchlist);
+            mine.retain(|&job, hint| succession.is_responsible(job, hint.value.coordinator));
             let check_job = async |(job, hint)| {
                 if let Err(failure) = self.check_job(job, hint).await {
                     tracing::warn!(%job, %failure, "cannot check whether a job needs a coordinator; will try again");
@@ -87,7 +69,7 @@ impl Takeover {
             tokio::select! {
                 Ok(()) = member_changes.changed() => {}
                 Ok(()) = hint_changes.changed() => {}
-                Ok(()) = suspect_changes.changed() => {}
+                Ok(()) = health_changes.changed() => {}
                 () = sleep(PERIOD) => {}
             }
         }
@@ -110,28 +92,23 @@ impl Takeover {
             // The job is already claimed here, so at most its hint needs correcting.
             return if hint.value.coordinator == id { Ok(()) } else { records.hint(job, Some(hint.version), id).await };
         };
-        let mut job_state = records.job_state(job).await?;
-        if let Some(ended) = job_state.take_if(|job_state| job_state.value.ending.is_some()) {
-            // A bad disk can stall a clean-up, so it runs in the background, where it delays no takeover. It holds the
-            // claim, so only one runs at a time.
-            let takeover = self.clone();
-            self.lifecycle.spawn(async move {
-                if let Err(failure) = takeover.clean_up(job, &ended.value, hint.version).await {
-                    tracing::warn!(%job, %failure, "cannot clean up after a job; will try again");
+        let job_state = records.job_state(job).await?;
+        let (members, health) = (membership.members(), self.health.current());
+        let succession = Succession { me: id, members: members.sorted_ids(), health: &health };
+        let reason = match succession.next_step(hint.value.coordinator, job_state.as_ref().map(|it| &it.value)) {
+            TakeoverStep::CleanUp => {
+                if let Some(ended) = job_state {
+                    self.start_clean_up(claim, job, ended.value, hint.version);
                 }
-                drop(claim);
-            });
-            return Ok(());
-        }
-        // The job state is authoritative. The hint counts only until a first job state is stored.
-        let coordinator = job_state.as_ref().map_or(hint.value.coordinator, |job_state| job_state.value.coordinator);
-        let is_early = job_state.as_ref().is_some_and(|job_state| job_state.value.may_be_taken_early())
-            && self.is_absent(job, coordinator).await;
-        // The cached membership may be stale, so read the coordinator's lease from the store before replacing it.
-        if coordinator != id && !is_early && membership.is_alive(coordinator).await? {
-            let hint_is_current = coordinator == hint.value.coordinator;
-            return if hint_is_current { Ok(()) } else { records.hint(job, Some(hint.version), coordinator).await };
-        }
+                return Ok(());
+            }
+            TakeoverStep::CheckLease(coordinator) if membership.is_alive(coordinator).await? => {
+                let hint_is_current = coordinator == hint.value.coordinator;
+                return if hint_is_current { Ok(()) } else { records.hint(job, Some(hint.version), coordinator).await };
+            }
+            TakeoverStep::CheckLease(_) => Some(Reason::LeaseExpired),
+            TakeoverStep::TakeOver(reason) => reason,
+        };
         let Some((build, plan)) = records.plan_and_build(job).await? else {
             return if Utc::now() - hint.value.written > PLAN_TIMEOUT {
                 records.clean_up_ended(job, hint.version).await
@@ -139,25 +116,26 @@ impl Takeover {
                 Ok(())
             };
         };
-        tracing::info!(%job, from = %coordinator, "taking a job over");
+        tracing::info!(%job, reason = reason.map(Reason::name), "taking a job over");
         self.metrics.jobs_taken_over.inc();
         // This build cannot run the job. The coordinator still starts, in order to store the failure.
         if let Some(why) = versions::build_mismatch(&build) {
             self.registry.tell(job, CoordinatorInput::Fail(why));
         }
-        self.runner.start(claim, self.jobs.share(job, Arc::new(plan)), job_state);
+        self.runner.take_over(claim, self.jobs.share(job, Arc::new(plan)), job_state, reason);
         records.hint(job, Some(hint.version), id).await
     }
 
-    /// Whether the coordinator can be presumed lost before its lease expires. Silence needs another node's
-    /// confirmation, since this node may be the one that is cut off.
-    async fn is_absent(&self, job: JobId, coordinator: NodeId) -> bool {
-        let peer_failure = self.suspicion.suspects().borrow().get(&coordinator).copied();
-        match peer_failure {
-            Some(PeerFailure::Gone) => true,
-            Some(PeerFailure::Silent) => self.suspicion.is_confirmed_by_peers(job, coordinator).await,
-            None => false,
-        }
+    /// A bad disk can stall a clean-up, so it runs in the background, where it delays no takeover. It holds the claim, so
+    /// only one runs at a time.
+    fn start_clean_up(self: &Arc<Self>, claim: Claim, job: JobId, ended: JobState, hint: Version) {
+        let takeover = self.clone();
+        self.lifecycle.spawn(async move {
+            if let Err(failure) = takeover.clean_up(job, &ended, hint).await {
+                tracing::warn!(%job, %failure, "cannot clean up after a job; will try again");
+            }
+            drop(claim);
+        });
     }
 
     /// Completes an ended job: puts its output in place, unpins its stream, records its end and removes its hint.

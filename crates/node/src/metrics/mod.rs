@@ -2,6 +2,7 @@
 
 mod streams;
 
+use firstlight_protocol::Reason;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
@@ -18,6 +19,8 @@ pub(crate) struct Metrics {
     pub(crate) usable_estimate_seconds: Timings,
     pub(crate) job_state_write_seconds: Timings,
     pub(crate) jobs_ended: Family<[(&'static str, &'static str); 1], Counter>,
+    pub(crate) verdicts: Family<[(&'static str, &'static str); 1], Counter>,
+    pub(crate) peer_verdicts: Family<[(&'static str, &'static str); 1], Counter>,
     pub(crate) recoveries: Counter,
     pub(crate) task_failures: Counter,
     pub(crate) jobs_collected: Counter,
@@ -61,6 +64,12 @@ impl Metrics {
         for state in ["finished", "stopped", "failed"] {
             metrics.jobs_ended.get_or_create(&[("state", state)]).inc_by(0);
         }
+        for reason in Reason::ALL {
+            metrics.verdicts.get_or_create(&[("reason", reason.name())]).inc_by(0);
+        }
+        for reason in [Reason::Exited, Reason::LeaseExpired, Reason::Silent, Reason::Starved] {
+            metrics.peer_verdicts.get_or_create(&[("reason", reason.name())]).inc_by(0);
+        }
         metrics
     }
 
@@ -96,6 +105,12 @@ impl Metrics {
             registry.register(name, help, histogram.clone());
         }
         registry.register("jobs_ended", "Jobs that this node's coordinators ended", self.jobs_ended.clone());
+        registry.register("verdicts", "Times that this node's jobs took work from a node", self.verdicts.clone());
+        registry.register(
+            "peer_verdicts",
+            "Times that this node found one dead or starved",
+            self.peer_verdicts.clone(),
+        );
         self.streams.register(registry);
     }
 }

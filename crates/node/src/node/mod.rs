@@ -35,12 +35,12 @@ use self::wiring::Wiring;
 use crate::api::{ClientListeners, NodeApi};
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::MonotonicClock;
+use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::{self, Member, Membership};
 use crate::cluster::records::JobRecords;
 use crate::cluster::rollback::RollbackDetector;
 use crate::cluster::secret;
-use crate::cluster::suspicion::Suspicion;
 use crate::cluster::versions::{self, BUILD};
 use crate::jobs::hosting::Hosting;
 use crate::jobs::loader::ProgramLoader;
@@ -81,7 +81,8 @@ impl Node {
         // First, check that the stores are reachable, and are ones that this node may use.
         let (meta, store_root) = stores::open_stores(&settings)?;
         store_root.check_access().await?;
-        versions::check(&meta).await?;
+        let timeouts = settings.timeouts();
+        versions::check(&meta, timeouts.lease).await?;
         let rollback_detector = RollbackDetector::open(&meta, &store_root).await?;
         let store = rollback_detector.store().clone();
 
@@ -115,7 +116,7 @@ impl Node {
             threads: limits.threads as u32,
             memory_bytes: settings.memory.as_u64(),
         };
-        let (membership, lease) = Membership::join(&meta, &me, exchange.clone()).await?;
+        let (membership, lease) = Membership::join(&meta, &me, exchange.clone(), timeouts.lease).await?;
 
         let logs = stores::open_logs(&settings)?;
         let streams = Arc::new(Streams::new(meta.clone(), store.clone(), logs, settings.stream_bytes()));
@@ -140,7 +141,7 @@ impl Node {
                 hosting: Arc::new(hosting),
             },
             outputs: Outputs::new(records.clone(), allowed_outputs),
-            suspicion: Arc::new(Suspicion::new(membership.clone(), exchange.clone())),
+            health: Arc::new(HealthMonitor::new(membership.clone(), exchange.clone(), clock, timeouts)),
             metrics: Arc::new(Metrics::new(&settings)),
             jobs: Arc::default(),
             coordinators: Arc::default(),

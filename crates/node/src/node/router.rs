@@ -11,8 +11,8 @@ use firstlight_transport::{Exchange, Incoming};
 use tokio::sync::mpsc;
 
 use crate::cluster::clock;
+use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
-use crate::cluster::suspicion::Suspicion;
 use crate::cluster::wire::{ACKNOWLEDGEMENT, Message, PeerRequest, decode, encode};
 use crate::coordinator::{self, CoordinatorInput, CoordinatorRegistry, Takeover};
 use crate::operations::follow;
@@ -27,7 +27,7 @@ pub(super) struct Router {
     pub(super) takeover: Arc<Takeover>,
     pub(super) monitor: Arc<Monitor>,
     pub(super) streams: Arc<Streams>,
-    pub(super) suspicion: Arc<Suspicion>,
+    pub(super) health: Arc<HealthMonitor>,
     pub(super) exchange: Exchange,
     pub(super) lifecycle: Lifecycle,
 }
@@ -47,6 +47,7 @@ impl Router {
             Incoming::Message { from, bytes } => return decode(&bytes).map(|message| self.on_message(from, message)),
             Incoming::Call { from, job, header, call } => (from, job, header, call),
         };
+        self.health.on_heard(from, None);
         match decode(&header)? {
             PeerRequest::Slice(slice) => self.spawn(self.workers.clone().receive_slice(job, slice, call)),
             PeerRequest::RetainedRuns { partition, wanted } => {
@@ -61,7 +62,6 @@ impl Router {
             PeerRequest::FollowFor(coordinator) => {
                 self.spawn(follow::forward_updates(self.exchange.clone(), job, coordinator, call))
             }
-            PeerRequest::IsSuspected(suspect) => self.spawn(call.reply(encode(&self.suspicion.is_suspected(suspect)))),
             PeerRequest::Load => self.spawn(call.reply(encode(&self.monitor.load(job)))),
             PeerRequest::Drain => {
                 self.lifecycle.draining.cancel();
@@ -77,14 +77,19 @@ impl Router {
     }
 
     fn on_message(&self, from: NodeId, message: Message) {
+        let vitals = if let Message::Report(_, _, vitals) = message { Some(vitals) } else { None };
+        self.health.on_heard(from, vitals);
         match message {
+            Message::Health(vitals, message) => self.health.on_message(from, vitals, message),
             Message::Assignment(job, assignment, plan) => self.workers.on_assignment(job, *assignment, plan),
             Message::Collect(job, map_task) => {
                 if let Some(driver) = self.workers.get(job) {
                     driver.step(|worker, _| worker.on_collect(map_task));
                 }
             }
-            Message::Report(job, report) => drop(self.coordinators.tell(job, CoordinatorInput::Report(from, report))),
+            Message::Report(job, report, _) => {
+                self.coordinators.tell(job, CoordinatorInput::Report(from, report));
+            }
             Message::HandOver(job) => self.spawn(self.takeover.clone().take_over(job)),
             Message::Cancel(job) => drop(self.coordinators.tell(job, CoordinatorInput::Cancel)),
         }

@@ -18,12 +18,12 @@ use super::router::Router;
 use crate::api::{CatalogApi, ClusterApi, ComputeApi, JobsApi, NodeApi, StreamsApi, Tasks};
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::{ClusterClock, MonotonicClock};
+use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::quarantine::AlarmRecorder;
 use crate::cluster::records::JobRecords;
 use crate::cluster::rollback::RollbackDetector;
-use crate::cluster::suspicion::Suspicion;
 use crate::coordinator::{self, CoordinatorRegistry, CoordinatorRunner, Takeover};
 use crate::jobs::job::Jobs;
 use crate::jobs::loader::ProgramLoader;
@@ -50,7 +50,7 @@ pub(super) struct Wiring {
     pub(super) run_store: RunStore,
     pub(super) exchange: Exchange,
     pub(super) membership: Membership,
-    pub(super) suspicion: Arc<Suspicion>,
+    pub(super) health: Arc<HealthMonitor>,
     pub(super) catalog: Arc<Catalog>,
     pub(super) streams: Arc<Streams>,
     pub(super) records: Arc<JobRecords>,
@@ -73,7 +73,7 @@ impl Wiring {
 
         let alarms = AlarmRecorder { records: records.clone(), budget, node_name: membership.name().to_owned() };
         lifecycle.spawn(alarms.run(lifecycle.clone()));
-        lifecycle.spawn(self.suspicion.clone().monitor(self.pool.clone()));
+        lifecycle.spawn(self.health.clone().run(self.pool.clone(), self.metrics.clone()));
 
         let collector = GarbageCollector {
             records: records.clone(),
@@ -106,11 +106,12 @@ impl Wiring {
             takeover: takeover.clone(),
             monitor: monitor.clone(),
             streams: self.streams.clone(),
-            suspicion: self.suspicion.clone(),
+            health: self.health.clone(),
             exchange: self.exchange.clone(),
             lifecycle: self.lifecycle.clone(),
         };
         self.lifecycle.spawn(router.run(incoming));
+        self.lifecycle.spawn(workers.clone().tick());
         self.lifecycle.spawn(takeover.take_over_orphans());
 
         let jobs = self.jobs_api(runner, workers.clone());
@@ -145,7 +146,7 @@ impl Wiring {
             metrics: self.metrics.clone(),
             exchange: self.exchange.clone(),
             membership: self.membership.clone(),
-            suspicion: self.suspicion.clone(),
+            health: self.health.clone(),
             records: self.records.clone(),
             catalog: self.catalog.clone(),
             jobs: self.jobs.clone(),
@@ -158,7 +159,7 @@ impl Wiring {
     fn coordinator_runner(&self) -> Arc<CoordinatorRunner> {
         Arc::new(CoordinatorRunner {
             membership: self.membership.clone(),
-            suspicion: self.suspicion.clone(),
+            health: self.health.clone(),
             records: self.records.clone(),
             catalog: self.catalog.clone(),
             streams: self.streams.clone(),
@@ -173,10 +174,9 @@ impl Wiring {
     fn takeover(&self, runner: Arc<CoordinatorRunner>) -> Arc<Takeover> {
         Arc::new(Takeover {
             membership: self.membership.clone(),
-            suspicion: self.suspicion.clone(),
+            health: self.health.clone(),
             records: self.records.clone(),
             streams: self.streams.clone(),
-            exchange: self.exchange.clone(),
             jobs: self.jobs.clone(),
             registry: self.coordinators.clone(),
             runner,
@@ -187,6 +187,7 @@ impl Wiring {
 
     fn monitor(&self, workers: Arc<Workers>) -> Arc<Monitor> {
         Arc::new(Monitor {
+            health: self.health.clone(),
             metrics: self.metrics.clone(),
             pool: self.pool.clone(),
             run_store: self.run_store.clone(),
@@ -206,6 +207,7 @@ impl Wiring {
             catalog: self.catalog.clone(),
             streams: self.streams.clone(),
             cluster_clock: cluster_clock.clone(),
+            stall_timeout: self.health.current().timeouts().sequencer_stall,
             metrics: self.metrics.clone(),
             lifecycle: self.lifecycle.clone(),
         });
@@ -266,10 +268,11 @@ impl Wiring {
             under_way,
         });
         let followers = Followers {
+            clock: self.clock,
             loader: self.loader.clone(),
             records: self.records.clone(),
             membership: self.membership.clone(),
-            suspicion: self.suspicion.clone(),
+            health: self.health.clone(),
             exchange: self.exchange.clone(),
             lifecycle: self.lifecycle.clone(),
         };

@@ -6,25 +6,25 @@
 //! A continuous job's updates say only how many windows are published. They are read from the store in order, so a
 //! client misses none, however slow it is.
 //!
-//! `sim/src/clients.rs` models these steps and timeouts, to check the longest wait for a refresh. Change both together.
+//! [`Failover`] decides when to doubt a coordinator, and where to subscribe next.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::{Failure, JobId, NodeId};
-use firstlight_protocol::{Ending, Floor, JobState, Published};
+use firstlight_protocol::{Ending, Failover, Floor, JobState, Published};
 use firstlight_storage::retry::retry_transient;
 use firstlight_transport::{Call, Exchange};
 use futures::TryStreamExt;
-use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
+use crate::cluster::clock::MonotonicClock;
+use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
-use crate::cluster::suspicion::Suspicion;
 use crate::cluster::wire::{PeerRequest, decode, encode};
 use crate::coordinator::{Subscription, error_event, recovery_event, started_event};
 use crate::jobs::event::{Delivery, EncodedEvent, JobUpdate};
@@ -33,16 +33,7 @@ use crate::jobs::loader::ProgramLoader;
 use crate::jobs::{output, result};
 use crate::streams::continuous::windows_after;
 
-/// After this long without an update, the job state is read again: the coordinator may be deposed, and not know it.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
-
-/// The same for a coordinator that is suspected of having failed, whose successor is probably on its way.
-const SUSPECT_SILENCE_TIMEOUT: Duration = Duration::from_millis(250);
-
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
-
-/// Longer than a lease lasts. A node that cannot reach a live coordinator for this long is itself the one cut off.
-const UNREACHABLE_TIMEOUT: Duration = Duration::from_millis(3500);
 
 /// Where a stream begins.
 pub(crate) enum Start {
@@ -55,10 +46,11 @@ pub(crate) enum Start {
 /// Serves jobs' events to this node's clients.
 #[derive(Clone)]
 pub(crate) struct Followers {
+    pub(crate) clock: MonotonicClock,
     pub(crate) loader: ProgramLoader,
     pub(crate) records: Arc<JobRecords>,
     pub(crate) membership: Membership,
-    pub(crate) suspicion: Arc<Suspicion>,
+    pub(crate) health: Arc<HealthMonitor>,
     pub(crate) exchange: Exchange,
     pub(crate) lifecycle: Lifecycle,
 }
@@ -73,7 +65,8 @@ impl Followers {
             events: events.clone(),
             floor: Floor::new(0, 0),
             windows_sent: 0,
-            outage: None,
+            // This is the feed of a job that was just submitted here. Any other stream replaces it.
+            failover: Failover::new(self.clock.now(), 1, self.membership.id()),
         };
         self.lifecycle.spawn(async move {
             tokio::select! {
@@ -123,16 +116,7 @@ struct Follower {
     floor: Floor,
     /// The number of the last window that the client has.
     windows_sent: u64,
-    outage: Option<Outage>,
-}
-
-/// A period in which the stream has had no update since it lost a coordinator.
-#[derive(Clone, Copy)]
-struct Outage {
-    /// A change of coordinator does not reset this, since a node that is cut off reaches the new one no better.
-    since: Instant,
-    /// The epoch of the last coordinator whose feed failed.
-    epoch: u32,
+    failover: Failover,
 }
 
 /// The updates from one coordinator.
@@ -144,13 +128,13 @@ enum Feed {
 impl Follower {
     /// Sends every event but the last, and returns that.
     async fn run(mut self, start: Start) -> Result<Delivery, Failure> {
-        let mut job_state = match start {
+        let (mut job_state, mut relay) = match start {
             Start::Beginning(updates) => {
                 self.send_started(self.node.membership.id()).await?;
-                if let Some(last_event) = self.relay(Feed::Local(updates), self.node.membership.id(), 1).await? {
+                if let Some(last_event) = self.relay(Feed::Local(updates)).await? {
                     return Ok(last_event);
                 }
-                self.on_feed_lost(1, self.node.membership.id()).await?
+                self.on_feed_lost().await?
             }
             Start::After(after, job_state) => {
                 // A continuous job's `after` counts windows, not estimates.
@@ -158,9 +142,11 @@ impl Follower {
                     Floor::new(if job_state.window_progress.is_some() { 0 } else { after }, job_state.commit.seq);
                 self.windows_sent = after;
                 self.send_started(job_state.coordinator).await?;
-                *job_state
+                self.failover = Failover::new(self.node.clock.now(), job_state.epoch, job_state.coordinator);
+                (*job_state, None)
             }
         };
+        let watch = self.node.health.watch();
         loop {
             if let Some(window_progress) = &job_state.window_progress {
                 self.send_windows(&window_progress.published).await?;
@@ -177,50 +163,37 @@ impl Follower {
                 }
                 None => {}
             }
-            let call = self
-                .subscribe(job_state.coordinator, self.outage.is_some_and(|outage| outage.epoch == job_state.epoch));
-            if let Some(last_event) = self.relay(Feed::Remote(call), job_state.coordinator, job_state.epoch).await? {
+            let (to, request) = match relay {
+                Some(relay) => (relay, PeerRequest::FollowFor(job_state.coordinator)),
+                None => (job_state.coordinator, PeerRequest::Follow),
+            };
+            watch.set_nodes([job_state.coordinator]);
+            let call = self.node.exchange.call(to, self.job.id, encode(&request));
+            if let Some(last_event) = self.relay(Feed::Remote(call)).await? {
                 return Ok(last_event);
             }
-            job_state = self.on_feed_lost(job_state.epoch, job_state.coordinator).await?;
+            (job_state, relay) = self.on_feed_lost().await?;
         }
     }
 
-    /// Reads the job state, to learn which coordinator to ask next. Fails if this node seems to be cut off.
-    async fn on_feed_lost(&mut self, epoch: u32, coordinator: NodeId) -> Result<JobState, Failure> {
-        let before = self.outage;
-        let since = before.map_or_else(Instant::now, |outage| outage.since);
-        self.outage = Some(Outage { since, epoch });
+    /// Reads the job state, to learn which coordinator to ask next, and through which other node if any. Fails if this
+    /// node seems to be cut off.
+    async fn on_feed_lost(&mut self) -> Result<(JobState, Option<NodeId>), Failure> {
+        let Followers { clock, membership, health, .. } = &self.node;
         let job_state = self.node.current_job_state(&self.job).await?;
-        if job_state.ending.is_some() || job_state.epoch != epoch {
-            return Ok(job_state);
-        }
-        if since.elapsed() > UNREACHABLE_TIMEOUT && self.node.membership.is_alive(job_state.coordinator).await? {
+        let (members, health) = (membership.members(), health.current());
+        let reconnect =
+            self.failover.on_feed_lost(clock.now(), &job_state, membership.id(), members.sorted_ids(), &health);
+        if reconnect.ends_if_leased && membership.is_alive(job_state.coordinator).await? {
             return Err(Failure::Transient(format!("cannot reach node {}", job_state.coordinator)));
         }
-        // The client is told of a recovery only at the first loss of a coordinator that still owns the job. A repeated
-        // loss has been told already, and a coordinator that named its successor did not fail.
-        if before.is_some_and(|outage| outage.epoch == epoch) || job_state.coordinator != coordinator {
-            sleep(RECONNECT_PAUSE).await;
-        } else {
+        if reconnect.announces_recovery {
             self.send(recovery_event(true)).await;
         }
-        Ok(job_state)
-    }
-
-    /// Asks for the coordinator's updates. If that `has_failed` before, it asks through a random other member, in case
-    /// only one link is down.
-    fn subscribe(&self, coordinator: NodeId, has_failed: bool) -> Call {
-        let members = self.node.membership.members().ids();
-        let others: Vec<NodeId> = members
-            .into_iter()
-            .filter(|&node| has_failed && node != coordinator && node != self.node.membership.id())
-            .collect();
-        let (to, request) = match others.choose(&mut rand::rng()) {
-            Some(&other) => (other, PeerRequest::FollowFor(coordinator)),
-            None => (coordinator, PeerRequest::Follow),
-        };
-        self.node.exchange.call(to, self.job.id, encode(&request))
+        if reconnect.pauses {
+            sleep(RECONNECT_PAUSE).await;
+        }
+        Ok((job_state, reconnect.relay))
     }
 
     async fn send_started(&self, coordinator: NodeId) -> Result<(), Failure> {
@@ -233,16 +206,21 @@ impl Follower {
     ///
     /// A node that has no updates and cannot read the job state may be cut off, with the job going on elsewhere. This
     /// then fails, so that the client tries another node.
-    async fn relay(&mut self, mut feed: Feed, coordinator: NodeId, epoch: u32) -> Result<Option<Delivery>, Failure> {
+    async fn relay(&mut self, mut feed: Feed) -> Result<Option<Delivery>, Failure> {
+        let look_period = self.node.health.current().timeouts().suspect_recheck;
         loop {
-            let Some(update) = feed.next_before_timeout(&self.node.suspicion, coordinator).await else {
-                let stored = self.node.records.job_state(self.job.id).await?;
-                if stored.is_some_and(|stored| stored.value.epoch != epoch || stored.value.ending.is_some()) {
+            let Ok(update) = timeout(look_period, feed.next()).await else {
+                if self.failover.take_recheck(self.node.clock.now(), &self.node.health.current())
+                    && let Some(stored) = self.node.records.job_state(self.job.id).await?
+                    && self.failover.is_superseded(&stored.value)
+                {
                     return Ok(None);
                 }
                 continue;
             };
-            self.outage.take_if(|_| update.is_some());
+            if update.is_some() {
+                self.failover.on_update(self.node.clock.now());
+            }
             match update {
                 None => return Ok(None),
                 // Windows may have been published along with the ending, and the job state has both.
@@ -287,18 +265,6 @@ impl Follower {
 }
 
 impl Feed {
-    /// The outcome of [`Feed::next`], or `None` once the coordinator has been silent for too long.
-    async fn next_before_timeout(&mut self, suspicion: &Suspicion, coordinator: NodeId) -> Option<Option<JobUpdate>> {
-        let since = Instant::now();
-        loop {
-            match timeout(SUSPECT_SILENCE_TIMEOUT, self.next()).await {
-                Ok(update) => return Some(update),
-                Err(_) if since.elapsed() >= SILENCE_TIMEOUT || suspicion.is_suspected(coordinator) => return None,
-                Err(_) => {}
-            }
-        }
-    }
-
     /// The next update, or `None` if the feed has ended or broken.
     async fn next(&mut self) -> Option<JobUpdate> {
         match self {

@@ -16,6 +16,7 @@ use prometheus_client::registry::Registry;
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::catalog::Catalog;
+use crate::cluster::health::HealthMonitor;
 use crate::cluster::membership::Membership;
 use crate::cluster::versions::BUILD;
 use crate::coordinator::CoordinatorRegistry;
@@ -30,6 +31,7 @@ pub(crate) struct Monitor {
     pub(crate) run_store: RunStore,
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) membership: Membership,
+    pub(crate) health: Arc<HealthMonitor>,
     pub(crate) coordinators: Arc<CoordinatorRegistry>,
     pub(crate) workers: Arc<Workers>,
     pub(crate) draining: CancellationToken,
@@ -76,8 +78,12 @@ impl Monitor {
     }
 
     fn register_levels(&self, registry: &mut Registry, ingest_bytes: usize) {
+        let health = self.health.current();
         for (name, help, level) in [
             ("nodes", "Members of the cluster, as this node sees it", self.membership.members().iter().count()),
+            ("suspected_nodes", "Nodes that do not answer this one", health.suspects().count()),
+            ("slowdown", "Elapsed over processor time in recent work", health.own_vitals().slowdown as usize),
+            ("timeout_stretch", "What load multiplies timeouts by", health.stretch(self.membership.id()) as usize),
             ("draining", "Whether this node is leaving", usize::from(self.draining.is_cancelled())),
             ("threads", "Compute threads", self.pool.threads()),
             ("busy_threads", "Compute threads that are at work", self.pool.busy_threads()),

@@ -154,7 +154,7 @@ impl Submitter {
         let updates = claim.and_then(|claim| {
             // Subscribing before the coordinator starts means that the client misses no event.
             let updates = self.coordinators.subscribe(id);
-            self.runner.start(claim, job.clone(), None);
+            self.runner.start(claim, job.clone());
             updates
         });
         Ok(Accepted { job, updates })
@@ -166,7 +166,7 @@ impl Submitter {
         if self.store(id, &plan, RequestDigest::default()).await? {
             self.metrics.jobs_submitted.inc();
             if let Some(claim) = claim {
-                self.runner.start(claim, self.jobs.share(id, Arc::new(plan)), None);
+                self.runner.start(claim, self.jobs.share(id, Arc::new(plan)));
             }
         }
         Ok(())

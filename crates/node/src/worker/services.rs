@@ -7,10 +7,10 @@ use firstlight_transport::Exchange;
 
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::MonotonicClock;
+use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
-use crate::cluster::suspicion::Suspicion;
 use crate::jobs::job::Jobs;
 use crate::jobs::loader::ProgramLoader;
 use crate::metrics::Metrics;
@@ -23,8 +23,8 @@ pub(crate) struct WorkerServices {
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) exchange: Exchange,
     pub(crate) membership: Membership,
-    /// Measures this node's slowdown, which workers report to their coordinators.
-    pub(crate) suspicion: Arc<Suspicion>,
+    /// Has this node's vitals, which travel with workers' reports.
+    pub(crate) health: Arc<HealthMonitor>,
     /// Says whether a job has been halted or has ended, and holds checkpoints.
     pub(crate) records: Arc<JobRecords>,
     /// Owns the cache of decoded blocks, which must shrink as jobs' state grows.

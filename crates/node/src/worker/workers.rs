@@ -6,8 +6,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use firstlight_compute::runs::Purpose;
 use firstlight_model::{JobId, NodeId, Plan};
-use firstlight_protocol::{Assignment, Gathered, Pull, Slice};
+use firstlight_protocol::{Assignment, Gathered, Pull, Slice, TICK};
 use firstlight_transport::Call;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -52,6 +53,20 @@ impl Workers {
 
     pub(crate) fn count(&self) -> usize {
         self.table.running_count()
+    }
+
+    /// Gives every worker the time, for as long as the node runs. One timer serves them all, so that a job which is
+    /// waiting here wakes no thread of its own.
+    pub(crate) async fn tick(self: Arc<Self>) {
+        let WorkerServices { run_store, catalog, health, .. } = &*self.services;
+        loop {
+            sleep(TICK).await;
+            // Jobs' state matters more than the cache of decoded blocks, which makes room for it.
+            let state_bytes = Purpose::ALL.iter().map(|&purpose| run_store.usage(purpose).memory_bytes).sum();
+            catalog.decoded().resize_for_job_state(state_bytes);
+            let verdicts = health.current();
+            health.set_queued_jobs(self.all().iter().filter(|driver| driver.tick(&verdicts)).count());
+        }
     }
 
     /// Gives an assignment to its job's worker, or starts a worker with it. Only one task may call this, or a job could

@@ -7,7 +7,7 @@ use firstlight_model::{NodeId, TargetFrontier};
 
 #[cfg(doc)]
 use super::Coordinator;
-use crate::{Assignment, Commit, JobState, MapTaskId};
+use crate::{Assignment, Commit, JobState, MapTaskId, NodeVerdict};
 
 /// What a coordinator asks its node to do. An action that names a reply must get it, sooner or later.
 #[derive(Debug)]
@@ -62,6 +62,8 @@ pub enum CoordinatorAction {
     Show,
     /// Tell clients that answers are waiting for a recovery (`true`), or no longer are (`false`).
     Recovering(bool),
+    /// Log and count a verdict, which is now stored in the job state.
+    Record(NodeVerdict),
     /// Drop the coordinator: the stored job state has an ending, or names another node.
     Retire,
 }

@@ -10,12 +10,13 @@ use bytes::Bytes;
 use firstlight_model::Partition;
 
 use super::peers::Peers;
+use crate::health::stragglers::PartialResults;
 use crate::{Commit, JobSpec, JobState, StageProgress, Time};
 
 /// How far the answer at the job state's cut has got. `since` is when gathering began.
 pub(super) enum AnswerState {
     /// Waiting for partial results. Each is held with the time at which it arrived.
-    Gathering { since: Time, partial_results: BTreeMap<Partition, (Time, Bytes)> },
+    Gathering { since: Time, partial_results: PartialResults },
     /// The node is combining the partial results.
     Finishing { since: Time },
     /// Nothing is left to do for this cut, so the next may be made.
@@ -25,6 +26,12 @@ pub(super) enum AnswerState {
 impl AnswerState {
     pub(super) fn gathering(now: Time) -> AnswerState {
         AnswerState::Gathering { since: now, partial_results: BTreeMap::new() }
+    }
+
+    /// While partial results are awaited: since when, and those that have come.
+    pub(super) fn gathered(&self) -> Option<(Time, &PartialResults)> {
+        let AnswerState::Gathering { since, partial_results } = self else { return None };
+        Some((*since, partial_results))
     }
 
     /// Takes a partial result for cut `seq`, if that is the `current` cut.

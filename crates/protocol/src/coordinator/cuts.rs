@@ -27,7 +27,7 @@ use super::ramp_up::RampUp;
 use super::refresh::RefreshTimer;
 use super::writer::StateWriter;
 use crate::spec::{HEARTBEAT, SENDERS_MAX};
-use crate::{Commit, JobSpec, JobState, MapTask, MapTaskId, Offer, ParcelId, ReduceTask, Time};
+use crate::{Commit, JobSpec, JobState, MapTask, MapTaskId, Offer, ParcelId, Reason, ReduceTask, Time};
 
 /// When map output is large, one map task in this many sends for each refresh.
 const LARGE_OUTPUT_SENDS_ONE_IN: usize = 8;
@@ -267,7 +267,7 @@ impl CutAdvancer {
         if self.spec.continuous.is_some() || writer.state().horizon.is_some() {
             // Otherwise the next target frontier's chunks, or the next level's, would go to the same straggler, and be late again.
             for task in writer.state().map_tasks.iter().filter(|task| task.is_speculated() && has_lost(task)) {
-                peers.exclude(now, task.node);
+                peers.exclude(now, task.node, Reason::SlowMapping);
             }
         }
         map_tasks::withdraw(writer, peers, |task| !task.is_recompute() && (task.todo.is_empty() || has_lost(task)));

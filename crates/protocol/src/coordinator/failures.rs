@@ -2,7 +2,6 @@
 //!
 //! A permanent failure ends the job. A transient one excludes its node for a while, and the task is given to another.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use firstlight_model::Failure;
@@ -11,7 +10,7 @@ use super::map_tasks;
 use super::peers::Peers;
 use super::recovery::Recovery;
 use super::writer::StateWriter;
-use crate::{Task, TaskFailure, Time};
+use crate::{Reason, Remedy, Task, TaskFailure, Time};
 
 /// A batch job fails after this many transient failures with no answer between them. A continuous job retries for ever.
 const TASK_FAILURES_MAX: u32 = 8;
@@ -57,14 +56,17 @@ impl TaskFailures {
                 Failure::Transient(why) if is_out_of_tries => {
                     return Err(format!("gave up after {TASK_FAILURES_MAX} tries: {why}"));
                 }
-                Failure::Transient(_) => peers.exclude(now, node),
+                Failure::Transient(_) => peers.exclude(now, node, Reason::TaskFailed),
             }
             match task {
-                Task::MapTask(id) => map_tasks::withdraw(writer, peers, |map_task| map_task.id == id),
+                Task::MapTask(id) => {
+                    writer.record_verdict(node, Reason::TaskFailed, Remedy::MapsMoved);
+                    map_tasks::withdraw(writer, peers, |map_task| map_task.id == id);
+                }
                 Task::ReduceTask(failed) => {
                     let trusted = peers.trusted(now);
-                    recovery
-                        .move_reduce_tasks(now, writer, peers, &trusted, &BTreeSet::new(), |other| *other == failed);
+                    let why = |other: &_| (*other == failed).then_some(Reason::TaskFailed);
+                    recovery.move_reduce_tasks(now, writer, peers, &trusted, why);
                 }
             }
         }

@@ -50,7 +50,7 @@ pub(super) fn continuous_spec() -> JobSpec {
 
 /// Three nodes, as node 0 sees them at time zero.
 pub(super) fn peers() -> Peers {
-    Peers::new(at(0), node(0), &[node(0), node(1), node(2)], std::iter::empty(), &[])
+    Peers::new(at(0), node(0), &[node(0), node(1), node(2)], Default::default(), std::iter::empty(), &[])
 }
 
 /// A job state that was stored at time zero, with reducers on nodes 0 and 1 and no map tasks.

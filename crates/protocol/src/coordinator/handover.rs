@@ -5,8 +5,7 @@
 use super::peers::Peers;
 use super::placement::affinity;
 use super::writer::StateWriter;
-use crate::Time;
-use crate::spec::{HEARTBEAT, SILENCE};
+use crate::{Liveness, Reason, Remedy, Time};
 
 /// If this many coordinators in a row could not reach a majority, nobody can, and the job goes on with whoever is left.
 const HANDOVERS_MAX: usize = 2;
@@ -23,16 +22,19 @@ pub(super) enum Handover {
 
 pub(super) fn hand_over_if_needed(now: Time, writer: &mut StateWriter, peers: &Peers) -> Handover {
     let revision = writer.state().revision;
-    // The doubt starts a heartbeat early, because nodes that fell silent together time out up to a heartbeat apart.
-    if writer.state().resigned.len() < HANDOVERS_MAX && peers.silent_majority(now, SILENCE - HEARTBEAT).is_some() {
+    // The doubt starts with suspicion, because nodes that fell silent together do not time out together.
+    if writer.state().resigned.len() < HANDOVERS_MAX
+        && peers.silent_majority(now, |it| it >= Liveness::Suspected).is_some()
+    {
         // If the silent nodes are in fact dead, the job is taken over again when the successor's lease lapses.
-        let silent = peers.silent_majority(now, SILENCE).unwrap_or_default();
+        let silent = peers.silent_majority(now, |it| matches!(it, Liveness::Dead(_))).unwrap_or_default();
         let Some(successor) = silent.into_iter().max_by_key(|&node| affinity(revision, node)) else {
             return Handover::Undecided;
         };
         let state = writer.edit();
         state.coordinator = successor;
         state.resigned.push(peers.me());
+        writer.record_verdict(peers.me(), Reason::CutOff, Remedy::CoordinatorReplaced);
         return Handover::Done;
     }
     if peers.is_leaving(peers.me()) {
@@ -40,6 +42,7 @@ pub(super) fn hand_over_if_needed(now: Time, writer: &mut StateWriter, peers: &P
             peers.trusted(now).into_iter().filter(|&node| !peers.is_leaving(node) && !peers.is_overdue(now, node));
         if let Some(successor) = staying.max_by_key(|&node| affinity(revision, node)) {
             writer.edit().coordinator = successor;
+            writer.record_verdict(peers.me(), Reason::Draining, Remedy::CoordinatorReplaced);
             return Handover::Done;
         }
     }

@@ -10,10 +10,11 @@
 //! | `cuts`, `refresh`, `ramp_up` | when the cut advances, and by which parcels |
 //! | `windows` | a continuous job's target frontier, and the publication of its windows |
 //! | `termination` | how and when the job ends |
-//! | `peers`, `map_rate` | what is known of each node |
 //! | `recovery`, `recompute`, `failures` | moving reduce tasks, recomputing lost chunks, retrying failed tasks |
 //! | `speculation` | speculative runs of straggling map tasks |
-//! | `stragglers`, `handover`, `map_tasks`, `placement` | no state: which nodes are slow, and which get what |
+//! | `handover`, `map_tasks`, `placement` | no state: which nodes get what |
+//!
+//! Which nodes are dead or slow is decided in [`crate::health`], and not here.
 
 mod action;
 mod answer;
@@ -22,16 +23,13 @@ mod failures;
 #[cfg(test)]
 mod fixtures;
 mod handover;
-mod map_rate;
 mod map_tasks;
-mod peers;
 mod placement;
 mod ramp_up;
 mod recompute;
 mod recovery;
 mod refresh;
 mod speculation;
-mod stragglers;
 mod termination;
 mod windows;
 mod writer;
@@ -48,20 +46,33 @@ use self::answer::AnswerState;
 use self::cuts::CutAdvancer;
 use self::failures::TaskFailures;
 use self::handover::Handover;
-use self::peers::Peers;
-pub use self::placement::{lanes_held_by, successor};
+pub use self::placement::lanes_held_by;
 use self::ramp_up::{RampUp, first_horizon};
 use self::recompute::Recomputes;
 use self::recovery::Recovery;
 use self::speculation::Speculation;
-use self::stragglers::StragglerRules;
 use self::termination::Termination;
 use self::windows::WindowPublisher;
 use self::writer::StateWriter;
-use crate::{Assignment, EmittedWindows, Ending, JobSpec, JobState, ReduceTask, Report, Time};
+use crate::health::peers::{self, Peers};
+use crate::health::stragglers::StragglerRules;
+use crate::{
+    Assignment, EmittedWindows, Ending, Health, JobSpec, JobState, Reason, ReduceTask, Remedy, Report, TICK, Time,
+};
 
-/// The longest that a coordinator asks to sleep.
-const TICK: Duration = Duration::from_millis(100);
+/// What a coordinator starts from.
+pub struct CoordinatorStart<'a> {
+    /// The node that is to coordinate the job.
+    pub me: NodeId,
+    /// The nodes that hold leases.
+    pub members: &'a [NodeId],
+    /// This node's verdicts on them.
+    pub health: Arc<Health>,
+    /// The job state, unless the job is new.
+    pub stored: Option<JobState>,
+    /// Why the coordinator that `stored` names is being replaced, unless it handed the job over.
+    pub takeover_reason: Option<Reason>,
+}
 
 /// The coordinator of one job, for one epoch.
 pub struct Coordinator {
@@ -82,16 +93,18 @@ pub struct Coordinator {
 }
 
 impl Coordinator {
-    /// Takes a job on in a new epoch: from its `stored` job state, or from the start if it has none.
-    pub fn new(now: Time, me: NodeId, spec: Arc<JobSpec>, stored: Option<JobState>, members: &[NodeId]) -> Coordinator {
-        let former = stored.iter().flat_map(|state| state.resigned.last().into_iter().chain([&state.coordinator]));
-        let predecessors: Vec<NodeId> = former.copied().filter(|&node| node != me).collect();
+    /// Takes a job on in a new epoch: from its stored job state, or from the start if it has none.
+    pub fn new(now: Time, spec: Arc<JobSpec>, start: CoordinatorStart<'_>) -> Coordinator {
+        let CoordinatorStart { me, members, health, stored, takeover_reason } = start;
+        let resigned = stored.as_ref().and_then(|state| state.resigned.last()).map(|&node| (node, Reason::CutOff));
+        let deposed = stored.as_ref().map(|state| state.coordinator).zip(takeover_reason);
+        let predecessors: Vec<_> = resigned.into_iter().chain(deposed).filter(|&(node, _)| node != me).collect();
         let blank = || JobState { horizon: first_horizon(&spec, members.len()), ..JobState::blank(&spec, me) };
         let state = stored.unwrap_or_else(blank).taken_over_by(me);
         let reducer_nodes = state.reduce_tasks.iter().map(|task| task.node);
         let task_nodes = reducer_nodes.chain(state.map_tasks.iter().map(|task| task.node));
-        Coordinator {
-            peers: Peers::new(now, me, members, task_nodes, &predecessors),
+        let mut coordinator = Coordinator {
+            peers: Peers::new(now, me, members, health, task_nodes, &predecessors),
             // The predecessor's answer died with it, so the stored cut is answered again.
             answer: if state.commit.seq > 0 { AnswerState::gathering(now) } else { AnswerState::Made },
             cuts: CutAdvancer::new(now, spec.clone(), &state),
@@ -105,7 +118,11 @@ impl Coordinator {
             has_unshown_answer: false,
             writer: StateWriter::new(now, state),
             spec,
+        };
+        if let Some((node, reason)) = deposed {
+            coordinator.writer.record_verdict(node, reason, Remedy::CoordinatorReplaced);
         }
+        coordinator
     }
 
     /// The job state as last decided. It may not be stored yet.
@@ -114,8 +131,8 @@ impl Coordinator {
     }
 
     /// The set of nodes that hold leases has changed.
-    pub fn on_members(&mut self, now: Time, members: &[NodeId]) {
-        self.peers.on_members(now, members);
+    pub fn on_members(&mut self, members: &[NodeId]) {
+        self.peers.on_members(members);
     }
 
     /// These members are draining, and should be relieved of all their tasks.
@@ -123,9 +140,14 @@ impl Coordinator {
         self.peers.on_leaving(leaving);
     }
 
-    /// `node` is known not to respond, so no timeout is waited out for it. It is trusted again once it reports.
-    pub fn on_absent(&mut self, node: NodeId) {
-        self.peers.on_absent(node);
+    /// The node's detector has published its verdicts again.
+    pub fn on_health(&mut self, health: Arc<Health>) {
+        self.peers.on_health(health);
+    }
+
+    /// The nodes that the detector must watch for this job. They change only with the members, or with an `Assign`.
+    pub fn watched(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.watched()
     }
 
     /// A worker's report has arrived.
@@ -195,6 +217,7 @@ impl Coordinator {
         }
         if self.writer.is_stored() {
             self.send_assignments(now, &mut actions);
+            actions.extend(self.writer.take_verdicts().into_iter().map(CoordinatorAction::Record));
         }
         let state = self.writer.state();
         if state.ending.is_some() || state.coordinator != self.peers.me() {
@@ -278,7 +301,7 @@ impl Coordinator {
     /// So every partition gets a new reducer, which computes its partial result afresh.
     fn reduce_again(&mut self, now: Time) {
         let trusted = self.peers.trusted(now);
-        self.recovery.move_reduce_tasks(now, &mut self.writer, &self.peers, &trusted, &BTreeSet::new(), |_| true);
+        self.recovery.move_reduce_tasks(now, &mut self.writer, &self.peers, &trusted, |_| Some(Reason::DamagedResult));
         self.answer = AnswerState::gathering(now);
     }
 
@@ -302,10 +325,17 @@ impl Coordinator {
         if handover::hand_over_if_needed(now, writer, peers) != Handover::Stay {
             return;
         }
-        peers.give_up_on_the_unreached(now);
-        let stragglers = StragglerRules { now, spec, state: writer.state(), peers, answer, recovery }.stragglers();
-        for &node in &stragglers {
-            peers.exclude(now, node);
+        let rules = StragglerRules {
+            now,
+            spec,
+            state: writer.state(),
+            peers,
+            gathering: answer.gathered(),
+            last_rebuilding: recovery.last_rebuilding(),
+            lateness: recovery.lateness(now, spec.every),
+        };
+        for (node, reason) in rules.stragglers() {
+            peers.exclude_straggler(now, node, reason);
         }
 
         // Take tasks away from the nodes that should not have them.
@@ -314,7 +344,12 @@ impl Coordinator {
         if writer.state().reduce_tasks.is_empty() {
             writer.edit().reduce_tasks = placement::first_reduce_tasks(spec.reducers, peers.me(), &trusted);
         }
-        recovery.move_reduce_tasks(now, writer, peers, &trusted, &stragglers, |task| is_distrusted(task.node));
+        let why = |task: &ReduceTask| is_distrusted(task.node).then(|| peers.reason_against(now, task.node));
+        recovery.move_reduce_tasks(now, writer, peers, &trusted, why);
+        let mappers = writer.state().map_tasks.iter().map(|task| task.node);
+        for node in mappers.filter(|&node| is_distrusted(node)).collect::<BTreeSet<_>>() {
+            writer.record_verdict(node, peers.reason_against(now, node), Remedy::MapsMoved);
+        }
         map_tasks::withdraw(writer, peers, |task| is_distrusted(task.node));
         if spec.continuous.is_some() {
             recovery.rebalance_reduce_tasks(now, writer, peers, &trusted);

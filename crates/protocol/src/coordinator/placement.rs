@@ -4,14 +4,9 @@
 //! a dead node's maps spread over all the others.
 
 use firstlight_model::stream::StreamId;
-use firstlight_model::{JobId, Label, NodeId, Span, mix};
+use firstlight_model::{Label, NodeId, Span, mix};
 
 use crate::ReduceTask;
-
-/// Which of `members` should take over a job whose coordinator is gone. Every node reaches the same answer.
-pub fn successor(job: JobId, members: &[NodeId]) -> Option<NodeId> {
-    members.iter().copied().max_by_key(|&node| affinity(job.0, node))
-}
 
 /// The rendezvous weight of `node` for `key`. It ignores the incarnation, so a restarted node gets the same maps.
 pub(super) fn affinity(key: u64, node: NodeId) -> u64 {

@@ -11,8 +11,7 @@ use super::peers::Peers;
 use super::placement::assign_evenly;
 use super::recovery::Recovery;
 use super::writer::StateWriter;
-use crate::spec::straggler_timeout;
-use crate::{MapPurpose, MapTask, ReduceTask, Time};
+use crate::{MapPurpose, MapTask, Reason, ReduceTask, Remedy, Time};
 
 /// Gives out recomputes, and remembers which nodes were too slow with one since the last answer.
 #[derive(Default)]
@@ -21,6 +20,8 @@ pub(super) struct Recomputes {
     /// How many times recomputes were taken back. Each time lengthens the timeout, since the cause may be a large
     /// block.
     backoff_exponent: u32,
+    /// How many nodes the latest recomputes were divided among.
+    divided_among: usize,
 }
 
 impl Recomputes {
@@ -56,7 +57,9 @@ impl Recomputes {
             return;
         }
         while let Some((chunks, targets)) = take_shared(&mut lacking) {
-            for (node, todo) in assign_evenly(&chunks, &self.candidates(trusted)) {
+            let candidates = self.candidates(trusted);
+            self.divided_among = candidates.len();
+            for (node, todo) in assign_evenly(&chunks, &candidates) {
                 writer.edit().add_map_task(node, todo, MapPurpose::Recompute(targets.clone()));
             }
         }
@@ -77,15 +80,20 @@ impl Recomputes {
             return;
         }
         let Some(per_chunk) = peers.median_chunk_time(now) else { return };
-        let afresh = per_chunk * chunks.div_ceil(self.candidates(trusted).len() as u64) as u32;
-        let allowed = 2 * afresh + straggler_timeout(per_chunk, self.backoff_exponent);
+        let candidates = self.candidates(trusted).len();
+        let afresh = per_chunk * chunks.div_ceil(candidates as u64) as u32;
         let is_late = |task: &&MapTask| {
             let unmapped = peers.map_task_report(task).map_or(0, |report| report.unmapped);
-            unmapped > 0 && peers.time_for(task.node, unmapped) > allowed
+            unmapped > 0 && peers.lags(now, task.node, unmapped, afresh, per_chunk, self.backoff_exponent)
         };
         let late: BTreeSet<NodeId> = recomputes().filter(is_late).map(|task| task.node).collect();
-        if !late.is_empty() {
-            writer.edit().map_tasks.retain(|task| !(task.is_recompute() && late.contains(&task.node)));
+        if late.is_empty() {
+            return;
+        }
+        writer.edit().map_tasks.retain(|task| !(task.is_recompute() && late.contains(&task.node)));
+        // A node that is late only because more nodes could now share its part is not to blame.
+        if candidates <= self.divided_among {
+            late.iter().for_each(|&node| writer.record_verdict(node, Reason::SlowMapping, Remedy::MapsMoved));
             self.stragglers.extend(late);
             self.backoff_exponent += 1;
         }

@@ -3,7 +3,7 @@
 //! The coordinator only names the new node. The reducer there rebuilds its own state (see `worker::reducer`), and
 //! reports any chunks that it cannot find (see `recompute`). A recovery lasts until the next answer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use firstlight_model::NodeId;
@@ -11,7 +11,7 @@ use firstlight_model::NodeId;
 use super::peers::Peers;
 use super::writer::StateWriter;
 use crate::spec::HEARTBEAT;
-use crate::{JobState, ReduceTask, Time};
+use crate::{JobState, Reason, ReduceTask, Remedy, Time};
 
 /// Nodes come back one after another, and a move delays windows. So reduce tasks are rebalanced only after this long
 /// without a rebuild.
@@ -86,33 +86,39 @@ impl Recovery {
         (std::mem::replace(&mut self.is_announced, is_recovering) != is_recovering).then_some(is_recovering)
     }
 
-    /// Moves each reduce task that `must_move` to the one of `candidates` that has the fewest. A move away from one of
-    /// the `stragglers` counts double toward the task's backoff.
+    /// Moves each reduce task for which `why` gives a reason to the one of `candidates` that has the fewest. A move
+    /// away from a straggler counts double toward the task's backoff.
     pub(super) fn move_reduce_tasks(
         &mut self,
         now: Time,
         writer: &mut StateWriter,
         peers: &Peers,
         candidates: &[NodeId],
-        stragglers: &BTreeSet<NodeId>,
-        must_move: impl Fn(&ReduceTask) -> bool,
+        why: impl Fn(&ReduceTask) -> Option<Reason>,
     ) {
-        if !writer.state().reduce_tasks.iter().any(&must_move) {
+        let reduce_tasks = writer.state().reduce_tasks.iter();
+        let verdicts: BTreeMap<NodeId, Reason> =
+            reduce_tasks.filter_map(|task| Some((task.node, why(task)?))).collect();
+        if verdicts.is_empty() {
             return;
         }
+        verdicts.into_iter().for_each(|(node, reason)| writer.record_verdict(node, reason, Remedy::ReducersMoved));
         let state = writer.edit();
         let mut loads: BTreeMap<NodeId, u32> = candidates.iter().map(|&node| (node, 0)).collect();
         for task in &state.reduce_tasks {
             loads.entry(task.node).and_modify(|load| *load += 1);
         }
-        for task in state.reduce_tasks.iter_mut().filter(|task| must_move(task)) {
-            // Nodes often fail together, so one that has missed a heartbeat is the last choice. Ties go to this node.
-            let best = loads
-                .iter_mut()
-                .min_by_key(|(node, load)| (peers.is_overdue(now, **node), **load, **node != peers.me()));
+        for task in &mut state.reduce_tasks {
+            let Some(reason) = why(task) else { continue };
+            // Nodes often fail together, so one that is overdue is the last choice. Seats are hashes, and ties go to the
+            // first on their ring from this node, so the jobs that lose one node spread as their coordinators do.
+            let best = loads.iter_mut().min_by_key(|&(&node, &mut load)| {
+                let is_doubtful = peers.is_overdue(now, node) || peers.health().is_starved(node);
+                (is_doubtful, load, node.seat.wrapping_sub(peers.me().seat))
+            });
             let (&node, load) = best.expect("some node is always trusted");
             *load += 1;
-            *task = task.moved_to(node, stragglers.contains(&task.node), &state.commit);
+            *task = task.moved_to(node, reason.is_straggling(), &state.commit);
         }
         self.moved_in_revision = state.revision + 1;
         self.waiting_since = now;
@@ -139,7 +145,8 @@ impl Recovery {
         let fair_load = surplus.len().div_ceil(responsive.len());
         let mut loads = BTreeMap::<NodeId, usize>::new();
         surplus.retain(|task| *loads.entry(task.node).and_modify(|load| *load += 1).or_insert(1) > fair_load);
-        self.move_reduce_tasks(now, writer, peers, &responsive, &BTreeSet::new(), |task| surplus.contains(task));
+        let why = |task: &_| surplus.contains(task).then_some(Reason::Unbalanced);
+        self.move_reduce_tasks(now, writer, peers, &responsive, why);
     }
 }
 
@@ -148,14 +155,34 @@ mod tests {
     use super::*;
     use crate::coordinator::fixtures::{at, batch_spec, node, peers, stored_writer};
 
+    fn off_node_1(task: &ReduceTask) -> Option<Reason> {
+        (task.node == node(1)).then_some(Reason::Silent)
+    }
+
+    #[test]
+    fn the_jobs_that_lose_one_node_spread_over_the_others() {
+        let nodes: Vec<NodeId> = (0..64).map(node).collect();
+        let mut targets = Vec::new();
+        for &coordinator in &nodes[2..] {
+            let peers = Peers::new(at(0), coordinator, &nodes, Default::default(), std::iter::empty(), &[]);
+            let mut writer = stored_writer(&batch_spec());
+            writer.edit().reduce_tasks[0].node = coordinator;
+            let others: Vec<NodeId> = nodes.iter().copied().filter(|&other| other != node(1)).collect();
+            Recovery::new(at(0), false).move_reduce_tasks(at(1), &mut writer, &peers, &others, off_node_1);
+            targets.push(writer.state().reduce_tasks[1].node);
+        }
+        targets.sort_unstable();
+        targets.dedup();
+        assert_eq!(targets.len(), nodes.len() - 2);
+    }
+
     #[test]
     fn a_move_goes_to_the_emptiest_node_and_is_a_recovery_until_the_next_answer() {
         let mut writer = stored_writer(&batch_spec());
         let peers = peers();
         let mut recovery = Recovery::new(at(0), false);
         let candidates = [node(0), node(2)];
-        recovery
-            .move_reduce_tasks(at(1), &mut writer, &peers, &candidates, &BTreeSet::new(), |task| task.node == node(1));
+        recovery.move_reduce_tasks(at(1), &mut writer, &peers, &candidates, off_node_1);
 
         assert_eq!(writer.state().reduce_tasks[1].node, node(2));
         assert!(!writer.is_stored() && recovery.awaits_a_new_reducer(writer.state(), &peers));

@@ -12,14 +12,10 @@ use super::map_tasks::{self, offers_of};
 use super::peers::Peers;
 use super::placement::assign_by_affinity;
 use super::writer::StateWriter;
-use crate::spec::{HEARTBEAT, straggler_timeout};
-use crate::{JobSpec, MapPurpose, MapTask, MapTaskId, Time};
+use crate::{JobSpec, MapPurpose, MapTask, MapTaskId, Reason, Remedy, Time};
 
 /// Map rates are measured with warm caches, and a speculative run starts cold. Ignoring that floods the object store.
 const COLD_CACHE_SLOWDOWN: u32 = 16;
-
-/// A rate is measured over a few quick chunks, so one stall can spoil it for a report or two. A straggler lags longer.
-const LAG_MIN: Duration = HEARTBEAT.saturating_mul(3);
 
 /// Watches for map tasks that lag long enough to be worth a speculative run.
 #[derive(Default)]
@@ -54,23 +50,26 @@ impl Speculation {
         if idle.is_empty() {
             return;
         }
-        let lagging = unfinished.into_iter().filter(|task| is_worth_speculating(task, peers, idle.len(), per_chunk));
+        let lagging =
+            unfinished.into_iter().filter(|task| is_worth_speculating(now, task, peers, idle.len(), per_chunk));
         let since = |id| self.lagging_since.get(&id).copied().unwrap_or(now);
         self.lagging_since = lagging.map(|task| (task.id, since(task.id))).collect();
-        let Some((&id, _)) = self.lagging_since.iter().find(|&(_, &since)| now - since >= LAG_MIN) else { return };
+        let lag_min = peers.health().timeouts().lag;
+        let Some((&id, _)) = self.lagging_since.iter().find(|&(_, &since)| now - since >= lag_min) else { return };
 
         let straggler = writer.edit().map_tasks.iter_mut().find(|task| task.id == id);
-        if let Some(MapTask { todo, purpose: MapPurpose::Advance { attempt, speculated }, .. }) = straggler {
+        if let Some(MapTask { node, todo, purpose: MapPurpose::Advance { attempt, speculated }, .. }) = straggler {
             *speculated = true;
             let by_node = assign_by_affinity(todo, &idle);
-            let next_attempt = *attempt + 1;
+            let (node, next_attempt) = (*node, *attempt + 1);
+            writer.record_verdict(node, Reason::SlowMapping, Remedy::Speculated);
             map_tasks::add(spec, writer, by_node, next_attempt);
         }
     }
 }
 
 /// Whether `idle` nodes, starting afresh, would finish in well under the time that the task's own node still needs.
-fn is_worth_speculating(task: &MapTask, peers: &Peers, idle: usize, per_chunk: Duration) -> bool {
+fn is_worth_speculating(now: Time, task: &MapTask, peers: &Peers, idle: usize, per_chunk: Duration) -> bool {
     let MapPurpose::Advance { attempt, speculated: false } = task.purpose else { return false };
     let Some(report) = peers.map_task_report(task).and(peers.report(task.node)) else { return false };
     // A map is never split between nodes, so there is no use for more nodes than maps.
@@ -80,14 +79,14 @@ fn is_worth_speculating(task: &MapTask, peers: &Peers, idle: usize, per_chunk: D
 
     // The node's older map tasks are taken to be queued ahead of this one.
     let unmapped = report.map_tasks.iter().take_while(|other| other.id <= task.id).map(|other| other.unmapped).sum();
-    peers.time_for(task.node, unmapped) > 2 * afresh + straggler_timeout(per_chunk, attempt)
+    peers.lags(now, task.node, unmapped, afresh, per_chunk, attempt)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Report;
     use crate::coordinator::fixtures::{at, batch_spec, chunks, node, peers, report_of, stored_writer};
+    use crate::{Report, Timeouts};
 
     #[test]
     fn a_map_task_that_keeps_lagging_is_run_on_an_idle_node_too() {
@@ -97,9 +96,13 @@ mod tests {
         // Node 0 maps ten chunks in 100 ms. Node 1 maps none in five seconds.
         let mut peers = peers();
         peers.on_report(at(0), node(0), report_of(1, 9, 10, Vec::new()));
-        peers.on_report(at(100), node(0), Report { number: 2, chunks_mapped: 10, ..Report::default() });
+        peers.on_report(
+            at(100),
+            node(0),
+            Report { number: 2, chunks_mapped: 10, map_time: at(100), ..Report::default() },
+        );
         peers.on_report(at(0), node(1), report_of(1, 0, 10, Vec::new()));
-        peers.on_report(at(5000), node(1), report_of(2, 0, 10, Vec::new()));
+        peers.on_report(at(5000), node(1), Report { map_time: at(5000), ..report_of(2, 0, 10, Vec::new()) });
 
         let mut speculation = Speculation::default();
         let mut tasks_at = |now| {
@@ -107,6 +110,6 @@ mod tests {
             Vec::from_iter(writer.state().map_tasks.iter().map(|task| (task.node, task.is_speculated())))
         };
         assert_eq!(tasks_at(at(5000)), [(node(1), false)]);
-        assert_eq!(tasks_at(at(5000) + LAG_MIN), [(node(1), true), (node(0), false)]);
+        assert_eq!(tasks_at(at(5000) + Timeouts::default().lag), [(node(1), true), (node(0), false)]);
     }
 }

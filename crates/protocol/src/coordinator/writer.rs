@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use crate::{JobState, Time};
+use firstlight_model::NodeId;
+
+use crate::{JobState, NodeVerdict, Reason, Remedy, Time};
 
 /// The longest that a coordinator goes without a write. Only a refused write can tell it that it has been deposed, and
 /// until it knows, its node cannot take the job on again.
@@ -19,12 +21,14 @@ pub(super) struct StateWriter {
     is_storing: bool,
     /// When the state is next stored, even if it is not dirty.
     store_due: Time,
+    /// The verdicts that the node has yet to be told of. The job state keeps only the latest few.
+    unannounced: Vec<NodeVerdict>,
 }
 
 impl StateWriter {
     /// The state starts dirty, because its new epoch must be stored before the coordinator acts on it.
     pub(super) fn new(now: Time, state: JobState) -> StateWriter {
-        StateWriter { state, is_dirty: true, is_storing: false, store_due: now }
+        StateWriter { state, is_dirty: true, is_storing: false, store_due: now, unannounced: Vec::new() }
     }
 
     pub(super) fn state(&self) -> &JobState {
@@ -41,6 +45,18 @@ impl StateWriter {
     /// must also call [`StateWriter::mark_dirty`].
     pub(super) fn edit_deferred(&mut self) -> &mut JobState {
         &mut self.state
+    }
+
+    /// Records why work is being taken from `node`.
+    pub(super) fn record_verdict(&mut self, node: NodeId, reason: Reason, remedy: Remedy) {
+        let verdict = NodeVerdict { node, reason, remedy, seq: self.state.commit.seq };
+        self.edit().verdicts.push(verdict);
+        self.unannounced.push(verdict);
+    }
+
+    /// The verdicts that were recorded since the last call.
+    pub(super) fn take_verdicts(&mut self) -> Vec<NodeVerdict> {
+        std::mem::take(&mut self.unannounced)
     }
 
     /// Forces a write at the end of this poll, and so a new revision.

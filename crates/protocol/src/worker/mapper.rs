@@ -15,7 +15,10 @@ use super::parcel::Parcel;
 use super::rounds::{SendPolicy, round_of};
 use super::{BlockedOn, ChunkOutcome, ChunkWork, MapPriority, Piece, WorkerAction};
 use crate::message::placement;
-use crate::{Assignment, JobSpec, MapPurpose, MapTask, MapTaskId, MapTaskReport, Offer, ParcelId, ReduceTask, Time};
+use crate::{
+    Assignment, JobSpec, MapPurpose, MapTask, MapTaskId, MapTaskReport, Offer, ParcelId, ReduceTask, Stall, Time,
+    Timeouts,
+};
 
 const PARCELS_IN_FLIGHT_MAX: usize = 2;
 
@@ -266,12 +269,22 @@ impl<D: Clone> Mapper<D> {
         self.cursors.iter().map(report).collect()
     }
 
-    pub(super) fn stuck_on(&self, now: Time) -> Vec<ReduceTask> {
-        distinct(self.in_flight().flat_map(|parcel| parcel.stuck_on(now)))
+    pub(super) fn stuck_on(&self, now: Time, timeouts: &Timeouts) -> Vec<Stall> {
+        distinct(self.in_flight().flat_map(|parcel| parcel.stuck_on(now, timeouts)))
     }
 
     pub(super) fn unreached(&self) -> Vec<ReduceTask> {
         distinct(self.in_flight().flat_map(Parcel::unreached))
+    }
+
+    /// How many chunks are being mapped at this moment.
+    pub(super) fn running(&self) -> u32 {
+        self.cursors.values().flat_map(|cursor| &cursor.parcels).map(Parcel::running).sum()
+    }
+
+    /// Whether there is anything to map or to send.
+    pub(super) fn has_work(&self, assignment: &Assignment) -> bool {
+        self.running() > 0 || self.map_priority(assignment).is_some() || self.in_flight().next().is_some()
     }
 
     fn in_flight(&self) -> impl Iterator<Item = &Parcel<D>> {
@@ -304,8 +317,8 @@ impl<D: Clone> Mapper<D> {
     }
 }
 
-fn distinct(reduce_tasks: impl Iterator<Item = ReduceTask>) -> Vec<ReduceTask> {
-    reduce_tasks.collect::<BTreeSet<_>>().into_iter().collect()
+fn distinct<T: Ord>(items: impl Iterator<Item = T>) -> Vec<T> {
+    items.collect::<BTreeSet<_>>().into_iter().collect()
 }
 
 impl<D: Clone> MapCursor<D> {

@@ -13,6 +13,7 @@ mod stages;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_model::{Chunk, Failure, Label, NodeId};
@@ -22,10 +23,11 @@ use self::reducer::Reducer;
 pub use self::stage_input::Pulled;
 use self::stages::StageRunner;
 pub use self::stages::{Gathered, StageResult};
+use crate::health::map_rate::MapClock;
 use crate::spec::HEARTBEAT;
 use crate::{
-    Assignment, ChunkTotals, Commit, Costs, Digest, JobSpec, MapTaskId, ParcelId, Pull, ReduceTask, Report, Slice,
-    StageRun, Task, TaskFailure, Time,
+    Assignment, ChunkTotals, Commit, Costs, Digest, Health, JobSpec, MapTaskId, ParcelId, Pull, ReduceTask, Report,
+    Slice, StageRun, Task, TaskFailure, Time,
 };
 
 const NOT_DETERMINISTIC: &str = "the program is not deterministic: input that was mapped again, after a failure or a \
@@ -200,10 +202,15 @@ pub struct Worker<D> {
     reducers: BTreeMap<ReduceTask, Reducer<D>>,
     stages: StageRunner<D>,
     lacks_room: bool,
-    slowdown: u32,
+    health: Arc<Health>,
+    map_clock: MapClock,
+    /// The share of the node's threads that other work left for this job's chunks, at the last tick.
+    thread_share: f64,
     task_failures: Vec<TaskFailure>,
     costs: Costs,
-    reports_sent: u64,
+    last_report: Report,
+    /// Whether the next report is to be sent even if it repeats the last, which may have been lost.
+    must_repeat_report: bool,
     report_due: Time,
 }
 
@@ -218,10 +225,13 @@ impl<D: Clone> Worker<D> {
             stages: StageRunner::new(spec.clone()),
             spec,
             lacks_room: false,
-            slowdown: 1,
+            health: Arc::default(),
+            map_clock: MapClock::default(),
+            thread_share: 1.0,
             task_failures: Vec::new(),
             costs: Costs::default(),
-            reports_sent: 0,
+            last_report: Report::default(),
+            must_repeat_report: true,
             report_due: Time::ZERO,
         };
         worker.apply_assignment();
@@ -236,6 +246,8 @@ impl<D: Clone> Worker<D> {
     /// Applies an assignment, unless the worker has a newer one.
     pub fn on_assignment(&mut self, assignment: Assignment) {
         if assignment.revision <= self.assignment.revision {
+            // The coordinator repeats an assignment because it has had no report that confirms it.
+            self.must_repeat_report = true;
             return;
         }
         // A new coordinator has none of what was sent to the last.
@@ -266,9 +278,13 @@ impl<D: Clone> Worker<D> {
         self.mapper.reads_remotely = true;
     }
 
-    /// The node has measured its [slowdown](Report::slowdown) again.
-    pub fn on_slowdown(&mut self, slowdown: u32) {
-        self.slowdown = slowdown;
+    /// Call this every [`TICK`](crate::TICK), with the node's verdicts, and how many of its compute `threads` are busy
+    /// for any job.
+    pub fn on_tick(&mut self, now: Time, health: Arc<Health>, busy_threads: u32, threads: u32) {
+        let taken_by_others = busy_threads.saturating_sub(self.mapper.running()).min(threads);
+        self.thread_share = 1.0 - f64::from(taken_by_others) / f64::from(threads);
+        self.health = health;
+        self.map_time(now);
     }
 
     /// The priority of the worker's next chunk, if it has one.
@@ -394,7 +410,7 @@ impl<D: Clone> Worker<D> {
         self.mapper.poll(now, &self.assignment, &mut actions);
         let mut must_report = false;
         for reducer in self.reducers.values_mut() {
-            must_report |= reducer.poll(now, &self.spec, &self.assignment, &mut actions);
+            must_report |= reducer.poll(now, &self.spec, &self.assignment, &self.health, &mut actions);
         }
         // The digests show that a chunk gave different output when it was mapped again, so no answer can be trusted.
         while let Some((&reduce_task, _)) = self.reducers.iter().find(|(_, reducer)| reducer.holds_another_attempt()) {
@@ -402,8 +418,9 @@ impl<D: Clone> Worker<D> {
         }
         self.stages.poll(now, &self.assignment, &self.reducers, &mut actions);
         if must_report || now >= self.report_due {
-            self.report_due = now + HEARTBEAT;
-            actions.push(WorkerAction::Report { to: self.assignment.coordinator, report: self.report(now) });
+            self.report_due = now + HEARTBEAT * self.health.own_vitals().stretch;
+            let report = self.take_report(now);
+            actions.extend(report.map(|report| WorkerAction::Report { to: self.assignment.coordinator, report }));
         }
         actions
     }
@@ -438,7 +455,7 @@ impl<D: Clone> Worker<D> {
         if !held {
             return;
         }
-        // A transient failure waits for the heartbeat, which keeps retries from spinning.
+        // A transient failure waits for the next periodic report, which keeps retries from spinning.
         if matches!(failure, Failure::Permanent(_)) {
             self.report_at_once();
         }
@@ -450,22 +467,39 @@ impl<D: Clone> Worker<D> {
         self.report_due = Time::ZERO;
     }
 
-    fn report(&mut self, now: Time) -> Report {
-        self.reports_sent += 1;
+    /// See [`Report::map_time`].
+    fn map_time(&mut self, now: Time) -> Duration {
+        self.map_clock.advance(now, if self.mapper.has_work(&self.assignment) { self.thread_share } else { 0.0 })
+    }
+
+    /// The report to send, unless it would say nothing new. So a job that is idle or queued here costs no messages. If
+    /// a report is lost, the next revision of the job state calls for another within seconds.
+    fn take_report(&mut self, now: Time) -> Option<Report> {
+        let map_time = self.map_time(now);
+        let report = self.report(now, map_time);
+        if !std::mem::take(&mut self.must_repeat_report) && report == self.last_report {
+            return None;
+        }
+        self.last_report = Report { number: report.number + 1, ..report };
+        Some(self.last_report.clone())
+    }
+
+    fn report(&self, now: Time, map_time: Duration) -> Report {
+        let (reduce_tasks, timeouts) = (&self.assignment.reduce_tasks, self.health.timeouts());
         Report {
-            number: self.reports_sent,
+            number: self.last_report.number,
             revision: self.assignment.revision,
             map_tasks: self.mapper.reports(&self.assignment.reduce_tasks),
             rebuilds: self.reducers.values().filter_map(Reducer::report).collect(),
             stage_runs: self.stages.stage_runs(now),
-            stuck_on: [self.mapper.stuck_on(now), self.stages.stuck_on(now, &self.assignment.reduce_tasks)].concat(),
+            stuck_on: [self.mapper.stuck_on(now, timeouts), self.stages.stuck_on(now, reduce_tasks, timeouts)].concat(),
             unreached: self.mapper.unreached(),
             task_failures: self.task_failures.clone(),
             chunks_mapped: self.mapper.chunks_mapped(),
             is_at_horizon: self.mapper.is_at_horizon(self.assignment.horizon),
             lacks_room: self.lacks_room,
             has_large_output: self.mapper.has_large_output(),
-            slowdown: self.slowdown,
+            map_time,
             reads_remotely: self.mapper.reads_remotely,
             state_bytes: self.reducers.values().map(|reducer| reducer.bytes).sum(),
             costs: self.costs,

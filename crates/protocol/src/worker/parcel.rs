@@ -6,12 +6,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firstlight_model::{ChunkId, Label, Partition};
+use firstlight_model::{ChunkId, Label, NodeId, Partition};
 
 use super::{BlockedOn, ChunkOutcome, Piece, WorkerAction};
 use crate::message::placement;
-use crate::spec::{SILENCE, straggler_timeout};
-use crate::{ChunkTotals, ParcelId, ReduceTask, Slice, Time};
+use crate::{ChunkTotals, ParcelId, ReduceTask, Slice, Stall, Time, Timeouts};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -40,7 +39,8 @@ enum Contents {
 struct Send {
     reduce_task: ReduceTask,
     since: Time,
-    lost_before: bool,
+    /// When an attempt last failed.
+    lost_at: Option<Time>,
     blocked_on: BlockedOn,
     state: SendState,
 }
@@ -136,7 +136,7 @@ impl<D: Clone> Parcel<D> {
             let fresh = || Send {
                 reduce_task,
                 since: now,
-                lost_before: false,
+                lost_at: None,
                 blocked_on: BlockedOn::Reducer,
                 state: SendState::Due(now),
             };
@@ -168,7 +168,7 @@ impl<D: Clone> Parcel<D> {
     pub(super) fn on_lost(&mut self, now: Time, reduce_task: ReduceTask) {
         if let Some(send) = self.in_flight_to(reduce_task) {
             send.state = SendState::Due(now + RETRY_PAUSE);
-            send.lost_before = true;
+            send.lost_at = Some(now);
             self.next_check = self.next_check.map(|(seen, due)| (seen, due.min(now + RETRY_PAUSE)));
         }
     }
@@ -180,7 +180,7 @@ impl<D: Clone> Parcel<D> {
     }
 
     /// The reducers to which sends keep failing, or that are far slower to take their slice than the median one was.
-    pub(super) fn stuck_on(&self, now: Time) -> Vec<ReduceTask> {
+    pub(super) fn stuck_on(&self, now: Time, timeouts: &Timeouts) -> Vec<Stall> {
         let took = |send: &Send| match send.state {
             SendState::Held { took } => Some(took),
             _ => None,
@@ -188,19 +188,28 @@ impl<D: Clone> Parcel<D> {
         let mut times: Vec<Duration> = self.sends.values().filter_map(took).collect();
         times.sort_unstable();
         let median = times.get(self.sends.len() / 2);
-        let is_stuck = |send: &&Send| {
-            let waited = now - send.since;
-            let lags = send.blocked_on == BlockedOn::Reducer
-                && median
-                    .is_some_and(|&median| waited > straggler_timeout(median, send.reduce_task.backoff_exponent()));
-            took(send).is_none() && (lags || send.lost_before && waited > 2 * SILENCE)
+        // A node with many partitions takes their slices in turn, so it is waited for only since it last took one.
+        let mut last_taken = BTreeMap::<NodeId, Time>::new();
+        for (send, took) in self.sends.values().filter_map(|send| Some((send, took(send)?))) {
+            let latest = last_taken.entry(send.reduce_task.node).or_default();
+            *latest = (send.since + took).max(*latest);
+        }
+        let stall = |send: &Send| {
+            let task = send.reduce_task;
+            let waited = now - send.since.max(last_taken.get(&task.node).copied().unwrap_or_default());
+            // An attempt that has outlasted the silence at which calls fail is slow, and no longer failing.
+            let is_failing = send.lost_at.is_some_and(|at| now - at < timeouts.unreachable);
+            let failing = Stall::after(waited, timeouts.unreachable, task, true).filter(|_| is_failing);
+            let median = median.filter(|_| send.blocked_on == BlockedOn::Reducer);
+            let timeout = median.map(|&median| timeouts.for_straggler(median, task.backoff_exponent()));
+            failing.into_iter().chain(timeout.and_then(|timeout| Stall::after(waited, timeout, task, false)))
         };
-        self.sends.values().filter(is_stuck).map(|send| send.reduce_task).collect()
+        self.sends.values().filter(|send| took(send).is_none()).flat_map(stall).collect()
     }
 
     /// The reducers to which a send has failed, and that do not have their slice yet.
     pub(super) fn unreached(&self) -> impl Iterator<Item = ReduceTask> {
-        let is_unreached = |send: &&Send| send.lost_before && !matches!(send.state, SendState::Held { .. });
+        let is_unreached = |send: &&Send| send.lost_at.is_some() && !matches!(send.state, SendState::Held { .. });
         self.sends.values().filter(is_unreached).map(|send| send.reduce_task)
     }
 

@@ -21,8 +21,8 @@ use firstlight_model::{Label, Span};
 
 use super::checkpoints::CheckpointSchedule;
 use super::{FetchSource, Piece, WorkerAction};
-use crate::spec::{HEARTBEAT, straggler_timeout};
-use crate::{Assignment, Base, Commit, Digest, JobSpec, ParcelId, RebuildReport, ReduceTask, Time};
+use crate::spec::HEARTBEAT;
+use crate::{Assignment, Base, Commit, Digest, Health, JobSpec, ParcelId, RebuildReport, ReduceTask, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -171,6 +171,7 @@ impl<D: Clone> Reducer<D> {
         now: Time,
         spec: &JobSpec,
         assignment: &Assignment,
+        health: &Health,
         actions: &mut Vec<WorkerAction<D>>,
     ) -> bool {
         let Some(commit) = assignment.commit.as_ref().filter(|commit| commit.seq > 0) else { return false };
@@ -201,6 +202,7 @@ impl<D: Clone> Reducer<D> {
             actions.push(self.checkpoints.begin(now, self.reduce_task, spec.reducers, state));
         }
 
+        let is_most_missing = matches!(self.phase, Phase::Searching(_)) && self.missing.len() > self.label.len();
         match &mut self.phase {
             Phase::Evaluated { bytes, send_at } => {
                 if send_at.take_if(|at| *at <= now).is_some() {
@@ -229,9 +231,7 @@ impl<D: Clone> Reducer<D> {
             }
             // Chunks are missing. Try the checkpoint, then retained parcels, and last ask for a recompute.
             Phase::Behind if self.label.is_empty() => self.search(now, false, [FetchSource::Checkpoint], actions),
-            Phase::Searching(search) if !search.is_over(now, assignment, self.missing.len() > self.label.len()) => {
-                false
-            }
+            Phase::Searching(search) if !search.is_over(now, assignment, health, is_most_missing) => false,
             Phase::Behind | Phase::Searching(Search { among_shuffle_holders: false, .. }) => self.search(
                 now,
                 true,
@@ -346,16 +346,17 @@ impl Search {
     /// A holder that is merely late is waited for, like any other slow node: to map its chunks again would add load
     /// just when the cluster is short of time. But if most of the cut is still missing when three quarters of the
     /// holders have replied, the rest cannot avert a long recomputation, and it had better start.
-    fn is_over(&self, now: Time, assignment: &Assignment, is_most_missing: bool) -> bool {
+    fn is_over(&self, now: Time, assignment: &Assignment, health: &Health, is_most_missing: bool) -> bool {
         let is_present = |source: &FetchSource| match source {
             FetchSource::Checkpoint => true,
             FetchSource::Retained(node) => assignment.shuffle_holders.contains(node),
         };
-        let waited = now - self.since;
+        // The holders' load is not known here, so it is taken to be like this node's.
+        let waited = (now - self.since) / health.own_allowance();
         let median = self.replies.get((self.replies.len() + self.awaited.len()) / 2);
         let is_futile = is_most_missing && self.replies.len() >= 3 * self.awaited.len();
         !self.awaited.iter().any(is_present)
-            || median.is_some_and(|&median| waited > straggler_timeout(median, 0))
+            || median.is_some_and(|&median| waited > health.timeouts().for_straggler(median, 0))
             || is_futile && self.replies.last().is_some_and(|&slowest| waited > HEARTBEAT.max(slowest * 5))
     }
 }

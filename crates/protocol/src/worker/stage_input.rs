@@ -12,8 +12,7 @@ use std::time::Duration;
 use firstlight_model::{Failure, Label, NodeId, Partition};
 
 use super::WorkerAction;
-use crate::spec::{SILENCE, straggler_timeout};
-use crate::{Pull, ReduceTask, StageSlice, Time};
+use crate::{Pull, ReduceTask, StageSlice, Stall, Time, Timeouts};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -117,15 +116,17 @@ impl<D: Clone> StageInput<D> {
         &'a self,
         now: Time,
         reduce_tasks: &'a [ReduceTask],
-    ) -> impl Iterator<Item = ReduceTask> + 'a {
+        timeouts: &'a Timeouts,
+    ) -> impl Iterator<Item = Stall> + 'a {
         let median = self.times.get((self.times.len() + self.requests.len()) / 2);
-        self.awaited(reduce_tasks).filter(move |reduce_task| {
-            self.requests.get(&reduce_task.node).is_some_and(|ask| {
-                let lags = ask.is_in_flight
-                    && median.is_some_and(|&median| {
-                        now - ask.at > straggler_timeout(median, reduce_task.backoff_exponent() + 1)
-                    });
-                lags || ask.failing_since.is_some_and(|since| now - since > 2 * SILENCE)
+        self.awaited(reduce_tasks).filter_map(move |task| {
+            let ask = self.requests.get(&task.node)?;
+            let failing =
+                ask.failing_since.and_then(|since| Stall::after(now - since, timeouts.unreachable, task, true));
+            failing.or_else(|| {
+                let timeout =
+                    timeouts.for_straggler(*median.filter(|_| ask.is_in_flight)?, task.backoff_exponent() + 1);
+                Stall::after(now - ask.at, timeout, task, false)
             })
         })
     }

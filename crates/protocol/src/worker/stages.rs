@@ -20,7 +20,7 @@ use super::stage_input::{Pulled, StageInput};
 use super::{Worker, WorkerAction};
 use crate::{
     Assignment, Commit, JobSpec, Pull, ReduceTask, StageOutputId, StageProgress, StageReport, StageRun, StageSlice,
-    Task, Time,
+    Stall, Task, Time, Timeouts,
 };
 
 /// The result of running a stage.
@@ -75,7 +75,7 @@ impl<D: Clone> Worker<D> {
             (Ok(StageResult::Output(data)), _) => state.output = Some(data),
             (Ok(StageResult::PartialResult(bytes)), Some(reducer)) => {
                 reducer.on_last_stage(run.stage_output.seq, bytes);
-                // Otherwise the answer's statistics would lack what the stages have shuffled since the last heartbeat.
+                // Otherwise the answer's statistics would lack what the stages have shuffled since the last report.
                 self.report_at_once();
             }
             (Ok(StageResult::PartialResult(_)), None) => {}
@@ -152,9 +152,12 @@ impl<D: Clone> StageRunner<D> {
         self.runs.iter().map(report).collect()
     }
 
-    pub(super) fn stuck_on(&self, now: Time, reduce_tasks: &[ReduceTask]) -> Vec<ReduceTask> {
-        let accused: BTreeSet<ReduceTask> =
-            self.stage_inputs.values().flat_map(|stage_input| stage_input.stuck_on(now, reduce_tasks)).collect();
+    pub(super) fn stuck_on(&self, now: Time, reduce_tasks: &[ReduceTask], timeouts: &Timeouts) -> Vec<Stall> {
+        let accused: BTreeSet<Stall> = self
+            .stage_inputs
+            .values()
+            .flat_map(|stage_input| stage_input.stuck_on(now, reduce_tasks, timeouts))
+            .collect();
         accused.into_iter().collect()
     }
 

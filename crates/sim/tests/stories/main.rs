@@ -6,6 +6,7 @@ mod deaths;
 mod digests;
 mod heavy;
 mod opening;
+mod overload;
 mod regressions;
 mod stages;
 mod starvation;

@@ -7,7 +7,6 @@ mod call;
 
 use std::fmt::Display;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU32;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -55,8 +54,6 @@ pub(crate) struct Link {
     pub(crate) may_need_heartbeats: Notify,
     /// Cancelled when the link is closed, for any reason.
     pub(crate) broken: CancellationToken,
-    /// How many heartbeats have passed since anything arrived from the peer. Idle time is not counted.
-    pub(crate) silent_heartbeats: AtomicU32,
     state: Mutex<LinkState>,
 }
 
@@ -79,7 +76,6 @@ impl Link {
             may_have_frames: Notify::new(),
             may_need_heartbeats: Notify::new(),
             broken: CancellationToken::new(),
-            silent_heartbeats: AtomicU32::new(0),
             state: Mutex::default(),
         })
     }
@@ -108,8 +104,6 @@ impl Link {
             }
             state.outbox.push_control(Frame::Message(bytes));
         });
-        // Messages are not acknowledged, so only heartbeats can show that the peer is gone.
-        self.check_liveness();
     }
 
     /// Opens a call. If that is impossible, the call that is returned fails as soon as it is used.

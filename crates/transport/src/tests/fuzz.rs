@@ -36,7 +36,7 @@ fn frames_of_any_kind_in_any_order() {
     fuzz(100_000, vec![sample], |mut wire| {
         reseal(&mut wire);
         let (link, (arrivals, incoming)) = (Link::new(NodeId { seat: 1, incarnation: 1 }), mpsc::channel(64));
-        runtime.block_on(carry(&link, tokio::io::join(&wire[..], tokio::io::sink()), &arrivals));
+        runtime.block_on(carry(&link, tokio::io::join(&wire[..], tokio::io::sink()), &arrivals, &Default::default()));
         incoming.len() > 1
     });
 }

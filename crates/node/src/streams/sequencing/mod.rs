@@ -14,6 +14,7 @@ mod table_writer;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use firstlight_model::stream::StreamId;
 use firstlight_storage::meta::Snapshot;
@@ -37,6 +38,8 @@ pub(crate) struct Sequencing {
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) streams: Arc<Streams>,
     pub(crate) cluster_clock: ClusterClock,
+    /// How long a partition's head may stand still before its standby takes over.
+    pub(crate) stall_timeout: Duration,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) lifecycle: Lifecycle,
 }

@@ -13,16 +13,15 @@ use tokio_util::sync::DropGuard;
 
 use super::Sequencing;
 
-/// A healthy sequencer stores a decision or a heartbeat at least every second and a half.
-const STALL_TIMEOUT: Duration = Duration::from_secs(4);
-
 impl Sequencing {
     /// Watches a partition, and runs it whenever its sequencer stalls, until the guard is dropped.
     pub(super) fn stand_by(self: &Arc<Self>, stream: &Arc<Stream>, partition: u32) -> DropGuard {
         let (node, stream, released) = (self.clone(), stream.clone(), self.lifecycle.stopping.child_token());
         let guard = released.clone().drop_guard();
         self.lifecycle.spawn(async move {
-            while let Some(is_stalled) = released.run_until_cancelled(is_stalled(&stream, partition)).await {
+            while let Some(is_stalled) =
+                released.run_until_cancelled(is_stalled(&stream, partition, node.stall_timeout)).await
+            {
                 if is_stalled == Ok(true) {
                     tracing::info!(stream = stream.name(), partition, "standing in for a sequencer that has stalled");
                     let stand_in = released.child_token();
@@ -35,12 +34,12 @@ impl Sequencing {
     }
 }
 
-/// Whether the head has not advanced for [`STALL_TIMEOUT`], although this node can reach the log.
-async fn is_stalled(stream: &Stream, partition: u32) -> Result<bool, Failure> {
+/// Whether the head has not advanced for `timeout`, although this node can reach the log.
+async fn is_stalled(stream: &Stream, partition: u32, timeout: Duration) -> Result<bool, Failure> {
     // Compare positions rather than versions: a sequencer in a crash loop rewrites the head at every restart.
     let progress = |head: &Head| (head.position, head.caught_up);
     let before = stream.head(partition).await;
-    tokio::time::sleep(STALL_TIMEOUT).await;
+    tokio::time::sleep(timeout).await;
     let before = before?.map(|(head, _)| progress(&head));
     let head = stream.head(partition).await?.map(|(head, _)| head);
     if head.as_ref().map(progress) != before || head.is_some_and(|head| head.halted.is_some()) {

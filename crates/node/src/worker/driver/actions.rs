@@ -50,7 +50,8 @@ impl WorkerDriver {
             self.services.metrics.task_failures.inc();
             tracing::warn!(%job, task = ?failed.task, failure = %failed.failure, "gave up a role");
         }
-        self.services.exchange.send(to, encode(&Message::Report(job, Box::new(report))));
+        let vitals = self.services.health.current().own_vitals();
+        self.services.exchange.send(to, encode(&Message::Report(job, Box::new(report), vitals)));
     }
 
     async fn deliver(self: Arc<Self>, slice: Slice, parcel: Data) {

@@ -15,12 +15,12 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use firstlight_compute::runs::{Purpose, Usage};
-use firstlight_protocol::{Assignment, Time, Worker};
+use firstlight_compute::runs::Usage;
+use firstlight_protocol::{Assignment, Health, Time, Worker};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::checkpointer::Checkpointer;
 use super::data::Data;
@@ -34,9 +34,6 @@ use super::transfer::PageTransfer;
 use crate::cluster::records::Halt;
 use crate::jobs::job::Job;
 use crate::scheduler::Demand;
-
-/// The protocol's timers need the worker to be polled at least this often.
-const TICK: Duration = Duration::from_millis(100);
 
 /// How often a worker may read its job's stored state, in case the assignment that ended the job was lost.
 const END_CHECK_PERIOD: Duration = Duration::from_secs(2);
@@ -70,6 +67,8 @@ struct DriverState {
     /// The number of the latest cut, and when this node heard of it.
     cut_seq: u64,
     cut_at: Time,
+    /// When the job's stored state was last read for its ending.
+    end_checked_at: Time,
 }
 
 impl WorkerDriver {
@@ -98,6 +97,7 @@ impl WorkerDriver {
                 demand: Demand::NOTHING_YET,
                 cut_seq: 0,
                 cut_at: now,
+                end_checked_at: now,
             }),
             prefetcher: Prefetcher::new(fetch_limits.clone()),
             sender: ShuffleSender::new(scope.clone(), transfer.clone(), client.clone(), threads, nodes),
@@ -114,7 +114,6 @@ impl WorkerDriver {
         // A job that has crashed another node must be stopped before it is given its first chunk here.
         driver.obey_halts();
         driver.poll();
-        driver.spawn(driver.clone().tick());
     }
 
     /// Gives the worker an event, and starts the actions that follow. Returns `None` if the job has ended.
@@ -181,22 +180,21 @@ impl WorkerDriver {
         self.services.lifecycle.spawn(async { task.await.unwrap_or_default() });
     }
 
-    /// Does the periodic work, for as long as the job runs.
-    async fn tick(self: Arc<Self>) {
-        let WorkerServices { run_store, catalog, suspicion, records, .. } = &*self.services;
-        let mut last_end_check = Instant::now();
-        loop {
-            sleep(TICK).await;
-            self.obey_halts();
-            // Jobs' state matters more than the cache of decoded blocks, which makes room for it.
-            let state_bytes = Purpose::ALL.iter().map(|&purpose| run_store.usage(purpose).memory_bytes).sum();
-            catalog.decoded().resize_for_job_state(state_bytes);
-            self.step(|worker, _| worker.on_slowdown(suspicion.slowdown()));
-            if last_end_check.elapsed() > END_CHECK_PERIOD && !records.seems_running(self.scope.job.id) {
-                last_end_check = Instant::now();
+    /// Does the periodic work. Returns whether the job has a chunk that waits for a thread.
+    pub(super) fn tick(self: &Arc<Self>, health: &Arc<Health>) -> bool {
+        self.obey_halts();
+        let pool = self.scope.pool();
+        let (busy_threads, threads) = (pool.busy_threads() as u32, pool.threads() as u32);
+        self.step(|worker, now| worker.on_tick(now, health.clone(), busy_threads, threads));
+
+        let (mut state, now) = (self.state.lock(), self.services.clock.now());
+        if now - state.end_checked_at > END_CHECK_PERIOD {
+            state.end_checked_at = now;
+            if !self.services.records.seems_running(self.scope.job.id) {
                 self.spawn(self.clone().end_if_over());
             }
         }
+        state.demand.has_chunk
     }
 
     /// Stops work on a halted job without waiting for an assignment, since the job may have no coordinator to send one.

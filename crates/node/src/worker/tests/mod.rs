@@ -65,7 +65,7 @@ impl TestCluster {
         let claim = Claim::new(&api.submitter.coordinators, id).unwrap();
         api.records.create_plan(id, &plan, Default::default()).await.unwrap();
         api.records.hint(id, None, api.membership.id()).await.unwrap();
-        api.submitter.runner.start(claim, api.jobs.share(id, plan), None);
+        api.submitter.runner.start(claim, api.jobs.share(id, plan));
         id
     }
 

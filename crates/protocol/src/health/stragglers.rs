@@ -1,77 +1,71 @@
-//! Which nodes send heartbeats and yet hold the job up, so that their tasks should be moved.
+//! Which nodes respond and yet hold a job up, so that its tasks there should be moved.
 //!
-//! These rules only read. A wrong verdict costs a rebuild, and never a wrong answer. Slow mapping is not judged here:
-//! see `speculation`.
+//! These rules only read. Each compares a node with the others in the same job, and multiplies its timeout by the
+//! node's allowance for being busy. Slow mapping moves nothing: see `Peers::lags`, and the coordinator's `speculation`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use firstlight_model::NodeId;
+use bytes::Bytes;
+use firstlight_model::{NodeId, Partition};
 
-use super::answer::AnswerState;
+use super::Reason;
 use super::peers::Peers;
-use super::recovery::Recovery;
-use crate::spec::{stage_timeout, straggler_timeout};
-use crate::{JobSpec, JobState, ReduceTask, Report, StageProgress, StageReport, Time};
+use crate::{JobSpec, JobState, ReduceTask, Report, StageProgress, StageReport, Stall, Time};
 
 /// About how fast a partition is rebuilt, on nodes that get the processor time that they ask for.
 const REBUILT_BYTES_PER_S: f64 = 100e6;
-
-/// A node is starved of processor time if its slowdown is at least this,
-const STARVED_SLOWDOWN_MIN: u32 = 6;
-/// and at least this many times the median.
-const STARVED_TIMES_THE_MEDIAN: u32 = 4;
-
-/// A starved node keeps its reducers until an answer is this late. A partition that spills much could slow any node, so
-/// each move for slowness makes this four times as long.
-const STARVED_LATENESS: Duration = Duration::from_secs(1);
 
 /// Stage inputs that differ by less than this take about as long.
 const NEGLIGIBLE_BYTES: u64 = 1 << 20;
 
 /// The evidence by which nodes are judged at one moment.
-pub(super) struct StragglerRules<'a> {
-    pub(super) now: Time,
-    pub(super) spec: &'a JobSpec,
-    pub(super) state: &'a JobState,
-    pub(super) peers: &'a Peers,
-    pub(super) answer: &'a AnswerState,
-    pub(super) recovery: &'a Recovery,
+pub(crate) struct StragglerRules<'a> {
+    pub(crate) now: Time,
+    pub(crate) spec: &'a JobSpec,
+    pub(crate) state: &'a JobState,
+    pub(crate) peers: &'a Peers,
+    /// If partial results are awaited: since when, and those that have come.
+    pub(crate) gathering: Option<(Time, &'a PartialResults)>,
+    /// When a reduce task was last moved, or seen to be rebuilding.
+    pub(crate) last_rebuilding: Time,
+    /// How far past its period the next answer is.
+    pub(crate) lateness: Duration,
 }
+
+/// Each partition's partial result, with the time at which it arrived.
+pub(crate) type PartialResults = BTreeMap<Partition, (Time, Bytes)>;
 
 impl StragglerRules<'_> {
     /// The nodes that some rule blames, and whose reducers are worth the cost of moving.
-    pub(super) fn stragglers(&self) -> BTreeSet<NodeId> {
+    pub(crate) fn stragglers(&self) -> BTreeMap<NodeId, Reason> {
         let mut stragglers = self.blocking_the_shuffle();
-        stragglers.extend(self.slow_at_stages());
-        stragglers.extend(self.starved());
+        stragglers.extend(self.slow_at_stages().map(|node| (node, Reason::SlowStage)));
         // With stages, every reducer waits for the slowest, so late partial results single nobody out.
         if !self.spec.runs_stages_at(&self.state.commit) {
-            stragglers.extend(self.slow_at_partial_results());
+            stragglers.extend(self.slow_at_partial_results().into_iter().map(|node| (node, Reason::SlowReduce)));
         }
-        if !stragglers.is_empty() {
-            let slowdown = self.peers.median_slowdown(self.now).unwrap_or(1).max(1);
-            stragglers.retain(|&node| self.is_worth_relieving(node, slowdown));
-        }
+        // This comes last, since starvation explains any of the others.
+        stragglers.extend(self.starved().map(|node| (node, Reason::Starved)));
+        stragglers.retain(|&node, _| self.is_worth_relieving(node));
         stragglers
     }
 
     /// For each node that reports being stuck on some reducers: either those reducers' nodes, or the node itself.
-    fn blocking_the_shuffle(&self) -> BTreeSet<NodeId> {
+    fn blocking_the_shuffle(&self) -> BTreeMap<NodeId, Reason> {
         let StragglerRules { now, spec, state, peers, .. } = *self;
         let reducer_nodes: BTreeSet<NodeId> = state.reduce_tasks.iter().map(|task| task.node).collect();
         let pullers = reducer_nodes.iter().copied().filter(|_| !spec.stage_graph.is_empty());
-        let mut blamed = BTreeSet::new();
+        let mut blamed = BTreeMap::new();
         for sender in state.map_tasks.iter().map(|task| task.node).chain(pullers) {
             let Some(report) = peers.report(sender).filter(|it| !it.stuck_on.is_empty()) else { continue };
-            let current = report.stuck_on.iter().filter(|&&task| state.has_reduce_task(task));
-            let accused: BTreeSet<NodeId> = current.map(|task| task.node).collect();
+            let accused: BTreeMap<NodeId, Reason> = report.stuck_on.iter().filter_map(|it| self.charge(it)).collect();
             // A sender that cannot reach most reducers is itself the one that is cut off.
             let is_cut_off = 2 * accused.len() > reducer_nodes.len().max(2);
             // Where just one link is down, it is far cheaper to give up the end that only maps.
             let is_link_down = |&node: &NodeId| peers.is_unreached_only_by(now, node, sender);
-            if is_cut_off || !reducer_nodes.contains(&sender) && accused.iter().any(is_link_down) {
-                blamed.insert(sender);
+            if is_cut_off || !reducer_nodes.contains(&sender) && accused.keys().any(is_link_down) {
+                blamed.insert(sender, Reason::CutOff);
             } else {
                 blamed.extend(accused);
             }
@@ -79,38 +73,47 @@ impl StragglerRules<'_> {
         blamed
     }
 
+    /// The node that a stall counts against, unless load explains it. A queue makes a reducer slow, but only lateness
+    /// makes calls to it fail.
+    fn charge(&self, stall: &Stall) -> Option<(NodeId, Reason)> {
+        let (node, health) = (stall.reduce_task.node, self.peers.health());
+        let (timeouts_allowed, reason) = match stall.is_failing {
+            true => (health.stretch(node), Reason::Unreachable),
+            false => (health.allowance(node), Reason::SlowShuffle),
+        };
+        (self.state.has_reduce_task(stall.reduce_task) && stall.timeouts >= timeouts_allowed).then_some((node, reason))
+    }
+
     /// The nodes whose partial results are taking far longer than the median did. Time spent rebuilding does not count.
     fn slow_at_partial_results(&self) -> Vec<NodeId> {
-        let AnswerState::Gathering { since, partial_results } = self.answer else { return Vec::new() };
+        let Some((since, partial_results)) = self.gathering else { return Vec::new() };
+        let health = self.peers.health();
         // No timeout is shorter than this, so the sort below is seldom needed.
-        if self.now - *since <= straggler_timeout(Duration::ZERO, 0) {
+        if self.now - since <= health.timeouts().straggler {
             return Vec::new();
         }
-        let mut times: Vec<Duration> = partial_results.values().map(|(at, _)| *at - *since).collect();
+        let mut times: Vec<Duration> = partial_results.values().map(|(at, _)| *at - since).collect();
         times.sort_unstable();
         let Some(&median) = times.get(self.state.reduce_tasks.len() / 2) else { return Vec::new() };
-        let waited = self.now - self.recovery.last_rebuilding().max(*since);
+        let waited = self.now - self.last_rebuilding.max(since);
         let is_slow = |task: &&ReduceTask| {
             !partial_results.contains_key(&task.partition)
-                && waited > straggler_timeout(median, task.backoff_exponent())
+                && waited
+                    > health.timeouts().for_straggler(median, task.backoff_exponent()) * health.allowance(task.node)
         };
         self.state.reduce_tasks.iter().filter(is_slow).map(|task| task.node).collect()
     }
 
-    /// The reducers' nodes that get far less processor time than they ask for.
+    /// The reducers' nodes that the detector has found starved, once an answer is late.
     ///
     /// The other rules compare a reducer with the majority, and a job with one or two reducers has none. Nor can time
-    /// alone tell a slow node from a large partition. A node's [slowdown](Report::slowdown) has neither problem.
-    fn starved(&self) -> Vec<NodeId> {
-        let slowdown = |node: NodeId| self.peers.report(node).map_or(0, |report| report.slowdown);
-        let is_late = |task: &&ReduceTask| self.lateness() > STARVED_LATENESS * 4u32.pow(task.slow_moves.min(6));
-        let late = self.state.reduce_tasks.iter().filter(is_late).map(|task| task.node);
-        let mut starved: Vec<NodeId> = late.filter(|&node| slowdown(node) >= STARVED_SLOWDOWN_MIN).collect();
-        if !starved.is_empty() {
-            let median = self.peers.median_slowdown(self.now);
-            starved.retain(|&node| median.is_some_and(|median| slowdown(node) / STARVED_TIMES_THE_MEDIAN >= median));
-        }
-        starved
+    /// alone tell a slow node from a large partition or a long queue. A node's slowdown has none of these problems.
+    fn starved(&self) -> impl Iterator<Item = NodeId> {
+        let health = self.peers.health();
+        let is_held_up = |task: &&ReduceTask| {
+            health.is_starved(task.node) && self.lateness > health.timeouts().for_starved_node(task.slow_moves)
+        };
+        self.state.reduce_tasks.iter().filter(is_held_up).map(|task| task.node)
     }
 
     /// The nodes at which every running stage is overdue. One overdue run is not enough, since a run that is rightly
@@ -126,7 +129,10 @@ impl StragglerRules<'_> {
 
     fn is_overdue(&self, report: &StageReport) -> bool {
         let StageProgress::Stalled(stalled) = report.progress else { return false };
-        let is_past = |median| stalled > stage_timeout(median, report.run.reduce_task.backoff_exponent());
+        let (task, health) = (report.run.reduce_task, self.peers.health());
+        let is_past = |median| {
+            stalled > health.timeouts().for_stage(median, task.backoff_exponent()) * health.allowance(task.node)
+        };
         // The first test only saves computing the median.
         is_past(Duration::ZERO) && self.median_stage_time(report).is_some_and(is_past)
     }
@@ -150,16 +156,13 @@ impl StragglerRules<'_> {
 
     /// Large state makes any node stall now and then, and rebuilding it would stall the others until they looked slow
     /// too. So a reachable node keeps its reducers until it has cost as much time as moving them would (ski rental).
-    fn is_worth_relieving(&self, node: NodeId, slowdown: u32) -> bool {
+    fn is_worth_relieving(&self, node: NodeId) -> bool {
+        let slowdown = self.peers.health().median_slowdown();
         let bytes = self.peers.report(node).map_or(0, |report| report.state_bytes);
         let rebuild_time = Duration::from_secs_f64(bytes as f64 / REBUILT_BYTES_PER_S).saturating_mul(slowdown);
         let shows_broken_link = |(sender, report): (NodeId, &Report)| {
             report.unreached.iter().any(|task| sender == node || task.node == node)
         };
-        self.lateness() >= rebuild_time || self.peers.reports().any(shows_broken_link)
-    }
-
-    fn lateness(&self) -> Duration {
-        self.recovery.lateness(self.now, self.spec.every)
+        self.lateness >= rebuild_time || self.peers.reports().any(shows_broken_link)
     }
 }

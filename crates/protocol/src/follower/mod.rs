@@ -1,0 +1,112 @@
+//! How a node keeps one client's stream of events going through any change of coordinator.
+//!
+//! The stream has one *feed* at a time: a subscription to the updates of one epoch's coordinator. [`Failover`] decides
+//! when to doubt a feed, where to subscribe next, and when to send the client to another node. Whatever it decides, the
+//! stream's [`Floor`] keeps the answers in order.
+
+mod floor;
+
+use firstlight_model::{NodeId, mix};
+
+pub use self::floor::Floor;
+use crate::{Health, JobState, Liveness, Reason, Time};
+
+/// The state of one stream's feed.
+#[derive(Clone, Copy, Debug)]
+pub struct Failover {
+    epoch: u32,
+    coordinator: NodeId,
+    /// When the last update came, or the job state was read for lack of one.
+    checked_at: Time,
+    outage: Option<Outage>,
+}
+
+/// A period in which the stream has had no update since it lost a feed.
+#[derive(Clone, Copy, Debug)]
+struct Outage {
+    /// A change of coordinator does not reset this, since a node that is cut off reaches the new one no better.
+    since: Time,
+    /// The epoch of the last coordinator whose feed was lost.
+    epoch: u32,
+}
+
+/// How to replace a feed that was lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reconnect {
+    /// Whether to end the stream instead, if the coordinator holds a lease. This node is then the one that is cut off,
+    /// and the client will do better at another.
+    pub ends_if_leased: bool,
+    /// Whether to tell the client that the job is recovering.
+    pub announces_recovery: bool,
+    /// Whether to pause first, because the same coordinator is being tried again.
+    pub pauses: bool,
+    /// The node through which to subscribe, in case only one link is down. `None` for the coordinator itself.
+    pub relay: Option<NodeId>,
+}
+
+impl Failover {
+    /// The state of a stream that has just subscribed to the coordinator of `epoch`.
+    pub fn new(now: Time, epoch: u32, coordinator: NodeId) -> Failover {
+        Failover { epoch, coordinator, checked_at: now, outage: None }
+    }
+
+    /// The node whose updates the feed carries. The node's detector should watch it.
+    pub fn coordinator(&self) -> NodeId {
+        self.coordinator
+    }
+
+    /// An update has come.
+    pub fn on_update(&mut self, now: Time) {
+        self.checked_at = now;
+        self.outage = None;
+    }
+
+    /// Whether the feed has been quiet for so long that the job state should be read now.
+    pub fn take_recheck(&mut self, now: Time, health: &Health) -> bool {
+        let timeouts = health.timeouts();
+        let period = if health.is_suspected(self.coordinator) { timeouts.suspect_recheck } else { timeouts.recheck };
+        let is_due = now - self.checked_at >= period;
+        if is_due {
+            self.checked_at = now;
+        }
+        is_due
+    }
+
+    /// Whether `stored` shows that the feed has nothing more to give, so that it should be treated as lost.
+    pub fn is_superseded(&self, stored: &JobState) -> bool {
+        stored.epoch != self.epoch || stored.ending.is_some()
+    }
+
+    /// The feed has ended or broken, and `stored` has been read since. From now on the feed is that of its coordinator.
+    pub fn on_feed_lost(
+        &mut self,
+        now: Time,
+        stored: &JobState,
+        me: NodeId,
+        members: &[NodeId],
+        health: &Health,
+    ) -> Reconnect {
+        let is_retry = !self.is_superseded(stored);
+        let is_repeated = self.outage.is_some_and(|outage| outage.epoch == self.epoch);
+        // A coordinator that has named its successor did not fail.
+        let announces_recovery = is_retry && !is_repeated && stored.coordinator == self.coordinator;
+        // A feed that broke for silence had been out for that long already.
+        let was_silent = health.is_suspected(self.coordinator)
+            && health.liveness(self.coordinator) != Liveness::Dead(Reason::Exited);
+        let began = if was_silent { now.saturating_sub(health.timeouts().silence) } else { now };
+        let since = self.outage.map_or(began, |outage| outage.since);
+        let outage = Some(Outage { since, epoch: self.epoch });
+        *self = Failover { outage, ..Failover::new(now, stored.epoch, stored.coordinator) };
+
+        let outage_max = health.timeouts().follower_outage * health.stretch(self.coordinator);
+        let relays = members.iter().copied().filter(|&node| is_retry && node != me && node != self.coordinator);
+        Reconnect {
+            ends_if_leased: is_retry && now - since > outage_max,
+            announces_recovery,
+            pauses: is_retry && !announces_recovery,
+            // The time makes each try go through another node.
+            relay: relays
+                .max_by_key(|&node| (!health.is_suspected(node), mix(now.as_nanos() as u64, node.seat.into()))),
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! The detector against scripted peers. Whole clusters are tested in the simulator.
+
+use std::time::Duration;
+
+use super::budget::MoveBudget;
+use super::*;
+use crate::Time;
+
+const PEERS: u32 = 4;
+
+fn node(seat: u32) -> NodeId {
+    NodeId { seat, incarnation: 1 }
+}
+
+/// Node 0, which watches the others. Each answers its pings at once, unless it has no vitals.
+struct Observer {
+    detector: Detector,
+    now: Time,
+    members: Vec<NodeId>,
+    vitals: BTreeMap<NodeId, Vitals>,
+    pings: usize,
+    verdicts: Vec<(NodeId, Reason)>,
+}
+
+impl Observer {
+    fn new(timeouts: Timeouts) -> Observer {
+        Observer {
+            detector: Detector::new(Time::ZERO, node(0), timeouts),
+            now: Time::ZERO,
+            members: (0..=PEERS).map(node).collect(),
+            vitals: (1..=PEERS).map(|seat| (node(seat), Vitals { slowdown: 1, ..Vitals::default() })).collect(),
+            pings: 0,
+            verdicts: Vec::new(),
+        }
+    }
+
+    /// Lets `millis` pass, in ticks that are `gap` apart.
+    fn run(&mut self, millis: u64, gap: Duration) {
+        let watched = Watchlist { nodes: (1..=PEERS).map(node).collect(), ..Watchlist::default() };
+        let until = self.now + Duration::from_millis(millis);
+        while self.now < until {
+            self.now += gap;
+            let findings = self.detector.on_tick(self.now, &self.members, &watched, 0, 1);
+            self.verdicts.extend(findings.verdicts);
+            self.pings += findings.messages.len();
+            for (to, _) in findings.messages {
+                self.vitals.get(&to).map(|&vitals| self.detector.on_message(to, vitals, HealthMessage::Ack));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_silent_peer_gets_one_verdict_after_the_scaled_timeout() {
+    for scale in [1, 3] {
+        let mut observer = Observer::new(Timeouts::scaled(scale as f64));
+        observer.vitals.remove(&node(1));
+        observer.run(2000 * scale - 100, TICK);
+        assert_eq!(observer.verdicts, []);
+        observer.run(10_000, TICK);
+        assert_eq!(observer.verdicts, [(node(1), Reason::Silent)]);
+    }
+}
+
+#[test]
+fn a_late_observer_pings_less_and_doubts_silence_but_not_a_lease_or_a_refusal() {
+    let [mut prompt, mut late] = [(); 2].map(|()| Observer::new(Timeouts::default()));
+    late.vitals.retain(|peer, _| peer.seat > 2);
+    prompt.run(6000, TICK);
+    late.run(6000, 6 * TICK);
+    assert!(late.pings * 4 < prompt.pings, "{} against {}", late.pings, prompt.pings);
+    assert_eq!(late.verdicts, []);
+
+    late.members.retain(|&member| member != node(1));
+    late.detector.on_refused(node(2));
+    late.run(600, 6 * TICK);
+    assert_eq!(late.verdicts, [(node(1), Reason::LeaseExpired), (node(2), Reason::Exited)]);
+}
+
+#[test]
+fn a_pause_of_the_observer_is_blamed_on_nobody() {
+    let mut observer = Observer::new(Timeouts::default());
+    observer.vitals.clear();
+    observer.run(1000, TICK);
+    observer.run(60_000, Duration::from_secs(60));
+    assert_eq!(observer.detector.health().suspects().count(), 0);
+}
+
+#[test]
+fn a_node_is_starved_only_if_most_others_are_not_and_then_has_no_allowance() {
+    let mut observer = Observer::new(Timeouts::default());
+    observer.vitals.values_mut().for_each(|vitals| *vitals = Vitals { slowdown: 8, jobs: 3, stretch: 1 });
+    observer.run(5000, TICK);
+    assert_eq!((observer.verdicts.len(), observer.detector.health().allowance(node(1))), (0, 24));
+
+    observer.vitals.entry(node(1)).and_modify(|vitals| vitals.slowdown = 100);
+    observer.run(2000, TICK);
+    assert_eq!(observer.verdicts, [(node(1), Reason::Starved)]);
+    assert_eq!(observer.detector.health().allowance(node(1)), 1);
+}
+
+#[test]
+fn a_job_may_leave_only_a_few_stragglers_in_a_period() {
+    let (mut budget, period) = (MoveBudget::default(), Duration::from_secs(10));
+    let mut spend_all = |now, nodes| (0..nodes).filter(|_| budget.try_spend(now, period, nodes)).count();
+    assert_eq!([spend_all(Time::ZERO, 8), spend_all(period / 2, 8), spend_all(period, 400)], [2, 0, 50]);
+}
