@@ -89,6 +89,10 @@ impl RampUp {
         if further != state.horizon {
             writer.edit().horizon = further;
             *self = RampUp::new(self.spec.clone(), further);
+            // Levels past the horizon are committed early to free room. No cut could follow if these already are.
+            if self.is_in_sample() && self.uncommitted(writer.state()) == 0 {
+                self.on_answered(Verdict::Imprecise { doublings: 1 }, writer);
+            }
         }
     }
 
