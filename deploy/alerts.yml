@@ -17,6 +17,9 @@ groups:
       - alert: MetadataIsSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(firstlight_job_state_write_seconds_bucket[5m]))) > 0.5
         for: 5m
+      - alert: StoreIsBehind
+        expr: avg(firstlight_store_request_limit) < 4 and sum(firstlight_store_requests_waiting) > 0
+        for: 10m
       - alert: JobsKeepRecovering
         expr: sum(rate(firstlight_recoveries_total[5m])) > 0
         for: 30m

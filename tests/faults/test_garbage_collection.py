@@ -22,7 +22,8 @@ from support.windows import LATENESS_S, Follower, new_stream
 @pytest.fixture(params=STORES)
 def own_cluster(request, firstlight, tmp_path) -> Iterator[Cluster]:
     options = {"nodes": 2, "threads": 1, "retention": "4s", "allow_output": tmp_path / "allowed"}
-    with running_cluster(firstlight, tmp_path, request.param, **options) as cluster:
+    # Results go to the shared store, so that there are some to collect.
+    with running_cluster(firstlight, tmp_path, request.param, inline_results="0B", **options) as cluster:
         yield cluster
 
 

@@ -14,7 +14,8 @@ from support.events import final
 from support.processes import is_running, kill, wait_until
 
 TOTAL = "SELECT sum(n)::BIGINT AS n FROM t"
-SMALL = {"threads": 1, "memory": "256MiB"}
+# Every result goes to the shared store, which is what these tests are about.
+SMALL = {"threads": 1, "memory": "256MiB", "inline_results": "0B"}
 
 
 def add_number(cluster: Cluster, folder: Path, n: int) -> None:

@@ -1,9 +1,10 @@
-"""A proxy in front of an HTTP server, that delays, fails, stalls and cuts its requests."""
+"""A proxy in front of an HTTP server, that delays, queues, fails, stalls and cuts its requests."""
 
 import asyncio
 import random
 import re
 import threading
+import time
 from collections import Counter
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -20,6 +21,9 @@ class FlakyProxy:
     port: int = 0
     delay_s: float = 0
     """The delay before every request."""
+    per_second: float | None = None
+    """The server's capacity. Requests are served in order of arrival, even those whose client has gone."""
+    busy_until: float = 0
     chances: dict[str, float] = field(default_factory=dict)
     """The probability of each fault: `fail` with 503, `stall` for ever, or be `cut` in the middle of the reply."""
     strikes: re.Pattern = re.compile(b"")
@@ -36,6 +40,14 @@ class FlakyProxy:
         self.outcomes[fate] += 1
         return fate
 
+    def queueing_s(self) -> float:
+        """Gives a request its place in the queue, and says how long it will wait."""
+        if not self.per_second:
+            return 0
+        now = time.monotonic()
+        self.busy_until = max(self.busy_until, now) + 1 / self.per_second
+        return self.busy_until - now
+
     async def serve(self, server_port: int, client: asyncio.StreamReader, to_client: asyncio.StreamWriter) -> None:
         server, to_server = await asyncio.open_connection("127.0.0.1", server_port, limit=1 << 20)
         fate = "pass"
@@ -45,7 +57,7 @@ class FlakyProxy:
             while piece := await client.read(1 << 20):
                 if REQUEST.match(piece):
                     fate = self.draw(piece)
-                    await asyncio.sleep(self.delay_s)
+                    await asyncio.sleep(self.delay_s + self.queueing_s())
                 if fate == "fail":
                     return to_client.write(BUSY)
                 if fate != "stall":

@@ -91,6 +91,9 @@ pub struct ClusterSettings {
     /// How long ended jobs are kept, such as 12h [default: 1day]
     #[arg(long, value_name = "TIME")]
     pub retention: Option<String>,
+    /// The largest result that is kept with the metadata, and so needs no shared store [default: 64KiB]
+    #[arg(long, value_name = "SIZE")]
+    pub inline_results: Option<String>,
     /// More options for each node: see `firstlight node --help`
     #[arg(last = true, value_name = "NODE OPTIONS")]
     pub node_options: Vec<String>,
@@ -206,6 +209,7 @@ impl ClusterSettings {
             memory: given.memory.or(self.memory),
             disk: given.disk.or(self.disk),
             retention: given.retention.or(self.retention),
+            inline_results: given.inline_results.or(self.inline_results),
             node_options: newer(self.node_options, given.node_options),
         })
     }

@@ -66,7 +66,7 @@ pub enum Event<Rows> {
     Provisional(Provisional<Rows>),
     /// A change of status that is not an answer.
     Status {
-        /// `recovering`, or `running` once that is over.
+        /// `recovering`, or `running` once that is over; or `waiting`, while an exact answer waits for a store.
         state: String,
         /// For people to read.
         message: String,

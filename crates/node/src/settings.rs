@@ -96,6 +96,10 @@ pub struct Settings {
     #[arg(long, value_name = "TIME", default_value = DEFAULT_RETENTION, value_parser = retention)]
     pub retention: Duration,
 
+    /// The largest result that is kept with the metadata, and so needs no shared store. At most 512 KiB.
+    #[arg(long, value_name = "SIZE", default_value_t = DEFAULT_INLINE_RESULTS, value_parser = inline_results)]
+    pub inline_results: ByteSize,
+
     /// How much of this node's folder may hold copies of what it has read of tables on S3 or HDFS.
     #[arg(long, default_value_t = DEFAULT_CACHE)]
     pub cache: ByteSize,
@@ -106,6 +110,7 @@ pub struct Settings {
 }
 
 const ANY_LOOPBACK_PORT: &str = "127.0.0.1:0";
+const DEFAULT_INLINE_RESULTS: ByteSize = ByteSize::kib(64);
 const DEFAULT_MAX_JOBS: usize = 2_000;
 const DEFAULT_MEMORY: ByteSize = ByteSize::gib(4);
 const DEFAULT_RETENTION: &str = "1day";
@@ -121,6 +126,12 @@ const THREAD_BYTES: u64 = 32 << 20;
 /// The digest that settings and the metadata store hold in place of a token. Tokens are random, so it needs no salt.
 pub fn digest_of(token: &[u8]) -> blake3::Hash {
     blake3::hash(token)
+}
+
+/// etcd refuses a value of over 1.5 MiB, and the job state needs its share of that.
+fn inline_results(text: &str) -> Result<ByteSize, String> {
+    let size: ByteSize = text.parse()?;
+    if size > ByteSize::kib(512) { Err("give at most 512KiB".to_owned()) } else { Ok(size) }
 }
 
 fn retention(text: &str) -> Result<Duration, String> {
@@ -159,6 +170,7 @@ impl Settings {
             memory: DEFAULT_MEMORY,
             disk: DEFAULT_DISK,
             retention: retention(DEFAULT_RETENTION).expect("the default is valid"),
+            inline_results: DEFAULT_INLINE_RESULTS,
             cache: DEFAULT_CACHE,
             timeout_scale: 1.0,
         }

@@ -25,6 +25,8 @@ from support.words import processes_in
 RIGS = {"etcd": NetworkedRig, "embedded": EmbeddedRig}
 # So small that every large-state job spills.
 SMALL_MEMORY = "48MiB"
+# So small that about half of the results go to the shared store, and the rest are committed with their job states.
+SMALL_INLINE_RESULTS = "4KiB"
 FILTER_COST = 8
 SENDERS = 3
 RECEIPT_SHARE = 0.85
@@ -52,6 +54,7 @@ class Run:
         firstlight = Firstlight().with_variables(FIRSTLIGHT_LOG=os.environ.get("FIRSTLIGHT_LOG", "info"))
         outputs = folder / "outputs"
         outputs.mkdir()
+        options["inline_results"] = SMALL_INLINE_RESULTS
         self.rig: Rig = RIGS[store](firstlight, folder, has_stream, threads=1, allow_output=outputs, **options)
         self.rig.lines, self.rig.outputs = tables["lines"].path, outputs
         for name, table in tables.items():

@@ -38,7 +38,7 @@ pub enum ClusterCommand {
         #[arg(long)]
         dir: PathBuf,
         #[command(flatten)]
-        settings: ClusterSettings,
+        settings: Box<ClusterSettings>,
     },
     /// End the nodes. The folder stays, so that `up` brings back the same tables and jobs
     Down {
@@ -74,10 +74,10 @@ impl ClusterCommand {
                 let folder = ClusterFolder::create(&dir)?;
                 let was_on_ray = ClusterManifest::exists(&dir) && ClusterManifest::read(&dir)?.settings.ray.is_some();
                 if settings.ray.is_none() && !was_on_ray {
-                    return report(&up(&folder, nodes, settings).await?, &folder);
+                    return report(&up(&folder, nodes, *settings).await?, &folder);
                 }
                 ensure!(nodes.is_none(), "this cluster has a node on each of Ray's machines; leave out --nodes");
-                report(&ray::up(&folder, settings).await?, &folder)
+                report(&ray::up(&folder, *settings).await?, &folder)
             }
             ClusterCommand::Down { dir } => {
                 let (folder, manifest) = ClusterFolder::open(&dir)?;

@@ -126,6 +126,7 @@ pub(super) fn common_options(folder: &ClusterFolder, manifest: &ClusterManifest)
         ("token-digest", Some(firstlight_node::digest_of(manifest.token.as_bytes()).to_string())),
         ("disk", settings.disk.map(|bytes| bytes.to_string())),
         ("retention", settings.retention.clone()),
+        ("inline-results", settings.inline_results.clone()),
         ("etcd", settings.etcd.clone()),
         ("store", settings.store.clone()),
         ("kafka", settings.kafka.clone()),

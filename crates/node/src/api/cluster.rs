@@ -32,9 +32,9 @@ impl ClusterApi {
         self.membership.name()
     }
 
-    /// Whether this node has been asked to leave, and so refuses new jobs.
+    /// Whether this node has been asked to leave or cannot reach an object store, and so refuses new jobs.
     pub fn is_draining(&self) -> bool {
-        self.draining.is_cancelled()
+        self.draining.is_cancelled() || self.membership.is_leaving()
     }
 
     /// Asks the metadata store whether this node still holds its lease as a member.

@@ -183,7 +183,7 @@ impl JobHandle {
             None => JobOutcome::Running,
             Some(Ending::Failed(why)) => JobOutcome::Failed(why),
             Some(Ending::Finished | Ending::Stopped) => {
-                JobOutcome::Answered(result::load(self.api.records.store(), &self.job, job_state.epoch).await?)
+                JobOutcome::Answered(result::load(&self.api.records, &self.job, job_state.epoch).await?)
             }
         })
     }

@@ -27,7 +27,7 @@ pub(crate) struct Member {
     pub(crate) build: String,
     pub(crate) name: String,
     pub(crate) id: NodeId,
-    /// Whether the node is draining, and so should be given no more work.
+    /// Whether the node is draining or cannot reach an object store, and so should be given no more work.
     pub(crate) is_leaving: bool,
     pub(crate) url: String,
     pub(crate) exchange_address: SocketAddr,
@@ -123,11 +123,16 @@ impl Membership {
     }
 
     /// Tells every node that this one is leaving. The notice has a key of its own, so that the node never has to give
-    /// up its lease to change its entry.
-    pub(crate) async fn announce_leaving(&self) -> Result<Lease, Failure> {
+    /// up its lease to change its entry. Notices with different `reason`s come and go independently.
+    pub(crate) async fn announce_leaving(&self, reason: &str) -> Result<Lease, Failure> {
         let (key, me) =
-            (format!("{}-leaving", key_of(self.me.id)), Member { is_leaving: true, ..Member::clone(&self.me) });
+            (format!("{}-{reason}", key_of(self.me.id)), Member { is_leaving: true, ..Member::clone(&self.me) });
         self.meta.announce(&key, encode(&me), self.lease_time).await
+    }
+
+    /// Whether this node has given notice that it wants no work.
+    pub(crate) fn is_leaving(&self) -> bool {
+        self.members().iter().any(|member| member.id == self.me.id && member.is_leaving)
     }
 
     /// This node's id.
@@ -143,7 +148,7 @@ impl Membership {
     /// Whether this node is the one to do the chores that one node does for the whole cluster. Views of the membership
     /// lag, so two nodes may both think so for a moment, and every such chore must be safe to run twice.
     pub(crate) fn is_first_member(&self) -> bool {
-        self.members().iter().next().is_some_and(|first| first.id == self.me.id)
+        self.members().iter().min_by_key(|member| member.is_leaving).is_some_and(|first| first.id == self.me.id)
     }
 
     /// The members, as of a moment ago.

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `membership` | which nodes there are, by their leases in the metadata store |
 //! | `health` | runs the failure detector, whose verdicts all jobs share |
+//! | `store_watch` | makes this node give up its roles while it alone cannot reach an object store |
 //! | `load` | asks a node how busy it is |
 //! | `wire` | the messages and requests between nodes |
 //! | `secret` | what nodes authenticate each other with |
@@ -27,5 +28,6 @@ pub(crate) mod quarantine;
 pub(crate) mod records;
 pub(crate) mod rollback;
 pub(crate) mod secret;
+pub(crate) mod store_watch;
 pub(crate) mod versions;
 pub(crate) mod wire;

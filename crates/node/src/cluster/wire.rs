@@ -3,6 +3,7 @@
 //! The encoding is postcard, which names no fields. That is safe between nodes because they all run one build.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_model::stream::StreamId;
@@ -45,6 +46,8 @@ pub(crate) enum PeerRequest {
     Follow,
     /// The replies are the job's updates, forwarded from this coordinator, which the caller cannot reach.
     FollowFor(NodeId),
+    /// The reply is whether the object store at this URL answers the receiver in time.
+    ProbeStore { url: String, within: Duration },
     /// The reply is the receiver's wall clock.
     Time,
     /// The reply is the receiver's load, and the memory and disk that this job takes there.

@@ -37,6 +37,9 @@ const PAUSE_MAX: Duration = Duration::from_millis(15);
 /// stop with it, and the job may have been cancelled precisely because that computation never ends.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// How long an exact answer waits for the check of its files before its clients are told why.
+const FILE_CHECK_NOTICE_AFTER: Duration = Duration::from_secs(2);
+
 /// One coordinator, with the data that its state machine does not hold: answers, store versions and running actions.
 struct CoordinatorDriver {
     runner: Arc<CoordinatorRunner>,
@@ -71,6 +74,8 @@ enum ActionOutcome {
     /// The conditional write of the job state failed, because another coordinator has taken the job over.
     Fenced,
     FilesChecked(Result<(), Failure>),
+    /// The last cut was made a while ago, and the job has not ended.
+    ExactAnswerIsLate,
     Finished(Box<Result<FinishedCut, Failure>>),
     FrontierFound(Result<TargetFrontier, Failure>),
     /// The `seq` of a cut, and the outcome of emitting its windows.
@@ -239,7 +244,10 @@ impl CoordinatorDriver {
                 self.coordinator.on_stored();
                 self.enforce_stop_timeout();
             }
-            ActionOutcome::FilesChecked(Ok(())) => {}
+            ActionOutcome::ExactAnswerIsLate if self.file_check.peek().is_none() => {
+                self.claim.publish(JobUpdate::Status(events::unchecked_event()))
+            }
+            ActionOutcome::ExactAnswerIsLate | ActionOutcome::FilesChecked(Ok(())) => {}
             ActionOutcome::FilesChecked(Err(failure)) => self.coordinator.fail(failure.to_string()),
             ActionOutcome::FrontierFound(outcome) => self.coordinator.on_frontier_found(outcome),
             ActionOutcome::WindowsEmitted(seq, outcome) => {
@@ -286,6 +294,10 @@ impl CoordinatorDriver {
                     .push(storing.map(|stored| stored.map_or(ActionOutcome::Fenced, ActionOutcome::Stored)).boxed());
             }
             CoordinatorAction::Finish { commit, partial_results } => {
+                if commit.complete {
+                    let notice = sleep(FILE_CHECK_NOTICE_AFTER).map(|()| ActionOutcome::ExactAnswerIsLate);
+                    self.pending_actions.push(notice.boxed());
+                }
                 let finishing = runner.clone().finish(job.clone(), commit, partial_results, self.file_check.clone());
                 self.pending_actions.push(finishing.map(|outcome| ActionOutcome::Finished(Box::new(outcome))).boxed());
             }

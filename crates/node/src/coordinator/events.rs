@@ -94,6 +94,13 @@ pub(crate) fn recovery_event(recovering: bool) -> EncodedEvent {
     EncodedEvent::new(Event::Status { state: state.to_owned(), message: message.to_owned() })
 }
 
+/// The status event for an exact answer that is held back until its tables' files have been checked.
+pub(super) fn unchecked_event() -> EncodedEvent {
+    let message =
+        "the exact answer is ready, and waits for the store to confirm that the tables' files have not changed";
+    EncodedEvent::new(Event::Status { state: "waiting".to_owned(), message: message.to_owned() })
+}
+
 /// The empty answer that ends a job stopped before its first estimate, or a continuous job.
 fn no_answer(job: &Job, job_state: &JobState) -> ArrowAnswer {
     let windows_before = job.plan.continuous.as_ref().map_or(0, |continuous| continuous.windows_before);

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::Failure;
+use firstlight_storage::objects::{Priority, with_urgency};
 use tokio::time::sleep;
 
 use crate::cluster::membership::Membership;
@@ -19,7 +20,7 @@ pub(crate) async fn collect_job_garbage(membership: Membership, records: Arc<Job
     loop {
         sleep(PERIOD).await;
         if membership.is_first_member()
-            && let Err(failure) = collect_once(&records).await
+            && let Err(failure) = with_urgency(Priority::Background, collect_once(&records)).await
         {
             tracing::warn!(%failure, "cannot delete what jobs have left behind; will try again");
         }

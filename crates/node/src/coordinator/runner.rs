@@ -1,7 +1,7 @@
 //! The slow work of a coordinator: storing job states, checking input files, and computing answers.
 //!
-//! Invariant: a job's result and output files are saved before the job state that ends it. That one conditional write
-//! commits them, so a crash before it leaves only garbage, and a crash after it loses nothing.
+//! Invariant: a job's result and output files are saved before, or with, the job state that ends it. That one conditional
+//! write commits them, so a crash before it leaves only garbage, and a crash after it loses nothing.
 
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use firstlight_compute::Precision;
 use firstlight_model::Failure;
 use firstlight_protocol::{Commit, Ending, JobState, Verdict};
 use firstlight_storage::meta::Version;
+use firstlight_storage::objects::outlasting_outages;
 use firstlight_storage::output::Part;
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::streams::Streams;
@@ -42,10 +43,12 @@ pub(crate) struct CoordinatorRunner {
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) clock: MonotonicClock,
     pub(crate) lifecycle: Lifecycle,
+    /// The largest result that is stored with its job state.
+    pub(crate) inline_result_bytes: u64,
 }
 
-/// The check that the tables' files have not changed since they were indexed. Estimates do not wait for it, but
-/// everything final does: the exact answer, an estimate that ends the job, and windows.
+/// The check that the tables' files have not changed since they were indexed. The exact answer and windows wait for
+/// it. Estimates do not, even one that ends the job, so they come while the table's store is away.
 pub(super) type FileCheck = Shared<BoxFuture<'static, Result<(), Failure>>>;
 
 /// A successful write of a job state.
@@ -82,8 +85,8 @@ impl FinishedCut {
 
 impl CoordinatorRunner {
     /// Stores a job state, on condition that the stored one is still at version `previous`. Returns `None` if it is
-    /// not, which means that this coordinator has been fenced. If the job state ends the job, the result is saved
-    /// first.
+    /// not, which means that this coordinator has been fenced. If the job state ends the job, that commits its
+    /// result.
     pub(super) async fn store(
         self: Arc<Self>,
         job: Arc<Job>,
@@ -101,17 +104,19 @@ impl CoordinatorRunner {
             job_state.ending = Some(Ending::Failed(failure.to_string()));
         }
         let mut last_event = events::last_event(&job, &job_state, answer);
-        if let (Some(Ending::Finished | Ending::Stopped), Some(event)) = (&job_state.ending, &last_event)
-            && let Err(failure) =
-                retry_transient(|| result::save(self.records.store(), &job, job_state.epoch, event, spilled.as_deref()))
-                    .await
-        {
-            last_event = Some(events::error_event(&failure));
-            job_state.ending = Some(Ending::Failed(failure.to_string()));
+        let mut inline_result = None;
+        if let (Some(Ending::Finished | Ending::Stopped), Some(event)) = (&job_state.ending, &last_event) {
+            let save = || result::save(self.records.store(), &job, job_state.epoch, event, spilled.as_deref());
+            if spilled.is_none() && event.size() as u64 <= self.inline_result_bytes {
+                inline_result = Some(event.to_bytes());
+            } else if let Err(failure) = self.with_shared_store(save).await {
+                last_event = Some(events::error_event(&failure));
+                job_state.ending = Some(Ending::Failed(failure.to_string()));
+            }
         }
         self.metrics.job_state_writes.inc();
         let began = self.clock.now();
-        let version = self.records.replace_job_state(job.id, previous, &job_state).await?;
+        let version = self.records.replace_job_state(job.id, previous, &job_state, inline_result).await?;
         self.metrics.job_state_write_seconds.observe((self.clock.now() - began).as_secs_f64());
         if let Some(ending) = &job_state.ending {
             let why = if let Ending::Failed(why) = ending { Some(why) } else { None };
@@ -124,6 +129,14 @@ impl CoordinatorRunner {
             last_event = None;
         }
         Some(StoredJobState { version, last_event })
+    }
+
+    /// Retries a step that a job's answer needs: for as long as the shared store is away, and otherwise for a while.
+    async fn with_shared_store<T, Attempt: Future<Output = Result<T, Failure>>>(
+        &self,
+        attempt: impl Fn() -> Attempt,
+    ) -> Result<T, Failure> {
+        outlasting_outages(self.records.store().address(), || retry_transient(&attempt)).await
     }
 
     /// Verifies that the job's tables still have the files that were indexed.
@@ -157,7 +170,7 @@ impl CoordinatorRunner {
         if !job.answers_at(&commit) {
             return Ok(FinishedCut::NO_ANSWER);
         }
-        let program = retry_transient(|| self.loader.program(&job)).await?;
+        let program = self.with_shared_store(|| self.loader.program(&job)).await?;
         // Finishing may write the job's output, so retry it: a transient disk error must not fail the whole job.
         let attempt = || {
             let (program, partial_results, coverage) = (program.clone(), partial_results.clone(), coverage_of(&commit));
@@ -165,7 +178,7 @@ impl CoordinatorRunner {
                 program.finish(&partial_results, &coverage)
             })
         };
-        let mut finished = match retry_transient(attempt).await {
+        let mut finished = match self.with_shared_store(attempt).await {
             // An error on part of the data, such as a division by zero, may not occur on all of it. Skip this estimate.
             Err(Failure::Permanent(why)) if !commit.complete => {
                 tracing::info!(job = %job.id, why, "this cut has no answer");
@@ -173,8 +186,7 @@ impl CoordinatorRunner {
             }
             outcome => outcome?,
         };
-        // Either kind of answer ends the job, so the input must be verified first.
-        if commit.complete || finished.precision == Precision::Sufficient {
+        if commit.complete {
             file_check.await?;
         }
         let verdict = match finished.precision {

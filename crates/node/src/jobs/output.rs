@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::{Ending, JobState};
+use firstlight_storage::objects::{Address, outlasting_outages};
 use firstlight_storage::output::{AllowedOutputs, Output, Part};
 use firstlight_storage::retry::retry_transient;
 
@@ -95,7 +96,9 @@ pub(crate) async fn remove_drafts(plan: &Plan) -> Result<(), Failure> {
 /// Gathers the parts of the output in its hidden folder. Call it before storing the job state that finishes the job in
 /// this epoch.
 pub(crate) async fn assemble(plan: &Plan, epoch: u32, parts: Vec<Part>) -> Result<(), Failure> {
-    with_output(plan, move |output| output.assemble(epoch, &parts)).await
+    let target = plan.options.output.as_deref().map(Address::parse).transpose()?.flatten();
+    let assemble = move |output: &Output| output.assemble(epoch, &parts);
+    outlasting_outages(target.as_ref(), || with_output(plan, assemble.clone())).await
 }
 
 /// Makes the files agree with a stored `job_state` that ends the job: publishes them if it finished, and removes the

@@ -1,17 +1,19 @@
-//! A job's final result in the shared store.
+//! Where a job's final result is kept.
 //!
-//! The object `results/JOB/EPOCH-NONCE` holds the last event as its first frame, and then the rows of an answer that is
-//! too large for an event. A coordinator writes it before the job state that ends the job. That job state names the
-//! epoch, so an object that a deposed coordinator wrote is never read.
+//! A small one is in the metadata store, in the very write that ends the job, and so needs no shared store.
+//!
+//! Any other is the object `results/JOB/EPOCH-NONCE`, which holds the last event as its first frame, and then the rows
+//! of an answer that is too large for an event. A coordinator writes it before the job state that ends the job. That job
+//! state names the epoch, so an object that a deposed coordinator wrote is never read.
 
 use firstlight_model::{Failure, JobId};
 use firstlight_storage::shared::SharedStore;
 
-use crate::cluster::records::result_prefix;
+use crate::cluster::records::{JobRecords, result_prefix};
 use crate::jobs::event::{Delivery, EncodedEvent, MoreRows};
 use crate::jobs::job::Job;
 
-/// Saves a job's last event. If its rows were spilled, `spilled` is their key, and their frames are copied after it.
+/// Saves a job's last event in the shared store. If its rows were spilled, `spilled` is their key, and their frames are copied after it.
 pub(crate) async fn save(
     store: &SharedStore,
     job: &Job,
@@ -31,8 +33,11 @@ pub(crate) async fn save(
 }
 
 /// Reads a job's last event, and opens any rows that the event does not hold.
-pub(crate) async fn load(store: &SharedStore, job: &Job, epoch: u32) -> Result<Delivery, Failure> {
-    let mut frames = store.reader(&key(job, epoch)).await?.ok_or_else(|| gone(job.id))?;
+pub(crate) async fn load(records: &JobRecords, job: &Job, epoch: u32) -> Result<Delivery, Failure> {
+    if let Some(event) = records.inline_result(job.id).await? {
+        return Ok(EncodedEvent::from_bytes(&event)?.into());
+    }
+    let mut frames = records.store().reader(&key(job, epoch)).await?.ok_or_else(|| gone(job.id))?;
     let event = EncodedEvent::from_bytes(&frames.next().await?.ok_or_else(|| gone(job.id))?)?;
     Ok(Delivery { event, more_rows: MoreRows::in_rest_of(frames).await? })
 }

@@ -41,7 +41,7 @@ impl Drainer {
         if timeout(CHECKPOINT_TIMEOUT, checkpoints).await.is_err() {
             tracing::warn!("some reducers were not checkpointed in time; they will be rebuilt");
         }
-        let notice = self.membership.announce_leaving().await;
+        let notice = self.membership.announce_leaving("draining").await;
         let notice = notice.inspect_err(|failure| tracing::warn!(%failure, "cannot hand jobs over")).ok()?;
         let handed_over = async {
             join_all(self.workers.all().into_iter().map(|driver| driver.wait_for_handover())).await;

@@ -18,12 +18,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context as _;
-use firstlight_compute::budget::Budget;
+use firstlight_compute::budget::{self, Budget};
 use firstlight_compute::runs::RunStore;
 use firstlight_model::Failure;
 use firstlight_programs::Registry;
 use firstlight_storage::meta::{Lease, MetaStore};
-use firstlight_storage::objects::DiskCache;
+use firstlight_storage::objects::{self, DiskCache};
 use firstlight_storage::output::AllowedOutputs;
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::streams::Streams;
@@ -95,6 +95,7 @@ impl Node {
         let allowed_outputs = AllowedOutputs::open(&settings.allow_output)?;
         let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache.as_u64());
         let budget = Budget::new(settings.memory.as_u64());
+        objects::set_cancel_check(budget::check);
         let lifecycle = Lifecycle::on_current_runtime();
         let program_pool =
             Pool::start(limits.threads, budget.clone()).context("cannot start the threads for programs")?;
@@ -145,6 +146,7 @@ impl Node {
             metrics: Arc::new(Metrics::new(&settings)),
             jobs: Arc::default(),
             coordinators: Arc::default(),
+            inline_result_bytes: settings.inline_results.as_u64(),
             lifecycle: lifecycle.clone(),
             pool: pool.clone(),
             clock,

@@ -10,10 +10,10 @@ use firstlight_storage::streams::Streams;
 use firstlight_transport::{Exchange, Incoming};
 use tokio::sync::mpsc;
 
-use crate::cluster::clock;
 use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::wire::{ACKNOWLEDGEMENT, Message, PeerRequest, decode, encode};
+use crate::cluster::{clock, store_watch};
 use crate::coordinator::{self, CoordinatorInput, CoordinatorRegistry, Takeover};
 use crate::operations::follow;
 use crate::operations::monitor::Monitor;
@@ -70,6 +70,7 @@ impl Router {
             PeerRequest::IsConflict { stream, partition, offset } => {
                 self.spawn(key_conflicts::tell_conflict(self.streams.clone(), stream, partition, offset, call))
             }
+            PeerRequest::ProbeStore { url, within } => self.spawn(store_watch::probe_for_peer(url, within, call)),
             PeerRequest::Time => self.spawn(clock::tell_time(call)),
             PeerRequest::Follow => self.spawn(coordinator::serve_follower(self.coordinators.clone(), job, call)),
         }

@@ -24,6 +24,7 @@ use crate::cluster::membership::Membership;
 use crate::cluster::quarantine::AlarmRecorder;
 use crate::cluster::records::JobRecords;
 use crate::cluster::rollback::RollbackDetector;
+use crate::cluster::store_watch::StoreWatch;
 use crate::coordinator::{self, CoordinatorRegistry, CoordinatorRunner, Takeover};
 use crate::jobs::job::Jobs;
 use crate::jobs::loader::ProgramLoader;
@@ -58,6 +59,7 @@ pub(super) struct Wiring {
     pub(super) loader: ProgramLoader,
     pub(super) outputs: Outputs,
     pub(super) coordinators: Arc<CoordinatorRegistry>,
+    pub(super) inline_result_bytes: u64,
 }
 
 impl Wiring {
@@ -74,6 +76,9 @@ impl Wiring {
         let alarms = AlarmRecorder { records: records.clone(), budget, node_name: membership.name().to_owned() };
         lifecycle.spawn(alarms.run(lifecycle.clone()));
         lifecycle.spawn(self.health.clone().run(self.pool.clone(), self.metrics.clone()));
+        let probe_timeout = self.health.current().timeouts().store_probe;
+        lifecycle
+            .spawn(StoreWatch { membership: membership.clone(), exchange: self.exchange.clone(), probe_timeout }.run());
 
         let collector = GarbageCollector {
             records: records.clone(),
@@ -158,6 +163,7 @@ impl Wiring {
 
     fn coordinator_runner(&self) -> Arc<CoordinatorRunner> {
         Arc::new(CoordinatorRunner {
+            inline_result_bytes: self.inline_result_bytes,
             membership: self.membership.clone(),
             health: self.health.clone(),
             records: self.records.clone(),

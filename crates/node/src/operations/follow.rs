@@ -158,8 +158,7 @@ impl Follower {
             match &job_state.ending {
                 Some(Ending::Failed(why)) => return Ok(error_event(why).into()),
                 Some(_) => {
-                    return retry_transient(|| result::load(self.node.records.store(), &self.job, job_state.epoch))
-                        .await;
+                    return retry_transient(|| result::load(&self.node.records, &self.job, job_state.epoch)).await;
                 }
                 None => {}
             }

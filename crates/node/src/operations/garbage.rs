@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use firstlight_model::{Failure, JobId, Plan};
+use firstlight_storage::objects::{Priority, with_urgency};
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::blobs;
@@ -69,7 +70,7 @@ impl GarbageCollector {
             sleep(PERIOD_MAX.min(self.retention / 4)).await;
             let mut pass = Pass { collector: self, earlier_candidates: candidates, candidates: HashMap::new() };
             if self.membership.is_first_member()
-                && let Err(failure) = pass.run().await
+                && let Err(failure) = with_urgency(Priority::Background, pass.run()).await
             {
                 // A pass that failed has not looked at everything, so no grace period starts again.
                 pass.candidates.extend(pass.earlier_candidates.drain());

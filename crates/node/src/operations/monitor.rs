@@ -8,6 +8,7 @@ use std::sync::Arc;
 use firstlight_compute::runs::{Purpose, RunStore, Usage};
 use firstlight_model::JobId;
 use firstlight_model::progress::{Held, Load};
+use firstlight_storage::objects;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -55,6 +56,7 @@ impl Monitor {
         let mut registry = Registry::with_prefix("firstlight");
         self.metrics.register(&mut registry);
         self.register_storage_counters(&mut registry);
+        register_gates(&mut registry);
         self.register_levels(&mut registry, ingest_bytes);
         self.register_state_bytes(&mut registry);
         let build = Info::new([("version", env!("CARGO_PKG_VERSION")), ("build", BUILD)]);
@@ -79,12 +81,13 @@ impl Monitor {
 
     fn register_levels(&self, registry: &mut Registry, ingest_bytes: usize) {
         let health = self.health.current();
+        let is_leaving = self.draining.is_cancelled() || self.membership.is_leaving();
         for (name, help, level) in [
             ("nodes", "Members of the cluster, as this node sees it", self.membership.members().iter().count()),
             ("suspected_nodes", "Nodes that do not answer this one", health.suspects().count()),
             ("slowdown", "Elapsed over processor time in recent work", health.own_vitals().slowdown as usize),
             ("timeout_stretch", "What load multiplies timeouts by", health.stretch(self.membership.id()) as usize),
-            ("draining", "Whether this node is leaving", usize::from(self.draining.is_cancelled())),
+            ("draining", "Whether this node is leaving", usize::from(is_leaving)),
             ("threads", "Compute threads", self.pool.threads()),
             ("busy_threads", "Compute threads that are at work", self.pool.busy_threads()),
             ("jobs_coordinated", "Jobs that this node now coordinates", self.coordinators.count()),
@@ -110,6 +113,19 @@ impl Monitor {
         }
         registry.register("state_bytes", "Jobs' state that this node holds", state);
     }
+}
+
+/// The gates before object stores. If this node uses several, they are added up.
+fn register_gates(registry: &mut Registry) {
+    let gates = objects::gate_statistics();
+    let attempts = ConstCounter::new(gates.iter().map(|gate| gate.attempts).sum::<u64>());
+    registry.register("store_requests", "Requests sent to object stores, repeats included", attempts);
+    let repeats = ConstCounter::new(gates.iter().map(|gate| gate.repeats).sum::<u64>());
+    registry.register("store_repeats", "Retries and hedges sent to object stores", repeats);
+    let waiting = ConstGauge::new(gates.iter().map(|gate| gate.waiting as i64).sum::<i64>());
+    registry.register("store_requests_waiting", "Requests that are held back from object stores", waiting);
+    let limit = ConstGauge::new(gates.iter().map(|gate| gate.limit).sum::<f64>());
+    registry.register("store_request_limit", "How many requests to object stores may be in flight", limit);
 }
 
 fn total(usages: &[Usage]) -> Held {

@@ -12,6 +12,7 @@ use firstlight_compute::budget;
 use firstlight_model::api::{Column, Submission};
 use firstlight_model::{Failure, JobId, Options, Plan, mix};
 use firstlight_sql::{self as sql, Request, Tables};
+use firstlight_storage::objects;
 use futures::future::OptionFuture;
 use tokio::time::sleep;
 
@@ -36,6 +37,8 @@ const SHARED_SEED_LIFE: Duration = Duration::from_secs(300);
 /// How long to wait for the planning sample of a remote table before planning without one. The sample's block is most
 /// likely not in this node's cache, so reading it waits for the object store, however busy that is.
 const PLANNING_SAMPLE_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same while a store is backed up: enough to read a block that is cached.
+const CACHED_SAMPLE_TIMEOUT: Duration = Duration::from_millis(50);
 
 /// The processor time that planning may take. A query that is being planned is in no listing, and only its own client
 /// can stop it, so it must end by itself.
@@ -171,7 +174,10 @@ impl Planner {
         };
         // A hedged request: if the planning sample is slow to come, a second attempt that skips it races the first.
         let without_sample = async {
-            sleep(PLANNING_SAMPLE_TIMEOUT).await;
+            sleep(CACHED_SAMPLE_TIMEOUT).await;
+            if !objects::is_backed_up() {
+                sleep(PLANNING_SAMPLE_TIMEOUT - CACHED_SAMPLE_TIMEOUT).await;
+            }
             plan(true).await
         };
         let planned = tokio::select! {

@@ -106,9 +106,12 @@ impl Submitter {
         submission: Submission,
         abandoned: &CancellationToken,
     ) -> Result<Accepted, SubmitError> {
-        if self.draining.is_cancelled() {
+        if self.draining.is_cancelled() || self.membership.is_leaving() {
             let name = self.membership.name();
-            return Err(Failure::Transient(format!("node {name} is draining; submit to another")).into());
+            return Err(Failure::Transient(format!(
+                "node {name} is draining, or cannot reach the store; submit to another"
+            ))
+            .into());
         }
         let _counted = self.under_way.enter();
         let id = key.map_or_else(|| JobId(rand::random()), |key| job_id_for(user, key));

@@ -8,12 +8,14 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_compute::HashRange;
 use firstlight_compute::runs::{Purpose, RunSet, Snapshot};
 use firstlight_model::{Failure, Label, Partition};
 use firstlight_protocol::{Digest, Piece, ReduceTask, Time};
+use firstlight_storage::objects::{self, Priority, with_urgency};
 use firstlight_storage::shared::{FrameWriter, SharedStore};
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -31,6 +33,11 @@ const BYTES_PER_THREAD_SECOND: f64 = (10 << 20) as f64;
 /// The fixed cost of a request to the store, as the number of bytes that would take as long.
 const REQUEST_BYTES: u64 = 256 << 10;
 
+/// A job writes no checkpoint to an object store until it is this old. Most end sooner, and so need no store at all.
+const REMOTE_AGE_MIN: Duration = Duration::from_secs(3);
+/// While a store is backed up, a reducer writes to it no more often than this.
+const BACKED_UP_PERIOD: Duration = Duration::from_secs(60);
+
 const LINKS_MAX: u32 = 32;
 const LINKS_READ_AT_ONCE: usize = 8;
 
@@ -44,6 +51,7 @@ pub(super) struct Checkpointer {
     store: SharedStore,
     metrics: Arc<Metrics>,
     clock: MonotonicClock,
+    started: Time,
     chains: Mutex<BTreeMap<ReduceTask, Chain>>,
     budget: Mutex<WriteBudget>,
 }
@@ -57,7 +65,7 @@ impl Checkpointer {
         clock: MonotonicClock,
     ) -> Checkpointer {
         let budget = Mutex::new(WriteBudget { earned_bytes: 0, updated_at: clock.now() });
-        Checkpointer { scope, transfer, store, metrics, clock, chains: Mutex::default(), budget }
+        Checkpointer { scope, transfer, store, metrics, clock, started: clock.now(), chains: Mutex::default(), budget }
     }
 
     /// Writes the next link of a reducer's chain, unless that would exceed its budget. Returns whether it did.
@@ -71,12 +79,15 @@ impl Checkpointer {
         threads: f64,
     ) -> Result<bool, Failure> {
         let before = self.chains.lock().get(&reduce_task).copied().unwrap_or_default();
+        if self.is_too_soon(before) {
+            return Ok(false);
+        }
         let (chain, link) = self.next_link(before, state, delta)?;
         if chain.spent_bytes > self.accrue_budget(threads) {
             return Ok(false);
         }
-        self.write_link(reduce_task, chain.links - 1, link).await?;
-        self.chains.lock().insert(reduce_task, chain);
+        with_urgency(Priority::Background, self.write_link(reduce_task, chain.links - 1, link)).await?;
+        self.chains.lock().insert(reduce_task, Chain { written_at: Some(self.clock.now()), ..chain });
 
         // The first link of a reducer that has moved supersedes its predecessors' chains, whose keys sort before it.
         if before.links == 0 && reduce_task.moves > 0 {
@@ -93,11 +104,15 @@ impl Checkpointer {
     pub(super) async fn save_full(&self, reduce_task: ReduceTask, state: Piece<Data>) -> Result<(), Failure> {
         let link = Link { snapshot: snapshot_of(&state.data, &state.label)?, digest: state.digest };
         drop(state);
-        self.write_link(reduce_task, 0, link).await
+        self.store.unless_away(self.write_link(reduce_task, 0, link)).await
     }
 
-    /// Reads as much of `wanted` as the partition's newest chain holds.
+    /// Reads as much of `wanted` as the partition's newest chain holds. Recomputing is quicker than waiting out an outage.
     pub(super) async fn restore(&self, partition: Partition, wanted: &Label) -> Result<Option<Piece<Data>>, Failure> {
+        self.store.unless_away(self.read_chain(partition, wanted)).await
+    }
+
+    async fn read_chain(&self, partition: Partition, wanted: &Label) -> Result<Option<Piece<Data>>, Failure> {
         let keys = self.store.list(&self.scope.job.checkpoint_prefix(partition)).await?;
         let Some(first) = keys.iter().rposition(|key| key.ends_with(FIRST_LINK)) else { return Ok(None) };
         let full = self.read_link(keys[first].clone(), wanted).await;
@@ -116,6 +131,13 @@ impl Checkpointer {
         }
         let restored = Piece { label: run_set.label(), digest, data: Arc::new(run_set) };
         Ok(Some(restored).filter(|restored| !restored.label.is_empty()))
+    }
+
+    /// Whether an object store should be spared another link for now.
+    fn is_too_soon(&self, chain: Chain) -> bool {
+        let now = self.clock.now();
+        let is_recent = now - chain.written_at.unwrap_or(self.started) < BACKED_UP_PERIOD;
+        self.store.address().is_some() && (now - self.started < REMOTE_AGE_MIN || is_recent && objects::is_backed_up())
     }
 
     /// Chooses between a delta and the full state. Returns the chain as it will be once that link is written.
@@ -196,6 +218,7 @@ struct Chain {
     bytes: u64,
     /// What it has cost to write all the links so far, including those since replaced.
     spent_bytes: u64,
+    written_at: Option<Time>,
 }
 
 impl Chain {
@@ -205,10 +228,13 @@ impl Chain {
         let full = state_bytes + REQUEST_BYTES;
         let is_worthwhile = |&delta: &u64| self.links < LINKS_MAX && 2 * delta < full && self.bytes + delta <= 2 * full;
         match delta_bytes.map(|bytes| bytes + REQUEST_BYTES).filter(is_worthwhile) {
-            Some(delta) => {
-                Chain { links: self.links + 1, bytes: self.bytes + delta, spent_bytes: self.spent_bytes + delta }
-            }
-            None => Chain { links: 1, bytes: full, spent_bytes: self.spent_bytes + full },
+            Some(delta) => Chain {
+                links: self.links + 1,
+                bytes: self.bytes + delta,
+                spent_bytes: self.spent_bytes + delta,
+                ..self
+            },
+            None => Chain { links: 1, bytes: full, spent_bytes: self.spent_bytes + full, ..self },
         }
     }
 }

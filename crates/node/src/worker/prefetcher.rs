@@ -2,17 +2,18 @@
 //!
 //! Invariant: chunks still start in the planned order, which the estimates depend on. Until its next block has arrived,
 //! a job has no chunk to offer, even if later blocks have.
+//!
+//! Nothing here limits the fetches of all jobs together. The store's gate does, and a block that is cached never comes to
+//! the gate, so a job whose blocks are all cached waits for no other.
 
 use std::collections::HashMap;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use firstlight_model::{BlockId, Chunk, Failure};
-use firstlight_protocol::MapPriority;
+use firstlight_model::{BlockId, Chunk, Failure, JobId};
+use firstlight_storage::objects::{Priority, Urgency, with_urgency};
 use firstlight_storage::tables::Fetch;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 
 /// A block takes a round trip or two to arrive, and one thread maps about this many in that time.
 const BLOCKS_PER_THREAD: usize = 24;
@@ -26,30 +27,13 @@ const SLOW_START_RANKS: u32 = 128;
 /// After that, the cluster fetches up to this many times as far as it has mapped.
 const SLOW_START_GROWTH: u32 = 4;
 
-/// Bounds the fetches in flight on a node, over all its jobs.
-pub(super) struct FetchLimits {
-    /// How many chunks ahead each job looks.
-    blocks_ahead: usize,
-    /// Permits for reruns, and for jobs that have no usable estimate yet.
-    urgent: Semaphore,
-    /// Permits for jobs with a usable estimate. They are separate, so that those jobs cannot hold a new one up.
-    usable: Semaphore,
-}
-
-impl FetchLimits {
-    pub(super) fn new(threads: usize) -> FetchLimits {
-        let blocks_ahead = (BLOCKS_PER_THREAD * threads).clamp(BLOCKS_MIN, BLOCKS_MAX);
-        FetchLimits { blocks_ahead, urgent: Semaphore::new(2 * blocks_ahead), usable: Semaphore::new(blocks_ahead) }
-    }
-}
-
 /// Tracks one job's blocks from when they are asked for until they are mapped.
 pub(super) struct Prefetcher {
-    limits: Arc<FetchLimits>,
+    job: JobId,
+    /// How many chunks ahead the job looks.
+    blocks_ahead: usize,
     /// The outcome of each block's fetch, or `None` while it is in flight.
     blocks: Mutex<HashMap<BlockId, Option<Result<(), Failure>>>>,
-    /// Only the holder of this lock queues for the node's permits, so jobs get them round-robin.
-    head_of_queue: tokio::sync::Mutex<()>,
     /// Set once the job's input turns out to need no fetching.
     is_local: AtomicBool,
 }
@@ -59,13 +43,13 @@ pub(super) struct PrefetchPlan {
     /// Whether the next chunk can start without waiting for its block.
     pub(super) next_is_ready: bool,
     /// The new fetches, which the caller must pass to [`Prefetcher::fetch`].
-    pub(super) fetches: Vec<(BlockId, Fetch)>,
+    pub(super) fetches: Vec<(Chunk, Fetch)>,
 }
 
 impl Prefetcher {
-    pub(super) fn new(limits: Arc<FetchLimits>) -> Prefetcher {
-        let head_of_queue = tokio::sync::Mutex::default();
-        Prefetcher { limits, blocks: Mutex::default(), head_of_queue, is_local: AtomicBool::new(false) }
+    pub(super) fn new(job: JobId, threads: usize) -> Prefetcher {
+        let blocks_ahead = (BLOCKS_PER_THREAD * threads).clamp(BLOCKS_MIN, BLOCKS_MAX);
+        Prefetcher { job, blocks_ahead, blocks: Mutex::default(), is_local: AtomicBool::new(false) }
     }
 
     /// Chooses the blocks to fetch now. `upcoming` gives the next chunk, and about as many more as it is asked for.
@@ -79,7 +63,7 @@ impl Prefetcher {
         if self.is_local.load(Relaxed) {
             return nothing_to_fetch;
         }
-        let mut upcoming = upcoming(self.limits.blocks_ahead).peekable();
+        let mut upcoming = upcoming(self.blocks_ahead).peekable();
         let Some(&next) = upcoming.peek() else { return nothing_to_fetch };
         let last_rank = SLOW_START_RANKS.max(next.rank.saturating_mul(SLOW_START_GROWTH));
         let mut blocks = self.blocks.lock();
@@ -93,20 +77,16 @@ impl Prefetcher {
                 return nothing_to_fetch;
             };
             blocks.insert(chunk.block, None);
-            fetches.push((chunk.block, fetch));
+            fetches.push((chunk, fetch));
         }
         PrefetchPlan { next_is_ready: blocks[&next.block].is_some(), fetches }
     }
 
-    /// Runs `fetches` within the node's limits, and calls `on_arrival` after each has ended.
-    pub(super) async fn fetch(&self, fetches: Vec<(BlockId, Fetch)>, priority: MapPriority, on_arrival: impl Fn()) {
-        let permits = if priority == MapPriority::Usable { &self.limits.usable } else { &self.limits.urgent };
+    /// Runs `fetches`, and calls `on_arrival` after each has ended.
+    pub(super) async fn fetch(&self, fetches: Vec<(Chunk, Fetch)>, priority: Priority, on_arrival: impl Fn()) {
         let on_arrival = &on_arrival;
-        let fetch_one = |(block, fetch): (BlockId, Fetch)| async move {
-            let head_of_queue = self.head_of_queue.lock().await;
-            let _permit = permits.acquire().await;
-            drop(head_of_queue);
-            let outcome = fetch.await;
+        let fetch_one = |(Chunk { block, rank, .. }, fetch): (Chunk, Fetch)| async move {
+            let outcome = with_urgency(Urgency { priority, job: self.job.0, rank }, fetch).await;
             // The entry is gone if another block's failure has ended the map task meanwhile.
             if let Some(entry) = self.blocks.lock().get_mut(&block) {
                 *entry = Some(outcome);
@@ -139,25 +119,25 @@ mod tests {
 
     #[tokio::test]
     async fn later_blocks_do_not_overtake_the_next_one_and_none_is_fetched_twice() {
-        let prefetcher = Prefetcher::new(Arc::new(FetchLimits::new(1)));
+        let prefetcher = Prefetcher::new(JobId(1), 1);
         let mut first = plan(&prefetcher, Ok(())).fetches;
         let later = first.split_off(1);
         assert_eq!(later.len(), BLOCKS_MIN - 1);
 
-        prefetcher.fetch(later, MapPriority::Usable, || ()).await;
+        prefetcher.fetch(later, Priority::Bulk, || ()).await;
         let again = plan(&prefetcher, Ok(()));
         assert!(!again.next_is_ready && again.fetches.is_empty());
 
-        prefetcher.fetch(first, MapPriority::Usable, || ()).await;
+        prefetcher.fetch(first, Priority::Bulk, || ()).await;
         assert!(plan(&prefetcher, Ok(())).next_is_ready);
     }
 
     #[tokio::test]
     async fn after_a_failure_every_block_is_fetched_again() {
-        let prefetcher = Prefetcher::new(Arc::new(FetchLimits::new(1)));
+        let prefetcher = Prefetcher::new(JobId(1), 1);
         let fetches = plan(&prefetcher, Err(Failure::Transient("the store is down".to_owned()))).fetches;
-        let first_block = fetches[0].0;
-        prefetcher.fetch(fetches, MapPriority::Usable, || ()).await;
+        let first_block = fetches[0].0.block;
+        prefetcher.fetch(fetches, Priority::Bulk, || ()).await;
 
         assert!(prefetcher.take(first_block).is_err());
         assert_eq!(plan(&prefetcher, Ok(())).fetches.len(), BLOCKS_MIN);

@@ -14,7 +14,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::data::Data;
 use super::driver::WorkerDriver;
-use super::prefetcher::FetchLimits;
 use super::services::WorkerServices;
 use super::table::{Lookup, WorkerTable};
 
@@ -31,13 +30,11 @@ const WORKER_POLL_PERIOD: Duration = Duration::from_millis(5);
 pub(crate) struct Workers {
     services: Arc<WorkerServices>,
     table: Arc<WorkerTable<WorkerDriver>>,
-    fetch_limits: Arc<FetchLimits>,
 }
 
 impl Workers {
     pub(crate) fn new(services: WorkerServices) -> Workers {
-        let fetch_limits = Arc::new(FetchLimits::new(services.pool.threads()));
-        Workers { services: Arc::new(services), table: Arc::new(WorkerTable::new()), fetch_limits }
+        Workers { services: Arc::new(services), table: Arc::new(WorkerTable::new()) }
     }
 
     pub(crate) fn get(&self, job: JobId) -> Option<Arc<WorkerDriver>> {
@@ -77,7 +74,7 @@ impl Workers {
             (Lookup::Running(driver), _) => drop(driver.step(|worker, _| worker.on_assignment(assignment))),
             (Lookup::Unknown, Some(plan)) if !assignment.ended => {
                 let job = self.services.jobs.share(id, plan);
-                WorkerDriver::start(&self.services, &self.table, &self.fetch_limits, job, assignment);
+                WorkerDriver::start(&self.services, &self.table, job, assignment);
             }
             _ => {}
         }

@@ -48,6 +48,8 @@ pub struct Timeouts {
     pub follower_outage: Duration,
     /// A stream's sequencer that stores nothing for this long is replaced. A healthy one does every 1.5 s.
     pub sequencer_stall: Duration,
+    /// A node gives up its roles if an object store does not answer it in this time, and answers a peer in half of it.
+    pub store_probe: Duration,
 }
 
 impl Timeouts {
@@ -72,6 +74,7 @@ impl Timeouts {
             suspect_recheck: millis(250),
             follower_outage: millis(3500),
             sequencer_stall: millis(4000),
+            store_probe: millis(1500),
         }
     }
 

@@ -1,4 +1,4 @@
-//! One client for each object store, shared by the whole process.
+//! One client for each object store, shared by the whole process, and what is known of each store's health.
 //!
 //! Each is configured as that store's own tools are: S3 by the `AWS_*` variables or the machine's role, and HDFS by
 //! `HADOOP_CONF_DIR`. So no secret ever appears in a URL, a plan or the catalog.
@@ -7,18 +7,17 @@ use std::collections::BTreeMap;
 use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{env, fs};
 
+use firstlight_gate::{Gate, Priority, Settings, Statistics};
+use firstlight_model::Failure;
 use hdfs_native_object_store::HdfsObjectStoreBuilder;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::{BackoffConfig, Certificate, ClientOptions, ObjectStore, RetryConfig};
+use object_store::ObjectStore;
 use parking_lot::Mutex;
 
-use super::RUNTIME;
-use super::hedging::Hedger;
+use super::{Address, RUNTIME, s3, with_urgency};
 
-/// A transfer may take any time in all, but fails if it makes no progress for this long.
-const READ_TIMEOUT: Duration = Duration::from_secs(20);
+/// A page of a listing takes a store about as long as a read of this size.
+pub(super) const LISTING_BYTES: u64 = 2 << 20;
 
 static CLIENTS: Mutex<BTreeMap<String, Arc<StoreClient>>> = Mutex::new(BTreeMap::new());
 
@@ -27,7 +26,7 @@ pub(super) struct StoreClient {
     pub url: String,
     pub store: Arc<dyn ObjectStore>,
     pub has_folders: bool,
-    pub hedger: Hedger,
+    pub gate: Gate,
 }
 
 impl StoreClient {
@@ -39,42 +38,61 @@ impl StoreClient {
             return Ok(client.clone());
         }
         let is_plain = |letter: char| letter.is_ascii_alphanumeric() || ".-_".contains(letter);
-        let store: Arc<dyn ObjectStore> = match scheme {
+        let (store, gate): (Arc<dyn ObjectStore>, _) = match scheme {
             "s3" | "s3a" if !authority.is_empty() && authority.chars().all(is_plain) => {
-                Arc::new(s3(authority)?.build()?)
+                let (store, gate) = s3::open(authority)?;
+                (Arc::new(store), gate)
             }
             "hdfs" => {
                 let _runtime = RUNTIME.enter();
-                Arc::new(
-                    HdfsObjectStoreBuilder::new().with_url(&url).with_io_runtime(RUNTIME.handle().clone()).build()?,
-                )
+                let builder = HdfsObjectStoreBuilder::new().with_url(&url).with_io_runtime(RUNTIME.handle().clone());
+                (Arc::new(builder.build()?), new_gate(1))
             }
             _ => return Err("give a full path, s3://BUCKET/PATH or hdfs://NAMENODE/PATH".into()),
         };
-        let client =
-            Arc::new(StoreClient { url: url.clone(), store, has_folders: scheme == "hdfs", hedger: Hedger::default() });
+        let client = Arc::new(StoreClient { url: url.clone(), store, has_folders: scheme == "hdfs", gate });
         clients.insert(url, client.clone());
         Ok(client)
     }
 }
 
-fn s3(bucket: &str) -> Result<AmazonS3Builder, Box<dyn Error>> {
-    let mut options = ClientOptions::new().with_timeout_disabled().with_read_timeout(READ_TIMEOUT);
-    if let Ok(path) = env::var("AWS_CA_BUNDLE") {
-        let pem = fs::read(&path).map_err(|error| format!("cannot read AWS_CA_BUNDLE, {path}: {error}"))?;
-        options = Certificate::from_pem_bundle(&pem)?.into_iter().fold(options, ClientOptions::with_root_certificate);
-    }
-    let backoff =
-        BackoffConfig { init_backoff: Duration::from_millis(20), max_backoff: Duration::from_secs(2), base: 2.0 };
-    let retry = RetryConfig { backoff, max_retries: 10, retry_timeout: 3 * READ_TIMEOUT };
-    // This does what `from_env` does, but after our options, which would otherwise overwrite those from the
-    // environment.
-    let mut builder = AmazonS3Builder::new().with_client_options(options).with_retry(retry);
-    for (name, value) in env::vars_os() {
-        let key = name.to_str().filter(|name| name.starts_with("AWS_")).map(str::to_ascii_lowercase);
-        if let (Some(Ok(key)), Some(value)) = (key.map(|key| key.parse::<AmazonS3ConfigKey>()), value.to_str()) {
-            builder = builder.with_config(key, value);
-        }
-    }
-    Ok(builder.with_bucket_name(bucket))
+pub(super) fn new_gate(servers: usize) -> Gate {
+    Gate::new(Settings {
+        servers,
+        target_delay: Duration::from_millis(200),
+        initial_limit: 8.0,
+        spare_repeats_per_second: 10.0,
+        patience: Duration::from_secs(45),
+    })
+}
+
+/// One client for each gate: each HDFS has its own, and all of S3's buckets share one.
+fn one_client_per_gate() -> Vec<Arc<StoreClient>> {
+    let mut clients = Vec::from_iter(CLIENTS.lock().values().cloned());
+    clients.dedup_by(|one, other| !one.has_folders && !other.has_folders);
+    clients
+}
+
+/// The state of the gate before each store that this process has used.
+pub fn gate_statistics() -> Vec<Statistics> {
+    one_client_per_gate().iter().map(|client| client.gate.statistics()).collect()
+}
+
+/// Whether any store is away, or requests for one are being held back. Optional requests are then better left out.
+pub fn is_backed_up() -> bool {
+    one_client_per_gate().iter().any(|client| client.gate.is_away() || client.gate.statistics().waiting > 0)
+}
+
+/// The URLs of the stores that requests are waiting for, and that answer none of them.
+pub fn unanswering_stores() -> Vec<String> {
+    let clients = one_client_per_gate().into_iter();
+    clients.filter(|it| it.gate.is_away() && !it.gate.is_idle()).map(|client| client.url.clone()).collect()
+}
+
+/// Whether the store at `url` answers one request within `timeout`. The request goes ahead of any that are waiting, and
+/// even a refusal is an answer.
+pub async fn probe(url: &str, timeout: Duration) -> bool {
+    let Ok(Some(address)) = Address::parse(&format!("{url}/firstlight-probe")) else { return false };
+    let asking = with_urgency(Priority::Vital, address.head());
+    matches!(tokio::time::timeout(timeout, asking).await, Ok(Ok(_) | Err(Failure::Permanent(_))))
 }

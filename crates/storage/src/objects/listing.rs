@@ -1,16 +1,16 @@
 //! Lists the objects below an address. A store returns a thousand names for each request, and pages must be requested
 //! one after another, so folders are listed concurrently.
 
+use firstlight_gate::Repeat;
 use firstlight_model::Failure;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::path::Path;
 
+use super::clients::LISTING_BYTES;
 use super::{Address, found, wait};
-use crate::retry::{attempts, retry_transient_with};
 
 const FOLDERS_AT_ONCE: usize = 32;
-const LISTING_ATTEMPTS: usize = 5;
 
 impl Address {
     /// The relative paths of all objects below this address, in no order. Blocks the calling thread.
@@ -31,7 +31,7 @@ impl Address {
         while (1..FOLDERS_AT_ONCE).contains(&folders.len()) {
             let levels = stream::iter(std::mem::take(&mut folders)).map(|folder| async move {
                 let level = || folder.store().list_with_delimiter(Some(&folder.key));
-                folder.retry_listing(level).await
+                folder.listing_request(level).await
             });
             for level in levels.buffer_unordered(FOLDERS_AT_ONCE).try_collect::<Vec<_>>().await? {
                 objects.extend(level.objects);
@@ -39,7 +39,7 @@ impl Address {
             }
         }
         let trees = stream::iter(folders).map(|folder| async move {
-            folder.retry_listing(|| folder.store().list(Some(&folder.key)).try_collect::<Vec<_>>()).await
+            folder.listing_request(|| folder.store().list(Some(&folder.key)).try_collect::<Vec<_>>()).await
         });
         objects.extend(trees.buffer_unordered(FOLDERS_AT_ONCE).try_concat().await?);
         // Some tools mark a folder with an empty object of its name.
@@ -51,7 +51,7 @@ impl Address {
     pub(crate) async fn clear(&self) -> Result<(), Failure> {
         let objects = if self.has_folders() {
             // Only an empty folder can be deleted, and a listing of objects does not show those.
-            let level = self.retry_listing(|| self.store().list_with_delimiter(Some(&self.key))).await?;
+            let level = self.listing_request(|| self.store().list_with_delimiter(Some(&self.key))).await?;
             for folder in level.common_prefixes {
                 Box::pin(self.at(folder).clear()).await?;
             }
@@ -71,13 +71,13 @@ impl Address {
         Ok(())
     }
 
-    /// Runs a listing, and repeats it if it fails. Listings are not hedged as reads are: their size is unknown, so a
-    /// long one cannot be told from a stalled one.
-    pub(crate) async fn retry_listing<T, F: Future<Output = object_store::Result<T>>>(
+    /// Runs a listing, and repeats it if it fails. It is not hedged as a whole: its size is unknown, so a long
+    /// one cannot be told from a stalled one.
+    pub(crate) async fn listing_request<T, F: Future<Output = object_store::Result<T>>>(
         &self,
         list: impl Fn() -> F,
     ) -> Result<T, Failure> {
         let attempt = || list().map_err(|error| self.failure("list", error));
-        retry_transient_with(attempts(LISTING_ATTEMPTS), attempt).await
+        self.request(LISTING_BYTES, Repeat::Retry, attempt).await
     }
 }

@@ -1,37 +1,41 @@
 //! Object stores: S3 and HDFS, as `s3://BUCKET/PATH` and `hdfs://NAMENODE/PATH`.
 //!
 //! Invariant: whatever a store does, every call here returns. It succeeds, or fails with [`Failure::Permanent`] if a
-//! retry cannot help, or with [`Failure::Transient`] once retries have gone on for a long time.
+//! retry cannot help, or with [`Failure::Transient`] once the store's [gate](firstlight_gate) has given up. Nothing
+//! else in this crate retries or hedges a request to a store.
 //!
 //! A process has one client for each store, and one runtime that serves them all. Both are created on first use.
 
 mod cache;
 mod clients;
-mod hedging;
 mod listing;
+mod s3;
+mod tasks;
 mod upload;
 mod version;
 
 use std::fmt;
-use std::sync::{Arc, LazyLock, mpsc};
+use std::sync::Arc;
+use std::time::Duration;
 
+use firstlight_gate::{Outcome, Repeat, Request};
+pub use firstlight_gate::{Priority, Statistics, Urgency};
 use firstlight_model::Failure;
+use futures::{StreamExt, TryFutureExt, stream};
 use object_store::path::Path;
-use object_store::{Error, ObjectMeta, ObjectStore, ObjectStoreExt};
-use tokio::runtime::{Builder, Runtime};
+use object_store::{Error, GetOptions, GetResult, GetResultPayload, ObjectMeta, ObjectStore, ObjectStoreExt};
 
 pub use self::cache::DiskCache;
 use self::clients::StoreClient;
+pub use self::clients::{gate_statistics, is_backed_up, probe, unanswering_stores};
+use self::tasks::{RUNTIME, urgency};
+pub(crate) use self::tasks::{blocking, detach, start, wait};
+pub use self::tasks::{set_cancel_check, with_urgency};
 pub use self::upload::Upload;
 pub(crate) use self::version::{ObjectVersion, fingerprint_of};
 
-/// The runtime for all requests. It needs few threads: signing, decrypting and copying cost far less than decoding.
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    let threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4).clamp(2, 8);
-    let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(threads).max_blocking_threads(1024).thread_name("objects").enable_all();
-    builder.build().expect("the process can start threads")
-});
+/// A whole object is read in pieces of this size, each of which can be retried by itself.
+const PIECE_BYTES: u64 = 4 << 20;
 
 /// The location of an object, or a prefix of objects, in a store.
 #[derive(Clone)]
@@ -85,20 +89,68 @@ impl Address {
         self.client.has_folders
     }
 
-    /// The object's metadata, or `None` if it does not exist.
-    pub(crate) async fn head(&self) -> Result<Option<ObjectMeta>, Failure> {
-        self.hedged(0, || async { found(self.store().head(&self.key).await).map_err(|it| self.failure("read", it)) })
-            .await
+    /// Whether the store has lately answered none of this process's requests.
+    pub(crate) fn is_away(&self) -> bool {
+        self.client.gate.is_away()
     }
 
-    /// Makes an idempotent request for about `bytes` bytes, repeating it if it fails or is slow.
-    pub(crate) async fn hedged<T, Attempt: Future<Output = Result<T, Failure>>>(
+    /// The object's metadata, or `None` if it does not exist.
+    pub(crate) async fn head(&self) -> Result<Option<ObjectMeta>, Failure> {
+        let head = || async { found(self.store().head(&self.key).await).map_err(|it| self.failure("read", it)) };
+        self.read_request(0, head).await
+    }
+
+    /// Opens an object of any size, to read it from its start. `None` if it does not exist.
+    pub(crate) async fn read_whole(&self) -> Result<Option<GetResult>, Failure> {
+        // HDFS streams a file by itself.
+        let options = GetOptions::new().with_range((!self.has_folders()).then_some(0..PIECE_BYTES));
+        let open = || async {
+            found(self.store().get_opts(&self.key, options.clone()).await).map_err(|it| self.failure("read", it))
+        };
+        let Some(mut object) = self.read_request(0, open).await? else { return Ok(None) };
+        let (address, e_tag, size) = (self.clone(), object.meta.e_tag.clone(), object.meta.size);
+        let rest = stream::iter((object.range.end..size).step_by(PIECE_BYTES as usize)).then(move |start| {
+            let range = start..size.min(start + PIECE_BYTES);
+            let (address, options) =
+                (address.clone(), GetOptions::new().with_range(Some(range)).with_if_match(e_tag.clone()));
+            async move { address.store().get_opts(&address.key, options).and_then(GetResult::bytes).await }
+        });
+        object.payload = match object.payload {
+            GetResultPayload::Stream(first) => GetResultPayload::Stream(first.chain(rest).boxed()),
+            file => file,
+        };
+        object.range = 0..size;
+        Ok(Some(object))
+    }
+
+    /// Makes a read of about `bytes` bytes, which is repeated if it fails or is slow.
+    pub(crate) async fn read_request<T, Attempt: Future<Output = Result<T, Failure>>>(
         &self,
         bytes: u64,
         attempt: impl Fn() -> Attempt,
     ) -> Result<T, Failure> {
+        self.request(bytes, Repeat::Hedge(Duration::ZERO), attempt).await
+    }
+
+    /// Passes a call to HDFS through its gate. S3's client has the gate built in, for each HTTP request.
+    async fn request<T, Attempt: Future<Output = Result<T, Failure>>>(
+        &self,
+        bytes: u64,
+        repeat: Repeat,
+        attempt: impl Fn() -> Attempt,
+    ) -> Result<T, Failure> {
+        if !self.has_folders() {
+            return attempt().await;
+        }
+        let attempt = |_server| async {
+            match attempt().await {
+                Err(failure @ Failure::Transient(_)) => Outcome::Failed(failure),
+                answer => Outcome::Answered(answer),
+            }
+        };
+        let outcome = self.client.gate.run(Request { urgency: urgency().unwrap_or_default(), bytes, repeat }, attempt);
         let silent = || Failure::Transient(format!("cannot read {self}: the store does not answer"));
-        self.client.hedger.hedged(bytes, attempt).await.unwrap_or_else(|last| Err(last.unwrap_or_else(silent)))
+        outcome.await.unwrap_or_else(|last| Err(last.unwrap_or_else(silent)))
     }
 
     /// Classifies a store's error as permanent or transient, and adds advice.
@@ -111,7 +163,7 @@ impl Address {
             || says(&["status: 401", "status: 403", "AccessControlException", "169.254.169.254"])
         {
             Failure::Permanent(format!("{message}; check the credentials in each node's environment"))
-        } else if says(&["BadScheme", "InvalidCertificate"]) {
+        } else if is_misconfigured(&error) {
             Failure::Permanent(format!(
                 "{message}; give AWS_CA_BUNDLE for a private authority, or AWS_ALLOW_HTTP=true for plain text"
             ))
@@ -143,30 +195,26 @@ pub(crate) fn found<T>(outcome: object_store::Result<T>) -> object_store::Result
     }
 }
 
-/// Starts `work` on the stores' runtime. It runs to completion even if the returned future is dropped.
-pub(crate) fn start<T: Send + 'static, Work: Future<Output = Result<T, Failure>> + Send + 'static>(
-    work: Work,
-) -> impl Future<Output = Result<T, Failure>> + use<T, Work> {
-    let task = RUNTIME.spawn(work);
-    async { task.await.unwrap_or_else(|_| Err(crashed())) }
-}
-
-/// Runs `work` on the stores' runtime, and blocks until it ends. Do not call this from an async task.
-pub(crate) fn wait<T: Send + 'static>(
-    work: impl Future<Output = Result<T, Failure>> + Send + 'static,
+/// Repeats `attempt` for as long as it fails because the store at `address` is away. This is for work that has no use for
+/// a failure, since no other node could do better. A node that alone cannot reach the store hands its work over.
+pub async fn outlasting_outages<T, Attempt: Future<Output = Result<T, Failure>>>(
+    address: Option<&Address>,
+    attempt: impl Fn() -> Attempt,
 ) -> Result<T, Failure> {
-    let (sender, receiver) = mpsc::sync_channel(1);
-    RUNTIME.spawn(async move { sender.send(work.await) });
-    receiver.recv().unwrap_or_else(|_| Err(crashed()))
+    const PAUSE: Duration = Duration::from_millis(100);
+    loop {
+        match attempt().await {
+            Err(Failure::Transient(why)) if address.is_some_and(Address::is_away) => {
+                tracing::debug!(why, "waiting for a store");
+            }
+            outcome => return outcome,
+        }
+        tokio::time::sleep(PAUSE).await;
+    }
 }
 
-/// Runs `work`, which may block, on the runtime's blocking pool.
-pub(crate) async fn blocking<T: Send + 'static>(
-    work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
-) -> Result<T, Failure> {
-    RUNTIME.spawn_blocking(work).await.unwrap_or_else(|_| Err(crashed()))
-}
-
-fn crashed() -> Failure {
-    Failure::Transient("the client of an object store crashed; the node's log has more".to_owned())
+/// Whether an error comes from the settings for TLS, so that a retry cannot help.
+fn is_misconfigured(error: &impl fmt::Debug) -> bool {
+    let text = format!("{error:?}");
+    text.contains("BadScheme") || text.contains("InvalidCertificate")
 }

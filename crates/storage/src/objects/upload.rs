@@ -7,7 +7,7 @@ use firstlight_model::Failure;
 use object_store::buffered::BufWriter;
 use tokio::io::AsyncWriteExt;
 
-use super::{Address, start, wait};
+use super::{Address, detach, wait};
 
 /// S3 requires parts of at least 5 MiB, and at most 10,000 of them. A writer buffers one part, plus those in flight.
 const PART_BYTES: usize = 8 << 20;
@@ -79,7 +79,7 @@ impl Drop for Upload {
     fn drop(&mut self) {
         if let Some(mut sink) = self.sink.take() {
             // The parts of an abandoned upload are invisible, but still billed.
-            drop(start(async move { Ok(sink.abort().await.is_ok()) }));
+            detach(async move { drop(sink.abort().await) });
         }
     }
 }

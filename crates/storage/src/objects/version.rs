@@ -10,20 +10,16 @@ use bytes::Bytes;
 use firstlight_model::Failure;
 use futures::future::try_join_all;
 use object_store::{GetOptions, ObjectMeta};
-use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::cache::{DiskCache, RangeKey};
-use super::{Address, wait};
+use super::tasks::wait_unless_cancelled;
+use super::{Address, Priority, with_urgency};
 
 /// Ranges that are this close are coalesced, because the gap costs less than a second request.
 const GAP_BYTES: u64 = 32 << 10;
 /// One connection is slow, so a longer range is fetched in concurrent pieces.
 const REQUEST_BYTES: u64 = 8 << 20;
-
-/// Bounds the memory of all requests in flight, in KiB. Each counts for a minimum size, which bounds their number too.
-static IN_FLIGHT_KIB: Semaphore = Semaphore::const_new(64 << 10);
-const LEAST_REQUEST_KIB: u64 = 128;
 
 /// An object as it was listed.
 #[derive(Clone)]
@@ -55,15 +51,28 @@ impl ObjectVersion {
         let missing = ranges.iter().zip(&found).filter(|(_, found)| found.is_none());
         let (this, missing) = (self.clone(), Vec::from_iter(missing.map(|(range, _)| range.clone())));
         if !missing.is_empty() {
-            let fetched = wait(async move { this.fetch(&missing).await })?;
+            let fetched = self.wait(async move { this.fetch(&missing).await })?;
             found.iter_mut().filter(|found| found.is_none()).zip(fetched).for_each(|(slot, bytes)| *slot = bytes);
         }
         let get = |(range, found): (&Range<u64>, Option<Bytes>)| {
             // `fetch` skipped this range because another reader had cached it, but it may have been evicted since.
             let (this, range) = (self.clone(), range.clone());
-            found.or_else(|| cached(&range)).map_or_else(|| wait(async move { this.get(range).await }), Ok)
+            found.or_else(|| cached(&range)).map_or_else(|| self.wait(async move { this.get(range).await }), Ok)
         };
         ranges.iter().zip(found).map(get).collect()
+    }
+
+    /// Blocks on a read. A query's thread is stuck meanwhile. Only indexing, which reads every file, has no cache.
+    fn wait<T: Send + 'static>(
+        &self,
+        read: impl Future<Output = Result<T, Failure>> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let priority = if self.cache.is_some() { Priority::FirstBlocks } else { Priority::Bulk };
+        wait_unless_cancelled(with_urgency(priority, read))
+    }
+
+    pub fn address(&self) -> &Address {
+        &self.address
     }
 
     /// Brings these ranges, which must be in order, into the cache. Returns the bytes of those that it had to fetch.
@@ -113,9 +122,7 @@ impl ObjectVersion {
     }
 
     async fn request(&self, range: Range<u64>) -> Result<Bytes, Failure> {
-        let length = range.end - range.start;
-        let _room = IN_FLIGHT_KIB.acquire_many((length >> 10).max(LEAST_REQUEST_KIB) as u32).await;
-        self.address.hedged(length, || self.attempt(range.clone())).await
+        self.address.read_request(range.end - range.start, || self.attempt(range.clone())).await
     }
 
     async fn attempt(&self, range: Range<u64>) -> Result<Bytes, Failure> {
@@ -123,6 +130,7 @@ impl ObjectVersion {
         let failure = |error| address.failure("read", error);
         let reply = match address.store().get_opts(address.key(), GetOptions::new().with_range(Some(range))).await {
             Ok(reply) => reply,
+            Err(error) if address.is_away() => return Err(failure(error)),
             // Report a deleted or truncated object as such, in preference to the store's own error.
             Err(error) => return self.compare(self.current_metadata().await?.as_ref()).and(Err(failure(error))),
         };

@@ -167,7 +167,8 @@ async fn move_into_place(draft: &Address, part: &Address) -> Result<(), Failure>
     let brought = match draft.head().await? {
         _ if draft.has_folders() => store.rename(draft.key(), part.key()).await.map_err(failure),
         Some(large) if large.size > COPY_BYTES_MAX => {
-            let (mut pieces, mut sink) = (store.get(draft.key()).await.map_err(failure)?.into_stream(), part.sink());
+            let gone = || Failure::Transient(format!("cannot write {part}: {draft} is gone"));
+            let (mut pieces, mut sink) = (draft.read_whole().await?.ok_or_else(gone)?.into_stream(), part.sink());
             while let Some(piece) = pieces.try_next().await.map_err(failure)? {
                 sink.put(piece).await.map_err(failure)?;
             }
@@ -184,7 +185,7 @@ async fn put(object: &Address, bytes: Vec<u8>) -> Result<(), Failure> {
 
 async fn get(object: &Address) -> Result<Option<bytes::Bytes>, Failure> {
     let read = || async { found(async { object.store().get(object.key()).await?.bytes().await }.await) };
-    object.hedged(0, || async { read().await.map_err(|error| object.failure("read", error)) }).await
+    object.read_request(0, || async { read().await.map_err(|error| object.failure("read", error)) }).await
 }
 
 pub(super) fn occupied(target: impl std::fmt::Display) -> Failure {

@@ -13,6 +13,7 @@ mod tests;
 
 use std::fmt::Display;
 use std::path::PathBuf;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -70,6 +71,28 @@ impl SharedStore {
         Ok(Self { objects: Arc::new(PrefixStore::new(self.objects.clone(), path_of(prefix)?)), root })
     }
 
+    /// Where the store is, unless it is a folder.
+    pub fn address(&self) -> Option<&Address> {
+        match &self.root {
+            Location::Folder(_) => None,
+            Location::Store(address) => Some(address),
+        }
+    }
+
+    /// Runs `work` that only saves time, and abandons it if the store turns out to be away.
+    pub async fn unless_away<T>(&self, work: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+        const CHECK_PERIOD: Duration = Duration::from_millis(250);
+        let Some(address) = self.address() else { return work.await };
+        let mut work = pin!(work);
+        loop {
+            match tokio::time::timeout(CHECK_PERIOD, &mut work).await {
+                Ok(outcome) => return outcome,
+                Err(_) if address.is_away() => return Err(Failure::Transient(format!("{address} does not answer"))),
+                Err(_) => {}
+            }
+        }
+    }
+
     /// Fails if an object store denies this node access, or has no such bucket. A store that is only unreachable
     /// passes.
     pub async fn check_access(&self) -> Result<(), Failure> {
@@ -121,10 +144,9 @@ impl SharedStore {
     /// Opens an object, to read its frames one by one.
     pub async fn reader(&self, key: &str) -> Result<Option<FrameReader>, Failure> {
         let path = path_of(key)?;
-        let open = || async { found(self.objects.get(&path).await).map_err(|error| failed("read", key, error)) };
         let object = match &self.root {
-            Location::Folder(_) => open().await,
-            Location::Store(address) => address.hedged(0, open).await,
+            Location::Folder(_) => found(self.objects.get(&path).await).map_err(|error| failed("read", key, error)),
+            Location::Store(address) => address.join(key)?.read_whole().await.map_err(|it| failed("read", key, it)),
         };
         Ok(object?.map(FrameReader::new))
     }

@@ -2,6 +2,7 @@
 //!
 //! Invariant: prefetching affects only how soon a block can be read. The reader fetches whatever is still missing.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,7 +13,7 @@ use futures::future::BoxFuture;
 use super::files::OpenFile;
 use super::index::Block;
 use super::{Format, Table, parquet};
-use crate::objects::{self, DiskCache};
+use crate::objects::{self, DiskCache, Priority, outlasting_outages, with_urgency};
 
 /// The most that is prefetched of a text block. A longer block is a whole compressed file, and the rest is streamed.
 const TEXT_EXTENT_BYTES: u64 = 16 << 20;
@@ -20,7 +21,7 @@ const TEXT_EXTENT_BYTES: u64 = 16 << 20;
 /// How many blocks one reader prefetches at a time.
 const READ_AHEAD_BLOCKS: usize = 16;
 
-/// The prefetch of one block. It starts when it is first polled.
+/// The prefetch of one block. It starts when it is first polled, stops when it is dropped, and waits out any outage.
 pub type Fetch = BoxFuture<'static, Result<(), Failure>>;
 
 impl Table {
@@ -44,19 +45,22 @@ impl Table {
         let work = async move {
             let file = file?;
             let Some(remote) = file.remote() else { return Ok(()) };
+            let address = Some(remote.version.address());
             // The footer says where the columns are. Fetch it first, so that the blocking thread below need not wait
             // for it.
             if format == Format::Parquet && !fields.is_empty() {
-                remote.version.fetch(&[remote.tail()]).await?;
+                let tail = [remote.tail()];
+                outlasting_outages(address, || remote.version.fetch(&tail)).await?;
             }
             let parsing = file.clone();
             let ranges = objects::blocking(move || ranges_of(&parsing, format, block, &fields)).await?;
-            remote.version.fetch(&remote.extents(ranges)).await.map(drop)
+            let extents = remote.extents(ranges);
+            outlasting_outages(address, || remote.version.fetch(&extents)).await.map(drop)
         };
         Some(Box::pin(async { objects::start(work).await }))
     }
 
-    /// Iterates over `blocks` in order, and prefetches those that are coming next.
+    /// Iterates over `blocks` in order, and prefetches those that are coming next, until the iterator is dropped.
     pub fn reading_ahead(
         self: &Arc<Self>,
         blocks: Vec<BlockId>,
@@ -66,11 +70,15 @@ impl Table {
         let columns = columns.to_vec();
         // The first block is read at once, so there is nothing to gain by prefetching it.
         let mut started = 1;
+        let mut fetches = VecDeque::new();
         (0..blocks.len()).map(move |place| {
             while started < blocks.len().min(place + READ_AHEAD_BLOCKS) {
-                drop(table.fetch(blocks[started], &columns).map(objects::start));
+                let fetch = table.fetch(blocks[started], &columns);
+                fetches.extend(fetch.map(|fetch| objects::start(with_urgency(Priority::FirstBlocks, fetch))));
                 started += 1;
             }
+            // What is left over is for blocks that have been read.
+            fetches.drain(..fetches.len().saturating_sub(2 * READ_AHEAD_BLOCKS));
             blocks[place]
         })
     }

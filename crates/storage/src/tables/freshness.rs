@@ -10,7 +10,8 @@ use std::time::Instant;
 use firstlight_model::Failure;
 
 use super::Table;
-use crate::objects;
+use super::files::Folder;
+use crate::objects::{self, Address};
 
 impl Table {
     /// Fails, naming the file, if one was changed or deleted before this call. Added files are ignored.
@@ -26,10 +27,15 @@ impl Table {
         if last_check_began.is_some_and(|began| began > asked) {
             return Ok(());
         }
+        let began = Instant::now();
+        if let Some(root) = Address::parse(&self.index.layout.folder.path.to_string_lossy())? {
+            objects::start(async move { Folder::check_in_store(&root, &self.index.layout.files).await }).await?;
+            *last_check_began = Some(began);
+            return Ok(());
+        }
         // The closure owns the lock, because it runs to its end even if this job is cancelled.
         objects::blocking(move || {
-            let (began, layout) = (Instant::now(), &self.index.layout);
-            layout.folder.check(&layout.files)?;
+            self.index.layout.folder.check_on_disk(&self.index.layout.files)?;
             *last_check_began = Some(began);
             Ok(())
         })

@@ -41,26 +41,25 @@ impl Folder {
         }
     }
 
-    /// Fails if any of `files` has been changed or deleted since it was listed. Blocks the calling thread.
-    pub fn check(&self, files: &[FileEntry]) -> Result<(), Failure> {
-        let Some(root) = Address::parse(&self.path.to_string_lossy())? else {
-            return files.iter().try_for_each(|file| {
-                let path = self.path_of(file);
-                let now = fs::metadata(&path).map_err(|error| unreadable(&path, &error))?;
-                let is_unchanged = (now.len(), self.fingerprint_of(&now)) == (file.size_bytes, file.fingerprint);
-                if is_unchanged { Ok(()) } else { Err(changed(&path)) }
-            });
-        };
+    /// Fails if any of `files`, which are on a disk, has been changed or deleted since it was listed. Blocks the calling
+    /// thread.
+    pub fn check_on_disk(&self, files: &[FileEntry]) -> Result<(), Failure> {
+        files.iter().try_for_each(|file| {
+            let path = self.path_of(file);
+            let now = fs::metadata(&path).map_err(|error| unreadable(&path, &error))?;
+            let is_unchanged = (now.len(), self.fingerprint_of(&now)) == (file.size_bytes, file.fingerprint);
+            if is_unchanged { Ok(()) } else { Err(changed(&path)) }
+        })
+    }
+
+    /// The same for files below `root`, in an object store.
+    pub async fn check_in_store(root: &Address, files: &[FileEntry]) -> Result<(), Failure> {
         // One listing request returns a thousand ETags. But a single-file table may share its folder with any number of
         // other objects, so it gets a HEAD request.
-        let only_file = if let [file] = files { Some(root.join(&file.path)?) } else { None };
-        let folder = root.clone();
-        let objects = objects::wait(async move {
-            match only_file {
-                Some(object) => object.head().await.map(Vec::from_iter),
-                None => folder.list().await,
-            }
-        })?;
+        let objects = match files {
+            [file] => Vec::from_iter(root.join(&file.path)?.head().await?),
+            _ => root.list().await?,
+        };
         let by_path: HashMap<_, _> = objects.iter().map(|object| (root.path_to(object), object)).collect();
         files.iter().try_for_each(|file| {
             let version = ObjectVersion::new(root.join(&file.path)?, file.size_bytes, file.fingerprint, None);

@@ -91,7 +91,7 @@ pub async fn check_above_in_store(folder: &Address) -> Result<(), Failure> {
     let checks = places.map(|(root, log)| async move {
         let place = root.join(log.folder)?;
         let first_page = || place.store().list(Some(place.key())).take(NAMES_READ).try_collect::<Vec<_>>();
-        let objects = match place.retry_listing(first_page).await {
+        let objects = match place.listing_request(first_page).await {
             Err(Failure::Permanent(_)) => return Ok(()),
             outcome => outcome?,
         };

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use firstlight_model::{Failure, JobId, NodeId, Plan};
 use firstlight_protocol::JobState;
@@ -14,6 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::cluster::versions::BUILD;
 use crate::cluster::wire::{decode, encode};
@@ -57,6 +59,14 @@ pub(crate) struct NameRecord {
 pub(crate) enum PlanRecord {
     Planned { build: String, plan: Box<Plan>, request: RequestDigest },
     Tombstone(DateTime<Utc>),
+}
+
+/// A small result, which follows the job state that ends its job, in the same value. A reader that wants only the job
+/// state stops before it.
+#[derive(Serialize, Deserialize)]
+struct InlineResult {
+    event: Bytes,
+    checksum: u64,
 }
 
 /// This node's access to every job's records.
@@ -113,6 +123,14 @@ impl JobRecords {
         self.get(&format!("job_states/{job}")).await
     }
 
+    /// The encoded last event of an ended job, if it was stored with the job state.
+    pub(crate) async fn inline_result(&self, job: JobId) -> Result<Option<Bytes>, Failure> {
+        let stored = self.get::<(JobState, Option<InlineResult>)>(&format!("job_states/{job}")).await?;
+        let Some(InlineResult { event, checksum }) = stored.and_then(|stored| stored.value.1) else { return Ok(None) };
+        let damaged = || Failure::Transient(format!("the result of job {job} is damaged; run the query again"));
+        (xxh3_64(&event) == checksum).then_some(Some(event)).ok_or_else(damaged)
+    }
+
     /// Who has this lower-case name, if anyone ever had it.
     pub(crate) async fn name(&self, name: &str) -> Result<Option<Stored<NameRecord>>, Failure> {
         self.get(&format!("names/{name}")).await
@@ -147,7 +165,7 @@ impl JobRecords {
     }
 
     /// Stores `job_state` only in place of `previous`, which fences off a deposed coordinator. `None` means that
-    /// another coordinator has the job.
+    /// another coordinator has the job. An `inline_result` is committed by the same write.
     ///
     /// This waits out any outage, because a write that seemed to fail may have happened, and only the store can say.
     pub(crate) async fn replace_job_state(
@@ -155,8 +173,10 @@ impl JobRecords {
         job: JobId,
         previous: Option<Version>,
         job_state: &JobState,
+        inline_result: Option<Bytes>,
     ) -> Option<Version> {
-        let (key, bytes) = (format!("job_states/{job}"), encode(job_state));
+        let inline_result = inline_result.map(|event| InlineResult { checksum: xxh3_64(&event), event });
+        let (key, bytes) = (format!("job_states/{job}"), encode(&(job_state, inline_result)));
         let attempt = async || match self.meta.put_if(&key, previous, bytes.clone()).await? {
             Put::Written(version) => Ok(Some(version)),
             // The conflict may be with an earlier try of this very write.
@@ -200,12 +220,14 @@ impl JobRecords {
 
     /// Deletes an ended job's checkpoints, and then its hint. If this fails, the hint leads another node to finish it.
     pub(crate) async fn clean_up_ended(&self, job: JobId, hint: Version) -> Result<(), Failure> {
-        self.delete_checkpoints(job).await?;
+        // Few jobs leave any in an object store. One periodic listing finds them all, in place of one for each job.
+        if self.store.address().is_none() {
+            self.delete_checkpoints(job).await?;
+        }
         self.meta.delete_if(&hint_key(job), hint).await.map(drop)
     }
 
-    /// Deletes checkpoints that were written after their job was cleaned up, by a reducer that had not heard of its
-    /// end.
+    /// Deletes the checkpoints that ended jobs still have. A reducer may write one before it hears of its job's end.
     pub(crate) async fn delete_late_checkpoints(&self) -> Result<(), Failure> {
         let jobs = self.store.list_prefixes("checkpoints").await?;
         for job in jobs.iter().filter_map(|name| name.parse().ok()).filter(|&job| !self.seems_running(job)) {

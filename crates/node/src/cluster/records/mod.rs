@@ -6,7 +6,7 @@
 //! | Key in the metadata store | Holds | Written |
 //! | --- | --- | --- |
 //! | `plans/JOB` | the plan, its build and a digest of its request; in the end, a tombstone | once each |
-//! | `job_states/JOB` | the job state | by the coordinator, in place of the version that it knows |
+//! | `job_states/JOB` | the job state; in the end, with a small result | by the coordinator, in place of the version that it knows |
 //! | `running/JOB` | a hint of who coordinates the job | at the submit, and at each takeover |
 //! | `ended/JOB` | the job's line in listings | before its hint is deleted |
 //! | `halts/…` | a [reason to stop](halts), such as a cancel | by any node |
@@ -15,7 +15,7 @@
 //!
 //! | Key in the shared store | Holds | Written |
 //! | --- | --- | --- |
-//! | `results/JOB/EPOCH-NONCE` | the last event, then a large answer's rows | before the job state that ends the job |
+//! | `results/JOB/EPOCH-NONCE` | a large result: the last event, then any more rows | before the job state that ends the job |
 //! | `checkpoints/JOB/PARTITION-NONCE/SEQ` | a label and its state | by any reducer, unfenced: labels never go stale |
 //! | `checkpoints/JOB/result_spill/NONCE/NAME` | rows of a large exact answer | by its reducers and its coordinator |
 //!

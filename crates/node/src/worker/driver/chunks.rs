@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use firstlight_compute::Program;
 use firstlight_compute::runs::{Purpose, RunSet};
 use firstlight_protocol::{ChunkWork, JobSpec, MapPriority, Worker};
+use firstlight_storage::objects::Priority;
 
 use super::WorkerDriver;
 use crate::scheduler::{ChunkSource, Demand};
@@ -91,6 +92,8 @@ impl WorkerDriver {
         let plan = self.prefetcher.plan(|count| worker.upcoming(count), |chunk| program.fetch(chunk));
         if !plan.fetches.is_empty() {
             worker.on_remote_reads();
+            let is_bulk = priority == MapPriority::Usable || self.scope.job.plan.work.is_upkeep();
+            let priority = if is_bulk { Priority::Bulk } else { Priority::FirstBlocks };
             let this = self.clone();
             self.spawn(async move { this.prefetcher.fetch(plan.fetches, priority, || this.poll()).await });
         }

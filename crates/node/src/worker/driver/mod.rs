@@ -24,7 +24,7 @@ use tokio::time::sleep;
 
 use super::checkpointer::Checkpointer;
 use super::data::Data;
-use super::prefetcher::{FetchLimits, Prefetcher};
+use super::prefetcher::Prefetcher;
 use super::scope::JobScope;
 use super::services::WorkerServices;
 use super::shuffle::{ShuffleClient, ShuffleSender};
@@ -76,7 +76,6 @@ impl WorkerDriver {
     pub(super) fn start(
         services: &Arc<WorkerServices>,
         table: &Arc<WorkerTable<WorkerDriver>>,
-        fetch_limits: &Arc<FetchLimits>,
         job: Arc<Job>,
         assignment: Assignment,
     ) {
@@ -99,7 +98,7 @@ impl WorkerDriver {
                 cut_at: now,
                 end_checked_at: now,
             }),
-            prefetcher: Prefetcher::new(fetch_limits.clone()),
+            prefetcher: Prefetcher::new(job.id, threads),
             sender: ShuffleSender::new(scope.clone(), transfer.clone(), client.clone(), threads, nodes),
             client,
             checkpointer: Checkpointer::new(scope.clone(), transfer, store, services.metrics.clone(), services.clock),

@@ -2,9 +2,14 @@
 //!
 //! A frozen or partitioned member gives no error; it just never replies. So a request that is safe to repeat is
 //! *hedged*: after each short wait it is also sent to the next member, and whichever replies is preferred from then on.
+//!
+//! Every request passes a [gate](firstlight_gate), which makes reads wait while etcd is slow, and whose budget pays for
+//! the copies. Commits and leases never wait. The hedging itself is done here, because a write's caller must learn
+//! whether a copy may have taken effect unseen.
 
 use std::time::Duration;
 
+use firstlight_gate::{Gate, Outcome, Priority, Repeat, Request, Settings};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -18,6 +23,7 @@ use tokio::time::Instant;
 use url::Url;
 
 use super::login::{EtcdCredentials, Login};
+use super::wire;
 use crate::meta::DEADLINE;
 
 /// How long a request waits before it also goes to the next member.
@@ -32,7 +38,16 @@ const GIVE_UP_AFTER: Duration = DEADLINE.saturating_sub(Duration::from_millis(50
 /// How soon the kernel starts to probe a quiet connection, such as a watch's, whose other end may have vanished.
 const KEEPALIVE_PERIOD: Duration = Duration::from_secs(2);
 
+const GATE: Settings = Settings {
+    servers: 1,
+    target_delay: Duration::from_millis(500),
+    initial_limit: 32.0,
+    spare_repeats_per_second: 5.0,
+    patience: DEADLINE.saturating_mul(2),
+};
+
 pub(super) struct EtcdMembers {
+    gate: Gate,
     client: Client,
     urls: Vec<Url>,
     login: Option<Login>,
@@ -89,6 +104,7 @@ impl EtcdMembers {
         let sessions = urls.iter().map(|_| Default::default()).collect();
         let client = credentials.secure(client).build()?;
         Ok(Self {
+            gate: Gate::new(GATE),
             client,
             login: credentials.login,
             sessions,
@@ -108,26 +124,67 @@ impl EtcdMembers {
     }
 
     /// Sends a request to the preferred member, exactly once.
-    pub(super) async fn once<T: DeserializeOwned>(&self, method: &str, request: &Value) -> Result<T, RequestError> {
-        let member = *self.preferred.borrow();
-        self.ask(member, method, request).await
+    pub(super) async fn once<T: DeserializeOwned>(
+        &self,
+        priority: Priority,
+        method: &str,
+        request: &Value,
+    ) -> Result<T, RequestError> {
+        let preferred = || *self.preferred.borrow();
+        self.admitted(priority, || self.ask(preferred(), method, request)).await
     }
 
     /// Hedges a request for which any member's reply will do.
-    pub(super) async fn any<T: DeserializeOwned>(&self, method: &str, request: &Value) -> Result<T, RequestError> {
-        Ok(self.hedge(method, request, |_| true).await?.reply)
+    pub(super) async fn any<T: DeserializeOwned>(
+        &self,
+        priority: Priority,
+        method: &str,
+        request: &Value,
+    ) -> Result<T, RequestError> {
+        Ok(self.hedge(priority, method, request, |_| true).await?.reply)
     }
 
     /// Hedges a request until a reply is `conclusive`. After an inconclusive reply no more copies are sent, and those
     /// in flight get one more hedging delay to finish.
     pub(super) async fn hedge<T: DeserializeOwned>(
         &self,
+        priority: Priority,
+        method: &str,
+        request: &Value,
+        conclusive: fn(&T) -> bool,
+    ) -> Result<HedgedReply<T>, RequestError> {
+        self.admitted(priority, || self.send_copies(priority, method, request, conclusive)).await
+    }
+
+    /// Runs `exchange` once, when the gate admits it.
+    async fn admitted<T, Exchange: Future<Output = Result<T, RequestError>>>(
+        &self,
+        priority: Priority,
+        exchange: impl Fn() -> Exchange,
+    ) -> Result<T, RequestError> {
+        let attempt = |_| async {
+            match exchange().await {
+                Err(error @ (RequestError::Unsent(_) | RequestError::Unknown(_))) => Outcome::Failed(error),
+                answer => Outcome::Answered(answer),
+            }
+        };
+        let outcome = self.gate.run(Request { urgency: priority.into(), bytes: 0, repeat: Repeat::Never }, attempt);
+        let silent = || RequestError::Unknown("no member answered".to_owned());
+        outcome.await.unwrap_or_else(|last| Err(last.unwrap_or_else(silent)))
+    }
+
+    async fn send_copies<T: DeserializeOwned>(
+        &self,
+        priority: Priority,
         method: &str,
         request: &Value,
         conclusive: fn(&T) -> bool,
     ) -> Result<HedgedReply<T>, RequestError> {
         let mut turn = *self.preferred.borrow();
         let mut copies = FuturesUnordered::new();
+        // The members that have a copy, and whether the last copy to end had reached its member.
+        let mut asked = Vec::new();
+        let mut has_burdened_etcd = false;
         let mut next_copy_at = Instant::now();
         let give_up_at = next_copy_at + GIVE_UP_AFTER;
         let mut answer = None;
@@ -138,16 +195,33 @@ impl EtcdMembers {
                 if answer.is_some() || Instant::now() >= give_up_at {
                     break;
                 }
-                let member = turn % self.urls.len();
-                copies.push(async move { (member, self.ask(member, method, request).await) });
-                turn += 1;
-                next_copy_at = give_up_at.min(Instant::now() + HEDGE_AFTER);
+                let preferred = *self.preferred.borrow();
+                let is_free = if asked.is_empty() {
+                    // A commit or a lease keeps trying through an election, one copy at a time.
+                    !has_burdened_etcd || priority == Priority::Vital
+                } else {
+                    // Another request may have found that our member is frozen. And a lease must not lapse for want of
+                    // a token.
+                    !asked.contains(&preferred) || method == wire::LEASE_KEEP_ALIVE
+                };
+                let count = self.urls.len();
+                let in_turn = (turn..turn + count).map(|it| it % count).find(|member| !asked.contains(member));
+                let mut pause = RETRY_AFTER;
+                // Once every member has a copy, the budget pays for another, in case it is the connection that is stuck.
+                if is_free && in_turn.is_some() || self.gate.may_repeat() {
+                    let member = in_turn.unwrap_or(turn % count);
+                    copies.push(async move { (member, self.ask(member, method, request).await) });
+                    asked.push(member);
+                    (turn, pause) = (member + 1, HEDGE_AFTER);
+                }
+                next_copy_at = give_up_at.min(Instant::now() + pause);
             }
             let (member, outcome) = tokio::select! {
                 biased;
                 Some(finished) = copies.next() => finished,
                 () = tokio::time::sleep_until(next_copy_at) => continue,
             };
+            asked.retain(|&other| other != member);
             match outcome {
                 Ok(reply) => {
                     *self.answered_at.lock() = Instant::now();
@@ -159,7 +233,8 @@ impl EtcdMembers {
                 }
                 Err(error @ (RequestError::Invalid(_) | RequestError::NoSuchLease)) => return Err(error),
                 Err(error) => {
-                    in_doubt |= matches!(error, RequestError::Unknown(_));
+                    has_burdened_etcd = matches!(error, RequestError::Unknown(_));
+                    in_doubt |= has_burdened_etcd;
                     last_error = error;
                     next_copy_at = next_copy_at.min(Instant::now() + RETRY_AFTER);
                 }

@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use firstlight_gate::Priority;
 use firstlight_model::Failure;
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
@@ -81,8 +82,15 @@ impl Etcd {
         (key, Entry { value: stored.value.into(), version: Version(stored.mod_revision as u64) })
     }
 
-    async fn read(&self, request: &Value) -> Result<wire::Range, RequestError> {
-        self.in_order(self.members.any(wire::RANGE, request), |range: &wire::Range| range.header.revision).await
+    async fn read(&self, priority: Priority, request: &Value) -> Result<wire::Range, RequestError> {
+        let reading = self.members.any(priority, wire::RANGE, request);
+        self.in_order(reading, |range: &wire::Range| range.header.revision).await
+    }
+
+    async fn read_key(&self, priority: Priority, key: &str) -> Result<Option<Entry>, Failure> {
+        let request = json!({"key": self.stored_key(key)});
+        let mut range = self.read(priority, &request).await.map_err(self.failed("read", key))?;
+        Ok(range.kvs.pop().map(|stored| self.entry_of(stored).1))
     }
 
     /// Sends a request, and rejects a reply whose revision is lower than one that this process had already seen.
@@ -101,7 +109,7 @@ impl Etcd {
         }
         // Confirm with a second read: one stale reply, from a member that has just woken from a pause, must not stop
         // the node.
-        let second: wire::Range = self.members.any(wire::RANGE, &self.range_below("nothing/")).await?;
+        let second: wire::Range = self.members.any(Priority::Vital, wire::RANGE, &self.range_below("nothing/")).await?;
         let evidence = format!("etcd is at revision {revision}, and had been at revision {floor}");
         if second.header.revision < floor {
             self.rollback.report(&evidence);
@@ -111,11 +119,17 @@ impl Etcd {
 
     /// A listing, and the revision at which it was true.
     async fn list_with_revision(&self, prefix: &str) -> Result<(Listing, i64), RequestError> {
-        let range = self.read(&self.range_below(prefix)).await?;
+        let range = self.read(Priority::Bulk, &self.range_below(prefix)).await?;
         Ok((range.kvs.into_iter().map(|stored| self.entry_of(stored)).collect(), range.header.revision))
     }
 
-    async fn write_if(&self, key: &str, expected: Option<Version>, write: Value) -> Result<Put, Failure> {
+    async fn write_if(
+        &self,
+        priority: Priority,
+        key: &str,
+        expected: Option<Version>,
+        write: Value,
+    ) -> Result<Put, Failure> {
         // A key that does not exist is at revision zero.
         let revision = expected.map_or(0, |version| version.0).to_string();
         let condition =
@@ -123,18 +137,18 @@ impl Etcd {
         let request = json!({"compare": [condition], "success": [write]});
         let revision_of = |txn: &wire::Txn| txn.header.revision;
         let outcome = match expected {
-            Some(_) => self.in_order(self.update(&request), revision_of).await,
+            Some(_) => self.in_order(self.update(priority, &request), revision_of).await,
             // This hedged read also finds a live member for the creation, which can be sent only once.
-            None if self.get(key).await?.is_some() => return Ok(Put::Conflict),
-            None => self.in_order(self.members.once(wire::TXN, &request), revision_of).await,
+            None if self.read_key(priority, key).await?.is_some() => return Ok(Put::Conflict),
+            None => self.in_order(self.members.once(priority, wire::TXN, &request), revision_of).await,
         };
         let txn = outcome.map_err(self.failed("write", key))?;
         Ok(if txn.succeeded { Put::Written(Version(txn.header.revision as u64)) } else { Put::Conflict })
     }
 
     /// Sends a compare-and-swap with hedging. A failed comparison is a conflict only if no other copy could have won.
-    async fn update(&self, request: &Value) -> Result<wire::Txn, RequestError> {
-        let answer = self.members.hedge(wire::TXN, request, |txn: &wire::Txn| txn.succeeded).await?;
+    async fn update(&self, priority: Priority, request: &Value) -> Result<wire::Txn, RequestError> {
+        let answer = self.members.hedge(priority, wire::TXN, request, |txn: &wire::Txn| txn.succeeded).await?;
         if answer.in_doubt {
             return Err(RequestError::Unknown("the key has changed, perhaps by this very write".to_owned()));
         }
@@ -155,19 +169,19 @@ impl Etcd {
 #[async_trait]
 impl MetaBackend for Etcd {
     async fn get(&self, key: &str) -> Result<Option<Entry>, Failure> {
-        let request = json!({"key": self.stored_key(key)});
-        let mut range = self.read(&request).await.map_err(self.failed("read", key))?;
-        Ok(range.kvs.pop().map(|stored| self.entry_of(stored).1))
+        self.read_key(Priority::Result, key).await
     }
 
     async fn put_if(&self, key: &str, expected: Option<Version>, value: Bytes) -> Result<Put, Failure> {
         let put = json!({"request_put": {"key": self.stored_key(key), "value": wire::encode(&value)}});
-        self.write_if(key, expected, put).await
+        // Every commit replaces a value, and a job has one at a time. A creation starts new work, which can wait.
+        let priority = if expected.is_some() { Priority::Vital } else { Priority::Result };
+        self.write_if(priority, key, expected, put).await
     }
 
     async fn delete_if(&self, key: &str, expected: Version) -> Result<bool, Failure> {
         let delete = json!({"request_delete_range": {"key": self.stored_key(key)}});
-        Ok(self.write_if(key, Some(expected), delete).await? != Put::Conflict)
+        Ok(self.write_if(Priority::Bulk, key, Some(expected), delete).await? != Put::Conflict)
     }
 
     async fn list(&self, prefix: &str) -> Result<Listing, Failure> {
@@ -181,7 +195,8 @@ impl MetaBackend for Etcd {
         if before == 0 {
             return Ok(());
         }
-        match self.members.once::<IgnoredAny>(wire::COMPACTION, &json!({"revision": before.to_string()})).await {
+        let request = json!({"revision": before.to_string()});
+        match self.members.once::<IgnoredAny>(Priority::Bulk, wire::COMPACTION, &request).await {
             Err(error) if !error.to_string().contains("has been compacted") => {
                 Err(self.failed("compact", "history")(error))
             }
@@ -198,20 +213,23 @@ impl MetaBackend for Etcd {
     async fn lease(&self, key: &str, value: Bytes, ttl: Duration) -> Result<LeaseId, Failure> {
         let grant = json!({"TTL": ttl.as_secs_f64().ceil() as i64});
         let lease: wire::LeaseReply =
-            self.members.any(wire::LEASE_GRANT, &grant).await.map_err(self.failed("announce", key))?;
+            self.members.any(Priority::Vital, wire::LEASE_GRANT, &grant).await.map_err(self.failed("announce", key))?;
         let put = json!({"key": self.stored_key(key), "value": wire::encode(&value), "lease": lease.id.to_string()});
-        self.members.any::<IgnoredAny>(wire::PUT, &put).await.map_err(self.failed("announce", key))?;
+        self.members.any::<IgnoredAny>(Priority::Vital, wire::PUT, &put).await.map_err(self.failed("announce", key))?;
         Ok(LeaseId(lease.id as u64))
     }
 
     async fn renew(&self, key: &str, lease: LeaseId) -> Result<bool, Failure> {
         let request = json!({"ID": lease.0.to_string()});
-        let renewal = self.members.any::<wire::Streamed<wire::LeaseReply>>(wire::LEASE_KEEP_ALIVE, &request).await;
+        let renewal = self
+            .members
+            .any::<wire::Streamed<wire::LeaseReply>>(Priority::Vital, wire::LEASE_KEEP_ALIVE, &request)
+            .await;
         Ok(renewal.map_err(self.failed("renew", key))?.result.ttl_seconds > 0)
     }
 
     async fn release(&self, key: &str, lease: LeaseId) -> Result<(), Failure> {
-        match self.members.any(wire::LEASE_REVOKE, &json!({"ID": lease.0.to_string()})).await {
+        match self.members.any(Priority::Vital, wire::LEASE_REVOKE, &json!({"ID": lease.0.to_string()})).await {
             Ok(IgnoredAny) | Err(RequestError::NoSuchLease) => Ok(()),
             Err(error) => Err(self.failed("withdraw", key)(error)),
         }

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use async_trait::async_trait;
 use backon::Retryable;
 use bytes::Bytes;
+use firstlight_gate::{Gate, Outcome, Priority, Repeat, Request, Settings};
 use firstlight_model::Failure;
 use parking_lot::Mutex;
 use rdkafka::admin::{AdminClient, AdminOptions, NewTopic, ResourceSpecifier, TopicReplication};
@@ -32,6 +33,16 @@ use crate::retry;
 const DEADLINE: Duration = Duration::from_secs(5);
 
 const CREATION_POLL_PERIOD: Duration = Duration::from_millis(50);
+
+/// Each partition has a gate of its own, since each has its own leader, and one that is dead must not hold up the rest.
+/// The target is generous: a broker syncs many appends together, so it gets more efficient as its queue grows.
+const GATE: Settings = Settings {
+    servers: 1,
+    target_delay: Duration::from_secs(2),
+    initial_limit: 64.0,
+    spare_repeats_per_second: 0.0,
+    patience: DEADLINE.saturating_mul(2),
+};
 
 const REPLICAS: usize = 3;
 
@@ -109,11 +120,10 @@ impl Kafka {
         if let Some(retired) = self.clients.lock().take_if(|(_, made)| made.elapsed() > DEADLINE) {
             // Dropping the last handle blocks, so hold this one until the calls in flight have ended, and drop it off
             // the runtime.
-            drop(objects::start(async {
+            objects::detach(async {
                 tokio::time::sleep(DEADLINE * 3).await;
                 tokio::task::spawn_blocking(|| drop(retired));
-                Ok(())
-            }));
+            });
         }
         Failure::Transient(format!(
             "cannot {verb} the topic {topic} in Kafka at {}: {why}; if this lasts, check the brokers and credentials",
@@ -212,7 +222,12 @@ impl LogBackend for Kafka {
     }
 
     fn partition(&self, topic: &Topic, partition: u32) -> Arc<dyn Log> {
-        Arc::new(Partition { kafka: self.clone(), topic: topic.clone(), number: partition as i32 })
+        Arc::new(Partition {
+            kafka: self.clone(),
+            topic: topic.clone(),
+            number: partition as i32,
+            gate: Gate::new(GATE),
+        })
     }
 }
 
@@ -221,10 +236,24 @@ struct Partition {
     kafka: Kafka,
     topic: Topic,
     number: i32,
+    gate: Gate,
 }
 
 impl Partition {
-    async fn produce(&self, payload: &[u8]) -> Result<u64, Failure> {
+    /// Appends a message once the gate admits it. librdkafka resends it if the leader moves, and nothing here does.
+    async fn produce(&self, priority: Priority, payload: &[u8]) -> Result<u64, Failure> {
+        let request = Request { urgency: priority.into(), bytes: payload.len() as u64, repeat: Repeat::Never };
+        let too_busy = || {
+            let Partition { kafka, topic, .. } = self;
+            Failure::Transient(format!("Kafka at {} is too busy to take more for {}", kafka.brokers, topic.name))
+        };
+        let attempt = |_| async { self.send(payload).await.map_or_else(Outcome::Failed, Outcome::Answered) };
+        // A message that is sent at once gets the library's own timeout first, which says more.
+        let outcome = tokio::time::timeout(2 * DEADLINE, self.gate.run(request, attempt)).await;
+        outcome.unwrap_or(Err(None)).map_err(|last| last.unwrap_or_else(too_busy))
+    }
+
+    async fn send(&self, payload: &[u8]) -> Result<u64, Failure> {
         let record = FutureRecord::<(), _>::to(&self.topic.name).partition(self.number).payload(payload);
         let delivery = self.kafka.clients()?.0.send(record, Duration::ZERO).await;
         let offset = delivery.map_err(|(error, _)| self.kafka.failed("append to", &self.topic.name, error))?.offset;
@@ -235,7 +264,7 @@ impl Partition {
 #[async_trait]
 impl Log for Partition {
     async fn append(&self, message: Bytes) -> Result<u64, Failure> {
-        self.produce(&message).await
+        self.produce(Priority::Result, &message).await
     }
 
     async fn bounds(&self) -> Result<(u64, u64), Failure> {
@@ -247,7 +276,11 @@ impl Log for Partition {
     /// A deposed leader that does not know it would report too early an end. But it cannot get an append acknowledged,
     /// so in our own topics the end is found by appending an empty message.
     async fn confirm_end(&self) -> Result<u64, Failure> {
-        if self.topic.is_user_code { Ok(self.bounds().await?.1) } else { Ok(self.produce(&[]).await? + 1) }
+        if self.topic.is_user_code {
+            Ok(self.bounds().await?.1)
+        } else {
+            Ok(self.produce(Priority::Vital, &[]).await? + 1)
+        }
     }
 
     async fn trim(&self, offset: u64) -> Result<(), Failure> {

@@ -1,0 +1,181 @@
+//! The S3 client, with every HTTP request passed through the gate.
+//!
+//! The gate sits below `object_store`, whose own retries are turned off. So it sees each page of a listing and each part
+//! of an upload, and a failure repeats only that. A reply is read to its end within its attempt, so one that breaks off
+//! is retried too. No request may therefore ask for a whole large object: see [`super::Address::read_whole`].
+
+use std::error::Error;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+use std::{env, fmt, fs, io};
+
+use async_trait::async_trait;
+use firstlight_gate::{Gate, Outcome, Priority, Repeat, Request};
+use http::header::{HOST, RANGE};
+use http::{Method, StatusCode};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+};
+use object_store::{Certificate, ClientOptions, RetryConfig};
+use url::{Position, Url};
+
+use super::clients::{LISTING_BYTES, new_gate};
+use super::{is_misconfigured, start, urgency};
+
+/// A transfer may take any time in all, but fails if it makes no progress for this long.
+const READ_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// A write that has taken this long is also sent to another server, if there is one.
+const WRITE_HEDGE_AFTER: Duration = Duration::from_secs(2);
+
+/// An upload of this size is bulk traffic, unless its caller says otherwise. The parts of a multipart upload cannot say:
+/// the library sends them from tasks of its own.
+const BULK_BYTES: u64 = 1 << 20;
+
+/// All buckets are at the same servers, and so share one gate.
+static GATE: OnceLock<Gate> = OnceLock::new();
+
+/// A client for a bucket, configured by the `AWS_*` variables, and its gate.
+pub(super) fn open(bucket: &str) -> Result<(AmazonS3, Gate), Box<dyn Error>> {
+    let mut builder = builder_from_environment()?.with_bucket_name(bucket);
+    let mut servers = Vec::new();
+    // In the order of the library's own precedence, so that the one that counts comes last.
+    for key in [AmazonS3ConfigKey::Endpoint, AmazonS3ConfigKey::S3Endpoint] {
+        if let Some(endpoints) = builder.get_config_value(&key) {
+            let endpoints = Vec::from_iter(endpoints.split(',').map(str::trim));
+            let parse = |text: &&str| Url::parse(text).map_err(|error| format!("{text:?} is not an endpoint: {error}"));
+            servers = endpoints.iter().map(parse).collect::<Result<_, _>>()?;
+            builder = builder.with_config(key, endpoints[0]);
+        }
+    }
+    // Credentials come from other services than the store, so they are fetched outside its gate.
+    let credentials = builder.clone().build()?.credentials().clone();
+    let gate = GATE.get_or_init(|| new_gate(servers.len().max(1))).clone();
+    let store = builder
+        .with_credentials(credentials)
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+        .with_http_connector(Route { gate: gate.clone(), servers: servers.into() });
+    Ok((store.build()?, gate))
+}
+
+fn builder_from_environment() -> Result<AmazonS3Builder, Box<dyn Error>> {
+    let mut options = ClientOptions::new().with_timeout_disabled().with_read_timeout(READ_TIMEOUT);
+    if let Ok(path) = env::var("AWS_CA_BUNDLE") {
+        let pem = fs::read(&path).map_err(|error| format!("cannot read AWS_CA_BUNDLE, {path}: {error}"))?;
+        options = Certificate::from_pem_bundle(&pem)?.into_iter().fold(options, ClientOptions::with_root_certificate);
+    }
+    let credentials_retry = RetryConfig { max_retries: 3, ..RetryConfig::default() };
+    // This does what `from_env` does, but after our options, which would otherwise overwrite those from the
+    // environment.
+    let mut builder = AmazonS3Builder::new().with_client_options(options).with_retry(credentials_retry);
+    for (name, value) in env::vars_os() {
+        let key = name.to_str().filter(|name| name.starts_with("AWS_")).map(str::to_ascii_lowercase);
+        if let (Some(Ok(key)), Some(value)) = (key.map(|key| key.parse::<AmazonS3ConfigKey>()), value.to_str()) {
+            builder = builder.with_config(key, value);
+        }
+    }
+    Ok(builder)
+}
+
+/// The way to the store: its gate, and its servers if the operator named any.
+#[derive(Clone)]
+struct Route {
+    gate: Gate,
+    servers: Arc<[Url]>,
+}
+
+impl fmt::Debug for Route {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Route({} servers)", self.servers.len())
+    }
+}
+
+impl HttpConnector for Route {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(GatedClient { route: self.clone(), client: ReqwestConnector::default().connect(options)? }))
+    }
+}
+
+#[derive(Clone, Debug)]
+struct GatedClient {
+    route: Route,
+    client: HttpClient,
+}
+
+type Reply = Result<HttpResponse, HttpError>;
+
+#[async_trait]
+impl HttpService for GatedClient {
+    async fn call(&self, request: HttpRequest) -> Reply {
+        let (this, described) = (self.clone(), self.describe(&request));
+        // The request gets a task of its own, so that a caller who is slow to poll it keeps no room at the gate.
+        let running =
+            start(
+                async move { Ok(this.route.gate.run(described, |server| this.attempt(request.clone(), server)).await) },
+            );
+        match running.await {
+            Ok(Ok(reply) | Err(Some(reply))) => reply,
+            _ => Err(HttpError::new(HttpErrorKind::Timeout, io::Error::other("the store does not answer"))),
+        }
+    }
+}
+
+impl GatedClient {
+    /// Every request that Firstlight makes is safe to repeat. The one conditional write checks who won afterwards.
+    fn describe(&self, request: &HttpRequest) -> Request {
+        let sent_bytes = request.body().content_length() as u64;
+        let by_size = if sent_bytes >= BULK_BYTES { Priority::Bulk } else { Priority::Result };
+        let urgency = urgency().unwrap_or(by_size.into());
+        let repeat = match *request.method() {
+            _ if urgency.priority == Priority::Vital => Repeat::Never,
+            Method::GET | Method::HEAD => Repeat::Hedge(Duration::ZERO),
+            Method::PUT if self.route.servers.len() > 1 => Repeat::Hedge(WRITE_HEDGE_AFTER),
+            _ => Repeat::Retry,
+        };
+        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
+        let bytes = if is_listing { LISTING_BYTES } else { sent_bytes + range_bytes(request).unwrap_or(0) };
+        Request { urgency, bytes, repeat }
+    }
+
+    async fn attempt(&self, mut request: HttpRequest, server: usize) -> Outcome<Reply, Reply> {
+        let exchange = async {
+            if server > 0 {
+                redirect(&mut request, &self.route.servers[server])
+                    .map_err(|error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error))?;
+            }
+            let (head, body) = self.client.execute(request).await?.into_parts();
+            Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))
+        };
+        let reply: Reply = exchange.await;
+        match &reply {
+            Ok(response) if may_pass(response.status()) => Outcome::Failed(reply),
+            Ok(_) => Outcome::Answered(reply),
+            Err(error) if error.kind() == HttpErrorKind::InvalidRequest || is_misconfigured(error) => {
+                Outcome::Answered(reply)
+            }
+            Err(error) if error.kind() == HttpErrorKind::Connect => Outcome::Unreachable(reply),
+            Err(_) => Outcome::Failed(reply),
+        }
+    }
+}
+
+/// Sends a request that was signed for the first server to another. It keeps the `Host` header, which the signature
+/// covers, just as it would through a load balancer.
+fn redirect(request: &mut HttpRequest, server: &Url) -> Result<(), Box<dyn Error + Send + Sync>> {
+    let signed = Url::parse(&request.uri().to_string())?;
+    request.headers_mut().insert(HOST, signed[Position::BeforeHost..Position::AfterPort].parse()?);
+    *request.uri_mut() = format!("{}{}", &server[..Position::AfterPort], &signed[Position::BeforePath..]).parse()?;
+    Ok(())
+}
+
+/// Whether a status reports a trouble that may pass.
+fn may_pass(status: StatusCode) -> bool {
+    status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED
+        || matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::REQUEST_TIMEOUT)
+}
+
+fn range_bytes(request: &HttpRequest) -> Option<u64> {
+    let (first, last) = request.headers().get(RANGE)?.to_str().ok()?.strip_prefix("bytes=")?.split_once('-')?;
+    (last.parse::<u64>().ok()? + 1).checked_sub(first.parse().ok()?)
+}

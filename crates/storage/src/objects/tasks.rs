@@ -1,0 +1,96 @@
+//! Runs work on the stores' runtime, for async and for blocking callers, and says how urgent its requests are.
+//!
+//! Invariant: work ends when its caller stops waiting for it, so no request outlives the job that it was for.
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{LazyLock, OnceLock};
+use std::time::Duration;
+
+use firstlight_gate::Urgency;
+use firstlight_model::Failure;
+use tokio::runtime::{Builder, Runtime};
+use tokio_util::task::AbortOnDropHandle;
+
+/// The runtime for all requests. It needs few threads: signing, decrypting and copying cost far less than decoding.
+pub(super) static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from).div_ceil(4).clamp(2, 8);
+    let mut builder = Builder::new_multi_thread();
+    builder.worker_threads(threads).max_blocking_threads(1024).thread_name("objects").enable_all();
+    builder.build().expect("the process can start threads")
+});
+
+static CANCEL_CHECK: OnceLock<fn() -> Result<(), Failure>> = OnceLock::new();
+const CANCEL_CHECK_PERIOD: Duration = Duration::from_millis(50);
+
+tokio::task_local! {
+    /// A task-local, because it must pass through `object_store`, whose calls have no such argument.
+    static URGENCY: Option<Urgency>;
+}
+
+/// Gives the requests that `work` makes to object stores their place in the queue. Others count as results.
+pub async fn with_urgency<T>(urgency: impl Into<Urgency>, work: impl Future<Output = T>) -> T {
+    URGENCY.scope(Some(urgency.into()), work).await
+}
+
+pub(super) fn urgency() -> Option<Urgency> {
+    URGENCY.try_with(|urgency| *urgency).ok().flatten()
+}
+
+/// Sets the function that a thread calls now and then while it waits for a table's bytes. If that fails, as it should
+/// once the thread's query is cancelled, the read is abandoned.
+pub fn set_cancel_check(check: fn() -> Result<(), Failure>) {
+    CANCEL_CHECK.get_or_init(|| check);
+}
+
+/// Starts `work` on the stores' runtime, with the caller's urgency. Dropping the returned future stops it.
+pub(crate) fn start<T: Send + 'static, Work: Future<Output = Result<T, Failure>> + Send + 'static>(
+    work: Work,
+) -> impl Future<Output = Result<T, Failure>> + use<T, Work> {
+    let task = AbortOnDropHandle::new(RUNTIME.spawn(URGENCY.scope(urgency(), work)));
+    async { task.await.unwrap_or_else(|_| Err(crashed())) }
+}
+
+/// Starts a clean-up that no one waits for.
+pub(crate) fn detach(work: impl Future<Output = ()> + Send + 'static) {
+    RUNTIME.spawn(work);
+}
+
+/// Runs `work` on the stores' runtime, and blocks until it ends. Do not call this from an async task.
+pub(crate) fn wait<T: Send + 'static>(
+    work: impl Future<Output = Result<T, Failure>> + Send + 'static,
+) -> Result<T, Failure> {
+    wait_checking(work, || Ok(()))
+}
+
+/// Like [`wait`], but gives up if the [cancel check](set_cancel_check) fails.
+pub(super) fn wait_unless_cancelled<T: Send + 'static>(
+    work: impl Future<Output = Result<T, Failure>> + Send + 'static,
+) -> Result<T, Failure> {
+    wait_checking(work, || CANCEL_CHECK.get().map_or(Ok(()), |check| check()))
+}
+
+fn wait_checking<T: Send + 'static>(
+    work: impl Future<Output = Result<T, Failure>> + Send + 'static,
+    check: fn() -> Result<(), Failure>,
+) -> Result<T, Failure> {
+    let (sender, receiver) = mpsc::sync_channel(1);
+    let _task = AbortOnDropHandle::new(RUNTIME.spawn(async move { sender.send(work.await) }));
+    loop {
+        match receiver.recv_timeout(CANCEL_CHECK_PERIOD) {
+            Ok(outcome) => return outcome,
+            Err(RecvTimeoutError::Timeout) => check()?,
+            Err(RecvTimeoutError::Disconnected) => return Err(crashed()),
+        }
+    }
+}
+
+/// Runs `work`, which may block, on the runtime's blocking pool. Once it has begun, it runs to its end.
+pub(crate) async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+) -> Result<T, Failure> {
+    RUNTIME.spawn_blocking(work).await.unwrap_or_else(|_| Err(crashed()))
+}
+
+fn crashed() -> Failure {
+    Failure::Transient("the client of an object store crashed; the node's log has more".to_owned())
+}
