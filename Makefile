@@ -63,11 +63,12 @@ break-rules: rust-tools ## Break each of the six rules in turn, and show which c
 test-binary: build python-tools test-tools ## Test the binary from outside, against DuckDB (ARGS="-k text" picks tests)
 	$(PYTHON) -m pytest --numprocesses $(WORKERS) $(ARGS)
 
-chaos: build python-tools test-tools ## Strike real clusters with 900 faults under load, samples and streams too, and check every promise (ARGS=--help)
+chaos: build python-tools test-tools ## Strike real clusters with 950 faults under load, samples and streams too, and check every promise (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m faults.chaos --faults 500 --clusters $(CLUSTERS) $(ARGS)
 	PYTHONPATH=tests $(PYTHON) -m faults.chaos --samples --faults 100 --clusters $(CLUSTERS) $(ARGS)
 	PYTHONPATH=tests $(PYTHON) -m faults.chaos --stream --faults 200 --clusters $$((($(CLUSTERS) + 1) / 2)) $(ARGS)
 	PYTHONPATH=tests $(PYTHON) -m faults.chaos --stream --store embedded --faults 100 --clusters $(CLUSTERS) $(ARGS)
+	PYTHONPATH=tests $(PYTHON) -m faults.chaos --stream --samples --store embedded --faults 50 --clusters $(CLUSTERS) $(ARGS)
 
 fuzz: build python-tools ## Hold more random queries against DuckDB (ARGS="--first 500 --seeds 100", or --help)
 	PYTHONPATH=tests $(PYTHON) -m sql.fuzz $(ARGS)

@@ -37,6 +37,11 @@ def test_every_promise_holds_while_samples_are_read_and_built(store, tmp_path):
     assert_every_promise_holds(store, tmp_path, "--samples")
 
 
+def test_every_promise_holds_while_a_streams_sample_follows_it(tmp_path):
+    store, kinds = AT_A_STREAM["kills"]
+    assert_every_promise_holds(store, tmp_path, "--stream", "--samples", "--kinds", *kinds, "kill_coordinator")
+
+
 @pytest.mark.parametrize("share", AT_A_STREAM)
 def test_every_promise_holds_while_a_stream_is_struck(share, tmp_path):
     store, kinds = AT_A_STREAM[share]

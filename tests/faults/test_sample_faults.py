@@ -1,13 +1,14 @@
 """A sample is derived data: losing it, damaging it or interrupting its build costs time, and never a right answer."""
 
 import os
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pyarrow.parquet as pq
 import pytest
 
-from support import data
+from support import data, streams
 from support.cluster import Cluster, running_cluster
 from support.events import final
 from support.oracle import Oracle
@@ -110,6 +111,44 @@ def test_a_damaged_sample_gives_the_right_answer_and_is_rebuilt(firstlight, tmp_
         assert_promises_kept(cluster.api.run(SQL, every="10ms"), SQL, Oracle({"t": small}, threads=2))
         wait_until(lambda: set(sample_files(cluster)) - damaged, "there is a new sample")
         assert_sample_is_sound(cluster, small)
+
+
+@pytest.mark.parametrize("damage", ["deleted", "truncated"])
+def test_a_sample_whose_index_is_lost_is_done_without_and_rebuilt(firstlight, tmp_path, small, damage):
+    with running_cluster(firstlight, tmp_path, nodes=2, threads=1) as cluster:
+        cluster.add_tables({"t": small})
+        of_table = set(cluster.store_folder.glob("indexes/*/*"))
+        cluster.add_sampled_table("t", small, "1/4")
+        first = stored_samples(cluster)
+        cluster.down()
+        (index,) = (
+            it for it in cluster.store_folder.glob("indexes/*/*") if it.parent not in {of.parent for of in of_table}
+        )
+        DAMAGE[damage](index)
+        cluster.up()
+        assert_promises_kept(cluster.api.run(SQL, every="10ms"), SQL, Oracle({"t": small}, threads=2))
+        wait_until(lambda: set(sample_files(cluster)) - first, "there is a new sample")
+        assert_sample_is_sound(cluster, small)
+
+
+def test_a_streams_sample_outlives_the_compaction_of_its_files_and_goes_with_the_stream(own_cluster):
+    cluster, sent, folders = own_cluster, 0, set()
+    streams.create(cluster, "t", lateness="10m", partitions=1)
+    # Each round commits one file, and the eighth merges them all.
+    for _ in range(9):
+        streams.post(cluster.api, "t", [streams.scan(id, time.time()) for id in range(sent, sent + 500)])
+        sent += 500
+        streams.wait_for_records(cluster, "t", sent)
+        for _ in ("before the sample has caught up", "and after"):
+            events = cluster.api.run("SELECT count(*) AS n, sum(id)::BIGINT AS ids FROM t", receipt=True)
+            assert final(events)["rows"] == [{"n": sent, "ids": sum(range(sent))}]
+            cluster.run("table", "wait", "t")
+        folders |= {file.parent for file in sample_files(cluster)}
+    wanted = set(sample_files(cluster))
+    assert 0 < len({file.parent for file in wanted}) <= 3 < len(folders)
+    wait_until(lambda: stored_samples(cluster) == wanted, "the samples of the merged files are gone")
+    cluster.run("stream", "drop", "t")
+    wait_until(lambda: not stored_samples(cluster), "the sample is gone")
 
 
 def test_a_job_outlives_a_node_and_its_sample_while_it_reads_the_sample(own_cluster, small, tmp_path):

@@ -21,7 +21,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m faults.chaos", description=__doc__)
     parser.add_argument("--store", choices=RIGS, default="etcd")
     parser.add_argument("--stream", action="store_true", help="add senders and continuous queries; with etcd, Kafka")
-    parser.add_argument("--samples", action="store_true", help="add clients that query and rebuild kept samples")
+    parser.add_argument("--samples", action="store_true", help="add clients that query, rebuild and extend samples")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, default=0, help="at least so many in all (default: each kind once)")
     parser.add_argument("--kinds", nargs="+", choices=KINDS, metavar="KIND", help=f"only these of: {', '.join(KINDS)}")
@@ -62,7 +62,7 @@ def run_one(arguments: argparse.Namespace) -> int:
     sys.setswitchinterval(0.0005)
     run = Run(folder, arguments.store, arguments.seed, has_stream=arguments.stream, memory=SMALL_MEMORY)
     kinds = [KINDS[name] for name in arguments.kinds] if arguments.kinds else run.kinds()
-    activities = MIXED_LOAD | (samples.prepare(run) if arguments.samples else {})
+    activities = MIXED_LOAD | (samples.prepare(run, folder) if arguments.samples else {})
     try:
         with run.with_a_stream() if arguments.stream else nullcontext(), run.under_load(activities):
             run.nemesis.inject_faults(kinds, arguments.faults, may_double=has_hosts)

@@ -126,6 +126,8 @@ class Flow:
     queries: list[Query] = field(default_factory=list)
     table_counts: list[Event] = field(default_factory=list)
     """How each count of the stream's table ended, one after another."""
+    sampled_counts: list[list] = field(default_factory=list)
+    """Whether a count of the table used its sample, and then a count from before it, that one, and one from after."""
     cancelled: float | None = None
     table: list[list] = field(default_factory=list)
     """At the end: each row's id, date, depot, charge and timing."""

@@ -1,20 +1,24 @@
-"""The clients that `--samples` adds: one queries a table with a kept sample, and one keeps rebuilding a sample.
+"""The clients that `--samples` adds: one queries a table with a kept sample, one keeps rebuilding a sample, and one
+keeps extending another. With `--stream`, one more keeps the sample of the stream's table up to date.
 
-Both tables have the files of `parcels`, so their exact answers are judged as any others are.
+The tables have the files of `parcels` whenever they are queried, so their answers are judged as any others are.
 """
 
+import shutil
 from collections.abc import Iterator
 from dataclasses import replace
+from pathlib import Path
 
-from faults.chaos import checks, load
+from faults.chaos import checks, flow, load
 from faults.chaos.clients import Client
 from faults.chaos.record import Record, Request
 from faults.chaos.rigs import Rig
 from faults.chaos.run import Activity, Run
+from support.events import Event, final, parse_events
 from support.processes import wait_until
 from support.tables import Table
 
-SAMPLED, RESAMPLED = "sampled", "resampled"
+SAMPLED, RESAMPLED, EXTENDED = "sampled", "resampled", "extended"
 # So dense that a job spends half of its time in the sample, and that the sample has two levels.
 SHARE = "1/2"
 # The sample is rebuilt many times, and the shared store must have room for every copy.
@@ -22,13 +26,18 @@ RESAMPLED_SHARE = "1/32"
 MUST_USE_SAMPLE = "with a sample"
 
 
-def prepare(run: Run) -> dict[str, Activity]:
+def prepare(run: Run, folder: Path) -> dict[str, Activity]:
     """Adds the tables, and gives the clients' activities."""
     rig, parcels = run.rig, run.tables["parcels"]
     _insist(rig, "add", SAMPLED, parcels.path, sample=SHARE, sample_seed=1)
     _insist(rig, "wait", SAMPLED)
-    run.tables |= {SAMPLED: parcels, RESAMPLED: parcels}
-    return {"estimator": ask, "resampler": lambda client: rebuild(client, parcels)}
+    copy = Table(shutil.copytree(parcels.path, folder / EXTENDED))
+    run.tables |= {SAMPLED: parcels, RESAMPLED: parcels, EXTENDED: parcels}
+    return {
+        "estimator": ask,
+        "resampler": lambda client: rebuild(client, parcels),
+        "extender": lambda client: extend(client, parcels, copy),
+    } | ({"stream sampler": follow_the_stream} if "stream" in run.offers else {})
 
 
 def ask(client: Client) -> None:
@@ -47,6 +56,40 @@ def rebuild(client: Client, parcels: Table) -> None:
     client.run_over_http(_asked_of(RESAMPLED, load.SMALL_STATE, MUST_USE_SAMPLE), receipt=True)
 
 
+def extend(client: Client, parcels: Table, copy: Table) -> None:
+    """Adds the table without one of its files and then with it, and queries it both during the extension and after it.
+
+    With a new seed, the sample is simply extended. With the old one, it still has rows of the file's former copy, and is
+    merged into the extension.
+    """
+    file = client.random.choice(copy.files())
+    file.unlink()
+    options = {"sample": RESAMPLED_SHARE, "sample_seed": client.random.choice([None, client.random.getrandbits(32)])}
+    _insist(client.rig, "add", EXTENDED, copy.path, **options)
+    _insist(client.rig, "wait", EXTENDED)
+    shutil.copy(parcels.path / file.name, file)
+    _insist(client.rig, "add", EXTENDED, copy.path, **options)
+    client.filter_cost = 0
+    client.run_over_http(_asked_of(EXTENDED, load.SMALL_STATE, "during an extension"), receipt=True)
+    _insist(client.rig, "wait", EXTENDED)
+    client.run_over_http(_asked_of(EXTENDED, load.SMALL_STATE, MUST_USE_SAMPLE), receipt=True)
+
+
+def follow_the_stream(client: Client) -> None:
+    """Records a count of the stream's table that may use its sample, between two that cannot."""
+
+    def count(**options) -> list[Event]:
+        sql = f"SELECT count(*) AS n, count(DISTINCT id) AS ids FROM {flow.STREAM}"
+        arguments = {"cluster": ",".join(client.rig.urls), "format": "jsonl", **options}
+        # A command prints nothing if it reached no node.
+        return wait_until(lambda: parse_events(client.rig.firstlight.attempt("sql", sql, **arguments).stdout), sql)
+
+    _insist(client.rig, "wait", flow.STREAM)
+    counts = [count(blocking=True), count(receipt=True), count(blocking=True)]
+    used_sample = bool(counts[1][0].get("plan", {}).get("sample"))
+    client.record.flow.sampled_counts.append([used_sample, *(final(events)["rows"][0] for events in counts)])
+
+
 def problems_of(record: Record) -> Iterator[str]:
     """A sample that is known to be built is used. And a test of the test: faults struck jobs that were using one."""
     for request in (it for it in record.requests if it.question.endswith(MUST_USE_SAMPLE)):
@@ -57,6 +100,14 @@ def problems_of(record: Record) -> Iterator[str]:
         yield "no fault struck a job that had a sample"
     if sum(RESAMPLED in it.plain_sql and it.question.endswith(MUST_USE_SAMPLE) for it in record.requests) < 2:
         yield "the sample was never rebuilt"
+    if sum(EXTENDED in it.plain_sql and it.question.endswith(MUST_USE_SAMPLE) for it in record.requests) < 2:
+        yield "the sample was extended less than twice"
+    if record.flow:
+        for _, before, sampled, after in record.flow.sampled_counts:
+            if sampled["n"] != sampled["ids"] or not before["n"] <= sampled["n"] <= after["n"]:
+                yield f"with its sample the stream's table had {sampled}, between {before} and {after}"
+        if sum(used_sample for used_sample, *_ in record.flow.sampled_counts) < 2:
+            yield "the stream's sample was used less than twice"
 
 
 def _uses_sample(request: Request) -> bool:
