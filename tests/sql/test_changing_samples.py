@@ -1,5 +1,6 @@
 """A sample follows its table as files are added, removed and replaced, and every record still counts once."""
 
+import shutil
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,12 +9,14 @@ import pyarrow.parquet as pq
 import pytest
 
 from support import data, streams
+from support.accuracy import Truth, first_with_intervals
 from support.cluster import Cluster, running_cluster
 from support.events import Event, estimates, final
 from support.oracle import Oracle
 from support.processes import wait_until
 from support.promises import assert_promises_kept
 from support.tables import Table
+from support.workload import Query
 
 SQL = "SELECT id % 3 AS k, count(*) AS n, sum(id) AS ids FROM t GROUP BY k"
 FILE_ROWS = 6000
@@ -83,6 +86,58 @@ def test_small_segments_are_merged(cluster, tmp_path):
     merged = add_and_check(cluster, table)
     cluster.run("table", "drop", "t")
     assert addresses_in(merged) == addresses_in(add_and_check(cluster, table))
+    cluster.run("table", "drop", "t")
+
+
+def spoil_last_column(file: Path) -> None:
+    """A build reads every column, and so fails on this file, while a query of the others does not."""
+    metadata, content = pq.read_metadata(file), bytearray(file.read_bytes())
+    chunk = metadata.row_group(0).column(metadata.num_columns - 1)
+    start = chunk.dictionary_page_offset or chunk.data_page_offset
+    content[start : start + chunk.total_compressed_size] = b"\xff" * chunk.total_compressed_size
+    file.write_bytes(content)
+
+
+def test_estimates_are_honest_while_the_sample_lacks_files_that_are_unlike_the_rest(cluster, tmp_path):
+    columns = "i AS id, {} AS k, {} * unit(i, 0) AS kg, i AS unread"
+    old = data.select(f"SELECT {columns.format('i // 40000', 1)} FROM range(400000) AS r(i)")
+    new = data.select(f"SELECT {columns.format('99 * (i % 2)', 1000)} FROM range(400000, 420000) AS r(i)")
+    sound = Table(tmp_path / "sound")
+    data.write_parquet(sound.path / "b.parquet", old, block_rows=4000)
+    data.write_parquet(sound.path / "a.parquet", new, block_rows=4000)
+    table, oracle = Table(shutil.copytree(sound.path, tmp_path / "t")), Oracle({"t": sound}, threads=2)
+    spoil_last_column(table.path / "a.parquet")
+    totals = "SELECT k, count(*) AS n, sum(kg) AS total, avg(kg) AS mean FROM t WHERE {} GROUP BY k"
+    drag = "levenshtein(repeat(id::VARCHAR, 4), repeat('x', 24)) >= 0"
+
+    def run(sql: str) -> list[Event]:
+        events = cluster.api.run(sql, receipt=True, every="10ms")
+        assert_promises_kept(events, sql, oracle)
+        return events
+
+    truth, misses = Truth(Query("behind", "estimate", ("k",), totals.format(drag)), oracle), []
+    for seed in range(4):
+        (table.path / "a.parquet").rename(tmp_path / "a.parquet")
+        cluster.add_sampled_table("t", table, "1/4", seed)
+        (tmp_path / "a.parquet").rename(table.path / "a.parquet")
+        cluster.add_tables({"t": table}, sample="1/4")
+        assert "a.parquet is corrupt" in cluster.fail("table", "wait", "t")
+
+        events = run(totals.format(drag))
+        assert events[0]["plan"]["sample"]
+        assert all(it["basis"] == "blocks" and "unseen" not in it for it in estimates(events))
+        first = first_with_intervals(events)
+        assert {row["k"]: row["n"] for row in first["rows"]}[99] == 10_000
+        assert all(len(intervals) == 3 for intervals in first["intervals"])
+        misses += truth.misses(first)
+    # In half-widths of the 95% intervals.
+    assert max(misses) < 2
+    assert sum(miss > 1 for miss in misses) < 0.15 * len(misses)
+
+    assert not run(totals.format("id >= 400000"))[0]["plan"].get("sample")
+    assert {it["basis"] for it in estimates(run(totals.format(f"id < 400000 AND {drag}")))} == {"rows"}
+    joined = "SELECT a.k, count(*) AS n, sum(a.id) AS ids FROM t a JOIN t b ON a.id = b.id GROUP BY a.k"
+    assert_promises_kept(cluster.api.run(joined, receipt=True, every="10ms", small_rows=1000), joined, oracle)
     cluster.run("table", "drop", "t")
 
 

@@ -50,7 +50,7 @@ pub(super) struct RowDesign {
     pub(super) shares: Vec<f64>,
     /// The weight of all the scan's chunks.
     pub(super) weight: u64,
-    /// The first chunks of the scan, which hold the sample's extreme rows.
+    /// The first chunks of the scan, which hold the sample's extreme rows and the blocks that it does not cover.
     pub(super) extreme_chunks: Vec<Chunk>,
     /// Unlike [`Population::tails`], these are of all the needed blocks: a sample of rows takes no block whole.
     tails: OnceLock<BTreeMap<usize, Tails>>,

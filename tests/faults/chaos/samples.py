@@ -59,8 +59,8 @@ def rebuild(client: Client, parcels: Table) -> None:
 def extend(client: Client, parcels: Table, copy: Table) -> None:
     """Adds the table without one of its files and then with it, and queries it both during the extension and after it.
 
-    With a new seed, the sample is simply extended. With the old one, it still has rows of the file's former copy, and is
-    merged into the extension.
+    With a new seed, the sample is simply extended. With the old one, it still has rows of the file's former copy, and
+    is merged into the extension.
     """
     file = client.random.choice(copy.files())
     file.unlink()

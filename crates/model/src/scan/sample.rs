@@ -4,6 +4,9 @@
 //! low level goes to a few nodes however large the cluster is. A level's blocks take turns among its maps, whatever the
 //! query, so that a node can keep the blocks of one such *lane* in its cache.
 //!
+//! Blocks of the table that the sample does not cover yet may be read as the start of the lowest level. No estimate then
+//! comes without them, and so they need no scaling.
+//!
 //! Invariant: the sample's chunks have the lowest ranks, level by level, and its maps are numbered after the table's.
 //! So the table's own blocks have the order and the maps that they would have without a sample.
 
@@ -61,6 +64,8 @@ pub struct ScanLevel {
     pub maps: Range<MapId>,
     first_block: BlockId,
     needed: Vec<Needed>,
+    /// How many of the first `needed` blocks are the table's own. See [`Scan::starting_with_uncovered`].
+    uncovered: u32,
     /// About how many rows the needed blocks have.
     rows: u64,
 }
@@ -71,7 +76,7 @@ impl ScanLevel {
         let mut next_seq = vec![0; self.maps.len()];
         let blocks = self.needed.iter().flat_map(|needed| needed.blocks.clone());
         blocks.zip(self.ranks.clone()).map(move |(block, rank)| {
-            let lane = (block - self.first_block) as usize % next_seq.len();
+            let lane = block.wrapping_sub(self.first_block) as usize % next_seq.len();
             let id = ChunkId { map: self.maps.start + lane as MapId, seq: next_seq[lane] };
             next_seq[lane] += 1;
             Chunk { id, rank, block }
@@ -92,10 +97,35 @@ impl Scan {
                 maps: maps.clone(),
                 first_block: level.blocks.start,
                 needed: Needed::ranges(level.needed.iter().copied()),
+                uncovered: 0,
                 rows: level.rows * level.needed.len() as u64 / level.blocks.len().max(1) as u64,
             }
         });
         Scan { levels: levels.collect(), ..self }
+    }
+
+    /// The same scan, which must start with a sample, with these of the table's own `blocks` at the start of the lowest
+    /// level. They have about so many `rows`, and must not be among the needed blocks.
+    pub fn starting_with_uncovered(mut self, blocks: &[BlockId], rows: u64) -> Scan {
+        let Some((lowest, higher)) = self.levels.split_first_mut() else { return self };
+        let count = blocks.len() as u32;
+        let wanted_lanes = rows.div_ceil(LANE_ROWS).max(LANES_MIN.into()).min(count.min(LANES_MAX).into()) as u32;
+        let more_lanes = wanted_lanes.next_power_of_two().saturating_sub(lowest.maps.len() as u32);
+        let of_sample = lowest.needed.iter().flat_map(|needed| needed.blocks.clone());
+        lowest.needed = Needed::ranges(blocks.iter().copied().chain(of_sample));
+        lowest.uncovered = count;
+        lowest.ranks.end += count;
+        lowest.maps.end += more_lanes;
+        for level in higher {
+            level.ranks = level.ranks.start + count..level.ranks.end + count;
+            level.maps = level.maps.start + more_lanes..level.maps.end + more_lanes;
+        }
+        self
+    }
+
+    /// Whether the scan starts with a sample that covers all that it reads.
+    pub fn is_covered_by_sample(&self) -> bool {
+        self.levels.first().is_some_and(|lowest| lowest.uncovered == 0)
     }
 
     /// The scan of just the table's own blocks.
@@ -119,7 +149,7 @@ impl Scan {
         self.levels.last().map_or(0, |level| level.ranks.end)
     }
 
-    /// The needed blocks of the sample, in the planned order.
+    /// The needed blocks of the sample, in the planned order, after any of the table's that are read with them.
     pub fn sample_blocks(&self) -> impl Iterator<Item = BlockId> + '_ {
         self.levels.iter().flat_map(|level| &level.needed).flat_map(|needed| needed.blocks.clone())
     }
@@ -168,6 +198,18 @@ mod tests {
             level(110..121, vec![110, 111, 112, 114, 120]),
         ];
         Scan::new(9, 7, 20..90).in_order_of_table(100).with_take_all(vec![33], 4).starting_with_sample(&levels)
+    }
+
+    #[test]
+    fn uncovered_blocks_are_part_of_the_lowest_level() {
+        let (plain, uncovered) = (scan(), Vec::from_iter((0..9).chain(95..100)));
+        let scan = plain.clone().starting_with_uncovered(&uncovered, 4_000_000);
+        let blocks = |scan: &Scan| Vec::from_iter(scan.in_order().map(|chunk| chunk.block));
+        assert_eq!(blocks(&scan), [uncovered, blocks(&plain)].concat());
+        assert_eq!(scan.chunks_in(&scan.end().label()), Vec::from_iter(scan.in_order()));
+        assert_eq!([16, 17].map(|rank| scan.levels_before(rank)), [0, 2]);
+        assert_eq!(scan.levels()[0].maps.len(), 8);
+        assert!(plain.is_covered_by_sample() && !scan.is_covered_by_sample());
     }
 
     #[test]

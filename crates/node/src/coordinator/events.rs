@@ -56,7 +56,7 @@ pub(super) fn answer(job: &Job, commit: &Commit, finished: ProgramAnswer) -> Arr
         so_far: finished.so_far,
         undecided: Some(finished.undecided_groups).filter(|&groups| groups > 0),
         basis: (!commit.complete).then(|| basis_of(job)),
-        unseen: finished.unseen_share,
+        unseen: finished.unseen_share.filter(|_| basis_of(job) == Basis::Rows),
         usable: (!commit.complete).then_some(finished.precision != Precision::Imprecise),
         skipped_records: Some(commit.totals.skipped_records).filter(|&skipped| skipped > 0),
         receipt: finished.unscaled_rows.map(receipt),
@@ -67,7 +67,7 @@ pub(super) fn answer(job: &Job, commit: &Commit, finished: ProgramAnswer) -> Arr
 }
 
 fn basis_of(job: &Job) -> Basis {
-    if job.plan.scan.has_sample() { Basis::Rows } else { Basis::Blocks }
+    if job.plan.scan.is_covered_by_sample() { Basis::Rows } else { Basis::Blocks }
 }
 
 /// The event that ends the job, or `None` if `job_state` does not end it. `answer` is the latest one computed.
@@ -116,7 +116,7 @@ fn no_answer(job: &Job, job_state: &JobState) -> ArrowAnswer {
         so_far: Default::default(),
         undecided: None,
         basis: Some(basis_of(job)),
-        unseen: job.plan.scan.has_sample().then_some(1.0),
+        unseen: job.plan.scan.is_covered_by_sample().then_some(1.0),
         usable: Some(false),
         skipped_records: None,
         receipt: None,

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use firstlight_compute::Fetch;
-use firstlight_compute::aggregate::Observe;
+use firstlight_compute::aggregate::{Observe, READ_WHOLE};
 use firstlight_model::{BlockId, Chunk, Plan};
 use firstlight_storage::tables::Table;
 use futures::FutureExt;
@@ -21,6 +21,8 @@ pub(crate) struct ScanReader {
     scan_filter: ScanFilter,
     /// Present if the scan starts with the table's kept sample.
     sample: Option<SampleReader>,
+    /// Chunks of a lower rank than this are read with the sample.
+    sample_len: u32,
     /// Chunks of a lower rank than this also record their own block's contribution, for the estimator's variances.
     observed_ranks: u32,
 }
@@ -33,6 +35,7 @@ impl ScanReader {
             table: path.table.clone(),
             scan_filter: ScanFilter::new(path, live)?,
             sample: SampleReader::new(path, &plan.scan, live)?,
+            sample_len: plan.scan.sample_len(),
             observed_ranks: plan.scan.sample_len() + plan.observed_ranks,
         })
     }
@@ -77,6 +80,8 @@ impl ScanReader {
     pub(crate) fn observation(&self, chunk: &Chunk) -> Option<Observe> {
         match self.in_sample(chunk.block) {
             Some((sample, block)) => Some(sample.observation(block)),
+            // A block that the sample does not cover is in every estimate, so it counts only for itself.
+            None if chunk.rank < self.sample_len => Some(Observe::Block(READ_WHOLE)),
             None => (chunk.rank < self.observed_ranks).then_some(Observe::Block(chunk.block)),
         }
     }

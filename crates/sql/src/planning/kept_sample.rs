@@ -14,14 +14,22 @@ pub(super) struct NeededSample<'a> {
     sample: &'a Sample,
     /// The levels, each with the blocks that statistics do not rule out.
     levels: Vec<SampleLevel>,
+    /// The needed blocks of the table that the sample does not cover. They are read first, and never scaled up.
+    uncovered: Vec<BlockId>,
 }
 
 impl<'a> NeededSample<'a> {
     /// `None` if the table has no sound sample, or the query needs less of the table (`own_weight`) than of the sample.
     /// That happens when a filter picks a stretch of the table that is shorter than the sample's blocks span.
+    ///
+    /// It is also `None` if the query needs more of the files that the sample lacks than of the sample. Reading those
+    /// first would then put estimates off for longer than sampling by block is likely to.
     pub(super) fn of(path: &'a ScanPath, own_weight: u64) -> Option<NeededSample<'a>> {
         let sample = path.table.sample().filter(|sample| !sample.is_damaged())?;
-        if !path.needed_blocks().into_iter().all(|block| path.table.is_covered_by_sample(block)) {
+        let mut uncovered = path.needed_blocks();
+        uncovered.retain(|&block| !path.table.is_covered_by_sample(block));
+        // A sample by key promises all the rows of each of its keys, and the uncovered blocks may hold more of them.
+        if !uncovered.is_empty() && sample.design().key.is_some() {
             return None;
         }
         let mut levels = sample.levels_from(path.table.block_count());
@@ -30,7 +38,9 @@ impl<'a> NeededSample<'a> {
             levels[usize::from(sample.scan_level_of(block))].needed.push(path.table.block_count() + block);
             weight += sample.weight(block);
         }
-        (weight < own_weight).then_some(NeededSample { path, sample, levels })
+        let uncovered_weight = path.weight_of(uncovered.iter().copied());
+        let is_worthwhile = uncovered_weight <= weight && weight + uncovered_weight < own_weight;
+        is_worthwhile.then_some(NeededSample { path, sample, levels, uncovered })
     }
 
     /// The weight of a block in a scan that starts with this sample.
@@ -38,9 +48,17 @@ impl<'a> NeededSample<'a> {
         weight_in_scan(&self.path.table, Some(self.sample), block)
     }
 
+    /// Whether one of the table's needed blocks is read after the sample. A tiny block may be wholly in the sample, and a
+    /// chunk for it would add nothing to an answer's coverage.
+    pub(super) fn leaves(&self, block: BlockId) -> bool {
+        self.path.table.is_covered_by_sample(block) && self.weight(block) > 0
+    }
+
     /// Puts the sample at the start of the plan's scan, whose order must otherwise be final.
     pub(super) fn start(&self, mut plan: Plan) -> Plan {
-        plan.scan = plan.scan.starting_with_sample(&self.levels);
+        let uncovered_rows = self.path.rows_in(self.uncovered.clone());
+        plan.scan =
+            plan.scan.starting_with_sample(&self.levels).starting_with_uncovered(&self.uncovered, uncovered_rows);
         let blocks = plan.scan.sample_blocks().chain(plan.scan.needed().flatten());
         plan.weight = blocks.map(|block| self.weight(block)).sum();
         plan

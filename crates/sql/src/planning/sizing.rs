@@ -89,7 +89,7 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     let counts_keys = !options.blocking && KeyUse::of(&split).is_some_and(|it| it.design.counts_keys());
     if let Some(kept) = counts_keys.then(|| NeededSample::of(&split.path, plan.weight)).flatten() {
         // Blocks split keys, so the table's own can never take over, and none is observed.
-        let own_blocks = Vec::from_iter(plan.scan.needed().flatten().filter(|&block| kept.weight(block) > 0));
+        let own_blocks = Vec::from_iter(plan.scan.needed().flatten().filter(|&block| kept.leaves(block)));
         set_scan(&mut plan, request, &split.path, own_blocks);
         return Ok(kept.start(plan));
     }
@@ -111,8 +111,7 @@ pub(crate) fn with_estimates(
     let Some(kept) = NeededSample::of(&split.path, plan.weight) else {
         return for_estimates(plan, split, |block| split.path.table.weight(block), groups_in_a_block);
     };
-    // A tiny block may be wholly in the sample. A chunk for it would add nothing to an answer's coverage.
-    let own_blocks = Vec::from_iter(plan.scan.needed().flatten().filter(|&block| kept.weight(block) > 0));
+    let own_blocks = Vec::from_iter(plan.scan.needed().flatten().filter(|&block| kept.leaves(block)));
     set_scan(&mut plan, request, &split.path, own_blocks);
     kept.start(for_estimates(plan, split, |block| kept.weight(block), groups_in_a_block))
 }
