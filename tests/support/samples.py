@@ -41,16 +41,26 @@ class SampledPlan:
         self._copied = [self._numbers_named_by(file) for file in plan["sample"]]
         named = np.concatenate(self._copied)
         self._copies = np.bincount(named[named >= 0], minlength=rows)
-        self._bytes_per_row = sum(end - start for start, end in map(extent, own)) / rows
+        # A file of which no row was copied is taken to be one that the sample does not cover.
+        spans = {file: [*it.values()] for file, it in self._ranges.items()}
+        self._covered = {file for file, it in spans.items() if self._copies[it[0].start : it[-1].stop].any()}
+        covered_rows = sum(len(it) for file in self._covered for it in spans[file]) or 1
+        self._sampled_share = self._copies.sum() / covered_rows
+        covered = [extent(block) for block in own if block["file"] in self._covered]
+        self._bytes_per_row = sum(end - start for start, end in covered) / covered_rows
         self.problems = list(self._problems(plan["sample"], [block for block in blocks if "sample" in block]))
 
     def weight(self, blocks: list[Block]) -> float:
         """How much of the table the blocks stand for: in rows, or for text in bytes, which is only approximate."""
         if self.table.format == "parquet":
             return int(self._mask(blocks).sum())
-        own_bytes = sum(block["end"] - block["start"] for block in blocks if "file" in block)
+        own_bytes = sum(
+            (block["end"] - block["start"]) * (1 - self._sampled_share * (block["file"] in self._covered))
+            for block in blocks
+            if "file" in block
+        )
         sampled_rows = int(self._mask([block for block in blocks if "sample" in block]).sum())
-        return own_bytes * (1 - self._copies.mean()) + sampled_rows * self._bytes_per_row
+        return own_bytes + sampled_rows * self._bytes_per_row
 
     def run_over(self, sql: str, blocks: list[Block]) -> Result:
         """The query's result if the table held only the rows that these blocks stand for."""
