@@ -134,6 +134,11 @@ def test_estimates_are_honest_while_the_sample_lacks_files_that_are_unlike_the_r
     assert max(misses) < 2
     assert sum(miss > 1 for miss in misses) < 0.15 * len(misses)
 
+    # The count of all rows is known from the start, and the new rows must not weigh more than their share in a median.
+    assert {it["rows"][0]["n"] for it in run("SELECT count(*) AS n FROM t")[1:]} == {420_000}
+    events = run(f"SELECT median(kg) AS middle FROM t WHERE {drag}")
+    assert first_with_intervals(events)["rows"][0]["middle"] == pytest.approx(0.525, abs=0.01)
+
     assert not run(totals.format("id >= 400000"))[0]["plan"].get("sample")
     assert {it["basis"] for it in estimates(run(totals.format(f"id < 400000 AND {drag}")))} == {"rows"}
     joined = "SELECT a.k, count(*) AS n, sum(a.id) AS ids FROM t a JOIN t b ON a.id = b.id GROUP BY a.k"

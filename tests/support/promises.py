@@ -134,7 +134,7 @@ def _cut_problems(early: list[Event], plan: dict, sampled: SampledPlan | None) -
     tolerance = 1e-9
     if sampled and sampled.table.format != "parquet":
         # The sample is taken to hold its nominal share, which in a tiny table it may miss by four standard errors.
-        tolerance = max(SAMPLED_TEXT_COVERAGE_ERROR, 2 / sampled.rows**0.5)
+        tolerance = max(SAMPLED_TEXT_COVERAGE_ERROR, min(0.1, 2 / sampled.rows**0.5))
     lengths, total = [len(chunks) for chunks in plan["maps"]], weigh(blocks_in(plan))
     before = [0] * len(lengths)
     for answer in early:
