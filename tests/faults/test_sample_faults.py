@@ -8,6 +8,8 @@ from pathlib import Path
 import pyarrow.parquet as pq
 import pytest
 
+import functions
+from firstlight import Job, program
 from support import data, streams
 from support.cluster import Cluster, running_cluster
 from support.events import final
@@ -19,7 +21,8 @@ from support.tables import Table
 PLAIN_SQL = "SELECT lane, count(*) AS n, sum(id) AS ids, sum(kg) AS kg FROM t {} GROUP BY lane"
 SQL = PLAIN_SQL.format("")
 # The same result, slowly enough that a job can be struck while it reads the sample.
-SLOW_SQL = PLAIN_SQL.format("WHERE levenshtein(repeat(id::VARCHAR, 12), repeat(lane, 12)) >= 0")
+SLOW_FILTER = "WHERE levenshtein(repeat(id::VARCHAR, 12), repeat(lane, 12)) >= 0"
+SLOW_SQL = PLAIN_SQL.format(SLOW_FILTER)
 
 
 def write_table(folder: Path, rows: int) -> Table:
@@ -151,17 +154,38 @@ def test_a_streams_sample_outlives_the_compaction_of_its_files_and_goes_with_the
     wait_until(lambda: not stored_samples(cluster), "the sample is gone")
 
 
-def test_a_job_outlives_a_node_and_its_sample_while_it_reads_the_sample(own_cluster, small, tmp_path):
+SELF_JOIN = "SELECT lane, count(*) AS n, sum(id) AS ids FROM t JOIN (SELECT id // 2 AS id FROM t) b USING (id) {}"
+IDS_BY_BATCH = Job(functions.slow_ids_by_batch, functions.total)
+# What is submitted, and the SQL that says what it should give.
+STRUCK = {
+    "one stage": ({"sql": SLOW_SQL}, SQL),
+    "stages": (
+        {"sql": SELF_JOIN.format(f"{SLOW_FILTER} GROUP BY lane"), "small_rows": 1000},
+        SELF_JOIN.format("GROUP BY lane"),
+    ),
+    "a program": (
+        program.submission(IDS_BY_BATCH, program.Table("t", ["id"]), files=(), python=None, timeout="2m"),
+        "SELECT (id % 7)::VARCHAR AS key, sum(id)::VARCHAR AS value FROM t GROUP BY 1",
+    ),
+}
+
+
+@pytest.mark.parametrize(("work", "sql"), STRUCK.values(), ids=STRUCK)
+def test_a_job_outlives_a_node_and_its_sample_while_it_reads_the_sample(own_cluster, small, tmp_path, work, sql):
+    """Chunks that were read from the sample are then read again from the table, and must give the same output."""
     cluster = own_cluster
     cluster.add_sampled_table("t", small, "1/2")
     files = sample_files(cluster)
-    watcher = cluster.nodes[1].api.watch(cluster.api.submit(SLOW_SQL, receipt=True, every="10ms", reducers=3))
+    job = cluster.api.json("POST", "/v1/jobs", work | {"receipt": True, "every": "10ms", "reducers": 3})["job"]
+    watcher = cluster.nodes[1].api.watch(job)
     events = [next(watcher), next(event for event in watcher if event["type"] == "estimate")]
     assert events[1]["coverage"] < 1
     # The receipts are checked against the files as they were.
     events[0]["plan"]["sample"] = [str(file.rename(tmp_path / f"{place}.parquet")) for place, file in enumerate(files)]
     kill(cluster.nodes[0].pid)
-    assert_promises_kept([*events, *watcher], SQL, Oracle({"t": small}, threads=2), recomputed_at_least=1)
+    # The receipt of a query that also reads its table whole cannot be recomputed.
+    recomputed = int(not events[0]["plan"].get("also_whole"))
+    assert_promises_kept([*events, *watcher], sql, Oracle({"t": small}, threads=2), recomputed_at_least=recomputed)
 
 
 @pytest.mark.parametrize("victims", [[0], [1], [0, 1, 2]], ids=["its coordinator", "another", "all"])

@@ -1,6 +1,7 @@
 //! A job of mapper and reducer commands, as a [`Program`].
 
 use std::collections::BTreeMap;
+use std::iter::once;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -13,7 +14,7 @@ use firstlight_model::{Chunk, Commands, Pane};
 
 use super::answer::{self, ReducerOutput};
 use super::host::{Files, Setup};
-use super::input::{Batches, Reader};
+use super::input::{Batches, Reader, Split};
 use super::steps::{MapperInput, Steps};
 use super::{chain, pairs};
 
@@ -36,6 +37,27 @@ impl MapReduce {
             setup,
         }
     }
+
+    /// Runs the first step's mapper and combiner on records of one file.
+    fn run_mapper<Input: Iterator<Item = Result<Bytes>>>(
+        &self,
+        Split { path, start, length }: Split,
+        open: impl Fn() -> Result<Input>,
+    ) -> Result<(Input, Page)> {
+        let Setup { input, host, .. } = &self.setup;
+        let unit = if input.is_lines() { "byte" } else { "place" };
+        let subject = format!("{path}, from {unit} {start}");
+        // The variables that Hadoop Streaming sets, under both its old and its new names.
+        let variables = [
+            ("map_input_file", path.clone()),
+            ("mapreduce_map_input_file", path),
+            ("mapreduce_map_input_start", start.to_string()),
+            ("mapreduce_map_input_length", length.to_string()),
+        ];
+        let mapper_input =
+            MapperInput { subject, variables: variables.into(), is_needed: true, pause: &|| host.pause() };
+        self.steps.map(0, mapper_input, open)
+    }
 }
 
 impl Program for MapReduce {
@@ -48,22 +70,17 @@ impl Program for MapReduce {
     }
 
     fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
-        let Setup { input, host, .. } = &self.setup;
-        let (path, start, length) = input.location(chunk);
-        let unit = if input.is_lines() { "byte" } else { "place" };
-        let subject = format!("{path}, from {unit} {start}");
-        // The variables that Hadoop Streaming sets, under both its old and its new names.
-        let variables = [
-            ("map_input_file", path.clone()),
-            ("mapreduce_map_input_file", path),
-            ("mapreduce_map_input_start", start.to_string()),
-            ("mapreduce_map_input_length", length.to_string()),
-        ];
-        let mapper_input =
-            MapperInput { subject, variables: variables.into(), is_needed: true, pause: &|| host.pause() };
-        let (read, page) =
-            self.steps.map(0, mapper_input, || Ok(EncodedBatches { input, batches: input.batches(chunk)? }))?;
-        Ok(read.batches.mapped(page))
+        let input = &self.setup.input;
+        let Some(splits) = input.sampled_splits(chunk)? else {
+            let open = || Ok(EncodedBatches { input, batches: input.batches(chunk)? });
+            let (read, page) = self.run_mapper(input.split_of(chunk.block), open)?;
+            return Ok(read.batches.mapped(page));
+        };
+        // A mapper may ask which file a record is from, so it runs once for each file that the sample's block draws on.
+        let pages =
+            splits.into_iter().map(|(split, batch)| Ok(self.run_mapper(split, || Ok(once(input.encode(&batch))))?.1));
+        let page = pairs::merge(&pages.collect::<Result<Vec<_>>>()?)?;
+        Ok(MapOutput { page, weight: input.weight(chunk), skipped_records: 0 })
     }
 
     fn digest(&self, page: &Page) -> Result<u64> {
@@ -88,7 +105,8 @@ impl Program for MapReduce {
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
-        answer::finish(partitions, coverage, self.setup.plan.options.receipt)
+        let answer = answer::finish(partitions, coverage, self.setup.plan.options.receipt)?;
+        Ok(ProgramAnswer { unseen_share: self.setup.input.unseen_share(coverage), ..answer })
     }
 }
 

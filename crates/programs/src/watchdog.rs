@@ -22,6 +22,7 @@ use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, Progr
 use firstlight_model::{Chunk, Failure};
 
 use super::host::{Factory, Host, Setup};
+use super::input::Reader;
 
 const TRIES: u32 = 3;
 
@@ -51,6 +52,7 @@ enum CallMessage<T> {
 pub(super) struct WatchedProgram {
     program: Arc<dyn Program>,
     schema: SchemaRef,
+    input: Reader,
     watchdog: Watchdog,
 }
 
@@ -71,10 +73,11 @@ impl WatchedProgram {
         setup: Setup,
     ) -> Result<WatchedProgram> {
         let watchdog = Watchdog { name: name.to_owned(), timeout, host: setup.host.clone(), hangs: AtomicU32::new(0) };
+        let input = setup.input.clone();
         let setup = Setup { host: Arc::new(HeartbeatHost(setup.host)), ..setup };
         let (schema, program) =
             watchdog.run("constructor", move || make(&argument, setup).map(|program| (program.schema(), program)))?;
-        Ok(WatchedProgram { program, schema, watchdog })
+        Ok(WatchedProgram { program, schema, input, watchdog })
     }
 }
 
@@ -108,8 +111,10 @@ impl Program for WatchedProgram {
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
+        let unseen_share = self.input.unseen_share(coverage);
         let (program, partitions, coverage) = (self.program.clone(), partitions.to_vec(), coverage.clone());
-        self.watchdog.run("finish", move || program.finish(&partitions, &coverage))
+        let answer = self.watchdog.run("finish", move || program.finish(&partitions, &coverage))?;
+        Ok(ProgramAnswer { unseen_share: answer.unseen_share.or(unseen_share), ..answer })
     }
 }
 

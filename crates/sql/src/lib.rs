@@ -56,6 +56,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use datafusion::common::DFSchema;
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::dialect::Dialect;
 pub use firstlight_compute::Request;
@@ -69,6 +70,7 @@ pub use self::continuous::table_of_a_window;
 use self::execution::program;
 use self::language::{Query, Syntax};
 pub use self::language::{Tables, WINDOWED, WindowCall, check_inlining, type_limiter};
+use self::operators::ScanPath;
 use self::planning::sizing;
 
 /// Lists the tables that a query mentions, each once and in lower case, so that the caller can fetch them.
@@ -116,6 +118,14 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
     }
     let plan = if staged::is_needed(&query.plan, &request.options)? { staged::plan } else { sizing::plan };
     plan(request, query, tables)
+}
+
+/// Starts the plan of a user's program, which reads all of `table`, with the table's kept sample. The rules are those
+/// for a query with no filter.
+pub fn start_with_sample(plan: Plan, request: &Request, table: &Arc<Table>) -> Plan {
+    let (name, table, schema) = (String::new(), table.clone(), Arc::new(DFSchema::empty()));
+    let path = ScanPath { name, table, columns: Vec::new(), schema, operators: Vec::new() };
+    sizing::with_sample(plan, request, &path, |plan, _| plan)
 }
 
 /// Compiles a stored plan into its program. `tables` must hold the tables that the plan pins, at the pinned versions.

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from copy import deepcopy
 from itertools import count
 from random import Random
 from threading import Event as Flag
@@ -90,11 +91,12 @@ class Client:
         options = options | ({"output": str(self.rig.outputs / key)} if question.writes else {})
         request = Request(key, question.name, question.plain_sql, question.options | options, question.cause)
         self.record.requests.append(request)
-        if not question.steps:
+        if not question.steps and not question.submission:
             return request, {"sql": f"{question.sql(self.filter_cost)} -- {key}"}
-        *steps, last = question.steps
-        code = {"commands": {"steps": [*steps, last | {"reducer": f"{last['reducer']} # -- {key}"}]}}
-        return request, {"program": {"input": {"lines": str(self.rig.lines)}, "code": code}}
+        over_lines = {"input": {"lines": str(self.rig.lines)}, "code": {"commands": {"steps": list(question.steps)}}}
+        work = deepcopy(question.submission or {"program": over_lines})
+        work["program"]["code"]["commands"]["steps"][-1]["reducer"] += f" # -- {key}"
+        return request, work
 
     def _submit(self, request: Request, work: dict, node: Node) -> Exchange:
         with self.exchange(request, "submit", node) as exchange:

@@ -26,6 +26,8 @@ class Question:
     """For a query that cannot succeed: a pattern that its error must match."""
     steps: tuple[dict, ...] = ()
     """If it is a user's program over the table `lines`: its commands. The SQL then says what they should give."""
+    submission: dict | None = None
+    """If it is a Python job: its `program` and `files`. The SQL then says what it should give."""
     writes: bool = False
     """Whether its exact answer goes to an output."""
 

@@ -1,12 +1,14 @@
-"""The clients that `--samples` adds: one queries a table with a kept sample, one keeps rebuilding a sample, and one
-keeps extending another. With `--stream`, one more keeps the sample of the stream's table up to date.
+"""The clients that `--samples` adds: two run jobs on a table with a kept sample, one keeps rebuilding a sample, and
+one keeps extending another. With `--stream`, one more keeps the sample of the stream's table up to date.
 
 The tables have the files of `parcels` whenever they are queried, so their answers are judged as any others are.
 """
 
 import shutil
+import sys
 from collections.abc import Iterator
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from faults.chaos import checks, flow, load
@@ -25,6 +27,10 @@ SHARE = "1/2"
 RESAMPLED_SHARE = "1/32"
 MUST_USE_SAMPLE = "with a sample"
 
+WITH_PAYERS = """SELECT id % 11 AS batch, count(*) AS records, sum(id) AS ids
+    FROM (SELECT id FROM parcels {} UNION ALL SELECT payer FROM payers) GROUP BY 1"""
+IDS_BY_BATCH = "SELECT (id % 7)::VARCHAR AS key, sum(id)::VARCHAR AS value FROM parcels GROUP BY 1"
+
 
 def prepare(run: Run, folder: Path) -> dict[str, Activity]:
     """Adds the tables, and gives the clients' activities."""
@@ -33,11 +39,23 @@ def prepare(run: Run, folder: Path) -> dict[str, Activity]:
     _insist(rig, "wait", SAMPLED)
     copy = Table(shutil.copytree(parcels.path, folder / EXTENDED))
     run.tables |= {SAMPLED: parcels, RESAMPLED: parcels, EXTENDED: parcels}
+    pipelines = (
+        load.Question("a Python program", IDS_BY_BATCH, {"reducers": 3}, submission=_python_job()),
+        load.Question("a join of two large tables", load.PAID, load.IN_STAGES),
+        load.Question("an aggregate of a union", WITH_PAYERS, load.IN_STAGES),
+    )
     return {
         "estimator": ask,
+        "stager": partial(ask_in_turn, questions=pipelines),
         "resampler": lambda client: rebuild(client, parcels),
         "extender": lambda client: extend(client, parcels, copy),
     } | ({"stream sampler": follow_the_stream} if "stream" in run.offers else {})
+
+
+def ask_in_turn(client: Client, questions: tuple[load.Question, ...]) -> None:
+    asked = sum(request.key.startswith(f"{client.name}-") for request in list(client.record.requests))
+    question = _asked_of(SAMPLED, questions[asked % len(questions)], MUST_USE_SAMPLE)
+    client.run_over_http(question, every="200ms", receipt=True)
 
 
 def ask(client: Client) -> None:
@@ -93,11 +111,13 @@ def follow_the_stream(client: Client) -> None:
 def problems_of(record: Record) -> Iterator[str]:
     """A sample that is known to be built is used. And a test of the test: faults struck jobs that were using one."""
     for request in (it for it in record.requests if it.question.endswith(MUST_USE_SAMPLE)):
-        # Planning a join may time out under a fault, and the job then does without the sample.
-        if request.latest("started") and not _uses_sample(request) and "JOIN" not in request.plain_sql:
+        if request.latest("started") and not _uses_sample(request):
             yield f"{request.key} (job {request.job}) did without a sample that had been built"
     if not any(_uses_sample(it) for fault in record.faults for it in checks.jobs_struck_by(fault, record)):
         yield "no fault struck a job that had a sample"
+    for kind in ("Python", "join of two", "union"):
+        if not any(kind in it.question and it.latest("started") and _uses_sample(it) for it in record.requests):
+            yield f"no job of this kind had a sample: {kind}"
     if sum(RESAMPLED in it.plain_sql and it.question.endswith(MUST_USE_SAMPLE) for it in record.requests) < 2:
         yield "the sample was never rebuilt"
     if sum(EXTENDED in it.plain_sql and it.question.endswith(MUST_USE_SAMPLE) for it in record.requests) < 2:
@@ -108,6 +128,17 @@ def problems_of(record: Record) -> Iterator[str]:
                 yield f"with its sample the stream's table had {sampled}, between {before} and {after}"
         if sum(used_sample for used_sample, *_ in record.flow.sampled_counts) < 2:
             yield "the stream's sample was used less than twice"
+
+
+def _python_job() -> dict:
+    """The submission of a Python job on the sampled table, as the package in this clone makes it."""
+    clone = Path(__file__).parents[3]
+    sys.path += [str(clone / "python"), str(clone / "tests" / "programs" / "jobs")]
+    import functions
+    from firstlight import Job, program
+
+    job = Job(functions.slow_ids_by_batch, functions.total)
+    return program.submission(job, program.Table(SAMPLED, ["id"]), files=(), python=None, timeout="2m")
 
 
 def _uses_sample(request: Request) -> bool:

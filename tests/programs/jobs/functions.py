@@ -58,3 +58,25 @@ def sum_of_batch(batch):
 
 def depot_of(scan):
     yield scan["depot"], 1
+
+
+@firstlight.batches
+def slow_ids_by_batch(batch):
+    """Slow enough for a fault to strike. It also gives other pairs if its batches are cut elsewhere."""
+    time.sleep(0.02)
+    ids = batch["id"].to_numpy()
+    return [(rest, int(ids[ids % 7 == rest].sum())) for rest in set((ids % 7).tolist())]
+
+
+def record_and_file(row):
+    yield repr(row), os.environ["map_input_file"]  # noqa: SIM112
+
+
+def listed(key, values):
+    yield key, list(values)
+
+
+@firstlight.batches
+def slow_count_by_lane(batch):
+    time.sleep(0.02)
+    return [(it["values"], it["counts"]) for it in batch["lane"].value_counts().to_pylist()]

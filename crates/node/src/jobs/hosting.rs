@@ -101,7 +101,9 @@ impl Hosting {
                 catalog.latest(vec![name.clone()]).await?.into_values().next().ok_or_else(unknown)?
             }
         };
-        self.registry.plan(program, &table, &request)
+        let plan = self.registry.plan(program, &table, &request)?;
+        // A blocking job gives no early answers, so the sample would only cost it time.
+        Ok(if request.options.blocking { plan } else { firstlight_sql::start_with_sample(plan, &request, &table) })
     }
 
     /// Loads a batch job's program. That runs users' code, and so happens on the programs' threads.
@@ -150,7 +152,10 @@ impl Hosting {
             runtime: Handle::current(),
             logged_bytes: AtomicUsize::new(0),
         });
-        Ok((files, Setup { plan: job.plan.clone(), input: Reader::new(table, &program.input)?, host }))
+        Ok((
+            files,
+            Setup { plan: job.plan.clone(), input: Reader::new(table, &program.input)?.scanning(&job.plan.scan), host },
+        ))
     }
 }
 

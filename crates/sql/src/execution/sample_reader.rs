@@ -133,11 +133,7 @@ pub(crate) fn sample_of<'a>(table: &'a Table, scan: &Scan) -> Option<&'a Sample>
 
 /// The weight of a block of a scan, given the sample that the scan starts with, if any.
 pub(crate) fn weight_in_scan(table: &Table, sample: Option<&Sample>, block: BlockId) -> u64 {
-    match (sample, block.checked_sub(table.block_count())) {
-        (None, _) => table.weight(block),
-        (Some(sample), None) => table.weight(block) - sample.weight_taken_from(block),
-        (Some(sample), Some(sample_block)) => sample.weight(sample_block),
-    }
+    sample.map_or_else(|| table.weight(block), |sample| sample.weight_in_scan(table, block))
 }
 
 /// The same path, starting from the sample's files. Their first columns are the table's.

@@ -101,19 +101,25 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
 
 /// Readies a plan's scan for estimates, which start with the table's kept sample if it has one. `groups_in_a_block` is
 /// from the planning sample, if one was taken.
-pub(crate) fn with_estimates(
+pub(crate) fn with_estimates(plan: Plan, request: &Request, split: &PlanSplit, groups_in_a_block: Option<u64>) -> Plan {
+    let groups_in_a_block = groups_in_a_block.unwrap_or(StateForecast::DEFAULT.groups_in_a_block);
+    with_sample(plan, request, &split.path, |plan, weight| for_estimates(plan, split, weight, groups_in_a_block))
+}
+
+/// Starts a plan's scan with the table's kept sample, if it has one to use. `reorder` may first change the order of the
+/// table's own blocks, given their weights.
+pub(crate) fn with_sample(
     mut plan: Plan,
     request: &Request,
-    split: &PlanSplit,
-    groups_in_a_block: Option<u64>,
+    path: &ScanPath,
+    reorder: impl FnOnce(Plan, &dyn Fn(BlockId) -> u64) -> Plan,
 ) -> Plan {
-    let groups_in_a_block = groups_in_a_block.unwrap_or(StateForecast::DEFAULT.groups_in_a_block);
-    let Some(kept) = NeededSample::of(&split.path, plan.weight) else {
-        return for_estimates(plan, split, |block| split.path.table.weight(block), groups_in_a_block);
+    let Some(kept) = NeededSample::of(path, plan.weight) else {
+        return reorder(plan, &|block| path.table.weight(block));
     };
     let own_blocks = Vec::from_iter(plan.scan.needed().flatten().filter(|&block| kept.leaves(block)));
-    set_scan(&mut plan, request, &split.path, own_blocks);
-    kept.start(for_estimates(plan, split, |block| kept.weight(block), groups_in_a_block))
+    set_scan(&mut plan, request, path, own_blocks);
+    kept.start(reorder(plan, &|block| kept.weight(block)))
 }
 
 /// Reorders the scan as the estimator prefers, and sets how many of the first chunks are observed.

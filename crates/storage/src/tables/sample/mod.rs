@@ -202,6 +202,14 @@ impl Sample {
         self.index.blocks[block as usize].weight
     }
 
+    /// The weight of any block of a scan that starts with this sample of `table`, numbered as it is in that scan.
+    pub fn weight_in_scan(&self, table: &Table, block: BlockId) -> u64 {
+        match block.checked_sub(table.block_count()) {
+            None => table.weight(block) - self.weight_taken_from(block),
+            Some(sample_block) => self.weight(sample_block),
+        }
+    }
+
     /// How much of the weight of one of the table's own blocks is in the sample.
     pub fn weight_taken_from(&self, own_block: BlockId) -> u64 {
         self.index.sampled_weights[own_block as usize]
