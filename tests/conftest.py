@@ -103,13 +103,25 @@ def cluster(request, cluster_on) -> Iterator[Cluster]:
 
 @pytest.fixture
 def load(cluster) -> Callable[[Tables], Oracle]:
-    """A function that adds tables to the cluster and to a new oracle."""
+    """A function that adds tables to the cluster, with no samples, and to a new oracle. It is for tests of estimates
+    from blocks, of which blocks are read, and of jobs that a build would disturb."""
 
     def load(tables: Tables) -> Oracle:
         cluster.add_tables(tables)
         return Oracle(tables, threads=2)
 
     return load
+
+
+@pytest.fixture
+def load_sampled(cluster) -> Callable[[Tables], Oracle]:
+    """Like `load`, with the samples that tables get by default. It returns once they are built."""
+
+    def load_sampled(tables: Tables) -> Oracle:
+        cluster.add_sampled_tables(tables)
+        return Oracle(tables, threads=2)
+
+    return load_sampled
 
 
 @pytest.fixture(scope="session")

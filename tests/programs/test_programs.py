@@ -90,7 +90,8 @@ def test_python_starts_once_for_many_blocks_and_what_it_prints_is_logged(cluster
 )
 def test_a_table_is_read_as_rows_or_as_batches(cluster, programs_cluster, tmp_path, job):
     (tmp_path / "t.csv").write_text("n,unread,word\n" + "".join(f"{n},x,w{n % 3}\n" for n in range(30_000)))
-    programs_cluster.add_table("t", tmp_path / "t.csv")
+    programs_cluster.add_table("t", tmp_path / "t.csv", sample=None)
+    programs_cluster.run("table", "wait", "t")
     answer = cluster.run(job, Table("t", ["word", "n"]))
     assert answer.pairs == [(f"w{rest}", sum(range(rest, 30_000, 3))) for rest in range(3)]
     with pytest.raises(FirstlightError, match="no column"):

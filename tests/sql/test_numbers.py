@@ -63,7 +63,7 @@ def bits_with_no_cluster(firstlight, measures) -> dict[str, list[str]]:
 @pytest.mark.parametrize(("nodes", "threads", "memory"), [(1, 1, "64MiB"), (2, 5, "2GiB"), (5, 2, "128MiB")])
 def test_the_same_bits_on_any_cluster(firstlight, measures, bits_with_no_cluster, tmp_path, nodes, threads, memory):
     with running_cluster(firstlight, tmp_path, nodes=nodes, threads=threads, memory=memory) as cluster:
-        cluster.add_tables(measures)
+        cluster.add_sampled_tables(measures)
         for sql, expected in bits_with_no_cluster.items():
             for division in DIVISIONS:
                 same = bits(cluster.api.run(sql, **division)) == expected
@@ -72,7 +72,7 @@ def test_the_same_bits_on_any_cluster(firstlight, measures, bits_with_no_cluster
 
 def test_the_same_bits_in_any_order_of_rows(cluster, measures, bits_with_no_cluster, tmp_path):
     shuffled = pq.read_table(measures["measures"].path).sort_by("narrow")
-    cluster.add_tables({"measures": data.write_parquet_folder(tmp_path, shuffled, block_rows=30_000)})
+    cluster.add_sampled_tables({"measures": data.write_parquet_folder(tmp_path, shuffled, block_rows=30_000)})
     assert bits(cluster.api.run(QUERIES[0])) == bits_with_no_cluster[QUERIES[0]]
 
 
@@ -107,7 +107,7 @@ def one_column(folder: Path, values: list, arrow_type: pa.DataType) -> Tables:
     ],
 )
 def test_an_overflow_is_an_error(cluster, tmp_path, values, arrow_type, aggregate):
-    cluster.add_tables(one_column(tmp_path, values, arrow_type))
+    cluster.add_sampled_tables(one_column(tmp_path, values, arrow_type))
     assert "overflow" in cluster.fail("sql", f"SELECT {aggregate} FROM t").lower()
 
 
@@ -123,7 +123,7 @@ def test_an_overflow_is_an_error(cluster, tmp_path, values, arrow_type, aggregat
         ([5e-324] * 10, pa.float64()),
     ],
 )
-def test_a_sum_that_fits_is_right_whatever_happens_on_the_way(cluster, load, tmp_path, values, arrow_type):
-    oracle = load(one_column(tmp_path, values, arrow_type))
+def test_a_sum_that_fits_is_right_whatever_happens_on_the_way(cluster, load_sampled, tmp_path, values, arrow_type):
+    oracle = load_sampled(one_column(tmp_path, values, arrow_type))
     sql = "SELECT sum(v) AS total, max(v) AS most, count(v) AS n FROM t"
     assert_promises_kept(cluster.api.run(sql, every="10ms"), sql, oracle)

@@ -1,5 +1,7 @@
 """The reference queries, through the command, with every early answer checked against its receipt."""
 
+import re
+
 import pytest
 
 from support.events import answers, estimates, final
@@ -12,8 +14,10 @@ each_query = pytest.mark.parametrize("query", REFERENCE_QUERIES, ids=lambda quer
 
 @pytest.fixture(autouse=True)
 def _reference_tables(request, reference):
+    """With samples, unless a test counts a plan's maps or blocks, to which a sample adds its own."""
+    counts_blocks = re.search("overridden|skips_most_blocks", request.node.name)
     if "cluster" in request.fixturenames:
-        request.getfixturevalue("cluster").add_tables(reference)
+        request.getfixturevalue("cluster").add_sampled_tables(reference, "off" if counts_blocks else None)
 
 
 @each_query

@@ -119,8 +119,8 @@ def write_orders(folder: Path) -> Tables:
 
 
 @pytest.fixture
-def oracle(load, made_once):
-    return load(made_once("orders", write_orders))
+def oracle(load_sampled, made_once):
+    return load_sampled(made_once("orders", write_orders))
 
 
 @pytest.mark.parametrize("name", QUERIES)

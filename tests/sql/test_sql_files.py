@@ -36,7 +36,7 @@ def make_tables(cluster: Cluster, sql: str, folder: Path) -> Tables:
     for (name,) in maker.sql("SHOW TABLES").fetchall():
         tables[name] = Table(folder / f"{name}.parquet")
         pq.write_table(maker.table(name).to_arrow_table(), tables[name].path, row_group_size=2)
-    cluster.add_tables(tables)
+    cluster.add_sampled_tables(tables)
     return tables
 
 

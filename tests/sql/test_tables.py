@@ -47,29 +47,31 @@ def run_and_check(cluster, oracle, sql: str) -> list:
 
 
 @pytest.mark.parametrize("suffix", ["parquet", "csv", "csv.gz", "csv.zst", "jsonl", "jsonl.gz", "jsonl.zst"])
-def test_each_format_at_any_depth(cluster, load, tmp_path, suffix):
+def test_each_format_at_any_depth(cluster, load_sampled, tmp_path, suffix):
     for index, folder in enumerate([".", "a", "a/b/c", "with space"]):
         write_parcels(tmp_path / folder / f"part{index}.{suffix}", index * 1000, (index + 1) * 1000)
     (tmp_path / "_SUCCESS").touch()
     (tmp_path / ".part0.crc").write_text("not data")
-    oracle = load({"t": Table(tmp_path, None if suffix == "parquet" else SCHEMA)})
+    oracle = load_sampled({"t": Table(tmp_path, None if suffix == "parquet" else SCHEMA)})
     assert sum(row["n"] for row in final(run_and_check(cluster, oracle, SQL))["rows"]) == 4000
 
 
 @pytest.mark.parametrize("suffix", ENCODERS)
-def test_the_columns_of_text_are_inferred(cluster, load, tmp_path, suffix):
-    oracle = load({"t": Table(write_parcels(tmp_path / f"t.{suffix}"))})
+def test_the_columns_of_text_are_inferred(cluster, load_sampled, tmp_path, suffix):
+    oracle = load_sampled({"t": Table(write_parcels(tmp_path / f"t.{suffix}"))})
     run_and_check(cluster, oracle, "SELECT kind, fragile, sum(id) AS ids, avg(kg) AS kg FROM t GROUP BY 1, 2")
 
 
-def test_plain_and_compressed_files_mix(cluster, load, tmp_path):
+def test_plain_and_compressed_files_mix(cluster, load_sampled, tmp_path):
     for index, suffix in enumerate(["csv", "csv.gz", "csv.zst"]):
         write_parcels(tmp_path / f"part{index}.{suffix}", index * 1000, (index + 1) * 1000)
-    run_and_check(cluster, load({"t": Table(tmp_path, SCHEMA)}), SQL)
+    run_and_check(cluster, load_sampled({"t": Table(tmp_path, SCHEMA)}), SQL)
 
 
-def test_one_huge_row_group_is_still_read_in_pieces(cluster, load, tmp_path):
-    oracle = load({"t": data.write_parquet(tmp_path / "t.parquet", parcels(0, 1_000_000), block_rows=1_000_000)})
+def test_one_huge_row_group_is_still_read_in_pieces(cluster, load_sampled, tmp_path):
+    oracle = load_sampled(
+        {"t": data.write_parquet(tmp_path / "t.parquet", parcels(0, 1_000_000), block_rows=1_000_000)}
+    )
     assert estimates(run_and_check(cluster, oracle, SQL))
 
 
@@ -89,8 +91,8 @@ def write_notes(folder: Path) -> Tables:
 
 
 @pytest.mark.parametrize("name", ["unix.csv", "windows.csv", "escaped.jsonl"])
-def test_a_big_text_file_is_split_between_records(cluster, load, made_once, name):
-    oracle = load({"t": made_once("notes", write_notes)[name]})
+def test_a_big_text_file_is_split_between_records(cluster, load_sampled, made_once, name):
+    oracle = load_sampled({"t": made_once("notes", write_notes)[name]})
     sql = "SELECT id % 3 AS k, count(*) AS n, count(DISTINCT id) AS ids, sum(length(note)) AS letters FROM t GROUP BY 1"
     events = run_and_check(cluster, oracle, sql)
     assert len(blocks_in(events[0]["plan"])) > 4
@@ -128,7 +130,7 @@ def test_only_the_blocks_that_may_match_are_read(cluster, load, tmp_path, condit
 @pytest.mark.parametrize("suffix", ["parquet", "csv", "jsonl"])
 def test_an_empty_table_gives_the_ordinary_result(cluster, tmp_path, suffix):
     file = write_parcels(tmp_path / f"t.{suffix}", 0, 0)
-    cluster.add_tables({"t": Table(file, None if suffix == "parquet" else SCHEMA)})
+    cluster.add_sampled_tables({"t": Table(file, None if suffix == "parquet" else SCHEMA)})
     assert final(cluster.sql(COUNT, receipt=True))["rows"] == [{"n": 0, "ids": None}]
     assert final(cluster.sql(SQL))["rows"] == []
 
@@ -227,7 +229,7 @@ def test_a_line_is_found_deep_in_a_split_file(cluster, made_once, tmp_path):
 def test_a_missing_or_changed_file_is_named_even_if_it_was_read_before(cluster, tmp_path, suffix, change):
     table, victim = two_files(tmp_path, suffix)
     os.utime(victim, (0, 0))
-    cluster.add_tables({"t": table})
+    cluster.add_sampled_tables({"t": table})
     final(cluster.sql(SQL))
     if change == "removed":
         victim.unlink()
@@ -243,7 +245,7 @@ def test_a_missing_or_changed_file_is_named_even_if_it_was_read_before(cluster, 
 def test_a_changed_file_is_noticed_even_if_its_old_statistics_rule_it_out(cluster, tmp_path, sql, change):
     skipped = write_parcels(tmp_path / "a.parquet", 0, 1000)
     write_parcels(tmp_path / "b.parquet", 1000, 2000)
-    cluster.add_tables({"t": Table(tmp_path)})
+    cluster.add_sampled_tables({"t": Table(tmp_path)})
     final(cluster.sql(sql))
     write_parcels(skipped if change == "rewritten" else skipped.rename(tmp_path / "c.parquet"), 5000, 6000)
     assert skipped.name in cluster.fail("sql", sql)
@@ -258,23 +260,23 @@ def test_an_overwrite_that_keeps_size_and_time_never_mixes_old_and_new_columns(c
 
     file, both = tmp_path / "t.parquet", "SELECT sum(a)::BIGINT AS a, sum(b)::BIGINT AS b, max(a) AS top FROM t"
     size = write(1)
-    cluster.add_tables({"t": Table(tmp_path)})
+    cluster.add_sampled_tables({"t": Table(tmp_path)})
     # Nodes keep a decoded column once they have read it twice.
     for node in cluster.nodes * 3:
         final(node.api.run("SELECT sum(a) FROM t"))
     assert write(2) == size
     assert "has changed" in cluster.fail("sql", both)
-    cluster.add_tables({"t": Table(tmp_path)})
+    cluster.add_sampled_tables({"t": Table(tmp_path)})
     for node in cluster.nodes:
         assert final(node.api.run(f"{both} WHERE a > 1"))["rows"] == [{"a": 2000, "b": 2000, "top": 2}]
 
 
 def test_new_files_count_only_once_the_table_is_added_again(cluster, tmp_path):
     write_parcels(tmp_path / "old.parquet")
-    cluster.add_tables({"t": Table(tmp_path)})
+    cluster.add_sampled_tables({"t": Table(tmp_path)})
     write_parcels(tmp_path / "new.parquet")
     assert final(cluster.sql(COUNT))["rows"][0]["n"] == 1000
-    cluster.add_tables({"t": Table(tmp_path)})
+    cluster.add_sampled_tables({"t": Table(tmp_path)})
     for node in cluster.nodes:
         assert final(node.api.run(COUNT))["rows"][0]["n"] == 2000
 
