@@ -58,6 +58,9 @@ A program over a table starts with the sample too. Two things could have changed
 - **A batch mapper's pairs depend on where batches are cut.** A lost block of the sample is drawn again from the table, in other
   batches, so its digest would differ and the job would fail as not deterministic. Each file's records are therefore joined into one batch.
 
+SQL reads the sample's extreme rows first, and does not scale them. A program's answer can only be scaled as a whole, so there they
+would be multiplied like any others. A program therefore leaves them in the table's own blocks, and its receipt does not list their files.
+
 A program over a *path* does not use the sample of a table at that path, and keeping each record's raw text would not be enough
 to change that. Its records are lines, which include headers, malformed lines and the pieces of a value with a line break, so they have
 other addresses than the table's rows. Its blocks are cut elsewhere. And Hadoop Streaming gives a mapper a contiguous split: the

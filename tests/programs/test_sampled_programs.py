@@ -76,6 +76,25 @@ def test_early_answers_on_a_sorted_table_are_a_fair_share_of_each_key(programs_c
     assert min(json.loads(row["value"]) for row in whole["rows"]) > 0.8 * 4000 / 8
 
 
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+def test_extreme_rows_do_not_come_first_where_they_would_be_scaled_up(programs_cluster, tmp_path, suffix):
+    rows = data.select("SELECT floor(pow(unit(i, 0), -1 / 1.1))::BIGINT AS value FROM range(240000) AS r(i)")
+    if suffix == "parquet":
+        table = data.write_parquet_folder(tmp_path, rows, block_rows=8000)
+    else:
+        for start in range(0, len(rows), 8000):
+            data.write_text(tmp_path / f"{start:06}.csv", data.as_csv(rows.slice(start, 8000)))
+        table = Table(tmp_path, "value BIGINT")
+    programs_cluster.add_sampled_table("t", table, "1/8")
+    # A query reads the extreme rows apart, and must not be given the program's mask of a block, nor the reverse.
+    oracle, total = Oracle({"t": table}), "SELECT sum(value) AS total FROM t"
+    query = programs_cluster.api.run(total, receipt=True)
+    events = run(programs_cluster, Job(functions.slow_total_value, functions.total), program.Table("t"), every="10ms")
+    assert set(events[0]["plan"]["sample"]) < set(query[0]["plan"]["sample"])
+    assert_promises_kept(events, "SELECT '0' AS key, sum(value)::VARCHAR AS value FROM t", oracle)
+    assert_promises_kept(programs_cluster.api.run(total), total, oracle)
+
+
 def test_a_path_is_read_as_lines_even_if_it_is_a_sampled_table_s(programs_cluster, tmp_path):
     """A sample holds parsed records. It has no header, and none of the lines that could not be parsed."""
     table = with_bad_records(tmp_path)

@@ -66,7 +66,8 @@ impl Reader {
 
     /// The reader for a job with this scan, which may start with the table's sample.
     pub fn scanning(self, scan: &Scan) -> Reader {
-        let sample = self.table.sample().filter(|_| scan.has_sample());
+        let table = self.table.without_extreme_level();
+        let sample = table.sample().filter(|_| scan.has_sample());
         Reader { sampled: sample.map(|sample| (sample.clone(), scan.clone())), ..self }
     }
 

@@ -121,9 +121,9 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
 }
 
 /// Starts the plan of a user's program, which reads all of `table`, with the table's kept sample. The rules are those
-/// for a query with no filter.
+/// for a query with no filter, but for [the extreme rows](Table::without_extreme_level).
 pub fn start_with_sample(plan: Plan, request: &Request, table: &Arc<Table>) -> Plan {
-    let (name, table, schema) = (String::new(), table.clone(), Arc::new(DFSchema::empty()));
+    let (name, table, schema) = (String::new(), Arc::new(table.without_extreme_level()), Arc::new(DFSchema::empty()));
     let path = ScanPath { name, table, columns: Vec::new(), schema, operators: Vec::new() };
     sizing::with_sample(plan, request, &path, |plan, _| plan)
 }
@@ -161,22 +161,23 @@ pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
 /// Lists which map reads each block of the `sampled` table, and which blocks were skipped, so that a client can check
 /// an answer's receipt against the files.
 pub fn plan_receipt(plan: &Plan, sampled: &Table) -> PlanReceipt {
+    let sampled = &if plan.work.is_user_code() { sampled.without_extreme_level() } else { sampled.clone() };
     let mut maps = vec![Vec::new(); plan.scan.maps() as usize];
     let sample = execution::sample_reader::sample_of(sampled, &plan.scan);
     let receipt = |block: BlockId| match sample.zip(block.checked_sub(sampled.block_count())) {
         Some((sample, sample_block)) => sample.receipt(sample_block),
-        None => sampled.receipt(block),
+        None => Some(sampled.receipt(block)),
     };
     let blocks = sampled.block_count() + sample.map_or(0, |sample| sample.files().block_count());
     let mut skipped = vec![true; blocks as usize];
     for chunk in plan.scan.in_order() {
-        maps[chunk.id.map as usize].push(vec![receipt(chunk.block)]);
+        maps[chunk.id.map as usize].push(Vec::from_iter(receipt(chunk.block)));
         skipped[chunk.block as usize] = false;
     }
     PlanReceipt {
         table: plan.sampled.as_ref().map(|table| table.name.clone()).unwrap_or_default(),
         sample: sample.map(|sample| sample.locations()).unwrap_or_default(),
-        skipped: (0..blocks).filter(|&block| skipped[block as usize]).map(receipt).collect(),
+        skipped: (0..blocks).filter(|&block| skipped[block as usize]).filter_map(receipt).collect(),
         maps,
         also_whole: plan.sampled.as_ref().is_some_and(|table| plan.whole.contains(table)),
     }

@@ -68,6 +68,12 @@ def slow_ids_by_batch(batch):
     return [(rest, int(ids[ids % 7 == rest].sum())) for rest in set((ids % 7).tolist())]
 
 
+@firstlight.batches
+def slow_total_value(batch):
+    time.sleep(0.02)
+    return [(0, int(batch["value"].to_numpy().sum()))]
+
+
 def record_and_file(row):
     yield repr(row), os.environ["map_input_file"]  # noqa: SIM112
 

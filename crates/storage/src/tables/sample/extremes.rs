@@ -93,6 +93,10 @@ impl Sample {
         ExtremeCursor { rows: rows.into_iter().peekable(), next_row: 0 }
     }
 
+    pub(super) fn extreme_row_count(&self, own_block: BlockId) -> u64 {
+        self.extreme_rows(own_block).map_or(0, |extremes| extremes.rows.len() as u64)
+    }
+
     fn extreme_rows(&self, own_block: BlockId) -> Option<&ExtremeRows> {
         let &(segment, source) = self.index.extreme_sources.get(&own_block)?;
         Some(&self.index.segments[segment].stored.sources[source].extremes)

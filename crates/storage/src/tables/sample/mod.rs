@@ -50,6 +50,8 @@ use super::Table;
 pub struct Sample {
     index: Arc<SampleIndex>,
     files: Arc<Table>,
+    /// See [`Table::without_extreme_level`].
+    leaves_extremes_in_table: bool,
 }
 
 struct SampleIndex {
@@ -84,6 +86,13 @@ impl Table {
     /// Whether the table's sample has all the sampled rows of one of its blocks. If not, it has none of them.
     pub fn is_covered_by_sample(&self, block: BlockId) -> bool {
         self.sample.as_ref().is_some_and(|sample| sample.index.coverage.is_covered[block as usize])
+    }
+
+    /// The same table, for a reader that cannot give rows different weights, and so would take the extreme rows for
+    /// typical ones if they came first. They are left in the table's own blocks, and their level has no weight.
+    pub fn without_extreme_level(&self) -> Table {
+        let sample = self.sample.clone().map(|sample| Sample { leaves_extremes_in_table: true, ..sample });
+        Table { sample, ..self.clone() }
     }
 
     /// What a plan stores in order to get this very table again, with its sample.
@@ -123,7 +132,11 @@ impl Table {
         };
         let coverage = SampleCoverage::of(self, &segments)?;
         let index = SampleIndex::new(segments, coverage, &levels);
-        Ok(Table { version, sample: Some(Sample { index: Arc::new(index), files: Arc::new(files) }), ..self.clone() })
+        Ok(Table {
+            version,
+            sample: Some(Sample { index: Arc::new(index), files: Arc::new(files), leaves_extremes_in_table: false }),
+            ..self.clone()
+        })
     }
 }
 
@@ -172,7 +185,8 @@ impl Sample {
     /// The full path or URL of each file.
     pub fn locations(&self) -> Vec<String> {
         let layout = &self.files.index.layout;
-        layout.files.iter().map(|file| layout.folder.path_of(file).display().to_string()).collect()
+        let files = layout.files.iter().skip(self.unused_files() as usize);
+        files.map(|file| layout.folder.path_of(file).display().to_string()).collect()
     }
 
     /// The level of a block, which may be [`EXTREME_LEVEL`].
@@ -199,7 +213,7 @@ impl Sample {
 
     /// The weight of a block, in the sampled table's unit. It is zero if all its rows are of files that are gone.
     pub fn weight(&self, block: BlockId) -> u64 {
-        self.index.blocks[block as usize].weight
+        if self.is_unused(block) { 0 } else { self.index.blocks[block as usize].weight }
     }
 
     /// The weight of any block of a scan that starts with this sample of `table`, numbered as it is in that scan.
@@ -212,7 +226,8 @@ impl Sample {
 
     /// How much of the weight of one of the table's own blocks is in the sample.
     pub fn weight_taken_from(&self, own_block: BlockId) -> u64 {
-        self.index.sampled_weights[own_block as usize]
+        let left_rows = if self.leaves_extremes_in_table { self.extreme_row_count(own_block) } else { 0 };
+        self.index.sampled_weights[own_block as usize].saturating_sub(left_rows)
     }
 
     /// Where the rows that [`Sample::read`] gives of a block are from, in order: one of the table's own blocks, and how
@@ -221,10 +236,11 @@ impl Sample {
         self.stored_sources(block).filter_map(|(source, rows)| Some((source?, rows)))
     }
 
-    /// Where a block is, by its file's place in [`Sample::locations`].
-    pub fn receipt(&self, block: BlockId) -> BlockReceipt {
+    /// Where a block is, by its file's place in [`Sample::locations`], if that lists its file.
+    pub fn receipt(&self, block: BlockId) -> Option<BlockReceipt> {
         let block = self.files.index.layout.blocks[block as usize];
-        BlockReceipt::Sampled { sample: block.file, first_row: block.start, rows: block.weight }
+        let sample = block.file.checked_sub(self.unused_files())?;
+        Some(BlockReceipt::Sampled { sample, first_row: block.start, rows: block.weight })
     }
 
     /// Whether this process has found one of its blocks lost or damaged. New jobs should then do without it.
@@ -240,6 +256,17 @@ impl Sample {
     /// The same sample, with its files changed by `equip`, which gives them caches.
     pub(super) fn equipped(self, equip: impl FnOnce(Table) -> Table) -> Sample {
         Sample { files: Arc::new(equip(Arc::unwrap_or_clone(self.files))), ..self }
+    }
+
+    /// Whether a block's rows are read from the table instead.
+    fn is_unused(&self, block: BlockId) -> bool {
+        self.leaves_extremes_in_table && self.level_of(block) == EXTREME_LEVEL
+    }
+
+    /// How many files hold the unused blocks. They come first.
+    fn unused_files(&self) -> u32 {
+        let unused = self.files.index.layout.blocks.iter().zip(0..).take_while(|&(_, block)| self.is_unused(block));
+        unused.last().map_or(0, |(block, _)| block.file + 1)
     }
 
     fn scan_level(&self, block: &SampleBlock) -> Level {

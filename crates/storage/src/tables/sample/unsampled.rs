@@ -14,7 +14,7 @@ use super::{Ranks, Sample};
 use crate::tables::decoded::Lookup;
 use crate::tables::{Format, Table};
 
-/// The mask's place among a block's columns in the cache.
+/// The mask's place among a block's columns in the cache. The one that keeps the extreme rows comes just before it.
 const MASK_COLUMN: usize = usize::MAX;
 
 /// A cursor over one block's rows, from its first.
@@ -24,9 +24,16 @@ enum Mask {
     /// The rest of a Parquet block's mask.
     Whole(BooleanArray),
     /// The rows of a text block are not counted until it has been read.
-    Streamed(Ranks, ExtremeCursor),
+    Streamed(Draw),
     /// The sample does not cover the block, and so has none of its rows.
     All,
+}
+
+/// Works out a block's mask as its rows go by.
+struct Draw {
+    ranks: Ranks,
+    extremes: ExtremeCursor,
+    leaves_extremes_in_table: bool,
 }
 
 impl Sample {
@@ -35,16 +42,20 @@ impl Sample {
         if !table.is_covered_by_sample(block) {
             return Ok(UnsampledRows(Mask::All));
         }
-        let ranks = || self.design().ranks(table, block);
+        let leaves_extremes_in_table = self.leaves_extremes_in_table;
+        let draw = || {
+            let ranks = self.design().ranks(table, block);
+            ranks.map(|ranks| Draw { ranks, extremes: self.extreme_cursor(block), leaves_extremes_in_table })
+        };
         if table.format() != Format::Parquet {
-            return Ok(UnsampledRows(Mask::Streamed(ranks()?, self.extreme_cursor(block))));
+            return Ok(UnsampledRows(Mask::Streamed(draw()?)));
         }
         // Unlike a column's key, this has the version that names the sample too.
-        let key = (table.version(), block, MASK_COLUMN);
+        let key = (table.version(), block, MASK_COLUMN - usize::from(leaves_extremes_in_table));
         if let Some(Lookup::Hit(mask)) = table.decoded.as_ref().map(|cache| cache.look_up(key)) {
             return Ok(UnsampledRows(Mask::Whole(mask.as_boolean().clone())));
         }
-        let mask = next_unsampled(&mut ranks()?, &mut self.extreme_cursor(block), table.weight(block) as usize);
+        let mask = draw()?.next_unsampled(table.weight(block) as usize);
         table.decoded.iter().for_each(|cache| cache.insert(key, Arc::new(mask.clone())));
         Ok(UnsampledRows(Mask::Whole(mask)))
     }
@@ -55,7 +66,7 @@ impl UnsampledRows {
     pub fn next_rows(&mut self, rows: usize) -> Result<BooleanArray, Failure> {
         match &mut self.0 {
             Mask::All => Ok(BooleanBuffer::new_set(rows).into()),
-            Mask::Streamed(ranks, extremes) => Ok(next_unsampled(ranks, extremes, rows)),
+            Mask::Streamed(draw) => Ok(draw.next_unsampled(rows)),
             Mask::Whole(mask) if rows > mask.len() => Err(Failure::Permanent(
                 "a block has more rows than its file's footer says; write the file again".to_owned(),
             )),
@@ -68,7 +79,10 @@ impl UnsampledRows {
     }
 }
 
-/// For each of the next `rows` rows, whether it was neither drawn by its rank nor taken as extreme.
-fn next_unsampled(ranks: &mut Ranks, extremes: &mut ExtremeCursor, rows: usize) -> BooleanArray {
-    (ranks.next_unsampled(rows).values() & &!&extremes.next_rows(rows)).into()
+impl Draw {
+    /// For each of the next `rows` rows, whether it is to be read from the table. An extreme row's rank has no say.
+    fn next_unsampled(&mut self, rows: usize) -> BooleanArray {
+        let (undrawn, extreme) = (self.ranks.next_unsampled(rows), self.extremes.next_rows(rows));
+        if self.leaves_extremes_in_table { undrawn.values() | &extreme } else { undrawn.values() & &!&extreme }.into()
+    }
 }
