@@ -123,6 +123,10 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
 /// Starts the plan of a user's program, which reads all of `table`, with the table's kept sample. The rules are those
 /// for a query with no filter, but for [the extreme rows](Table::without_extreme_level).
 pub fn start_with_sample(plan: Plan, request: &Request, table: &Arc<Table>) -> Plan {
+    // A query reads the files that the sample lacks first, and unscaled. A program would be swamped by them.
+    if !(0..table.block_count()).all(|block| table.is_covered_by_sample(block)) {
+        return plan;
+    }
     let (name, table, schema) = (String::new(), Arc::new(table.without_extreme_level()), Arc::new(DFSchema::empty()));
     let path = ScanPath { name, table, columns: Vec::new(), schema, operators: Vec::new() };
     sizing::with_sample(plan, request, &path, |plan, _| plan)
