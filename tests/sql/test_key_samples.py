@@ -146,6 +146,20 @@ def test_receipts_and_exact_answers_hold(cluster, tables, key):
         run_and_check(cluster, oracle, sql)
 
 
+def test_a_distinct_count_that_is_too_large_for_a_list_keeps_its_interval(cluster, tables):
+    add(cluster, tables["t"], "shipment")
+    oracle = Oracle(tables, threads=2)
+    calls = """count(*) AS n, count(DISTINCT shipment) AS ids, count(shipment) AS known, min(kg) AS least,
+        count(DISTINCT shipment) FILTER (WHERE step = late) AS some, avg(late) FILTER (WHERE step > 1) AS late_rate,
+        sum(step) AS steps, sum(kg::DECIMAL(9, 2)) AS kg, avg(step) FILTER (WHERE kg < 0) AS none"""
+    sql = f"SELECT {calls} FROM t"
+    assert not oracle.run(sql).difference(final(cluster.api.run(sql, small_rows=100))["rows"])
+    sql = f"SELECT service, {calls} FROM t WHERE {DRAG} GROUP BY service"
+    events = cluster.api.run(sql, receipt=True, every="10ms", small_rows=100)
+    assert_promises_kept(events, sql, oracle)
+    assert {"n", "ids", "some", "kg"} <= first_with_intervals(events)["intervals"][0].keys()
+
+
 def test_a_whole_key_is_not_scaled_and_a_partly_read_one_makes_no_group(cluster, tables):
     add(cluster, tables["t"], "shipment")
     sql = f"SELECT shipment, count(*) AS n FROM t WHERE {DRAG} AND shipment % 50 = 1 GROUP BY 1"

@@ -36,7 +36,7 @@ pub struct Plan {
     pub reducers: u32,
     /// The stages between each partition's state and its partial result.
     pub stage_graph: StageGraph,
-    /// Whether stages spread each group's distinct values over the nodes. It is stored so that all lay them out alike.
+    /// Whether each group's distinct values are spread over the nodes. It is stored so that all lay them out alike.
     pub has_long_lists: bool,
     /// Whether stages send the branches of a `UNION ALL` of aggregates to the coordinator. It is stored for the same reason.
     pub gathers_unions: bool,

@@ -66,6 +66,7 @@ use firstlight_model::api::{Column, PlanReceipt};
 use firstlight_model::{BlockId, Failure, Plan, Windowing, Work};
 use firstlight_storage::tables::Table;
 
+use self::analysis::sample_key::grouped_by_key_first;
 pub use self::continuous::table_of_a_window;
 use self::execution::program;
 use self::language::{Query, Syntax};
@@ -116,8 +117,21 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
     if let Some(call) = &query.window_call {
         return continuous::plan(request, query, tables, call.windowing);
     }
-    let plan = if staged::is_needed(&query.plan, &request.options)? { staged::plan } else { sizing::plan };
-    plan(request, query, tables)
+    if !staged::is_needed(&query.plan, &request.options)? {
+        return sizing::plan(request, query, tables);
+    }
+    match grouped_by_key_first(query)? {
+        Some(by_key) if !staged::is_needed(&by_key.plan, &request.options)? => {
+            Ok(Plan { has_long_lists: true, ..sizing::plan(request, &by_key, tables)? })
+        }
+        _ => staged::plan(request, query, tables),
+    }
+}
+
+/// The form of a query that [`plan_of`] made `plan` for.
+fn as_planned(query: Query, plan: &Plan) -> error::Result<Query> {
+    let is_by_key = plan.has_long_lists && plan.stage_graph.is_empty();
+    Ok(if is_by_key { grouped_by_key_first(&query)?.unwrap_or(query) } else { query })
 }
 
 /// Starts the plan of a user's program, which reads all of `table`, with the table's kept sample. The rules are those
@@ -137,7 +151,7 @@ pub fn load(plan: &Plan, tables: &Tables, result_spill: &ResultSpill) -> Result<
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
     let load = if plan.stage_graph.is_empty() { program::load } else { staged::load };
     Query::new(sql, tables, plan.submitted)
-        .and_then(|query| load(query, plan, result_spill))
+        .and_then(|query| load(as_planned(query, plan)?, plan, result_spill))
         .map_err(|error| error.pointing_into(sql))
 }
 
@@ -154,7 +168,7 @@ pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
         .and_then(|query| {
             let plan = plan_of(request, &query, tables)?;
             if plan.stage_graph.is_empty() {
-                explain::describe(&query, &plan)
+                explain::describe(&as_planned(query, &plan)?, &plan)
             } else {
                 explain::staged::describe(&query, &plan)
             }

@@ -2,12 +2,16 @@
 //!
 //! Invariant: only the bare column counts as the key. An expression of it may give one value to keys of several levels.
 
-use datafusion::logical_expr::{Aggregate, Expr};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 use firstlight_compute::aggregate::Function;
 use firstlight_estimator::{InnerGroups, KeyDesign};
 use firstlight_model::SampleKey;
 
 use super::split::PlanSplit;
+use crate::error::Result;
+use crate::language::Query;
+use crate::language::by_value::aggregate_by_value;
 use crate::operators::lineage::{Lineage, Origin};
 use crate::operators::{Operator, ScanPath};
 use crate::semantics::function_of;
@@ -60,6 +64,23 @@ impl KeyUse {
         };
         Some(KeyUse { design, nested })
     }
+}
+
+/// The same query as an aggregate of aggregates by the key, if it has distinct counts of the key and of nothing else.
+/// That keeps no list of keys for each group, and so works however many there are.
+pub(crate) fn grouped_by_key_first(query: &Query) -> Result<Option<Query>> {
+    let Some(split) = PlanSplit::of(&query.plan) else { return Ok(None) };
+    let Some((node, key_use)) = split.grouping.as_ref().zip(KeyUse::of(&split)) else { return Ok(None) };
+    let distinct_counts = calls_of(node).into_iter().flatten().filter(|call| call.0 == Function::CountDistinct);
+    if distinct_counts.count() > key_use.design.key_counts.len() || key_use.design.is_grouped_by_key {
+        return Ok(None);
+    }
+    let Some(in_two) = aggregate_by_value(node)? else { return Ok(None) };
+    let plan = query.plan.clone().transform_up(|plan| match &plan {
+        LogicalPlan::Aggregate(other) if other == node => Ok(Transformed::yes(in_two.clone())),
+        _ => Ok(Transformed::no(plan)),
+    });
+    Ok(Some(Query { plan: plan?.data, ..query.clone() }))
 }
 
 impl Nested {

@@ -12,6 +12,7 @@ mod aliases;
 mod allowed;
 mod ambiguity;
 mod arithmetic;
+pub(crate) mod by_value;
 mod casts;
 mod catalog;
 mod checks;
@@ -65,6 +66,7 @@ static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
 });
 
 /// A query that has been parsed, checked and optimised.
+#[derive(Clone)]
 pub(super) struct Query {
     pub plan: LogicalPlan,
     /// The answer's columns: distinct names, spelled as the query or the table spells them.
