@@ -85,6 +85,10 @@ def queries(key: str) -> dict[str, Query]:
                        count(DISTINCT {key}) FILTER (WHERE late = 1) AS late_ids {rows} AND step > 0 GROUP BY depot""",
         ),
         "distinct alone": query("", f"SELECT count(DISTINCT {key}) AS ids {rows}"),
+        "percentiles": query(
+            "service", f"SELECT service, median(kg) AS kg, quantile_cont(customer, 0.8) AS customers {rows} GROUP BY 1"
+        ),
+        "a count of groups": query("", f"SELECT count(*) AS ids FROM (SELECT max(kg) AS kg {rows} GROUP BY {key})"),
         "nested": query(
             "service",
             f"""SELECT service, count(*) AS ids, avg(late) AS late_rate, avg(kg) AS kg, sum(scans) AS scans
@@ -108,6 +112,7 @@ def test_the_honesty_gate(cluster, tables, key):
         for name, truth in wanted.items():
             events = cluster.api.run(truth.query.sql, seed=seed, every="10ms")
             assert all(estimate["basis"] == "rows" for estimate in estimates(events))
+            assert not any(estimate.get("so_far") for estimate in estimates(events) if any(estimate["intervals"]))
             gates[name, "first"].add(truth, first_with_intervals(events))
             # By now the state holds many keys of which only some rows have been read.
             gates[name, "halfway"].add(truth, next((it for it in estimates(events) if it["coverage"] > 0.4), None))

@@ -74,8 +74,8 @@ impl KeyDesign {
     }
 
     /// How many rows of a group may be in a large key that the sample has missed.
-    pub(super) fn rows_in_a_large_key(&self, groups: &Groups<'_>, call: usize, row: usize) -> f64 {
-        if self.is_grouped_by_key || self.key_counts.contains(&call) {
+    pub(super) fn rows_in_a_large_key(&self, groups: &Groups<'_>, row: usize) -> f64 {
+        if self.is_grouped_by_key {
             return 0.0;
         }
         // Large keys are taken to be spread over the groups as all rows are, if the group has many keys.

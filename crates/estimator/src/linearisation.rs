@@ -172,8 +172,8 @@ impl<'a> CallEstimate<'a> {
 
     /// How far a few rows unlike any seen would move the estimate. This keeps a rate of zero from seeming certain.
     pub(super) fn unseen_rows(&self, row: usize) -> f64 {
-        let in_large_key =
-            self.groups.sample.keys.map_or(0.0, |it| it.rows_in_a_large_key(self.groups, self.call, row));
+        let keys = self.groups.sample.keys.filter(|keys| !keys.key_counts.contains(&self.call));
+        let in_large_key = keys.map_or(0.0, |keys| keys.rows_in_a_large_key(self.groups, row));
         let together = self.cluster_size(row).max(in_large_key);
         UNSEEN_ROWS * self.groups.frames[row].unread() * self.effect_of_one_row(row) * together
     }

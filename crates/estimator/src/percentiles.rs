@@ -117,7 +117,8 @@ impl PercentileEstimate<'_> {
         let (count, share) = (self.sampled.count, self.sampled.share_below());
         // Values that were drawn together may all be alike, so they count as one. Those that are not scaled up have no
         // error, and can only make this one smaller.
-        let size = moments.total(count) / moments.cluster_size(count);
+        let in_large_key = self.groups.sample.keys.map_or(0.0, |keys| keys.rows_in_a_large_key(self.groups, row));
+        let size = moments.total(count) / moments.cluster_size(count).max(in_large_key);
         let standard_error = (share * (1.0 - share) * self.groups.frames[row].unread() / size).sqrt();
         // One more value on each side makes up for the binomial's being discrete, and skewed in a tail.
         share + errors * standard_error + errors.signum() / size

@@ -25,6 +25,8 @@ pub struct Grouper<'a> {
     keys: Vec<Vec<ArrayRef>>,
     arguments: Vec<Vec<ArrayRef>>,
     filters: Vec<Vec<BooleanArray>>,
+    /// The number of each row's random group, if those are to be observed.
+    units: Vec<BlockId>,
 }
 
 impl<'a> Grouper<'a> {
@@ -35,6 +37,7 @@ impl<'a> Grouper<'a> {
             keys: vec![Vec::new(); aggregation.keys.len()],
             arguments: vec![Vec::new(); aggregation.layout.arguments],
             filters: vec![Vec::new(); aggregation.layout.filters],
+            units: Vec::new(),
         }
     }
 
@@ -66,6 +69,13 @@ impl<'a> Grouper<'a> {
             self.filters.iter_mut().zip(filters).for_each(|(held, batch)| held.push(batch.clone()));
         }
         Ok(())
+    }
+
+    /// Gives the number of the random group of each row that was added since the last call. They must all be of the
+    /// [level](Observe::Level) that will be observed, which then has those groups' totals in place of moments. Grouping
+    /// sets add the same rows several times over, so `units` is repeated as needed.
+    pub fn assign_units(&mut self, units: &[BlockId]) {
+        self.units.extend(units.iter().cycle().take(self.rows - self.units.len()));
     }
 
     /// Makes the chunk's page. With a block to `observe`, each group also records what that block added to it.
@@ -100,6 +110,6 @@ impl<'a> Grouper<'a> {
         for state in &aggregation.layout.states {
             columns.push(state.accumulate(&rows)?);
         }
-        aggregation.first_page(columns, &rows, observe)
+        aggregation.first_page(columns, &rows, observe, &self.units)
     }
 }

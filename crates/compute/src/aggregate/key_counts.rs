@@ -12,7 +12,7 @@ use firstlight_model::BlockId;
 
 use super::Aggregation;
 use super::arrays::list_of;
-use super::moments::replicate_of;
+use super::moments::{is_of_single_rows, replicate_of};
 use super::state::State;
 use super::state::values::Lists;
 use crate::error::Result;
@@ -23,6 +23,21 @@ impl Aggregation {
     pub fn with_key_counts(mut self, calls: &[usize]) -> Aggregation {
         calls.iter().for_each(|&call| self.layout.measure_distinct(call));
         Aggregation::assemble(self.keys, self.layout, self.observable || !calls.is_empty())
+    }
+
+    /// The same page of an aggregate by the key, with the observations of only the groups whose rows were drawn singly.
+    pub fn retain_single_rows(&self, page: &Page) -> Result<Page> {
+        let Some(observations) = self.observations(page) else { return Ok(page.clone()) };
+        let (mut numbers, mut ends) = (Vec::new(), Vec::with_capacity(page.rows()));
+        for row in 0..page.rows() {
+            if observations.of(row).any(|it| is_of_single_rows(it.block)) {
+                numbers.extend(
+                    observations.of(row).flat_map(|it| [it.block.into()].into_iter().chain(it.measures.to_vec())),
+                );
+            }
+            ends.push(numbers.len());
+        }
+        self.with_observations(page, numbers, &ends)
     }
 
     /// The same page, with each key that a group counts observed in its sampling unit. `unit_of` gives the number of that
@@ -56,9 +71,13 @@ impl Aggregation {
             numbers.extend(entries.into_iter().flat_map(|(number, it)| [number.into()].into_iter().chain(it)));
             ends.push(numbers.len());
         }
+        self.with_observations(&page, numbers, &ends)
+    }
+
+    fn with_observations(&self, page: &Page, numbers: Vec<f64>, ends: &[usize]) -> Result<Page> {
         let mut columns = page.batch().columns().to_vec();
         columns.pop();
-        columns.push(list_of(&ends, Arc::new(Float64Array::from(numbers)))?);
+        columns.push(list_of(ends, Arc::new(Float64Array::from(numbers)))?);
         self.page(columns)
     }
 }

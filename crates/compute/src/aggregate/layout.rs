@@ -2,15 +2,13 @@
 //!
 //! Invariant: no two states are equal, and no two measures have the same state.
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::Int64Type;
+use arrow::array::ArrayRef;
 use firstlight_model::Failure;
 
 use super::encoding::Encoding;
 use super::evaluation::{Evaluation, Finalizer, Moment};
 use super::moments::MomentLayout;
 use super::percentile::Percentile;
-use super::state::values::Lists;
 use super::state::{Addend, ComparedArgument, Selection, State, Sum};
 use super::{Argument, Call, Formula, Function, Measure};
 use crate::error::Result;
@@ -71,12 +69,7 @@ impl Layout {
 
     /// Every measure of every row, given a page's states.
     pub fn totals(&self, columns: &[ArrayRef]) -> Vec<Vec<f64>> {
-        let totals = |&state: &usize| match &self.states[state] {
-            State::Sum(sum) => sum.addend.to_floats(&columns[state], |_| 1.0),
-            State::Values { .. } => Lists::new(&columns[state]).lengths().iter().map(|&keys| keys as f64).collect(),
-            _ => columns[state].as_primitive::<Int64Type>().values().iter().map(|&count| count as f64).collect(),
-        };
-        self.measured.iter().map(totals).collect()
+        self.measured_columns(columns).map(|(state, column)| state.totals(column)).collect()
     }
 
     /// The state behind each measure, with its column among a page's states.

@@ -32,6 +32,7 @@ mod measures;
 mod moments;
 mod numbers;
 mod percentile;
+mod replicate_totals;
 mod replicates;
 mod state;
 #[cfg(test)]
@@ -53,8 +54,8 @@ pub use self::grouper::Grouper;
 use self::layout::Layout;
 pub use self::measures::{Formula, Measure, Observation, Observations, Observe};
 pub use self::moments::{
-    MomentLayout, Moments, READ_WHOLE, independent_rows, is_level_number, is_level_totals, is_of_single_rows,
-    is_replicate_in, level_number, replicate_number, single_row_number,
+    MomentLayout, Moments, READ_WHOLE, independent_rows, is_level_number, is_level_totals, is_replicate_in,
+    level_number, replicate_number, single_row_number,
 };
 pub use self::percentile::Percentile;
 use self::state::{GroupedRows, State, sampled_values};
@@ -208,8 +209,15 @@ impl Aggregation {
         &page.batch().columns()[1 + self.keys.len()..][..self.layout.states.len()]
     }
 
-    /// Completes a chunk's page, given its hashes and keys and then its states.
-    fn first_page(&self, mut columns: Vec<ArrayRef>, rows: &GroupedRows, observe: Option<Observe>) -> Result<Page> {
+    /// Completes a chunk's page, given its hashes and keys and then its states. `units` are as
+    /// [`Grouper::assign_units`] collects them.
+    fn first_page(
+        &self,
+        mut columns: Vec<ArrayRef>,
+        rows: &GroupedRows,
+        observe: Option<Observe>,
+        units: &[BlockId],
+    ) -> Result<Page> {
         let level = observe.and_then(|observe| match observe {
             Observe::Level(level) => Some(level_number(level)),
             Observe::Block(READ_WHOLE) => Some(READ_WHOLE),
@@ -231,6 +239,9 @@ impl Aggregation {
                     let (totals, level) = (totals(), moments::replicate_of(number).map(|(level, _)| level));
                     let of_level = level.map(|level| (level, totals.clone()));
                     measures::observe(&Vec::from_iter(of_level.into_iter().chain([(number, totals)])), rows.groups)?
+                }
+                Some(Observe::Level(level)) if !units.is_empty() => {
+                    self.observe_replicates(level, rows, &totals(), units)?
                 }
                 Some(Observe::Level(level)) => {
                     let states = self.layout.measured_states();

@@ -46,7 +46,7 @@ pub fn single_row_number(level: Level, hash: u64) -> BlockId {
 }
 
 /// Whether the number of a random group's observation came from [`single_row_number`].
-pub fn is_of_single_rows(number: BlockId) -> bool {
+pub(super) fn is_of_single_rows(number: BlockId) -> bool {
     number % PARTS_PER_LEVEL >= FIRST_REPLICATE_PART + REPLICATES as BlockId
 }
 

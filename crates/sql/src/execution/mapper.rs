@@ -9,7 +9,7 @@ use firstlight_model::{BlockId, Chunk, Plan};
 use super::scan_filter::ScanFilter;
 use super::scan_reader::ScanReader;
 use super::top_k::TopK;
-use super::units::{UnitGrouper, needs_replicates, observing_single_rows, read_with_units};
+use super::units::{needs_replicates, read_with_units, units_of};
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
@@ -49,16 +49,23 @@ impl Mapper {
 
     pub(crate) fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let (observe, weight) = (self.reader.observation(chunk), self.reader.weight(chunk.block));
-        if needs_replicates(&self.reader, observe, &self.grouping, self.pipeline.may_repeat_rows()) {
-            let mut grouper = UnitGrouper::new(&self.grouping);
-            let scan = |sink: Sink<'_>| read_with_units(&self.reader, chunk, sink);
-            let observed = |rows| if self.is_nested { observing_single_rows(rows) } else { rows };
-            let skipped_records = self.pass(scan, &mut |rows| grouper.update(&observed(rows)))?;
-            return Ok(MapOutput { page: grouper.finish()?, weight, skipped_records });
-        }
         let mut grouper = self.grouping.aggregation.grouper();
-        let skipped_records = self.read(chunk.block, &mut |rows| self.grouping.update(&mut grouper, &rows))?;
-        Ok(MapOutput { page: grouper.finish_observing(observe)?, weight, skipped_records })
+        let skipped_records =
+            if needs_replicates(&self.reader, observe, &self.grouping, self.pipeline.may_repeat_rows()) {
+                self.pass(|sink| read_with_units(&self.reader, chunk, sink), &mut |rows| {
+                    self.grouping.update(&mut grouper, &rows)?;
+                    grouper.assign_units(units_of(&rows)?.values());
+                    Ok(())
+                })?
+            } else {
+                self.read(chunk.block, &mut |rows| self.grouping.update(&mut grouper, &rows))?
+            };
+        let mut page = grouper.finish_observing(observe)?;
+        if self.is_nested {
+            // The groups of whole keys are not scaled up, and their observations would double the state.
+            page = self.grouping.aggregation.retain_single_rows(&page)?;
+        }
+        Ok(MapOutput { page, weight, skipped_records })
     }
 
     /// The table columns that the batches given to [`Mapper::map_batches`] must have.

@@ -152,7 +152,8 @@ impl AnswerBuilder {
 
     /// The same builder, for an aggregate of inner groups, with early answers scaled up by `estimator`.
     pub(super) fn scaled_by(self, estimator: Estimator) -> AnswerBuilder {
-        AnswerBuilder { estimator: Some(estimator), ..self }
+        // The index knows how many rows the table has, but not how many groups they make.
+        AnswerBuilder { estimator: Some(estimator), known_count: None, ..self }
     }
 
     /// Turns one partition's state into its encoded partial result.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use arrow::array::{AsArray, UInt32Array};
 use arrow::datatypes::UInt32Type;
 use firstlight_compute::Page;
-use firstlight_compute::aggregate::{Grouper, Observe, READ_WHOLE, is_of_single_rows, replicate_number};
+use firstlight_compute::aggregate::{Grouper, Observe, READ_WHOLE, replicate_number};
 use firstlight_model::{BlockId, Chunk, mix};
 
 use super::scan_reader::ScanReader;
@@ -58,11 +58,10 @@ pub(crate) fn as_read_whole(rows: RowBatch) -> RowBatch {
     carrying(rows, units)
 }
 
-/// Of the rows of a sample of keys, leaves only those that were drawn singly to be observed.
-pub(crate) fn observing_single_rows(rows: RowBatch) -> RowBatch {
-    let units = rows.carried[0].as_primitive::<UInt32Type>();
-    let units = units.unary_opt(|unit| is_of_single_rows(unit).then_some(unit));
-    carrying(rows, units)
+/// The units that `rows` carry.
+pub(crate) fn units_of(rows: &RowBatch) -> Result<&UInt32Array> {
+    let unknown = || Error::refusal("the rows' sampling units are not known; please report this bug");
+    Ok(rows.carried.first().ok_or_else(unknown)?.as_primitive::<UInt32Type>())
 }
 
 pub(crate) fn carrying(rows: RowBatch, units: UInt32Array) -> RowBatch {
@@ -81,8 +80,7 @@ impl<'a> UnitGrouper<'a> {
     }
 
     pub(crate) fn update(&mut self, rows: &RowBatch) -> Result<()> {
-        let unknown = || Error::refusal("the rows' sampling units are not known; please report this bug");
-        let units = rows.carried.first().ok_or_else(unknown)?.as_primitive::<UInt32Type>();
+        let units = units_of(rows)?;
         let mut rows_by_unit: BTreeMap<Option<BlockId>, Vec<u32>> = BTreeMap::new();
         for (unit, row) in units.iter().zip(0..) {
             rows_by_unit.entry(unit).or_default().push(row);

@@ -13,8 +13,8 @@ mod terms;
 mod union;
 pub(super) mod values;
 
-use arrow::array::ArrayRef;
-use arrow::datatypes::DataType;
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Int64Type};
 
 pub(super) use self::rows::{GroupedRows, Selection};
 pub(super) use self::sum::{Addend, Sum};
@@ -100,6 +100,16 @@ impl State {
             State::Values { input, counted } => values::accumulate(input, *counted, rows),
             State::SampledValues { encoding, .. } => sampled_values::none(encoding.stored_type(), rows.groups),
             State::Sketch(input) => sketch::accumulate(input, rows),
+        }
+    }
+
+    /// Each group's total, if this is the state behind a measure.
+    pub fn totals(&self, column: &ArrayRef) -> Vec<f64> {
+        let floats = |counts: &[i64]| counts.iter().map(|&count| count as f64).collect();
+        match self {
+            State::Sum(sum) => sum.addend.to_floats(column, |_| 1.0),
+            State::Values { .. } => floats(&values::Lists::new(column).lengths()),
+            _ => floats(column.as_primitive::<Int64Type>().values()),
         }
     }
 

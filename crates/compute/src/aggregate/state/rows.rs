@@ -43,6 +43,13 @@ impl<'a> GroupedRows<'a> {
         GroupedRows { groups: sizes.len(), group_of_row, arguments, filters, sizes: sizes.into() }
     }
 
+    /// The same rows, in other groups.
+    pub fn regrouped(&self, group_of_row: Vec<u32>, groups: usize) -> GroupedRows<'a> {
+        let mut sizes = vec![0; groups];
+        group_of_row.iter().for_each(|&group| sizes[group as usize] += 1);
+        GroupedRows::new(group_of_row, sizes, self.arguments, self.filters)
+    }
+
     pub(super) fn batches(&self, argument: usize) -> &[ArrayRef] {
         &self.arguments[argument]
     }
