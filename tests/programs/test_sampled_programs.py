@@ -95,6 +95,14 @@ def test_extreme_rows_do_not_come_first_where_they_would_be_scaled_up(programs_c
     assert_promises_kept(programs_cluster.api.run(total), total, oracle)
 
 
+def test_a_sample_of_keys_is_not_used_since_it_is_no_fair_share_of_each_key(programs_cluster, tmp_path):
+    table = data.write_parquet(tmp_path / "t.parquet", data.select("SELECT i // 5 AS lane FROM range(5000) r(i)"), 500)
+    programs_cluster.add_table("t", table.path, sample="1/4", sample_by="lane")
+    programs_cluster.run("table", "wait", "t")
+    assert uses_sample(programs_cluster.api.run("SELECT sum(lane) AS total FROM t", receipt=True))
+    assert not uses_sample(run(programs_cluster, Job(functions.record_and_file, functions.listed), program.Table("t")))
+
+
 def test_a_path_is_read_as_lines_even_if_it_is_a_sampled_table_s(programs_cluster, tmp_path):
     """A sample holds parsed records. It has no header, and none of the lines that could not be parsed."""
     table = with_bad_records(tmp_path)

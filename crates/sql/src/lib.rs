@@ -141,6 +141,10 @@ pub fn start_with_sample(plan: Plan, request: &Request, table: &Arc<Table>) -> P
     if !(0..table.block_count()).all(|block| table.is_covered_by_sample(block)) {
         return plan;
     }
+    // Nothing says whether a program groups by the sample's key, whose totals are complete and must not be scaled up.
+    if table.sample().is_some_and(|sample| sample.design().key.is_some()) {
+        return plan;
+    }
     let (name, table, schema) = (String::new(), Arc::new(table.without_extreme_level()), Arc::new(DFSchema::empty()));
     let path = ScanPath { name, table, columns: Vec::new(), schema, operators: Vec::new() };
     sizing::with_sample(plan, request, &path, |plan, _| plan)
