@@ -190,7 +190,7 @@ pub fn plan_receipt(plan: &Plan, sampled: &Table) -> PlanReceipt {
         Some((sample, sample_block)) => sample.receipt(sample_block),
         None => Some(sampled.receipt(block)),
     };
-    let blocks = sampled.block_count() + sample.map_or(0, |sample| sample.files().block_count());
+    let blocks = sampled.block_count() + sample.map_or(0, |sample| sample.block_count());
     let mut skipped = vec![true; blocks as usize];
     for chunk in plan.scan.in_order() {
         maps[chunk.id.map as usize].push(Vec::from_iter(receipt(chunk.block)));

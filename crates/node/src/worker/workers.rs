@@ -75,6 +75,7 @@ impl Workers {
             (Lookup::Unknown, Some(plan)) if !assignment.ended => {
                 let job = self.services.jobs.share(id, plan);
                 WorkerDriver::start(&self.services, &self.table, job, assignment);
+                self.services.catalog.decoded().set_running_jobs(self.count());
             }
             _ => {}
         }

@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, UInt32Array};
 use arrow::compute::filter_record_batch;
 use firstlight_compute::aggregate::{Observe, READ_WHOLE, replicate_number, single_row_number};
 use firstlight_compute::{Fetch, budget};
-use firstlight_model::{BlockId, EXTREME_LEVEL, Scan, mix};
+use firstlight_model::{BlockId, EXTREME_LEVEL, Level, Scan, mix};
 use firstlight_storage::tables::{Sample, Table, UnsampledRows};
 use futures::FutureExt;
 
@@ -49,6 +49,11 @@ impl SampleReader {
             EXTREME_LEVEL => Observe::Block(READ_WHOLE),
             level => Observe::Level(level),
         }
+    }
+
+    /// What one of the scan's blocks adds to a cut's coverage.
+    pub(crate) fn weight(&self, block: BlockId) -> u64 {
+        weight_in_scan(&self.table, Some(&self.sample), block)
     }
 
     /// The rows of one of the table's own blocks that are still to be mapped.
@@ -126,9 +131,9 @@ impl SampleReader {
     }
 }
 
-/// The table's sample, if `scan` starts with it.
+/// The levels of the table's sample that `scan` starts with, if any.
 pub(crate) fn sample_of<'a>(table: &'a Table, scan: &Scan) -> Option<&'a Sample> {
-    table.sample().filter(|_| scan.has_sample())
+    table.sample_with_levels(scan.levels().len() as Level).filter(|_| scan.has_sample())
 }
 
 /// The weight of a block of a scan, given the sample that the scan starts with, if any.

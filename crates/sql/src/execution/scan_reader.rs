@@ -11,7 +11,7 @@ use firstlight_model::{BlockId, Chunk, Plan};
 use firstlight_storage::tables::Table;
 use futures::FutureExt;
 
-use super::sample_reader::{SampleReader, weight_in_scan};
+use super::sample_reader::SampleReader;
 use super::scan_filter::{BlockFilter, ScanFilter};
 use crate::error::Result;
 use crate::operators::{ScanPath, Sink};
@@ -73,7 +73,7 @@ impl ScanReader {
 
     /// What a block adds to a cut's coverage.
     pub(crate) fn weight(&self, block: BlockId) -> u64 {
-        weight_in_scan(&self.table, self.table.sample().filter(|_| self.sample.is_some()), block)
+        self.sample.as_ref().map_or_else(|| self.table.weight(block), |sample| sample.weight(block))
     }
 
     /// What a chunk records for the estimator, if anything.

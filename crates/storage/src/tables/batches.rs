@@ -86,8 +86,8 @@ impl BlockBatches {
             let look_up = if table.is_read_once { DecodedColumns::peek } else { DecodedColumns::look_up };
             match table.decoded.as_ref().map(|decoded| look_up(decoded, key)) {
                 Some(Lookup::Hit(held)) => whole = Some(held),
-                Some(Lookup::RepeatedMiss) => fills.push(CacheFill { key, place, batches: Vec::new() }),
-                Some(Lookup::FirstMiss) | None => {}
+                Some(Lookup::Admitted) => fills.push(CacheFill { key, place, batches: Vec::new() }),
+                Some(Lookup::NotAdmitted) | None => {}
             }
             wanted.push((index.schema.fields()[column].clone(), whole));
         }

@@ -4,9 +4,10 @@
 //! and its key includes the table's version. A read still checks that its file is unchanged, even on a hit.
 //!
 //! The admission policy is to cache a column on its *second* miss. Caching costs page faults for fresh memory, which a
-//! single scan would never earn back. `journal/41-fresh-memory.md` has the other thresholds that were tried.
+//! single scan would never earn back. While several jobs run, the first miss is enough: they mostly ask about the same
+//! recent days. `journal/41-fresh-memory.md` has the other thresholds that were tried.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use arrow::array::ArrayRef;
 use firstlight_model::{BlockId, TableVersion};
@@ -16,6 +17,9 @@ use quick_cache::sync::Cache;
 /// The approximate overhead of an entry, without its arrays.
 const ENTRY_BYTES: u64 = 256;
 const USUAL_COLUMN_BYTES: u64 = 1 << 18;
+
+/// With this many jobs, a column that one of them decodes is likely to be wanted by another.
+const SHARING_JOBS_MIN: usize = 8;
 
 /// The capacity changes in this many steps, so that most calls to resize the cache do nothing.
 const STEPS: u64 = 16;
@@ -30,21 +34,27 @@ pub struct DecodedColumns {
     capacity_bytes: u64,
     /// How far below `capacity_bytes` the cache is currently limited.
     released_bytes: AtomicU64,
+    is_shared: AtomicBool,
 }
 
 /// The outcome of a lookup.
 pub(super) enum Lookup {
     Hit(ArrayRef),
-    /// The column has been requested before, so the caller should insert it once it is decoded.
-    RepeatedMiss,
-    FirstMiss,
+    /// The column is likely to be wanted again, so the caller should insert it once it is decoded.
+    Admitted,
+    NotAdmitted,
 }
 
 impl DecodedColumns {
     /// An empty cache of this size.
     pub fn new(capacity_bytes: u64) -> DecodedColumns {
         let columns = Cache::with_weighter((capacity_bytes / USUAL_COLUMN_BYTES) as usize + 1, capacity_bytes, Size);
-        DecodedColumns { columns, capacity_bytes, released_bytes: AtomicU64::new(0) }
+        DecodedColumns { columns, capacity_bytes, released_bytes: AtomicU64::new(0), is_shared: AtomicBool::new(false) }
+    }
+
+    /// Tells the admission policy how many jobs the node works on.
+    pub fn set_running_jobs(&self, jobs: usize) {
+        self.is_shared.store(jobs >= SHARING_JOBS_MIN, Relaxed);
     }
 
     /// Shrinks the cache, or lets it grow back, to make room for `state_bytes` of jobs' state.
@@ -67,17 +77,19 @@ impl DecodedColumns {
     pub(super) fn look_up(&self, key: ColumnKey) -> Lookup {
         match self.columns.get(&key) {
             Some(Some(column)) => Lookup::Hit(column),
-            Some(None) => Lookup::RepeatedMiss,
+            Some(None) => Lookup::Admitted,
+            // A full cache would evict a column that has proved itself for one that has not.
+            None if self.is_shared.load(Relaxed) && self.bytes() < self.columns.capacity() / 4 * 3 => Lookup::Admitted,
             None => {
                 self.columns.insert(key, None);
-                Lookup::FirstMiss
+                Lookup::NotAdmitted
             }
         }
     }
 
     /// Like [`DecodedColumns::look_up`], but a miss is not recorded, and never asks for an insert.
     pub(super) fn peek(&self, key: ColumnKey) -> Lookup {
-        self.columns.peek(&key).flatten().map_or(Lookup::FirstMiss, Lookup::Hit)
+        self.columns.peek(&key).flatten().map_or(Lookup::NotAdmitted, Lookup::Hit)
     }
 
     pub(super) fn insert(&self, key: ColumnKey, column: ArrayRef) {
@@ -105,14 +117,26 @@ mod tests {
     #[test]
     fn a_column_is_admitted_on_its_second_miss_and_evicted_for_job_state() {
         let (cache, key) = (DecodedColumns::new(1 << 30), (TableVersion(1), 7, 0));
-        assert!(matches!(cache.look_up(key), Lookup::FirstMiss));
-        assert!(matches!(cache.look_up(key), Lookup::RepeatedMiss));
+        assert!(matches!(cache.look_up(key), Lookup::NotAdmitted));
+        assert!(matches!(cache.look_up(key), Lookup::Admitted));
         cache.insert(key, Arc::new(Int64Array::from_value(1, 8192)));
-        assert!(matches!(cache.look_up((TableVersion(2), 7, 0)), Lookup::FirstMiss));
+        assert!(matches!(cache.look_up((TableVersion(2), 7, 0)), Lookup::NotAdmitted));
 
         cache.resize_for_job_state(1 << 28);
         assert!(matches!(cache.look_up(key), Lookup::Hit(_)));
         cache.resize_for_job_state(1 << 30);
         assert_eq!(cache.bytes(), 0);
+    }
+
+    #[test]
+    fn among_many_jobs_the_first_miss_is_enough_while_there_is_room() {
+        let cache = DecodedColumns::new(1 << 22);
+        cache.set_running_jobs(SHARING_JOBS_MIN);
+        let is_admitted = |block: &BlockId| {
+            let is_admitted = matches!(cache.look_up((TableVersion(1), *block, 0)), Lookup::Admitted);
+            cache.insert((TableVersion(1), *block, 0), Arc::new(Int64Array::from_value(1, 1024)));
+            is_admitted
+        };
+        assert!((300..450).contains(&(0..1000).take_while(is_admitted).count()));
     }
 }

@@ -69,7 +69,7 @@ impl ExtremeCursor {
 impl Sample {
     /// How many of its blocks hold extreme rows. They are its first.
     pub fn extreme_block_count(&self) -> BlockId {
-        (0..self.files.block_count()).take_while(|&block| self.level_of(block) == EXTREME_LEVEL).count() as BlockId
+        (0..self.block_count()).take_while(|&block| self.level_of(block) == EXTREME_LEVEL).count() as BlockId
     }
 
     /// The loose bounds of a column in each of `table`'s own blocks, without their extreme rows. Use them to estimate,

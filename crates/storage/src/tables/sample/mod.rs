@@ -18,6 +18,7 @@ mod encodings;
 mod extremes;
 mod key;
 mod key_bytes;
+mod lowest_levels;
 mod read;
 mod screen;
 mod segment;
@@ -52,12 +53,16 @@ pub struct Sample {
     files: Arc<Table>,
     /// See [`Table::without_extreme_level`].
     leaves_extremes_in_table: bool,
+    /// At each place, once it has been asked for, the same sample with only that many levels.
+    with_fewer_levels: Arc<[OnceLock<Sample>]>,
 }
 
+#[derive(Clone)]
 struct SampleIndex {
+    design: SampleDesign,
     /// There is at least one, and they all have one design.
     segments: Vec<Arc<Segment>>,
-    coverage: SampleCoverage,
+    coverage: Arc<SampleCoverage>,
     /// The sample's blocks, by level with the extreme rows first, then by segment, and then in the table's order.
     blocks: Vec<SampleBlock>,
     /// For each of the table's own blocks, the weight of the rows that the sample holds.
@@ -69,6 +74,7 @@ struct SampleIndex {
 }
 
 /// Where one of the sample's blocks is described: its places among the segments, that one's levels, and their groups.
+#[derive(Clone)]
 struct SampleBlock {
     segment: usize,
     level: usize,
@@ -91,7 +97,7 @@ impl Table {
     /// The same table, for a reader that cannot give rows different weights, and so would take the extreme rows for
     /// typical ones if they came first. They are left in the table's own blocks, and their level has no weight.
     pub fn without_extreme_level(&self) -> Table {
-        let sample = self.sample.clone().map(|sample| Sample { leaves_extremes_in_table: true, ..sample });
+        let sample = self.sample.clone().map(|sample| Sample::new(sample.index, sample.files, true));
         Table { sample, ..self.clone() }
     }
 
@@ -132,11 +138,7 @@ impl Table {
         };
         let coverage = SampleCoverage::of(self, &segments)?;
         let index = SampleIndex::new(segments, coverage, &levels);
-        Ok(Table {
-            version,
-            sample: Some(Sample { index: Arc::new(index), files: Arc::new(files), leaves_extremes_in_table: false }),
-            ..self.clone()
-        })
+        Ok(Table { version, sample: Some(Sample::new(Arc::new(index), Arc::new(files), false)), ..self.clone() })
     }
 }
 
@@ -166,14 +168,19 @@ impl SampleIndex {
             let with_extremes = segment.stored.sources.iter().enumerate().filter(|(_, it)| !it.extremes.is_empty());
             extreme_sources.extend(with_extremes.filter_map(|(at, _)| Some((covered.blocks[at]?, (place, at)))));
         }
-        SampleIndex { segments, coverage, blocks, sampled_weights, extreme_sources, narrowed_bounds: OnceLock::new() }
+        SampleIndex { design: segments[0].design().clone(), segments, coverage: Arc::new(coverage), blocks, sampled_weights, extreme_sources, narrowed_bounds: OnceLock::new() }
     }
 }
 
 impl Sample {
     /// Which rows it holds.
     pub fn design(&self) -> &SampleDesign {
-        self.index.segments[0].design()
+        &self.index.design
+    }
+
+    /// How many blocks it has. They are the first of [`Sample::files`].
+    pub fn block_count(&self) -> u32 {
+        self.index.blocks.len() as u32
     }
 
     /// Its files, as a table: for their statistics and for fetching. The first columns are those of the sampled table.
@@ -185,7 +192,8 @@ impl Sample {
     /// The full path or URL of each file.
     pub fn locations(&self) -> Vec<String> {
         let layout = &self.files.index.layout;
-        let files = layout.files.iter().skip(self.unused_files() as usize);
+        let end = layout.blocks[..self.index.blocks.len()].last().map_or(0, |last| last.file as usize + 1);
+        let files = layout.files[..end].iter().skip(self.unused_files() as usize);
         files.map(|file| layout.folder.path_of(file).display().to_string()).collect()
     }
 
@@ -255,7 +263,7 @@ impl Sample {
 
     /// The same sample, with its files changed by `equip`, which gives them caches.
     pub(super) fn equipped(self, equip: impl FnOnce(Table) -> Table) -> Sample {
-        Sample { files: Arc::new(equip(Arc::unwrap_or_clone(self.files))), ..self }
+        Sample::new(self.index, Arc::new(equip(Arc::unwrap_or_clone(self.files))), self.leaves_extremes_in_table)
     }
 
     /// Whether a block's rows are read from the table instead.

@@ -14,8 +14,8 @@ use super::{Ranks, Sample};
 use crate::tables::decoded::Lookup;
 use crate::tables::{Format, Table};
 
-/// The mask's place among a block's columns in the cache. The one that keeps the extreme rows comes just before it.
-const MASK_COLUMN: usize = usize::MAX;
+/// In the cache, masks follow a block's columns from this place on: two for each depth of sample.
+const FIRST_MASK_COLUMN: usize = usize::MAX / 2;
 
 /// A cursor over one block's rows, from its first.
 pub struct UnsampledRows(Mask);
@@ -51,7 +51,8 @@ impl Sample {
             return Ok(UnsampledRows(Mask::Streamed(draw()?)));
         }
         // Unlike a column's key, this has the version that names the sample too.
-        let key = (table.version(), block, MASK_COLUMN - usize::from(leaves_extremes_in_table));
+        let variant = 2 * usize::from(self.design().levels) + usize::from(leaves_extremes_in_table);
+        let key = (table.version(), block, FIRST_MASK_COLUMN + variant);
         if let Some(Lookup::Hit(mask)) = table.decoded.as_ref().map(|cache| cache.look_up(key)) {
             return Ok(UnsampledRows(Mask::Whole(mask.as_boolean().clone())));
         }

@@ -7,7 +7,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use firstlight_model::JobId;
 
 use super::*;
-use crate::tables::{SampleCoverage, SampleDesign, SampleWriter, Segment};
+use crate::tables::{DecodedColumns, Sample, SampleCoverage, SampleDesign, SampleWriter, Segment};
 
 const ROWS: i64 = 300_000;
 static DESIGN: SampleDesign = SampleDesign { seed: 5, one_in: 4, levels: 3, key: None };
@@ -63,16 +63,23 @@ fn ids(column: &ArrayRef) -> Vec<i64> {
 
 /// The ids in each of the sample's blocks.
 fn sample_ids(table: &Table) -> Vec<Vec<i64>> {
-    let sample = table.sample().unwrap();
+    ids_in(table, table.sample().unwrap())
+}
+
+fn ids_in(table: &Table, sample: &Sample) -> Vec<Vec<i64>> {
     let read = |block| sample.read(table, block, &[0], &|| Ok(())).unwrap();
-    (0..sample.files().block_count())
+    (0..sample.block_count())
         .map(|block| read(block).iter().flat_map(|it| ids(it.column(0))).collect())
         .collect()
 }
 
 /// The ids that a job which starts with the sample would map, sorted.
 fn all_ids(table: &Table) -> Vec<i64> {
-    let (sample, in_sample) = (table.sample().unwrap(), sample_ids(table));
+    all_ids_after(table, table.sample().unwrap())
+}
+
+fn all_ids_after(table: &Table, sample: &Sample) -> Vec<i64> {
+    let in_sample = ids_in(table, sample);
     let (mut all, is_weighed_in_rows) = (in_sample.concat(), table.row_counts().is_valid(0));
     for (ids, block) in in_sample.iter().zip(0..) {
         assert_eq!(sample.sources(block).map(|(_, rows)| rows as usize).sum::<usize>(), ids.len());
@@ -110,6 +117,20 @@ fn the_sample_and_the_rest_of_the_table_hold_each_row_once() {
             assert!((ids.len() as f64 / ROWS as f64 / DESIGN.share_of(level) - 1.0).abs() < 0.03);
         }
         assert!(!sample.is_damaged());
+    }
+}
+
+#[test]
+fn the_lowest_levels_and_the_rest_of_the_table_hold_each_row_once() {
+    let ([parquet, _], folder) = (fixtures(), TempDir::new().unwrap());
+    // Samples of different depths share the cache, and must not be given each other's masks.
+    let table = sampled(&parquet.index(), &folder).sharing(Arc::new(DecodedColumns::new(1 << 26)));
+    for levels in [3, 1, 2, 1] {
+        let sample = table.sample_with_levels(levels).unwrap();
+        assert_eq!(all_ids_after(&table, sample), Vec::from_iter(0..ROWS));
+        assert_eq!(sample.locations().len(), usize::from(levels));
+        let share = ids_in(&table, sample).concat().len() as f64 / ROWS as f64;
+        assert!((share / DESIGN.share_through(levels - 1) - 1.0).abs() < 0.03);
     }
 }
 
