@@ -101,9 +101,7 @@ impl Estimator {
         }
         let own = Coverage { cut: rows.scan.own_part_of(&coverage.cut), weight: own_weight, ..coverage.clone() };
         let mut challenger = CutSample::of_blocks(self, self.population()?, &own)?;
-        if !firstlight_compute::aggregate::rescans() {
-            challenger.read_take_all.extend((0..whole_levels).map(level_number));
-        }
+        challenger.read_take_all.extend((0..whole_levels).map(level_number));
         Ok(CutSamples { primary, challenger: Some(challenger) })
     }
 }
@@ -239,8 +237,7 @@ impl<'a> CutSample<'a> {
                 let estimate = formula.value(|measure| totals[measure][row]);
                 estimate.map_or(so_far.value(row), |estimate| round_to_bits(estimate * scale, ESTIMATE_BITS))
             });
-            let nulls = so_far.nulls().filter(|_| !firstlight_compute::aggregate::rescans()).cloned();
-            *value = from_floats(&Float64Array::new(estimates.collect(), nulls), value.data_type())?;
+            *value = from_floats(&Float64Array::new(estimates.collect(), so_far.nulls().cloned()), value.data_type())?;
         }
         Ok((keys, values))
     }

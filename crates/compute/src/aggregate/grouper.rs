@@ -17,14 +17,6 @@ use crate::page::Page;
 /// Rows are numbered in 32 bits, and the exact sums leave room for this many carries.
 const MAX_CHUNK_ROWS: usize = 1 << 30;
 
-/// An experiment: with `FIRSTLIGHT_RESCAN` set on every node, the sample serves only estimates, and the exact answer
-/// comes from all the rows of the table's own blocks. It covers single-stage counts, sums, means and variances.
-pub fn rescans() -> bool {
-    static RESCANS: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var_os("FIRSTLIGHT_RESCAN").is_some());
-    *RESCANS
-}
-
 /// Collects the batches of one chunk.
 #[derive(Debug)]
 pub struct Grouper<'a> {
@@ -118,18 +110,6 @@ impl<'a> Grouper<'a> {
         for state in &aggregation.layout.states {
             columns.push(state.accumulate(&rows)?);
         }
-        let page = aggregation.first_page(columns, &rows, observe, &self.units)?;
-        if !(rescans() && matches!(observe, Some(Observe::Level(_) | Observe::Block(super::READ_WHOLE)))) {
-            return Ok(page);
-        }
-        // The table's own blocks will bring these rows again, so the state keeps only what the estimator observed.
-        let arguments = Vec::from_iter(self.arguments.iter().map(|batches| vec![batches[0].slice(0, 0)]));
-        let filters = vec![Vec::new(); self.filters.len()];
-        let no_rows = GroupedRows::new(Vec::new(), vec![0; page.rows()], &arguments, &filters);
-        let mut columns = page.batch().columns().to_vec();
-        for (column, state) in columns[1 + aggregation.keys.len()..].iter_mut().zip(&aggregation.layout.states) {
-            *column = state.accumulate(&no_rows)?;
-        }
-        aggregation.page(columns)
+        aggregation.first_page(columns, &rows, observe, &self.units)
     }
 }

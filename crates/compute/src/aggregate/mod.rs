@@ -50,7 +50,7 @@ pub use self::call::{Argument, Call, Function};
 pub use self::distribution::Distributions;
 use self::encoding::Encoding;
 use self::error::failure;
-pub use self::grouper::{Grouper, rescans};
+pub use self::grouper::Grouper;
 use self::layout::Layout;
 pub use self::measures::{Formula, Measure, Observation, Observations, Observe};
 pub use self::moments::{

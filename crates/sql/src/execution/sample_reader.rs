@@ -138,7 +138,6 @@ pub(crate) fn sample_of<'a>(table: &'a Table, scan: &Scan) -> Option<&'a Sample>
 
 /// The weight of a block of a scan, given the sample that the scan starts with, if any.
 pub(crate) fn weight_in_scan(table: &Table, sample: Option<&Sample>, block: BlockId) -> u64 {
-    let sample = sample.filter(|_| block >= table.block_count() || !firstlight_compute::aggregate::rescans());
     sample.map_or_else(|| table.weight(block), |sample| sample.weight_in_scan(table, block))
 }
 
