@@ -16,7 +16,8 @@ impl Table {
     pub fn sample_with_levels(&self, levels: Level) -> Option<&Sample> {
         let sample = self.sample()?;
         let is_divisible = self.format() == Format::Parquet && sample.design().key.is_none();
-        let Some(cached) = sample.with_fewer_levels.get(usize::from(levels)).filter(|_| is_divisible && levels > 0) else {
+        let Some(cached) = sample.with_fewer_levels.get(usize::from(levels)).filter(|_| is_divisible && levels > 0)
+        else {
             return Some(sample);
         };
         // It is made outside the `OnceLock`, because a task must hold no lock when it is preempted.

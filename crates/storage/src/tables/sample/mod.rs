@@ -168,7 +168,15 @@ impl SampleIndex {
             let with_extremes = segment.stored.sources.iter().enumerate().filter(|(_, it)| !it.extremes.is_empty());
             extreme_sources.extend(with_extremes.filter_map(|(at, _)| Some((covered.blocks[at]?, (place, at)))));
         }
-        SampleIndex { design: segments[0].design().clone(), segments, coverage: Arc::new(coverage), blocks, sampled_weights, extreme_sources, narrowed_bounds: OnceLock::new() }
+        SampleIndex {
+            design: segments[0].design().clone(),
+            segments,
+            coverage: Arc::new(coverage),
+            blocks,
+            sampled_weights,
+            extreme_sources,
+            narrowed_bounds: OnceLock::new(),
+        }
     }
 }
 

@@ -68,9 +68,7 @@ fn sample_ids(table: &Table) -> Vec<Vec<i64>> {
 
 fn ids_in(table: &Table, sample: &Sample) -> Vec<Vec<i64>> {
     let read = |block| sample.read(table, block, &[0], &|| Ok(())).unwrap();
-    (0..sample.block_count())
-        .map(|block| read(block).iter().flat_map(|it| ids(it.column(0))).collect())
-        .collect()
+    (0..sample.block_count()).map(|block| read(block).iter().flat_map(|it| ids(it.column(0))).collect()).collect()
 }
 
 /// The ids that a job which starts with the sample would map, sorted.
