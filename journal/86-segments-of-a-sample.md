@@ -31,7 +31,9 @@ been rewritten, from its own files.
 
 A stream is always ahead of its sample. A fixed period would either start thousands of jobs a day for a trickle, or leave
 millions of rows uncovered at full rate. So a build is due when uncovered rows times their wait reach 30 million
-row-seconds. That constant is a guess, and was not tuned.
+row-seconds. That constant is a guess, and was not tuned. Nine million records, sent in 55 s to two partitions, started
+four builds. A young stream gains little: of four queries after its first build, only one used the sample, since
+[the files that it lacked](87-files-that-a-sample-lacks.md) outweighed it. Streams whose tables dwarf their newest files were not measured.
 
 ## The cost
 

@@ -145,7 +145,7 @@ class Cluster:
             if sample["state"] == "failed":
                 raise FirstlightError(
                     f"{name} can be queried, but its sample could not be built: {sample['error']}\n"
-                    "Add the table again to retry."
+                    "To retry, add the table again, or for a stream wait again."
                 )
             if sample["state"] == "ready":
                 return _summary(table)

@@ -104,7 +104,9 @@ pub async fn wait_for_sample(client: &Client, name: &str) -> Result<TableSummary
     let mut table = client.update_sample(name).await?;
     loop {
         if let Some(why) = table.sample.as_ref().and_then(|sample| sample.error.as_ref()) {
-            bail!("{name} can be queried, but its sample could not be built: {why}\nAdd the table again to retry.");
+            bail!(
+                "{name} can be queried, but its sample could not be built: {why}\nTo retry, add the table again, or for a stream wait again."
+            );
         }
         if !is_building(&table) {
             return Ok(table);

@@ -10,6 +10,7 @@ mod samples;
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use firstlight_model::api::{NewTable, TableSummary};
 use firstlight_model::stream::StreamDefinition;
@@ -42,6 +43,8 @@ const CACHED_SEGMENTS: usize = 512;
 const CACHED_INDEX_BYTES: u64 = 512 << 20;
 /// Indexes of at least this many blocks are loaded ahead of their use. A smaller one is decoded in a few milliseconds.
 const PRELOADED_BLOCKS: u64 = 10_000;
+/// How long records that were just acknowledged get to reach a stream's table. They usually take two or three seconds.
+const TABLING_TIMEOUT: Duration = Duration::from_secs(5);
 const NAME_BYTES_MAX: usize = 63;
 
 #[derive(Serialize, Deserialize)]
@@ -169,12 +172,14 @@ impl Catalog {
         self.stream_summary(&name, &stream, side).await.map(Some)
     }
 
-    /// If this is a stream's table, has its sample extended to the records that are in it now. An added table's sample
-    /// needs no asking.
+    /// If this is a stream's table, has its sample extended to the records that have been acknowledged so far. An added
+    /// table's sample needs no asking.
     pub(crate) async fn want_sample(&self, name: &str) -> Result<(), Failure> {
         let Some((stream, StreamTable::Records)) = self.of_stream(&normalised_name(name)?).await? else {
             return Ok(());
         };
+        // If the log is unreachable or the stream has a backlog, the sample covers what the table has by then.
+        let _ = tokio::time::timeout(TABLING_TIMEOUT, stream.wait_until_tabled()).await;
         self.change_sample(&self.stream_backlog(&stream).await?.1, &SampleChange::Wanted).await
     }
 

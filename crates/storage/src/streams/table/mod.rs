@@ -13,12 +13,14 @@ mod writer;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::stream::{Position, StreamId};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
@@ -129,6 +131,17 @@ impl Stream {
     /// By partition, the position up to which chunks are in the tables.
     pub async fn table_positions(&self) -> Result<Vec<Position>, Failure> {
         Ok(self.manifests().await?.into_iter().map(|manifest| manifest.position).collect())
+    }
+
+    /// Returns once the tables hold all that is in the log now.
+    pub async fn wait_until_tabled(&self) -> Result<(), Failure> {
+        const POLL_PERIOD: Duration = Duration::from_millis(200);
+        let bounds = try_join_all((0..self.partitions()).map(|partition| self.log(partition).bounds())).await?;
+        let is_tabled = |(position, &(first, end)): (&Position, &(u64, u64))| position.offset.max(first) >= end;
+        while !self.table_positions().await?.iter().zip(&bounds).all(is_tabled) {
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
+        Ok(())
     }
 
     pub(super) async fn create_tables(&self) -> Result<(), Failure> {
