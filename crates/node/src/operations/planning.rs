@@ -155,7 +155,7 @@ impl Planner {
             let mut tables = self.catalog.latest(names.clone()).await?;
             self.continuous.add_tables(&names, &mut tables).await.map(|()| tables)
         };
-        let mut tables = retry_briefly(look_up).await?;
+        let mut tables = Box::pin(retry_briefly(look_up)).await?;
         let windows = window_call.map(|call| self.continuous.windows_of_query(call));
         let windows = OptionFuture::from(windows).await.transpose()?;
         if let Some(windows) = &windows {

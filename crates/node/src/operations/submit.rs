@@ -117,7 +117,8 @@ impl Submitter {
         let id = key.map_or_else(|| JobId(rand::random()), |key| job_id_for(user, key));
         let request = request_digest(user, &submission);
         let planning = async {
-            let planned = abandoned.run_until_cancelled(self.planner.plan(id, user, submission)).await;
+            // Boxed, or the future nests deeper than the compiler allows in a user's Rust program that embeds a node.
+            let planned = abandoned.run_until_cancelled(Box::pin(self.planner.plan(id, user, submission))).await;
             let plan = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;
             self.outputs.prepare(id, &plan).await.map(|()| plan)
         };

@@ -238,7 +238,8 @@ impl Catalog {
         let mut summaries = summaries.collect::<Result<Vec<_>, Failure>>()?;
         for stream in self.streams.list().await? {
             for (side, suffix) in [(StreamTable::Records, ""), (StreamTable::Rejected, REJECTED_SUFFIX)] {
-                summaries.push(self.stream_summary(&format!("{}{suffix}", stream.name()), &stream, side).await?);
+                let name = format!("{}{suffix}", stream.name());
+                summaries.push(Box::pin(self.stream_summary(&name, &stream, side)).await?);
             }
         }
         Ok(summaries)
@@ -276,7 +277,7 @@ impl Catalog {
         let load = async |name: String| {
             let pin = match self.meta.get(&format!("{PREFIX}{}", name.to_lowercase())).await? {
                 Some(entry) => Some(decode::<CatalogEntry>(&entry.value)?.pin(name)),
-                None => self.snapshot(name).await?,
+                None => Box::pin(self.snapshot(name)).await?,
             };
             let Some(pin) = pin else { return Ok(None) };
             // A sample that cannot be loaded costs a new job only time.
