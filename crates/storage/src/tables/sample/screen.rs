@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use arrow::array::{Array, AsArray, BooleanArray, Float64Array, RecordBatch};
+use arrow::array::{Array, AsArray, BooleanArray, Float64Array, RecordBatch, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::{cast, filter, take};
 use arrow::datatypes::{DataType, Float64Type, UInt16Type};
@@ -20,7 +20,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::SampleDesign;
-use crate::tables::Table;
+use crate::tables::{BATCH_ROWS, Format, Table};
 
 /// Every query reads the extreme rows before its first estimate, so there are at most this many...
 const EXTREME_ROWS_MAX: u64 = 1 << 20;
@@ -214,32 +214,53 @@ struct PilotValues {
 }
 
 impl PilotValues {
-    fn of(values: &dyn Array) -> Result<PilotValues, ArrowError> {
-        let mut finite = Vec::from_iter(floats(values)?.iter().flatten().filter(|value| value.is_finite()));
+    fn of(values: &Float64Array) -> PilotValues {
+        let mut finite = Vec::from_iter(values.iter().flatten().filter(|value| value.is_finite()));
         let (count, trimmed) = (finite.len(), finite.len() / TRIMMED_ONE_IN);
         let quantiles = (count > 0).then(|| {
             [trimmed, count / 2, count - 1 - trimmed].map(|nth| *finite.select_nth_unstable_by(nth, f64::total_cmp).1)
         });
-        Ok(PilotValues { rows: values.len(), finite, quantiles })
+        PilotValues { rows: values.len(), finite, quantiles }
     }
 }
 
-/// These columns of the first batches of some evenly spaced ones among `all` the blocks, by batch and then by column.
+/// These columns of some evenly spaced ones among `all` the blocks, by batch and then by column.
 fn pilot_batches(table: &Table, all: &[BlockId], columns: &[usize]) -> Result<Vec<Vec<PilotValues>>, Failure> {
     let blocks = PILOT_BATCHES.min(all.len());
     let of_block = |nth: usize| {
         let block = all[(2 * nth + 1) * all.len() / (2 * blocks)];
-        let batches = table.batches(block, columns)?.take(PILOT_BATCHES / blocks).map(|batch| {
-            let columns = batch?.columns().iter().map(|it| PilotValues::of(it)).collect::<Result<Vec<_>, _>>();
-            columns.map_err(|error| Failure::Permanent(format!("cannot read a column as numbers: {error}")))
-        });
-        batches.collect::<Result<Vec<_>, Failure>>()
+        let batches = thinned_batches(table, block, columns, PILOT_BATCHES / blocks)?;
+        let values = batches.iter().map(|columns| columns.iter().map(PilotValues::of).collect());
+        Ok::<_, Failure>(Vec::from_iter(values))
     };
     // The pool ends with the pilot, because idle threads would hold on to the memory that they had used.
     let threads = rayon::ThreadPoolBuilder::new().num_threads(blocks).build();
     let threads = threads.map_err(|error| Failure::Transient(format!("cannot start threads to sample: {error}")))?;
     let by_block = threads.install(|| (0..blocks).into_par_iter().map(of_block).collect::<Result<Vec<_>, _>>())?;
     Ok(by_block.into_iter().flatten().collect())
+}
+
+/// One batch that is spread over all of a Parquet block, whose start may be unlike its end. A text block may be a whole
+/// compressed file, so it gives only its first `text_batches`.
+fn thinned_batches(
+    table: &Table,
+    block: BlockId,
+    columns: &[usize],
+    text_batches: usize,
+) -> Result<Vec<Vec<Float64Array>>, Failure> {
+    let unreadable = |error| Failure::Permanent(format!("cannot read a column as numbers: {error}"));
+    let thinned = |batch: RecordBatch, stride: usize| {
+        let places = UInt32Array::from_iter_values((0..batch.num_rows() as u32).step_by(stride));
+        let columns = batch.columns().iter().map(|column| floats(&take(column, &places, None)?));
+        columns.collect::<Result<Vec<_>, _>>().map_err(unreadable)
+    };
+    let batches = table.dictionary_batches(block, columns)?;
+    if table.format() != Format::Parquet {
+        return batches.take(text_batches).map(|batch| thinned(batch?, 1)).collect();
+    }
+    let stride = (table.weight(block) as usize).div_ceil(BATCH_ROWS);
+    let parts = batches.map(|batch| thinned(batch?, stride)).collect::<Result<Vec<_>, _>>()?;
+    Ok(vec![(0..columns.len()).map(|column| parts.iter().flat_map(|part| &part[column]).collect()).collect()])
 }
 
 fn floats(values: &dyn Array) -> Result<Float64Array, ArrowError> {

@@ -30,6 +30,8 @@ const GROUP_ROWS: Range<u64> = 8 << 10..128 << 10;
 const EXTREME_GROUP_ROWS: u64 = 64 << 10;
 /// A row group of wide rows ends early at this size, and a file ends with the row group that takes it past this size.
 const BUFFERED_BYTES_MAX: usize = 16 << 20;
+/// It affects only how much memory is reserved for a file.
+const GUESSED_VALUE_BYTES: usize = 2;
 
 /// What the sample's index needs to know of one file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -132,7 +134,12 @@ impl<'a> SampleWriter<'a> {
 
     fn open_file(&self, level: Level, first_rows: &RecordBatch) -> Result<OpenFile, Failure> {
         let properties = properties_for(&self.as_stored(first_rows)?);
-        let writer = ArrowWriter::try_new(Vec::new(), self.schema.clone(), Some(properties)).map_err(unwritable)?;
+        // Growing the buffer would copy it, and touch twice as much fresh memory.
+        let expected_rows = if level == EXTREME_LEVEL { 0 } else { self.design.expected_rows(self.table, level) };
+        let row_bytes = first_rows.num_columns() * GUESSED_VALUE_BYTES;
+        let expected_bytes = (expected_rows as usize * row_bytes).min(BUFFERED_BYTES_MAX * 5 / 4);
+        let writer = ArrowWriter::try_new(Vec::with_capacity(expected_bytes), self.schema.clone(), Some(properties))
+            .map_err(unwritable)?;
         let description = SampleFile {
             location: String::new(),
             level,
