@@ -193,3 +193,20 @@ def test_a_percentile_weighs_each_row_by_what_it_stands_for(cluster, tables, row
     events = cluster.api.run(sql, every="10ms", **options)
     low, high = first_with_intervals(events)["intervals"][0]["middle"]
     assert low - (high - low) <= events[-1]["rows"][0]["middle"] <= high + (high - low) < 1.1 * low
+
+
+@pytest.mark.parametrize("keys", ["", "mixed % 3,"], ids=["ungrouped", "grouped"])
+def test_percentiles_that_are_sorted_in_stages_are_estimated_too(cluster, tables, keys):
+    cluster.add_sampled_table("t", tables["t"], "1/8")
+    calls = "count(*) AS n, median(drifting) AS middle, quantile_disc(lognormal, 0.8) FILTER (WHERE mixed < 9) AS high"
+    sql = f"SELECT {keys} {calls} FROM t WHERE {DRAG} {'GROUP BY 1 ORDER BY 1' if keys else ''}"
+    in_stages = {"small_rows": 100_000, "reducers": 3}
+    assert "pick its percentiles" in cluster.run("explain", sql, **in_stages)
+    exact = cluster.api.run(sql, blocking=True)[-1]["rows"]
+    assert cluster.api.run(sql, every="10ms", **in_stages)[-1]["rows"] == exact
+
+    stopped = cluster.api.run(sql, every="10ms", until_error="10%", **in_stages)[-1]
+    assert (stopped["type"], stopped["basis"]) == ("stopped", "rows")
+    for row, intervals in zip(exact, stopped["intervals"], strict=True):
+        assert intervals.keys() == {"n", "middle", "high"}
+        assert all(low - (high - low) <= row[name] <= high + (high - low) for name, (low, high) in intervals.items())

@@ -88,10 +88,10 @@ impl Estimator {
                 challenger: None,
             });
         };
-        let whole_levels = rows.scan.whole_levels(&coverage.cut);
+        let whole_levels = rows.scan.whole_levels(&coverage.cut).min(rows.shares.len() as Level);
         let primary = CutSample::of_rows(self, rows, whole_levels, coverage)?;
         // Blocks split keys, so they cannot estimate a count of them.
-        if usize::from(whole_levels) < rows.shares.len() || self.keys.as_ref().is_some_and(KeyDesign::counts_keys) {
+        if whole_levels < rows.scan.levels_before(u32::MAX) || self.keys.as_ref().is_some_and(KeyDesign::counts_keys) {
             return Ok(CutSamples { primary, challenger: None });
         }
         let sample_weight: u64 = rows.scan.sample_blocks().map(|block| (self.weight)(block)).sum();

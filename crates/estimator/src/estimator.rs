@@ -90,7 +90,7 @@ impl Estimator {
     }
 
     /// The estimator for a plan whose scan starts with a kept sample. `shares` gives, for each level, the chance that a
-    /// row is in it or a lower one.
+    /// row is in it or a lower one. Levels past its end are never used.
     pub fn with_row_sample(self, plan: &Plan, shares: Vec<f64>) -> Estimator {
         let rows = RowDesign {
             scan: plan.scan.clone(),

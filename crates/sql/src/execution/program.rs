@@ -10,7 +10,7 @@ use firstlight_compute::{
 };
 use firstlight_estimator::{BlockStatistics, Estimator, MIN_ROWS_FOR_ALL_GROUPS, unseen_share};
 use firstlight_model::api::Column;
-use firstlight_model::{Chunk, Failure, Plan};
+use firstlight_model::{Chunk, Failure, Level, Plan};
 
 use super::finisher::{AnswerRows, Finisher};
 use super::known_count;
@@ -21,6 +21,7 @@ use super::partial_result::{CandidateRows, PartialResult};
 use super::reducer::Reducer;
 use super::sample_reader::{sample_of, weight_in_scan};
 use super::undecided::Undecided;
+use super::units::LEVELS_FOR_LISTS;
 use super::whole_keys::WholeKeys;
 use crate::analysis::block_statistics::block_statistics_after;
 use crate::analysis::intervals::IntervalAnalysis;
@@ -324,9 +325,13 @@ pub(super) fn estimator_with(split: &PlanSplit, plan: &Plan, statistics: BlockSt
     let design = sample.as_ref().map(|sample| (sample.design().clone(), sample.extreme_block_count()));
     let estimator = Estimator::new(plan, move |block| weight_in_scan(&table, sample.as_ref(), block), statistics)
         .with_whole_rows(split.has_whole_rows);
+    let most_levels = if plan.has_long_lists { LEVELS_FOR_LISTS } else { Level::MAX };
     match design {
         Some((design, extreme_blocks)) => estimator
-            .with_row_sample(plan, (0..design.levels).map(|level| design.share_through(level)).collect())
+            .with_row_sample(
+                plan,
+                (0..design.levels.min(most_levels)).map(|level| design.share_through(level)).collect(),
+            )
             .with_extreme_rows(split.path.table.block_count() + extreme_blocks),
         None => estimator,
     }

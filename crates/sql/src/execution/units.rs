@@ -9,15 +9,24 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, UInt32Array};
+use arrow::array::{AsArray, BooleanArray, UInt32Array};
 use arrow::datatypes::UInt32Type;
 use firstlight_compute::Page;
-use firstlight_compute::aggregate::{Grouper, Observe, READ_WHOLE, replicate_number};
-use firstlight_model::{BlockId, Chunk, mix};
+use firstlight_compute::aggregate::{Grouper, Observe, READ_WHOLE, is_replicate_in, replicate_number};
+use firstlight_model::{BlockId, Chunk, Level, mix};
 
 use super::scan_reader::ScanReader;
 use crate::error::{Error, Result};
 use crate::operators::{Grouping, RowBatch, Sink};
+
+/// How many of a sample's levels can be relied on to fit in one group's list of values. They have 2 to 4 million rows.
+pub(crate) const LEVELS_FOR_LISTS: Level = 5;
+
+/// The rows that are from the first [`LEVELS_FOR_LISTS`] levels, or are the sample's extreme rows.
+pub(crate) fn of_lowest_levels(rows: &RowBatch) -> Result<RowBatch> {
+    let is_wanted = |unit| unit == READ_WHOLE || is_replicate_in(unit, LEVELS_FOR_LISTS);
+    Ok(rows.filter(&BooleanArray::from_unary(units_of(rows)?, is_wanted))?)
+}
 
 /// Whether a chunk that is aggregated where it is read must record random groups, rather than the moments of its rows.
 /// Those moments hold only if each aggregated row was drawn independently, which the copies of one row are not,

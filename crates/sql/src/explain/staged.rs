@@ -7,7 +7,7 @@ use super::{describe_operator, early_answers, indented};
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::error::Result;
 use crate::language::Query;
-use crate::staged::physical_plan::{Branch, BranchSource, FinalStep, OutputMode, RowOrder};
+use crate::staged::physical_plan::{Branch, BranchSource, Cuts, FinalStep, OutputMode, RowOrder};
 use crate::staged::{Choices, plan_stages};
 
 pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
@@ -23,7 +23,12 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
         lines.extend(of_branch(branch).into_iter().chain([of_output_mode(output_mode)]));
     }
     for (stage_plan, stage) in physical.stages.iter().zip(0..) {
-        let when = if plan.stage_graph.is_constant(stage) { "once" } else { "at each cut" };
+        let when = match stage_plan.cuts {
+            _ if plan.stage_graph.is_constant(stage) => "once",
+            Cuts::All => "at each cut",
+            Cuts::Early => "for estimates",
+            Cuts::Last => "for the exact answer",
+        };
         lines.push(format!("\nStage {stage} ({} partitions, {when})", plan.reducers));
         lines.extend(stage_plan.relayed.iter().map(|input| format!("  Pass on {}", name(input))));
         lines.extend(stage_plan.branches.iter().flat_map(of_branch).chain([of_output_mode(&stage_plan.output_mode)]));
@@ -38,7 +43,11 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
             });
             lines.extend(row_output.operators.iter().flat_map(describe_operator));
             let has_early_answers = sampled.is_some() && !plan.options.blocking;
-            let early = if has_early_answers { "The result so far, not scaled up" } else { "None" };
+            let early = match has_early_answers {
+                true if row_output.is_estimated => "Estimates with intervals, from the lowest levels of the sample",
+                true => "The result so far, not scaled up",
+                false => "None",
+            };
             lines.push(format!("\nEarly answers\n  {early}"));
         }
         FinalStep::Groups(aggregate) => {
@@ -59,6 +68,7 @@ fn of_branch(branch: &Branch) -> Vec<String> {
         BranchSource::Scan { scan, .. } => indented(scan, 2),
         BranchSource::Once(plan) => [vec!["  On one partition:".to_owned()], indented(plan, 6)].concat(),
         BranchSource::Rows(input) => vec![format!("  Read {}", name(input))],
+        BranchSource::LowestLevels => vec!["  Read the sample's lowest levels from the maps' output".to_owned()],
         BranchSource::Groups(input, _) => vec![format!("  Merge the groups of {}", name(input))],
         BranchSource::SomeGroups(input, _) => vec![format!("  Sample the groups of {}", name(input))],
         BranchSource::Join([left, right], join) => {

@@ -16,7 +16,7 @@ use firstlight_compute::Request;
 use firstlight_model::Plan;
 
 pub(super) use self::execution::program::load;
-use self::physical_plan::FinalStep;
+use self::physical_plan::{FinalStep, RowOutput};
 pub(super) use self::planning::choice::{Choices, is_needed};
 pub(super) use self::planning::query::plan_stages;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
@@ -27,7 +27,10 @@ use crate::planning::sizing;
 
 /// Makes the stored plan of a multi-stage query.
 pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
-    let choices = Choices::make(&query.plan, &request.options)?;
+    plan_with(request, query, tables, Choices::make(&query.plan, &request.options)?)
+}
+
+fn plan_with(request: &Request, query: &Query, tables: &Tables, choices: Choices) -> Result<Plan> {
     let (physical, sampled) = plan_stages(&query.plan, &request.options, choices)?;
     let broadcast = broadcast_paths(&query.plan, sampled.as_ref())?;
     let mut plan = sizing::base_plan(request, query, tables, sampled.as_ref(), &broadcast);
@@ -46,6 +49,12 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         && !Grouping::new(&aggregate.node, true)?.aggregation.measures().is_empty()
     {
         plan = sizing::with_estimates(plan, request, &aggregate.split()?, None);
+    }
+    if let (FinalStep::Rows(RowOutput { is_estimated: true, .. }), Some(path)) = (&physical.final_step, sampled) {
+        plan = sizing::with_estimates(plan, request, &PlanSplit::along(path), None);
+        if !plan.scan.has_sample() {
+            return plan_with(request, query, tables, Choices { samples_percentiles: false, ..choices });
+        }
     }
     Ok(plan)
 }

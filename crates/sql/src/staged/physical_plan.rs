@@ -63,6 +63,15 @@ pub(crate) struct StagePlan {
     /// stage have already applied the same output mode.
     pub relayed: Vec<Input>,
     pub output_mode: OutputMode,
+    pub cuts: Cuts,
+}
+
+/// The cuts at which a stage runs its branches. At the others it only copies its relayed inputs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Cuts {
+    All,
+    Early,
+    Last,
 }
 
 /// A source of rows, and the row-wise operators applied to them. A stage has one for each input of a `UNION`.
@@ -87,6 +96,9 @@ pub(crate) enum BranchSource {
     Once(LogicalPlan),
     /// This partition's rows of an input, unchanged.
     Rows(Input),
+    /// Those of the maps' stored rows that are from the [lowest levels](crate::execution::units::LEVELS_FOR_LISTS) of
+    /// the table's sample.
+    LowestLevels,
     /// The final values of an aggregate, from this partition's merged state.
     Groups(Input, Aggregate),
     /// The first few groups of each partition. Groups are in hash order, so these are a random sample.
@@ -165,6 +177,8 @@ pub(crate) struct RowOutput {
     /// The final sort, limits and projections, which are still to be applied.
     pub operators: Vec<Operator>,
     pub row_order: RowOrder,
+    /// Whether, at an early cut, the last stage gives the state of the sampled table's aggregate in place of rows.
+    pub is_estimated: bool,
 }
 
 /// How the last stage's rows are ordered across partitions.
@@ -192,6 +206,10 @@ impl PhysicalPlan {
 }
 
 impl StagePlan {
+    pub(crate) fn new(branches: Vec<Branch>, output_mode: OutputMode) -> StagePlan {
+        StagePlan { branches, relayed: Vec::new(), output_mode, cuts: Cuts::All }
+    }
+
     fn inputs(&self) -> Result<Vec<Input>> {
         let mut inputs = self.relayed.clone();
         let mut plans = Vec::from_iter(self.output_mode.plan());
@@ -199,6 +217,7 @@ impl StagePlan {
             plans.extend(branch.operators.iter().map(|operator| &operator.plan));
             match &branch.source {
                 BranchSource::Scan { .. } => {}
+                BranchSource::LowestLevels => inputs.push(Input::State),
                 BranchSource::Once(plan) => plans.push(plan),
                 BranchSource::Rows(input) | BranchSource::Groups(input, _) | BranchSource::SomeGroups(input, _) => {
                     inputs.push(*input)

@@ -14,9 +14,11 @@ use super::mapper::StagedMapper;
 use super::row_finalizer::RowFinalizer;
 use super::stage::SqlStage;
 use crate::analysis::so_far::columns_so_far;
+use crate::analysis::split::PlanSplit;
 use crate::error::{Error, Result};
+use crate::execution::program::AnswerBuilder;
 use crate::language::Query;
-use crate::operators::ScanPath;
+use crate::operators::{Grouping, ScanPath};
 use crate::staged::physical_plan::FinalStep;
 use crate::staged::planning::choice::Choices;
 use crate::staged::planning::query::plan_stages;
@@ -38,9 +40,16 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
         .zip(0..)
         .map(|(stage_plan, stage)| Ok(Arc::new(SqlStage::new(stage_plan, stage, plan)?) as _));
     let mut stages: Vec<Arc<dyn Stage>> = stages.collect::<Result<_>>()?;
+    let mut estimates = None;
     let finalizer = match physical.final_step {
         FinalStep::Rows(row_output) => {
-            let no_interval = sampled.map(|path| unscaled(&path, &query.columns)).unwrap_or_default();
+            let no_interval = sampled.as_ref().map(|path| unscaled(path, &query.columns)).unwrap_or_default();
+            if let Some(split) = sampled.filter(|_| row_output.is_estimated).map(PlanSplit::along)
+                && let Some(node) = &split.grouping
+            {
+                let grouping = Grouping::new(node, true)?.with_joint_calls(&split.joint_calls());
+                estimates = Some((AnswerBuilder::new(&split, plan, query.columns.clone(), result_spill)?, grouping));
+            }
             Finalizer::Rows(Box::new(RowFinalizer::new(
                 row_output,
                 plan,
@@ -57,7 +66,7 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
     };
     let mapper =
         physical.map.map(|(branch, output_mode)| StagedMapper::new(&branch, &output_mode, plan)).transpose()?;
-    Ok(Arc::new(StagedProgram { schema: query.answer_schema(), mapper, stages, finalizer }))
+    Ok(Arc::new(StagedProgram { schema: query.answer_schema(), mapper, stages, finalizer, estimates }))
 }
 
 /// Gives the reason for having no interval to each column that could be taken for an estimate.
@@ -71,6 +80,8 @@ struct StagedProgram {
     mapper: Option<StagedMapper>,
     stages: Vec<Arc<dyn Stage>>,
     finalizer: Finalizer,
+    /// Builds the early answers instead, if the last stage then gives the state of this aggregate.
+    estimates: Option<(AnswerBuilder, Grouping)>,
 }
 
 /// The reduce and finish phases, for each kind of [`FinalStep`].
@@ -107,6 +118,9 @@ impl Program for StagedProgram {
     }
 
     fn reduce(&self, pages: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<Bytes> {
+        if let Some((answers, grouping)) = self.estimates.as_ref().filter(|_| !coverage.complete) {
+            return answers.reduce(grouping, pages, coverage);
+        }
         Ok(match &self.finalizer {
             Finalizer::Rows(finalizer) => finalizer.reduce(pages, coverage),
             Finalizer::Groups(estimated) => estimated.reduce(pages, coverage),
@@ -114,6 +128,9 @@ impl Program for StagedProgram {
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
+        if let Some((answers, grouping)) = self.estimates.as_ref().filter(|_| !coverage.complete) {
+            return answers.finish(grouping, partitions, coverage);
+        }
         Ok(match &self.finalizer {
             Finalizer::Rows(finalizer) => finalizer.finish(partitions, coverage),
             Finalizer::Groups(estimated) => estimated.finish(partitions, coverage),

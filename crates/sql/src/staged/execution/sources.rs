@@ -14,6 +14,7 @@ use super::broadcast::fill_broadcasts;
 use super::context::StageContext;
 use super::placement::bucket_of;
 use crate::error::{Error, Result};
+use crate::execution::units::of_lowest_levels;
 use crate::operators::limits::MAX_BYTES;
 use crate::operators::{Grouping, Order, PartitionedJoin, RowBatch, Sink, StreamedWindow, local, rows_of};
 use crate::staged::physical_plan::{Branch, BranchSource, SortSpec};
@@ -49,6 +50,9 @@ pub(super) fn open<'a>(branch: &Branch, context: &StageContext) -> Result<Morsel
             one_morsel_per_batch([local::evaluate(&fill_broadcasts(plan, Some(context))?)].into_iter())
         }
         BranchSource::Rows(input) => one_morsel_per_batch(context.read(*input)?.map(|page| Ok(rows_of(&page?)))),
+        BranchSource::LowestLevels => {
+            one_morsel_per_batch(context.read(Input::State)?.map(|page| of_lowest_levels(&rows_of(&page?))))
+        }
         BranchSource::Groups(input, node) => one_morsel_per_batch(groups(*input, node, context)?),
         BranchSource::SomeGroups(input, node) => {
             let mut wanted = SAMPLED_ROWS.div_ceil(context.task.partitions as usize);

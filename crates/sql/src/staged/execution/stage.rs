@@ -20,7 +20,7 @@ use crate::error::{Error, Result};
 use crate::execution::units::as_read_whole;
 use crate::operators::limits::MAX_BYTES;
 use crate::operators::{Grouping, Order, RowBatch};
-use crate::staged::physical_plan::{OutputMode, StagePlan};
+use crate::staged::physical_plan::{Cuts, OutputMode, StagePlan};
 use crate::staged::size_limits::SizeLimits;
 
 const ROWS_IN_A_PAGE: usize = 1 << 17;
@@ -59,6 +59,9 @@ impl SqlStage {
             return Ok(Box::new(std::iter::empty()));
         }
         let relayed = self.stage_plan.relayed.iter().map(|&input| context.read(input)).collect::<Result<Vec<_>>>()?;
+        if self.stage_plan.cuts == if context.is_early() { Cuts::Last } else { Cuts::Early } {
+            return Ok(Box::new(relayed.into_iter().flatten()));
+        }
         let best = match &self.stage_plan.output_mode {
             OutputMode::Gather(sort_spec, most) => Some((sort_spec.order()?, *most)),
             _ => None,

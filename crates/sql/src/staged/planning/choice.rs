@@ -35,15 +35,24 @@ const MAX_GATHERED_GROUPS: u64 = 1_000_000;
 pub(crate) struct Choices {
     pub has_long_lists: bool,
     pub gathers_unions: bool,
+    /// Whether percentiles with long lists are [estimated from the table's sample](super::sampled_percentiles).
+    pub samples_percentiles: bool,
 }
 
 impl Choices {
     pub(crate) fn make(plan: &LogicalPlan, options: &Options) -> Result<Choices> {
-        Ok(Choices { has_long_lists: has_long_lists(plan, options)?, gathers_unions: gathers_unions(plan, options)? })
+        let has_long_lists = has_long_lists(plan, options)?;
+        // A receipt is the result over the whole cut, which only the sorting stages can give.
+        let samples_percentiles = has_long_lists && !options.blocking && !options.receipt;
+        Ok(Choices { has_long_lists, gathers_unions: gathers_unions(plan, options)?, samples_percentiles })
     }
 
     pub(crate) fn stored_in(plan: &Plan) -> Choices {
-        Choices { has_long_lists: plan.has_long_lists, gathers_unions: plan.gathers_unions }
+        Choices {
+            has_long_lists: plan.has_long_lists,
+            gathers_unions: plan.gathers_unions,
+            samples_percentiles: plan.has_long_lists && plan.scan.has_sample(),
+        }
     }
 }
 

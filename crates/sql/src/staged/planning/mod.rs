@@ -2,6 +2,7 @@
 //!
 //! [`choice`] decides whether a query needs stages. [`query`] picks the sampled table and the final step, and
 //! [`planner`] walks the plan bottom-up, with [`joins`], [`aggregates`] and [`value_lists`] for the harder nodes.
+//! [`sampled_percentiles`] gives estimates to the plans that sort their percentiles.
 //!
 //! Invariant: given the stored plan, planning is deterministic, so every node derives the same stages.
 
@@ -11,4 +12,5 @@ mod joins;
 mod planner;
 mod pushdown;
 pub(crate) mod query;
+mod sampled_percentiles;
 mod value_lists;

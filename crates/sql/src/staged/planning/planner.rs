@@ -227,9 +227,9 @@ impl Planner {
         // In a stage of their own the other branches are aggregated once, rather than again at every cut.
         if matches!(output_mode, OutputMode::Group(_)) {
             let (branches, output_mode) = (std::mem::take(&mut branches), output_mode.clone());
-            relayed.push(Input::Partitioned(self.add(StagePlan { branches, relayed: Vec::new(), output_mode })));
+            relayed.push(Input::Partitioned(self.add(StagePlan::new(branches, output_mode))));
         }
-        Ok(Input::Partitioned(self.add(StagePlan { branches, relayed, output_mode })))
+        Ok(Input::Partitioned(self.add(StagePlan { relayed, ..StagePlan::new(branches, output_mode) })))
     }
 
     /// Ends a fragment with a stage of its own.
@@ -242,7 +242,7 @@ impl Planner {
             self.map = Some((mapped, OutputMode::Keep));
             self.defers_mapping = true;
         }
-        Ok(self.add(StagePlan { branches: fragment.branches, relayed: Vec::new(), output_mode }))
+        Ok(self.add(StagePlan::new(fragment.branches, output_mode)))
     }
 
     fn add(&mut self, stage_plan: StagePlan) -> StageId {

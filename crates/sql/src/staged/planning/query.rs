@@ -8,6 +8,7 @@ use firstlight_model::Options;
 
 use super::choice::{Choices, may_overload_coordinator, sampled_path};
 use super::planner::{Fragment, Planner, Relation, has_subquery, placeholder, with_inputs};
+use super::sampled_percentiles::add_estimates;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::error::{Error, Result};
 use crate::operators::limits::MAX_ROWS;
@@ -27,10 +28,13 @@ pub(crate) fn plan_stages(
     if let Some(path) = sampled_path(plan, options) {
         let way: Vec<usize> = path.operators.iter().rev().map(|operator| operator.side).collect();
         let split = PlanSplit::through_unions(path.clone())?;
-        let (physical, defers_mapping) = match can_be_estimated(&split, options, choices)? {
+        let (mut physical, defers_mapping) = match can_be_estimated(&split, options, choices)? {
             true => planner().estimated_query(path.clone(), &split, &way)?,
             false => planner().query(plan, Some(&way), options)?,
         };
+        if choices.samples_percentiles && !defers_mapping {
+            add_estimates(&mut physical, &split);
+        }
         // Sampling would retain a huge table's raw rows as shuffle data, which early answers are not worth. Without it,
         // a stage streams through them.
         if !defers_mapping || path.rows_in(path.needed_blocks()) <= MAX_ROWS {
@@ -43,7 +47,7 @@ pub(crate) fn plan_stages(
 /// Whether the stages can end at the sampled path's aggregate, and leave the rest to the single-stage reduce and
 /// finish.
 fn can_be_estimated(split: &PlanSplit, options: &Options, choices: Choices) -> Result<bool> {
-    let Choices { has_long_lists, gathers_unions } = choices;
+    let Choices { has_long_lists, gathers_unions, .. } = choices;
     if has_long_lists || !split.is_estimated() || !gathers_unions && may_overload_coordinator(split, options)? {
         return Ok(false);
     }
@@ -121,7 +125,8 @@ impl Planner {
             }
             Relation::Large(fragment) => (fragment, RowOrder::Unordered),
         };
-        let final_step = FinalStep::Rows(RowOutput { schema: fragment.schema.clone(), operators, row_order });
+        let final_step =
+            FinalStep::Rows(RowOutput { schema: fragment.schema.clone(), operators, row_order, is_estimated: false });
         self.stage(fragment, OutputMode::Answer)?;
         Ok((PhysicalPlan { map: self.map, stages: self.stages, final_step }, self.defers_mapping))
     }
