@@ -16,6 +16,9 @@ cannot be taken apart again into what came from where.
 The interval is Woodruff's: a binomial interval for the share of values below the percentile, read back through the sampled
 distribution. Copies of one row, or the rows of one sampled key, count as one draw. Rows that are not scaled up weigh one.
 
+I first kept every sampled value. With a sample of one row in two, a median of ten million distinct values in one group then passed
+the limit on a group's memory. A list now drops the levels above those that give it 250,000 values.
+
 **The textbook interval fails the gate on tied values.** The median of a die lies on the step from 3 to 4. An interval of "3 to
 3" misses no more often than it may, but every miss is infinitely many half-widths. So an interval now takes in the 99.9% limit
 wherever that lies further off than the interval is wide, which on continuous values it seldom does.

@@ -210,3 +210,12 @@ def test_percentiles_that_are_sorted_in_stages_are_estimated_too(cluster, tables
     for row, intervals in zip(exact, stopped["intervals"], strict=True):
         assert intervals.keys() == {"n", "middle", "high"}
         assert all(low - (high - low) <= row[name] <= high + (high - low) for name, (low, high) in intervals.items())
+
+
+def test_a_long_list_of_sampled_values_stops_growing_and_stays_honest(cluster, tables):
+    cluster.add_sampled_table("t", tables["t"], "1/2")
+    events = cluster.api.run(f"SELECT median(drifting) AS middle FROM t WHERE {DRAG}", every="10ms")
+    exact, (low, high) = events[-1]["rows"][0]["middle"], estimates(events)[-1]["intervals"][0]["middle"]
+    assert low - (high - low) <= exact <= high + (high - low)
+    # All 1,200,000 sampled values would give a width of 0.27% of the median, and the 300,000 that are kept give 0.7%.
+    assert 0.004 < (high - low) / exact < 0.012

@@ -33,16 +33,9 @@ pub fn is_inner_percentile(function: Function) -> bool {
 impl CutSample<'_> {
     /// What the whole levels hold of each percentile call. A sample of blocks has nothing.
     pub(super) fn percentiles<'a>(&self, aggregation: &'a Aggregation, page: &Page) -> Percentiles<'a> {
-        if self.whole_levels.is_none() {
-            return Percentiles::new();
-        }
-        let scale = self.scan.scale().round() as i64;
-        let weight = |level| match self.is_sampled_unit(level) {
-            true => scale,
-            false => i64::from(self.has_whole_level() && self.read_take_all.binary_search(&level).is_ok()),
-        };
+        let Some(levels) = self.whole_levels else { return Percentiles::new() };
         let calls = aggregation.functions().iter().enumerate().filter(|(_, function)| is_inner_percentile(**function));
-        let sampled = |call| aggregation.distributions(page, call, weight);
+        let sampled = |call| aggregation.distributions(page, call, levels, self.scan.scale().round() as i64);
         calls.filter_map(|(call, _)| Some((call, sampled(call)?))).collect()
     }
 
@@ -118,8 +111,10 @@ impl PercentileEstimate<'_> {
         // Values that were drawn together may all be alike, so they count as one. Those that are not scaled up have no
         // error, and can only make this one smaller.
         let in_large_key = self.groups.sample.keys.map_or(0.0, |keys| keys.rows_in_a_large_key(self.groups, row));
-        let size = moments.total(count) / moments.cluster_size(count).max(in_large_key);
-        let standard_error = (share * (1.0 - share) * self.groups.frames[row].unread() / size).sqrt();
+        let thinning = self.sampled.thinning[row] as f64;
+        let size = moments.total(count) / moments.cluster_size(count).max(in_large_key) / thinning;
+        let unread = 1.0 - (1.0 - self.groups.frames[row].unread()) / thinning;
+        let standard_error = (share * (1.0 - share) * unread / size).sqrt();
         // One more value on each side makes up for the binomial's being discrete, and skewed in a tail.
         share + errors * standard_error + errors.signum() / size
     }

@@ -3,12 +3,13 @@
 use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::DataType;
-use firstlight_model::BlockId;
+use firstlight_model::Level;
 
 use super::Aggregation;
 use super::encoding::{Encoding, cast};
 use super::error::failure;
 use super::evaluation::Finalizer;
+use super::moments::{READ_WHOLE, is_level_totals, level_number};
 use super::percentile::Percentile;
 use super::state::sampled_values;
 use super::state::values::Lists;
@@ -23,23 +24,36 @@ pub struct Distributions<'a> {
     output: &'a DataType,
     /// The measure that counts the call's values.
     pub count: usize,
+    /// For each group, how many times as many values the levels hold as its list has kept.
+    pub thinning: Vec<i64>,
 }
 
 impl Aggregation {
-    /// The sampled values of `call`, or `None` if it is not a percentile. Given the number under which a level's totals
-    /// are observed, `weight` says how many rows each of its own stands for, which is zero to leave it out.
-    pub fn distributions(
-        &self,
-        page: &Page,
-        call: usize,
-        weight: impl Fn(BlockId) -> i64,
-    ) -> Option<Distributions<'_>> {
+    /// The values of `call` in the first so many `levels`, or `None` if it is not a percentile. Each of those stands for
+    /// `scale` rows, and each that was read whole only for itself.
+    pub fn distributions(&self, page: &Page, call: usize, levels: Level, scale: i64) -> Option<Distributions<'_>> {
         let evaluation = &self.layout.evaluations[call];
         let Finalizer::Percentile { sampled, count, encoding, percentile, .. } = &evaluation.finalizer else {
             return None;
         };
-        let lists = sampled_values::weighted(&self.states(page)[*sampled], weight);
-        Some(Distributions { lists, encoding, percentile: *percentile, output: &evaluation.output, count: *count })
+        let column = &self.states(page)[*sampled];
+        // Each level that a long list has left out halves its share of the sample.
+        let left_out = |last| (0..levels).filter(|&level| level_number(level) > last).count();
+        let thinning =
+            Vec::from_iter(sampled_values::last_levels(column).into_iter().map(|it| 1 << it.map_or(0, left_out)));
+        let lists = sampled_values::weighted(column, |row, level| match level {
+            READ_WHOLE => i64::from(levels > 0),
+            _ if is_level_totals(level, levels) => scale * thinning[row],
+            _ => 0,
+        });
+        Some(Distributions {
+            lists,
+            thinning,
+            encoding,
+            percentile: *percentile,
+            output: &evaluation.output,
+            count: *count,
+        })
     }
 }
 

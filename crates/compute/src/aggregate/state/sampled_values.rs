@@ -5,8 +5,10 @@
 //!
 //! A level is named by the number under which its totals are observed. Rows that were read whole are one more level.
 //!
-//! Invariant: a group's list is in order of value and then of level, and has no such pair twice.
+//! Invariant: a group's list is in order of value and then of level, and has no such pair twice. It has nothing of a
+//! level if the lower ones have [`ENOUGH_VALUES`]. Those only grow as pages merge, so the order of merges has no effect.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -19,7 +21,12 @@ use super::union::Value;
 use super::values::{Lists, merge_values};
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::{binary_of_values, binary_rows, list_field, list_of};
+use crate::aggregate::moments::is_level_number;
 use crate::error::Result;
+
+/// This many values place a median within a fifth of a percentile. More would only add to the memory that the group's
+/// exact list needs, and could fail a query that succeeds without a sample.
+const ENOUGH_VALUES: usize = 250_000;
 
 impl<V: Value> Value for (V, BlockId) {}
 
@@ -39,11 +46,33 @@ pub(in crate::aggregate) fn of_level(counted_values: &ArrayRef, level: BlockId) 
     assemble(&offsets[1..], values, counts.unwrap_or_else(|| vec![1; levels.len()].into()), levels)
 }
 
-/// The lists of a column, in which each count is multiplied by the `weight` of its level.
-pub(in crate::aggregate) fn weighted(column: &ArrayRef, weight: impl Fn(BlockId) -> i64) -> Lists {
-    let lists = Lists::new(column);
-    let counts = lists.counts.iter().flat_map(|counts| counts.values()).zip(levels(column));
-    Lists { counts: Some(Int64Array::from_iter_values(counts.map(|(count, &level)| count * weight(level)))), ..lists }
+/// For each group whose list has enough values, the level after which it has no more.
+pub(in crate::aggregate) fn last_levels(column: &ArrayRef) -> Vec<Option<BlockId>> {
+    let levels = levels(column);
+    Lists::new(column).offsets.windows(2).map(|span| last_level(levels[span[0]..span[1]].iter().copied())).collect()
+}
+
+fn last_level(levels: impl ExactSizeIterator<Item = BlockId>) -> Option<BlockId> {
+    if levels.len() < ENOUGH_VALUES {
+        return None;
+    }
+    let mut sizes = BTreeMap::<BlockId, usize>::new();
+    levels.filter(|&level| is_level_number(level)).for_each(|level| *sizes.entry(level).or_default() += 1);
+    let mut values = 0;
+    sizes.into_iter().find_map(|(level, size)| {
+        values += size;
+        (values >= ENOUGH_VALUES).then_some(level)
+    })
+}
+
+/// The lists of a column, in which each count is multiplied by the `weight` of its group and its level.
+pub(in crate::aggregate) fn weighted(column: &ArrayRef, weight: impl Fn(usize, BlockId) -> i64) -> Lists {
+    let (lists, levels) = (Lists::new(column), levels(column));
+    let mut counts = lists.counts.as_ref().map_or(Vec::new(), |counts| counts.values().to_vec());
+    for (group, span) in lists.offsets.windows(2).enumerate() {
+        (span[0]..span[1]).for_each(|entry| counts[entry] *= weight(group, levels[entry]));
+    }
+    Lists { counts: Some(counts.into()), ..lists }
 }
 
 pub(super) fn merge(columns: &[&ArrayRef], alignment: &Alignment) -> Result<ArrayRef> {
@@ -77,8 +106,16 @@ fn merge_as<V: Value>(
     };
     let entries = Vec::from_iter(values.zip(columns).map(with_levels));
     let (ends, entries, counts) = merge_values(lists, entries.iter().map(Vec::as_slice), alignment);
-    let (values, levels) = entries.into_iter().unzip();
-    assemble(&ends, store(values)?, counts.unwrap_or_default().into(), levels)
+    let counts = counts.unwrap_or_default();
+    let (mut kept, mut kept_ends, mut start) = (Vec::with_capacity(entries.len()), Vec::with_capacity(ends.len()), 0);
+    for end in ends {
+        let last = last_level(entries[start..end].iter().map(|&(_, level)| level)).unwrap_or(BlockId::MAX);
+        kept.extend((start..end).filter(|&entry| entries[entry].1 <= last));
+        kept_ends.push(kept.len());
+        start = end;
+    }
+    let (values, levels) = kept.iter().map(|&entry| entries[entry]).unzip();
+    assemble(&kept_ends, store(values)?, kept.iter().map(|&entry| counts[entry]).collect(), levels)
 }
 
 /// The level of each entry of [`Lists::new`].
