@@ -196,7 +196,11 @@ impl Detector {
     /// The median over the nodes that are heard and have done some work.
     fn median_slowdown(&self) -> u32 {
         let heard = self.probes.values().filter(|probe| probe.silence.quiet < self.health.timeouts.silence);
-        let mut all: Vec<u32> = heard.filter_map(|probe| Some(probe.vitals?.slowdown)).filter(|&it| it > 0).collect();
+        let mut all: Vec<u32> = heard.filter_map(|probe| Some(probe.vitals?.slowdown)).collect();
+        // A lone reading must not be its own median. The others' work may only have been too quick to measure.
+        if all.iter().filter(|&&slowdown| slowdown > 0).count() > 1 {
+            all.retain(|&slowdown| slowdown > 0);
+        }
         let Some(last) = all.len().checked_sub(1) else { return 1 };
         *all.select_nth_unstable(last / 2).1
     }

@@ -100,6 +100,14 @@ fn a_node_is_starved_only_if_most_others_are_not_and_then_has_no_allowance() {
 }
 
 #[test]
+fn a_node_is_found_starved_beside_others_whose_work_was_too_quick_to_measure() {
+    let mut observer = Observer::new(Timeouts::default());
+    observer.vitals.iter_mut().for_each(|(&peer, vitals)| vitals.slowdown = if peer == node(1) { 100 } else { 0 });
+    observer.run(2000, TICK);
+    assert_eq!(observer.verdicts, [(node(1), Reason::Starved)]);
+}
+
+#[test]
 fn a_job_may_leave_only_a_few_stragglers_in_a_period() {
     let (mut budget, period) = (MoveBudget::default(), Duration::from_secs(10));
     let mut spend_all = |now, nodes| (0..nodes).filter(|_| budget.try_spend(now, period, nodes)).count();
