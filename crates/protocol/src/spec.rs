@@ -17,7 +17,7 @@ const RUN_AHEAD: u32 = 8;
 pub type Time = Duration;
 
 /// A worker reports this often, while it has anything new to say.
-pub(crate) const HEARTBEAT: Duration = Duration::from_millis(400);
+pub(crate) const REPORT_PERIOD: Duration = Duration::from_millis(400);
 
 /// The most map tasks that are asked to send for one refresh, so that its cost does not grow with the cluster.
 pub(crate) const SENDERS_MAX: usize = 48;

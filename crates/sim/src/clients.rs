@@ -3,8 +3,8 @@
 //! A client here has no defences of its own: it believes all that it is sent, and may forget what it last saw when it
 //! attaches again. So promise 3 rests on the nodes' [`Floor`]s alone.
 //!
-//! A stream's [`Failover`] is the real one. Its surroundings differ only for the worse: a crash is found by its silence,
-//! and a deposed coordinator on the stream's own node is heard too.
+//! A stream's [`Failover`] is the real one. Its surroundings differ only for the worse: a crash is found by its
+//! silence, and a deposed coordinator on the stream's own node is heard too.
 
 use std::rc::Rc;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! Takes over jobs that have lost their coordinator, and cleans up after jobs that have ended.
 //!
-//! [`Succession`] decides which jobs this node is responsible for, and what each needs. This module reads the hints, job
-//! states and leases that it decides from, and carries its steps out.
+//! [`Succession`] decides which jobs this node is responsible for, and what each needs. This module reads the hints,
+//! job states and leases that it decides from, and carries its steps out.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -126,8 +126,8 @@ impl Takeover {
         records.hint(job, Some(hint.version), id).await
     }
 
-    /// A bad disk can stall a clean-up, so it runs in the background, where it delays no takeover. It holds the claim, so
-    /// only one runs at a time.
+    /// A bad disk can stall a clean-up, so it runs in the background, where it delays no takeover. It holds the claim,
+    /// so only one runs at a time.
     fn start_clean_up(self: &Arc<Self>, claim: Claim, job: JobId, ended: JobState, hint: Version) {
         let takeover = self.clone();
         self.lifecycle.spawn(async move {

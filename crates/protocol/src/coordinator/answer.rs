@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use firstlight_model::Partition;
 
-use super::peers::Peers;
+use crate::health::peers::Peers;
 use crate::health::stragglers::PartialResults;
 use crate::{Commit, JobSpec, JobState, StageProgress, Time};
 

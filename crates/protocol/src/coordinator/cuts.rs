@@ -22,11 +22,11 @@ use firstlight_model::Cut;
 use super::action::{CoordinatorAction, Verdict};
 use super::answer::AnswerState;
 use super::map_tasks::{self, offers_of};
-use super::peers::Peers;
 use super::ramp_up::RampUp;
 use super::refresh::RefreshTimer;
 use super::writer::StateWriter;
-use crate::spec::{HEARTBEAT, SENDERS_MAX};
+use crate::health::peers::Peers;
+use crate::spec::{REPORT_PERIOD, SENDERS_MAX};
 use crate::{Commit, JobSpec, JobState, MapTask, MapTaskId, Offer, ParcelId, Reason, ReduceTask, Time};
 
 /// When map output is large, one map task in this many sends for each refresh.
@@ -209,7 +209,7 @@ impl CutAdvancer {
             None if state.usable => awaited.is_empty() && !has_large_output && !self.spec.blocking,
             None => awaited.is_empty() || few_are_awaited && self.has_timed_out(now),
         };
-        // A reducer that has missed a heartbeat may be dead, and what is not yet committed need not be recovered. But a
+        // A reducer whose node is overdue may be dead, and what is not yet committed need not be recovered. But a
         // job in its ramp-up has little to lose, and among hundreds of reducers one is always a little late.
         let is_quiet = |task: &ReduceTask| task.node != peers.me() && peers.is_overdue(now, task.node);
         if !is_ready || !ramp_up.is_under_way() && state.reduce_tasks.iter().any(is_quiet) {
@@ -304,7 +304,7 @@ impl CutAdvancer {
         asked.extend(tasks.iter().map(|task| task.id));
         actions.extend(tasks.iter().map(|task| CoordinatorAction::Collect { to: task.node, map_task: task.id }));
         self.waiting.asked = Some((now, asked));
-        self.waiting.probe_at = Some(now + HEARTBEAT);
+        self.waiting.probe_at = Some(now + REPORT_PERIOD);
     }
 
     /// Whether the remaining offers have been awaited long enough. The first call starts the wait, which adds at most a

@@ -7,9 +7,9 @@ use std::time::Duration;
 use firstlight_model::Failure;
 
 use super::map_tasks;
-use super::peers::Peers;
 use super::recovery::Recovery;
 use super::writer::StateWriter;
+use crate::health::peers::Peers;
 use crate::{Reason, Remedy, Task, TaskFailure, Time};
 
 /// A batch job fails after this many transient failures with no answer between them. A continuous job retries for ever.

@@ -5,9 +5,9 @@ use std::ops::Range;
 use firstlight_model::stream::StreamId;
 use firstlight_model::{Continuous, Cut, Label, NodeId, Scan, Span, StageGraph, TargetFrontier, Windowing};
 
-use super::peers::Peers;
 use super::placement::first_reduce_tasks;
 use super::writer::StateWriter;
+use crate::health::peers::Peers;
 use crate::{JobSpec, JobState, MapTaskId, MapTaskReport, Offer, Report, Time};
 
 pub(super) fn at(millis: u64) -> Time {

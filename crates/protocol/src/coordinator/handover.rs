@@ -2,9 +2,9 @@
 //!
 //! It names its successor in the job state, and retires once that is stored.
 
-use super::peers::Peers;
 use super::placement::affinity;
 use super::writer::StateWriter;
+use crate::health::peers::Peers;
 use crate::{Liveness, Reason, Remedy, Time};
 
 /// If this many coordinators in a row could not reach a majority, nobody can, and the job goes on with whoever is left.

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use firstlight_model::{Cut, Label, NodeId, Span};
 
-use super::peers::Peers;
 use super::placement::{assign_by_affinity, assign_first, assign_to_sequencers, place_lanes, whole_maps};
 use super::writer::StateWriter;
+use crate::health::peers::Peers;
 use crate::message::placement;
 use crate::{JobSpec, JobState, MapPurpose, MapTask, Offer, Time};
 

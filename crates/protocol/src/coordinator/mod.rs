@@ -54,7 +54,7 @@ use self::speculation::Speculation;
 use self::termination::Termination;
 use self::windows::WindowPublisher;
 use self::writer::StateWriter;
-use crate::health::peers::{self, Peers};
+use crate::health::peers::Peers;
 use crate::health::stragglers::StragglerRules;
 use crate::{
     Assignment, EmittedWindows, Ending, Health, JobSpec, JobState, Reason, ReduceTask, Remedy, Report, TICK, Time,

@@ -19,8 +19,8 @@ use std::sync::Arc;
 use firstlight_model::{Label, NodeId};
 
 use super::action::Verdict;
-use super::peers::Peers;
 use super::writer::StateWriter;
+use crate::health::peers::Peers;
 use crate::{JobSpec, JobState, MapTask};
 
 /// Most estimates from blocks are usable after this many, and on a large cluster they take no longer than one block.

@@ -7,10 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use firstlight_model::{Label, NodeId};
 
-use super::peers::Peers;
 use super::placement::assign_evenly;
 use super::recovery::Recovery;
 use super::writer::StateWriter;
+use crate::health::peers::Peers;
 use crate::{MapPurpose, MapTask, Reason, ReduceTask, Remedy, Time};
 
 /// Gives out recomputes, and remembers which nodes were too slow with one since the last answer.

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use firstlight_model::NodeId;
 
-use super::peers::Peers;
 use super::writer::StateWriter;
-use crate::spec::HEARTBEAT;
+use crate::health::peers::Peers;
+use crate::spec::REPORT_PERIOD;
 use crate::{JobState, Reason, ReduceTask, Remedy, Time};
 
 /// Nodes come back one after another, and a move delays windows. So reduce tasks are rebalanced only after this long
@@ -18,7 +18,7 @@ use crate::{JobState, Reason, ReduceTask, Remedy, Time};
 const QUIET_BEFORE_REBALANCE: Duration = Duration::from_secs(10);
 
 /// A node that is rebuilding partitions, or serving those that are, maps little. Its rate recovers within two reports.
-const RATES_RECOVER_AFTER: Duration = HEARTBEAT.saturating_mul(2);
+const RATES_RECOVER_AFTER: Duration = REPORT_PERIOD.saturating_mul(2);
 
 /// The state of the current recovery, if any.
 pub(super) struct Recovery {
@@ -110,8 +110,8 @@ impl Recovery {
         }
         for task in &mut state.reduce_tasks {
             let Some(reason) = why(task) else { continue };
-            // Nodes often fail together, so one that is overdue is the last choice. Seats are hashes, and ties go to the
-            // first on their ring from this node, so the jobs that lose one node spread as their coordinators do.
+            // Nodes often fail together, so one that is overdue is the last choice. Seats are hashes, and ties go to
+            // the first on their ring from this node, so the jobs that lose one node spread as their coordinators do.
             let best = loads.iter_mut().min_by_key(|&(&node, &mut load)| {
                 let is_doubtful = peers.is_overdue(now, node) || peers.health().is_starved(node);
                 (is_doubtful, load, node.seat.wrapping_sub(peers.me().seat))

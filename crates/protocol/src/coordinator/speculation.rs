@@ -9,9 +9,9 @@ use std::time::Duration;
 use firstlight_model::NodeId;
 
 use super::map_tasks::{self, offers_of};
-use super::peers::Peers;
 use super::placement::assign_by_affinity;
 use super::writer::StateWriter;
+use crate::health::peers::Peers;
 use crate::{JobSpec, MapPurpose, MapTask, MapTaskId, Reason, Remedy, Time};
 
 /// Map rates are measured with warm caches, and a speculative run starts cold. Ignoring that floods the object store.

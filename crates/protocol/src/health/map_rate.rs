@@ -1,7 +1,8 @@
 //! How fast a node maps for one job.
 //!
 //! Only the last few chunks count, and only the job's [map time](Report::map_time) there. So a node that turns slow
-//! late in a job is soon noticed, and neither an idle node nor one that is busy with other jobs is taken for a slow one.
+//! late in a job is soon noticed, and neither an idle node nor one that is busy with other jobs is taken for a slow
+//! one.
 
 use std::time::Duration;
 

@@ -12,7 +12,7 @@ use firstlight_model::NodeId;
 use super::budget::MoveBudget;
 use super::map_rate::MapRate;
 use super::{Health, Liveness, Reason};
-use crate::spec::HEARTBEAT;
+use crate::spec::REPORT_PERIOD;
 use crate::{JobState, MapTask, MapTaskReport, Report, Time};
 
 /// This many departed nodes stay in the job state by name. Some were only frozen, and will report their costs again.
@@ -183,7 +183,7 @@ impl Peers {
     /// Keeps a pause of this node itself from counting against those that have an assignment to confirm.
     pub(crate) fn on_tick(&mut self, now: Time) {
         let gap = now - std::mem::replace(&mut self.last_tick, now);
-        if gap > HEARTBEAT {
+        if gap > REPORT_PERIOD {
             for (_, since) in self.peers.values_mut().filter_map(|peer| peer.unconfirmed.as_mut()) {
                 *since = now.min(*since + gap);
             }
@@ -227,7 +227,7 @@ impl Peers {
     /// The median of the nodes' times for a chunk, once any has mapped one.
     pub(crate) fn median_chunk_time(&self, now: Time) -> Option<Duration> {
         // A coordinator's first reports come too close together to show a rate.
-        if now - self.started <= 2 * HEARTBEAT {
+        if now - self.started <= 2 * REPORT_PERIOD {
             return None;
         }
         let mut times: Vec<Duration> = self.peers.values().filter_map(|peer| peer.map_rate.per_chunk()).collect();
@@ -240,7 +240,8 @@ impl Peers {
         let is_due = |&(&node, peer): &(&NodeId, &Peer)| {
             let is_confirmed = peer.report.as_ref().is_some_and(|report| report.revision >= revision);
             let is_unsent = || {
-                peer.last_sent.0 < revision || now - peer.last_sent.1 > HEARTBEAT * self.health.stretch(node) * 3 / 2
+                peer.last_sent.0 < revision
+                    || now - peer.last_sent.1 > REPORT_PERIOD * self.health.stretch(node) * 3 / 2
             };
             peer.is_enlisted && !is_confirmed && is_unsent() && (peer.is_member || !self.is_dead(now, node, peer))
         };

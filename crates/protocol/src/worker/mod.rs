@@ -24,7 +24,7 @@ pub use self::stage_input::Pulled;
 use self::stages::StageRunner;
 pub use self::stages::{Gathered, StageResult};
 use crate::health::map_rate::MapClock;
-use crate::spec::HEARTBEAT;
+use crate::spec::REPORT_PERIOD;
 use crate::{
     Assignment, ChunkTotals, Commit, Costs, Digest, Health, JobSpec, MapTaskId, ParcelId, Pull, ReduceTask, Report,
     Slice, StageRun, Task, TaskFailure, Time,
@@ -418,7 +418,7 @@ impl<D: Clone> Worker<D> {
         }
         self.stages.poll(now, &self.assignment, &self.reducers, &mut actions);
         if must_report || now >= self.report_due {
-            self.report_due = now + HEARTBEAT * self.health.own_vitals().stretch;
+            self.report_due = now + REPORT_PERIOD * self.health.own_vitals().stretch;
             let report = self.take_report(now);
             actions.extend(report.map(|report| WorkerAction::Report { to: self.assignment.coordinator, report }));
         }

@@ -21,7 +21,7 @@ use firstlight_model::{Label, Span};
 
 use super::checkpoints::CheckpointSchedule;
 use super::{FetchSource, Piece, WorkerAction};
-use crate::spec::HEARTBEAT;
+use crate::spec::REPORT_PERIOD;
 use crate::{Assignment, Base, Commit, Digest, Health, JobSpec, ParcelId, RebuildReport, ReduceTask, Time};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -357,6 +357,6 @@ impl Search {
         let is_futile = is_most_missing && self.replies.len() >= 3 * self.awaited.len();
         !self.awaited.iter().any(is_present)
             || median.is_some_and(|&median| waited > health.timeouts().for_straggler(median, 0))
-            || is_futile && self.replies.last().is_some_and(|&slowest| waited > HEARTBEAT.max(slowest * 5))
+            || is_futile && self.replies.last().is_some_and(|&slowest| waited > REPORT_PERIOD.max(slowest * 5))
     }
 }

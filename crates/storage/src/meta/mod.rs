@@ -31,9 +31,6 @@ pub use etcd::EtcdCredentials;
 pub use lease::Lease;
 use rollback::Rollback;
 
-/// The usual time for which a leased key outlives its process.
-pub const DEFAULT_TTL: Duration = Duration::from_secs(3);
-
 /// The longest that any call waits for the store.
 const DEADLINE: Duration = Duration::from_secs(2);
 

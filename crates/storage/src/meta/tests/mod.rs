@@ -9,6 +9,9 @@ mod suite;
 use super::*;
 use cluster::EtcdCluster;
 
+/// The length of a node's lease, unless its timeouts are scaled.
+const DEFAULT_TTL: Duration = Duration::from_secs(3);
+
 /// Turns a hang into a failure. No passing test comes near it.
 async fn eventually<T>(future: impl Future<Output = T>) -> T {
     tokio::time::timeout(Duration::from_secs(60), future).await.expect("it never happened")
