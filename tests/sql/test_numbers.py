@@ -63,7 +63,8 @@ def bits_with_no_cluster(firstlight, measures) -> dict[str, list[str]]:
 @pytest.mark.parametrize(("nodes", "threads", "memory"), [(1, 1, "64MiB"), (2, 5, "2GiB"), (5, 2, "128MiB")])
 def test_the_same_bits_on_any_cluster(firstlight, measures, bits_with_no_cluster, tmp_path, nodes, threads, memory):
     with running_cluster(firstlight, tmp_path, nodes=nodes, threads=threads, memory=memory) as cluster:
-        cluster.add_sampled_tables(measures)
+        # With a sample, one thread would spend too long on estimates of 150,000 groups.
+        cluster.add_sampled_tables(measures, None if nodes == 5 else "off")
         for sql, expected in bits_with_no_cluster.items():
             for division in DIVISIONS:
                 same = bits(cluster.api.run(sql, **division)) == expected
