@@ -126,11 +126,9 @@ impl Reader {
     }
 
     /// For an early answer that rests on the sample, the largest share of the records that could have a key which it
-    /// lacks. Only whole levels count, since part of a level is no random sample. A sample by some column gives no such
-    /// bound, since any number of records may share one value of it.
+    /// lacks. Only whole levels count, since part of a level is no random sample.
     pub(super) fn unseen_share(&self, coverage: &Coverage) -> Option<f64> {
-        let (sample, scan) =
-            self.sampled.as_ref().filter(|(sample, _)| !coverage.complete && sample.design().key.is_none())?;
+        let (sample, scan) = self.sampled.as_ref().filter(|_| !coverage.complete)?;
         let (levels, blocks) = (scan.whole_levels(&coverage.cut), 0..sample.files().block_count());
         let sources = blocks.filter(|&block| sample.level_of(block) < levels).flat_map(|block| sample.sources(block));
         Some(firstlight_estimator::unseen_share(sources.map(|(_, rows)| u64::from(rows)).sum()))
