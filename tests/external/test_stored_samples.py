@@ -82,6 +82,9 @@ def test_a_lost_sample_is_rebuilt_and_a_stream_has_one(binary, remote, tmp_path)
         assert lost
         for path in lost:
             remote.delete(path)
+        # The nodes hold the low levels, and so would not miss them until their caches had been emptied.
+        for cached in tmp_path.glob("**/cache/*/*"):
+            cached.unlink(missing_ok=True)
         built = cluster.api.json("GET", "/v1/tables/t")["sample"]["job"]
         assert_promises_kept(cluster.api.run(SQL, every="10ms"), SQL, Oracle({"t": table}, threads=2))
         wait_until(lambda: cluster.api.json("GET", "/v1/tables/t")["sample"]["job"] != built, "it is being rebuilt")

@@ -88,6 +88,18 @@ impl JobState {
         }
     }
 
+    /// Whether this is the first job state of the node that took the submit, and only gives out tasks. Workers may start
+    /// on those while it is being stored, which takes a write off the way to the first estimate.
+    pub(crate) fn is_first(&self) -> bool {
+        self.revision == 1 && self.commit.seq == 0 && self.ending.is_none()
+    }
+
+    /// A blank job state for a successor that finds none stored. Workers may have heard of the first all the same, so
+    /// its revision, its epoch and any id that its map tasks may have had are passed over.
+    pub(crate) fn after_a_lost_first_write(self) -> JobState {
+        JobState { revision: 1, epoch: 1, next_map_task: 1 << 32, ..self }
+    }
+
     /// The same job in a new epoch. Once that is stored, every write of an earlier coordinator fails.
     pub fn taken_over_by(self, coordinator: NodeId) -> JobState {
         JobState { epoch: self.epoch + 1, coordinator, ..self }

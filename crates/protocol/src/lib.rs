@@ -32,7 +32,8 @@
 //! 3. **Same cut.** An answer combines partial results of one cut only. See `on_partial_result` in
 //!    `coordinator/answer.rs`. Between stages, the cut is part of a [`StageOutputId`] and of its label.
 //! 4. **Write ahead.** Nobody hears of a decision before it is stored. See `coordinator/writer.rs`, and the start of
-//!    [`Coordinator::poll`].
+//!    [`Coordinator::poll`]. Only a job's very first assignments, which hold no cut, go out while they are being
+//!    stored: see `JobState::is_first`.
 //! 5. **Fence.** A job state replaces only the one before it, so a deposed coordinator can store nothing. See
 //!    [`JobState::taken_over_by`]; the node must carry out [`CoordinatorAction::Store`] as a compare-and-swap.
 //! 6. **Reader's floor.** No client is given an answer older than one that it may have seen. See [`Floor`].

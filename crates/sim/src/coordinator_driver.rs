@@ -87,9 +87,10 @@ impl World {
         takeover_reason: Option<Reason>,
     ) {
         trace!(self, "{id} takes the job on");
+        let is_submitter = !std::mem::replace(&mut self.is_submitted, true);
         let (now, spec, health) = (self.clock(id), self.spec.clone(), self.health(id));
         let (stored, members) = (stored.map(Rc::unwrap_or_clone), &self.process(id).members);
-        let start = CoordinatorStart { me: id, members, health, stored, takeover_reason };
+        let start = CoordinatorStart { me: id, members, health, is_submitter, stored, takeover_reason };
         let mut coordinator = Coordinator::new(now, spec, start);
         coordinator.on_leaving(&self.leaving);
         self.process(id).coordinator_driver = Some(CoordinatorDriver {

@@ -51,6 +51,8 @@ pub(crate) struct World {
     pub(crate) leaving: Vec<NodeId>,
     /// The latest cut that any coordinator has shown an estimate for.
     pub(crate) last_shown: u64,
+    /// Whether the job has had its first coordinator.
+    pub(crate) is_submitted: bool,
     pub(crate) checker: Checker,
     pub(crate) outcome: Outcome,
     pub(crate) tracing: bool,
@@ -95,6 +97,7 @@ impl World {
             pending_faults: Vec::new(),
             leaving: Vec::new(),
             last_shown: 0,
+            is_submitted: false,
             checker: Checker::new(&scenario, &spec),
             outcome: Outcome::default(),
             events: BinaryHeap::new(),
@@ -109,9 +112,10 @@ impl World {
     fn run(mut self) -> Outcome {
         let run = catch_unwind(AssertUnwindSafe(|| {
             self.start_cluster();
+            // A fault that is due at the very start strikes before the coordinator's first poll.
+            self.plan_faults();
             self.submit();
             self.start_clients();
-            self.plan_faults();
             while self.outcome.violation.is_none() && !self.is_at_rest() {
                 self.step();
                 self.check_progress();

@@ -68,6 +68,12 @@ struct CoordinatorDriver {
     pending_actions: FuturesUnordered<BoxFuture<'static, ActionOutcome>>,
 }
 
+/// How this node came by a job.
+enum Origin {
+    Submit,
+    Takeover(Option<Box<Stored<JobState>>>, Option<Reason>),
+}
+
 /// The outcome of a slow action.
 enum ActionOutcome {
     Stored(StoredJobState),
@@ -83,9 +89,11 @@ enum ActionOutcome {
 }
 
 impl CoordinatorRunner {
-    /// Starts coordinating a new job. The coordinator runs until the job ends or another node takes it over.
+    /// Starts coordinating a job whose plan this node has just stored. The coordinator runs until the job ends or
+    /// another node takes it over.
     pub(crate) fn start(self: &Arc<Self>, claim: Claim, job: Arc<Job>) {
-        self.take_over(claim, job, None, None);
+        claim.mark_coordinating();
+        self.lifecycle.spawn(drive(self.clone(), claim, job, Origin::Submit));
     }
 
     /// Coordinates the job in a new epoch, from its `stored` job state if it has one. `reason` says what became of the
@@ -98,18 +106,16 @@ impl CoordinatorRunner {
         reason: Option<Reason>,
     ) {
         claim.mark_coordinating();
-        self.lifecycle.spawn(drive(self.clone(), claim, job, stored, reason));
+        self.lifecycle.spawn(drive(self.clone(), claim, job, Origin::Takeover(stored.map(Box::new), reason)));
     }
 }
 
 /// Runs the event loop until the job ends or moves to another node.
-async fn drive(
-    runner: Arc<CoordinatorRunner>,
-    claim: Claim,
-    job: Arc<Job>,
-    stored: Option<Stored<JobState>>,
-    takeover_reason: Option<Reason>,
-) {
+async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, origin: Origin) {
+    let (is_submitter, stored, takeover_reason) = match origin {
+        Origin::Submit => (true, None, None),
+        Origin::Takeover(stored, reason) => (false, stored, reason),
+    };
     let mut members = runner.membership.changes();
     let (version, job_state) = stored.map(|stored| (stored.version, stored.value)).unzip();
     let latency = LatencyTimers::of(&job.plan, job_state.as_ref());
@@ -121,6 +127,7 @@ async fn drive(
         me: runner.membership.id(),
         members: &members.borrow_and_update().ids(),
         health: runner.health.current(),
+        is_submitter,
         stored: job_state,
         takeover_reason,
     };

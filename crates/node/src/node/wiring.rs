@@ -90,8 +90,8 @@ impl Wiring {
         lifecycle.spawn(collector.run());
         lifecycle.spawn(coordinator::collect_job_garbage(membership.clone(), records.clone()));
 
-        let catalog = self.catalog.clone();
-        lifecycle.spawn(async move { catalog.preload().await });
+        let (catalog, membership) = (self.catalog.clone(), membership.clone());
+        lifecycle.spawn(async move { catalog.preload(membership).await });
     }
 
     /// Starts the parts that run jobs and streams. Returns the handles for the server, and the means to drain.

@@ -68,7 +68,9 @@ pub struct CoordinatorStart<'a> {
     pub members: &'a [NodeId],
     /// This node's verdicts on them.
     pub health: Arc<Health>,
-    /// The job state, unless the job is new.
+    /// Whether this node has just stored the job's plan. That happens once, so it is true of one coordinator at most.
+    pub is_submitter: bool,
+    /// The job state, unless none has been stored.
     pub stored: Option<JobState>,
     /// Why the coordinator that `stored` names is being replaced, unless it handed the job over.
     pub takeover_reason: Option<Reason>,
@@ -95,12 +97,13 @@ pub struct Coordinator {
 impl Coordinator {
     /// Takes a job on in a new epoch: from its stored job state, or from the start if it has none.
     pub fn new(now: Time, spec: Arc<JobSpec>, start: CoordinatorStart<'_>) -> Coordinator {
-        let CoordinatorStart { me, members, health, stored, takeover_reason } = start;
+        let CoordinatorStart { me, members, health, is_submitter, stored, takeover_reason } = start;
         let resigned = stored.as_ref().and_then(|state| state.resigned.last()).map(|&node| (node, Reason::CutOff));
         let deposed = stored.as_ref().map(|state| state.coordinator).zip(takeover_reason);
         let predecessors: Vec<_> = resigned.into_iter().chain(deposed).filter(|&(node, _)| node != me).collect();
         let blank = || JobState { horizon: first_horizon(&spec, members.len()), ..JobState::blank(&spec, me) };
-        let state = stored.unwrap_or_else(blank).taken_over_by(me);
+        let fresh = || if is_submitter { blank() } else { blank().after_a_lost_first_write() };
+        let state = stored.unwrap_or_else(fresh).taken_over_by(me);
         let reducer_nodes = state.reduce_tasks.iter().map(|task| task.node);
         let task_nodes = reducer_nodes.chain(state.map_tasks.iter().map(|task| task.node));
         let mut coordinator = Coordinator {
@@ -231,7 +234,11 @@ impl Coordinator {
         self.decide(now, &mut actions);
         actions.extend(self.recovery.take_status_change(now, &self.peers).map(CoordinatorAction::Recovering));
         let to_store = self.writer.begin_store(now, |state| self.peers.record_costs(now, state));
+        let is_first_write = to_store.as_ref().is_some_and(|state| state.is_first());
         actions.extend(to_store.map(CoordinatorAction::Store));
+        if is_first_write {
+            self.send_assignments(now, &mut actions);
+        }
         actions
     }
 

@@ -167,6 +167,12 @@ mod tests {
     }
 
     #[test]
+    fn the_horizon_passes_the_levels_that_were_committed_ahead_of_it() {
+        let after = |chunks| horizon_after(30, chunks, Verdict::Imprecise { doublings: 1 }, false);
+        assert_eq!([after(50), after(80)], [Some(60), None]);
+    }
+
+    #[test]
     fn a_refresh_of_part_of_a_level_does_not_widen_the_job() {
         assert_eq!(horizon_after(30, 29, Verdict::Imprecise { doublings: 4 }, false), Some(30));
     }

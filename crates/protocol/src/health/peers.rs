@@ -165,7 +165,8 @@ impl Peers {
         let peer = self.peers.entry(from).or_default();
         peer.is_enlisted = true;
         peer.unconfirmed.take_if(|(revision, _)| *revision <= report.revision);
-        if peer.unconfirmed.is_none() {
+        // A node that has been sent nothing yet has confirmed nothing: it may be reporting by an assignment of its own.
+        if peer.unconfirmed.is_none() && peer.last_sent.0 > 0 {
             peer.absence = None;
         }
         // Reports can be overtaken or repeated.
@@ -176,8 +177,12 @@ impl Peers {
         peer.report = Some(report);
     }
 
+    /// A job that has all the other members also calls on those that it started without, so that they can come back.
     pub(crate) fn enlist(&mut self, is_wanted: impl Fn(NodeId) -> bool) {
         self.peers.iter_mut().for_each(|(&node, peer)| peer.is_enlisted |= is_wanted(node));
+        if self.peers.values().all(|peer| peer.is_enlisted || peer.absence.is_some() || !peer.is_member) {
+            self.peers.values_mut().for_each(|peer| peer.is_enlisted |= peer.is_member);
+        }
     }
 
     /// Keeps a pause of this node itself from counting against those that have an assignment to confirm.

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use firstlight_sim::{Fault, Harm, Mark, Moment, Outcome, Scenario, Victim};
+use firstlight_sim::{FIRST_SAMPLED_SEED, Fault, Harm, Mark, Moment, Outcome, Scenario, Victim};
+use rayon::prelude::*;
 
 use super::{for_good, longest, moves, run_story, seconds};
 
@@ -22,6 +23,30 @@ fn the_second_answer_is_usable_and_holds_no_more_than_it_needs() {
             assert_eq!(outcome.cut_sizes[..2], [4, 64], "on {nodes} nodes");
         }
     }
+}
+
+#[test]
+fn workers_start_while_the_first_job_state_is_being_stored() {
+    for outcome in run_story(|calm| Scenario { store_latency: seconds(1), ..sampled(calm) }) {
+        assert!(outcome.mapped_at[3] < seconds(1) / 4, "{:?}", outcome.mapped_at[3]);
+    }
+}
+
+/// The coordinator reaches its workers but not the store, so its successor starts from nothing while they have tasks.
+#[test]
+fn a_first_job_state_that_was_announced_and_never_stored_misleads_no_worker() {
+    let seeds = (0..300).into_par_iter().chain(FIRST_SAMPLED_SEED..FIRST_SAMPLED_SEED + 300);
+    let outcomes = seeds.map(|seed| {
+        let mut scenario = Scenario::random(seed);
+        let cut_off = at_the_start(Victim::Seats(0..1), Harm::CutFromStore);
+        scenario.faults.push(Fault { delay: Duration::ZERO, lasts: seconds(10), ..cut_off });
+        let outcome = scenario.run();
+        assert_eq!(outcome.violation, None, "seed {seed}");
+        outcome
+    });
+    let began_afresh =
+        |outcome: &Outcome| outcome.job_state.as_ref().is_some_and(|state| state.next_map_task > 1 << 32);
+    assert!(outcomes.filter(began_afresh).count() >= 100);
 }
 
 #[test]

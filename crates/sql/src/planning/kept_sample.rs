@@ -54,6 +54,12 @@ impl<'a> NeededSample<'a> {
         self.path.table.is_covered_by_sample(block) && self.weight(block) > 0
     }
 
+    /// The needed blocks of the lowest level, and the share of the table's rows that it has.
+    pub(super) fn lowest_level(&self) -> (Vec<BlockId>, f64) {
+        let is_lowest = |block: &BlockId| self.sample.level_of(block - self.path.table.block_count()) == 0;
+        (self.levels[0].needed.iter().copied().filter(is_lowest).collect(), self.sample.design().share_through(0))
+    }
+
     /// Puts the sample at the start of the plan's scan, whose order must otherwise be final.
     pub(super) fn start(&self, mut plan: Plan) -> Plan {
         let uncovered_rows = self.path.rows_in(self.uncovered.clone());

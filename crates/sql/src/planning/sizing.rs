@@ -1,16 +1,11 @@
 //! Makes the stored plan: the blocks to read, the numbers of maps and reducers, and how many blocks to observe.
 //!
-//! The last two depend on how large the aggregate state will grow, which is extrapolated from a planning sample: a few
-//! thousand rows of the first block. A bad forecast costs time or intervals, but never correctness.
+//! The last two depend on how large the aggregate state will grow: see [`StateForecast`].
 
-use arrow::array::AsArray;
-use arrow::compute::{cast, max, min};
-use arrow::datatypes::{DataType, Float64Type};
-use firstlight_compute::Page;
 use firstlight_compute::Request;
-use firstlight_estimator::Role;
 use firstlight_model::{BlockId, Plan, Scan, StageGraph, Work};
 
+use super::forecast::{StateForecast, max_groups};
 use super::kept_sample::NeededSample;
 use super::sample;
 use crate::analysis::block_statistics::block_statistics;
@@ -20,33 +15,16 @@ use crate::error::Result;
 use crate::execution::mapper::Mapper;
 use crate::language::{Query, Tables};
 use crate::operators::limits::{MAX_ROWS, too_many_rows};
-use crate::operators::{RowBatch, ScanPath, local};
+use crate::operators::{ScanPath, local};
 
 pub(crate) const MAX_REDUCERS: u32 = 200;
-const STATE_BYTES_FOR_A_REDUCER: f64 = (4 << 20) as f64;
+pub(super) const STATE_BYTES_FOR_A_REDUCER: f64 = (4 << 20) as f64;
 /// The reducers allowed for a state that stays small only because its keys recur. Every node still sends its own copy
 /// of each group, and merging those takes several reducers.
 const REDUCERS_FOR_RECURRING_KEYS: u32 = 32;
 
-const SAMPLE_ROWS: usize = 1 << 14;
-/// A sample with fewer rows than this cannot tell how fast the state grows.
-const MIN_SAMPLE_ROWS: usize = 16;
 /// Sampling must first read the broadcast tables, so it is skipped when they have more rows than this.
 const MAX_BROADCAST_ROWS: u64 = 1 << 20;
-
-/// The expected size of a job's aggregate state.
-struct StateForecast {
-    groups_in_a_block: u64,
-    state_bytes: f64,
-    group_bytes: f64,
-}
-
-impl StateForecast {
-    /// The forecast without a sample: not far wrong for either a small or a large state.
-    const DEFAULT: StateForecast =
-        StateForecast { groups_in_a_block: 1_000, state_bytes: 8.0 * STATE_BYTES_FOR_A_REDUCER, group_bytes: 0.0 };
-    const TINY: StateForecast = StateForecast { groups_in_a_block: 1, state_bytes: 0.0, group_bytes: 0.0 };
-}
 
 /// Plans a single-stage query.
 pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
@@ -67,16 +45,24 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
 
     let run_sample = || {
         let evaluated = PlanSplit::of(&local::evaluate_subqueries(query.plan.clone())?);
-        let mapper = Mapper::new(evaluated.as_ref().unwrap_or(&split), &plan)?;
+        // Every node holds the lowest level of a remote table's sample, and few hold any one of its own blocks.
+        let prefers_kept = split.path.table.is_remote() && split.is_estimated();
+        let kept = prefers_kept.then(|| NeededSample::of(&split.path, plan.weight)).flatten();
+        let scanned = kept.as_ref().map_or_else(|| plan.clone(), |kept| kept.start(plan.clone()));
+        let mapper = Mapper::new(evaluated.as_ref().unwrap_or(&split), &scanned)?;
         // A corrupt block is left for the job to report. Otherwise the seed, which picks the first block, would decide
         // whether a submission is refused.
-        let forecast = forecast_state(&mapper, &split, &plan).unwrap_or(StateForecast::DEFAULT);
+        let forecast = StateForecast::measure(&mapper, &split, &plan, kept.as_ref()).unwrap_or(StateForecast::DEFAULT);
         Ok((forecast, !mapper.grouping.aggregation.measures().is_empty()))
     };
     let may_sample = broadcast_rows <= MAX_BROADCAST_ROWS && !request.skip_planning_sample;
     let measured = if may_sample { sample::within_time_limit(run_sample)? } else { None };
     // Assuming that the query is estimable costs at most some observations that nobody reads.
-    let (forecast, estimable) = measured.unwrap_or((StateForecast::DEFAULT, true));
+    let (forecast, estimable) = measured.unwrap_or_else(|| match request.skip_planning_sample {
+        // A slow store says nothing of the query, whereas one that is too costly to sample is seldom small.
+        true => (StateForecast::from_statistics(&split, plan.weight as f64), true),
+        false => (StateForecast::DEFAULT, true),
+    });
     let reducers_for = |bytes: f64| (bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32;
     let mut wanted = reducers_for(forecast.state_bytes);
     // Extrapolation overestimates when keys recur across blocks, so cap it by the keys' ranges if those are known.
@@ -170,63 +156,4 @@ pub(crate) fn set_scan(plan: &mut Plan, request: &Request, path: &ScanPath, need
     plan.scan = Scan::new(plan.scan.seed(), maps, needed)
         .numbered_from(path.table.first_number())
         .in_order_of_table(path.table.block_count());
-}
-
-/// Forecasts the state's size by fitting a power law (as in Heaps' law) to two points: the state of a quarter of the
-/// sample's rows, and the state of all of them.
-fn forecast_state(mapper: &Mapper, split: &PlanSplit, plan: &Plan) -> Result<StateForecast> {
-    let Some(first) = plan.scan.in_order().next() else { return Ok(StateForecast::TINY) };
-    if split.grouping.as_ref().is_some_and(|node| node.group_expr.is_empty()) {
-        return Ok(StateForecast::TINY);
-    }
-    let (mut passed, mut kept) = (0, Vec::<RowBatch>::new());
-    mapper.read(first.block, &mut |rows| {
-        kept.push(rows.slice(0, SAMPLE_ROWS.saturating_sub(passed)));
-        passed += rows.count;
-        Ok(())
-    })?;
-    if passed < MIN_SAMPLE_ROWS {
-        // The filter may be rare, or may only match in other blocks.
-        return Ok(StateForecast::DEFAULT);
-    }
-    let state_of = |mut wanted: usize| -> Result<Page> {
-        let mut grouper = mapper.grouping.aggregation.grouper();
-        for rows in &kept {
-            mapper.grouping.update(&mut grouper, &rows.slice(0, wanted))?;
-            wanted = wanted.saturating_sub(rows.count);
-        }
-        Ok(grouper.finish(None)?)
-    };
-    let rows = passed.min(SAMPLE_ROWS);
-    let (quarter, all) = (state_of(rows / 4)?, state_of(rows)?);
-    let extrapolate = |size: fn(&Page) -> usize, to_rows: f64| {
-        // An exponent of 0 means that every group has been seen, and 1 that every row starts a new group.
-        let exponent = (size(&all) as f64 / size(&quarter) as f64).log(4.0).clamp(0.0, 1.0);
-        size(&all) as f64 * (to_rows / rows as f64).powf(exponent)
-    };
-    let rows_in_job = passed as f64 * plan.weight as f64 / split.path.table.weight(first.block) as f64;
-    let state_bytes = extrapolate(|page| RowBatch::from(page.batch().clone()).bytes(), rows_in_job);
-    Ok(StateForecast {
-        groups_in_a_block: extrapolate(Page::rows, passed as f64) as u64,
-        state_bytes,
-        group_bytes: state_bytes / extrapolate(Page::rows, rows_in_job),
-    })
-}
-
-/// An upper bound on the number of groups, if each key derives from one integer column with known bounds.
-///
-/// In a small sample every customer looks new, so the forecast alone would give 200 reducers to 40 billion rows that
-/// have only two million keys.
-fn max_groups(split: &PlanSplit) -> Option<f64> {
-    let expressions = block_statistics(split).expressions;
-    let values = |key| {
-        let known = expressions.iter().find(|it| it.role == Role::Key(key) && it.min.data_type().is_integer())?;
-        let floats = |bounds| cast(bounds, &DataType::Float64).ok();
-        Some(
-            max(floats(&known.max)?.as_primitive::<Float64Type>())?
-                - min(floats(&known.min)?.as_primitive::<Float64Type>())?
-                + 1.0,
-        )
-    };
-    (0..split.grouping.as_ref()?.group_expr.len()).map(values).product()
 }

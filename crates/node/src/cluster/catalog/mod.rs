@@ -5,6 +5,7 @@
 //! Invariant: an index is immutable, and is stored before the catalog points at it. So a job that has pinned a version
 //! can always load it, and a node's cached copy never goes stale.
 
+mod preload;
 mod sample_record;
 mod samples;
 
@@ -18,7 +19,6 @@ use firstlight_model::{Failure, PinnedTable, SegmentId, TableVersion};
 use firstlight_sql::Tables;
 use firstlight_storage::meta::{MetaStore, Put};
 use firstlight_storage::objects::DiskCache;
-use firstlight_storage::retry::retry_transient;
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::{Stream, StreamTable, Streams, TableSnapshot};
 use firstlight_storage::tables::{DecodedColumns, Segment, Table};
@@ -41,8 +41,6 @@ const REJECTED_SUFFIX: &str = "_rejected";
 const CACHED_INDEXES: usize = 256;
 const CACHED_SEGMENTS: usize = 512;
 const CACHED_INDEX_BYTES: u64 = 512 << 20;
-/// Indexes of at least this many blocks are loaded ahead of their use. A smaller one is decoded in a few milliseconds.
-const PRELOADED_BLOCKS: u64 = 10_000;
 /// How long records that were just acknowledged get to reach a stream's table. They usually take two or three seconds.
 const TABLING_TIMEOUT: Duration = Duration::from_secs(5);
 const NAME_BYTES_MAX: usize = 63;
@@ -243,27 +241,6 @@ impl Catalog {
             }
         }
         Ok(summaries)
-    }
-
-    /// Loads each large index as soon as its table is added, so that no query waits for that.
-    pub(crate) async fn preload(&self) {
-        let Ok(mut listings) = retry_transient(|| self.meta.watch(PREFIX)).await else { return };
-        let mut seen = Vec::new();
-        loop {
-            let listing = listings.borrow_and_update().clone();
-            let entries = listing.values().filter_map(|entry| decode::<CatalogEntry>(&entry.value).ok());
-            let large = entries.filter(|entry| entry.summary.blocks >= PRELOADED_BLOCKS);
-            let pins = Vec::from_iter(large.map(|entry| entry.pin(entry.summary.name.clone())));
-            for pin in pins.iter().filter(|pin| !seen.contains(*pin)) {
-                if let Err(failure) = self.pinned(vec![pin.clone()]).await {
-                    tracing::warn!(table = pin.name, %failure, "cannot load an index ahead of its use");
-                }
-            }
-            seen = pins;
-            if listings.changed().await.is_err() {
-                return;
-            }
-        }
     }
 
     /// The blob names of the indexes that the catalog points at.

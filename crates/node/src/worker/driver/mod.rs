@@ -207,10 +207,14 @@ impl WorkerDriver {
     }
 
     async fn end_if_over(self: Arc<Self>) {
-        // Assignments are sent only after a job's state is stored, so a job without one has been garbage-collected.
-        if let Ok(job_state) = self.services.records.job_state(self.scope.job.id).await
-            && job_state.is_none_or(|job_state| job_state.value.ending.is_some())
-        {
+        let (records, id) = (&self.services.records, self.scope.job.id);
+        let is_over = match records.job_state(id).await {
+            Ok(Some(job_state)) => job_state.value.ending.is_some(),
+            // Either the job has been garbage-collected, or its first state is still being stored.
+            Ok(None) => records.plan(id).await.is_ok_and(|plan| plan.is_none()),
+            Err(_) => false,
+        };
+        if is_over {
             self.end();
         }
     }

@@ -205,6 +205,11 @@ impl Sample {
         files.map(|file| layout.folder.path_of(file).display().to_string()).collect()
     }
 
+    /// The size of its files.
+    pub fn bytes(&self) -> u64 {
+        self.files.index.layout.files.iter().map(|file| file.size_bytes).sum()
+    }
+
     /// The level of a block, which may be [`EXTREME_LEVEL`].
     pub fn level_of(&self, block: BlockId) -> Level {
         let SampleBlock { segment, level, .. } = self.index.blocks[block as usize];

@@ -1,0 +1,98 @@
+//! Loads ahead of any query what a job needs in order to open: tables' indexes, and the low levels of their samples.
+//!
+//! Invariant: preloading affects only speed. A job loads whatever it finds missing.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use firstlight_model::{BlockId, Failure, PinnedTable};
+use firstlight_protocol::lanes_held_by;
+use firstlight_storage::objects::{Priority, with_urgency};
+use firstlight_storage::retry::retry_transient;
+use firstlight_storage::tables::Sample;
+use futures::future::OptionFuture;
+use tokio::time::sleep;
+
+use super::{Catalog, CatalogEntry, PREFIX};
+use crate::cluster::membership::Membership;
+use crate::cluster::wire::decode;
+
+/// The index of a table with no sample is preloaded if it has this many blocks. A smaller one is decoded in a few
+/// milliseconds, and its first query must wait for the store anyway.
+const PRELOADED_BLOCKS: u64 = 10_000;
+
+/// The most that one node fetches of one table's sample. With narrow rows, that is its part of some 30 million.
+const PRELOADED_SAMPLE_BYTES: u64 = 96 << 20;
+
+/// Nodes come and go in groups, so a change of members is followed by this pause.
+const MEMBERS_SETTLE: Duration = Duration::from_secs(1);
+
+impl Catalog {
+    /// Preloads each table whenever it changes, and whenever a change of members gives this node other lanes.
+    pub(crate) async fn preload(&self, membership: Membership) {
+        let Ok(mut listings) = retry_transient(|| self.meta.watch(PREFIX)).await else { return };
+        let mut members = membership.changes();
+        // By table, the version that was last seen, and the blocks of its sample that have been fetched.
+        let mut loaded: HashMap<String, (PinnedTable, Vec<BlockId>)> = HashMap::new();
+        loop {
+            let listing = listings.borrow_and_update().clone();
+            let mut nodes = members.borrow_and_update().ids();
+            nodes.sort_unstable();
+            let lanes_held = |lanes| lanes_held_by(membership.id(), lanes, &nodes);
+            let mut former = std::mem::take(&mut loaded);
+            for entry in listing.values().filter_map(|entry| decode::<CatalogEntry>(&entry.value).ok()) {
+                let pin = entry.pin(entry.summary.name.clone());
+                if nodes.is_empty() || pin.sample.is_empty() && entry.summary.blocks < PRELOADED_BLOCKS {
+                    continue;
+                }
+                let mut fetched = former.remove(&pin.name).filter(|it| it.0 == pin).map(|it| it.1).unwrap_or_default();
+                if let Err(failure) = self.preload_table(&pin, lanes_held, &mut fetched).await {
+                    tracing::warn!(table = pin.name, %failure, "cannot load a table ahead of its use");
+                }
+                loaded.insert(pin.name.clone(), (pin, fetched));
+            }
+            tokio::select! {
+                changed = listings.changed() => if changed.is_err() { return },
+                Ok(()) = members.changed() => sleep(MEMBERS_SETTLE).await,
+            }
+        }
+    }
+
+    /// Blocks are fetched one at a time, since every node does this at once and no client waits for it.
+    async fn preload_table(
+        &self,
+        pin: &PinnedTable,
+        lanes_held: impl Fn(u32) -> Vec<u32>,
+        fetched: &mut Vec<BlockId>,
+    ) -> Result<(), Failure> {
+        let table = self.table(pin).await?;
+        let Some(sample) = table.sample().filter(|sample| sample.files().is_remote()) else { return Ok(()) };
+        let columns = Vec::from_iter(0..table.schema().fields().len());
+        let mut missing = blocks_to_hold(sample, lanes_held);
+        missing.retain(|block| !fetched.contains(block));
+        for &block in &missing {
+            let fetch = OptionFuture::from(sample.files().fetch(block, &columns));
+            with_urgency(Priority::Bulk, fetch).await.transpose()?;
+            fetched.push(block);
+        }
+        if !missing.is_empty() {
+            tracing::info!(table = pin.name, blocks = missing.len(), "preloaded the low levels of a sample");
+        }
+        Ok(())
+    }
+}
+
+/// All of the lowest level, from which queries are planned, and then this node's lanes of as many levels as fit.
+fn blocks_to_hold(sample: &Sample, lanes_held: impl Fn(u32) -> Vec<u32>) -> Vec<BlockId> {
+    let (files, levels) = (sample.files(), sample.levels_from(0));
+    let lanes = levels
+        .iter()
+        .skip(1)
+        .flat_map(|level| lanes_held(level.lanes()).into_iter().flat_map(move |lane| level.blocks_in(lane)));
+    let mut rows_left = PRELOADED_SAMPLE_BYTES as f64 * files.total_weight() as f64 / sample.bytes() as f64;
+    let fits = |&block: &BlockId| {
+        rows_left -= files.weight(block) as f64;
+        rows_left >= 0.0
+    };
+    levels.iter().take(1).flat_map(|level| level.blocks.clone()).chain(lanes).take_while(fits).collect()
+}

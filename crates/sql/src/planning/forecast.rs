@@ -1,0 +1,180 @@
+//! Forecasts how large a job's aggregate state will grow, from a planning sample of a few thousand rows.
+//!
+//! A bad forecast costs time or intervals, but never correctness.
+
+use arrow::array::{AsArray, BooleanArray};
+use arrow::compute::{cast, max, min};
+use arrow::datatypes::{DataType, Float64Type};
+use datafusion::logical_expr::Expr;
+use firstlight_compute::Page;
+use firstlight_estimator::Role;
+use firstlight_model::{BlockId, Plan, mix};
+
+use super::kept_sample::NeededSample;
+use super::sizing::STATE_BYTES_FOR_A_REDUCER;
+use crate::analysis::block_statistics::block_statistics;
+use crate::analysis::split::PlanSplit;
+use crate::error::Result;
+use crate::execution::mapper::Mapper;
+use crate::operators::RowBatch;
+
+const SAMPLE_ROWS: usize = 1 << 14;
+/// Fewer rows of a block cannot tell how fast the state grows.
+const MIN_BLOCK_ROWS: usize = 16;
+/// Rows that lie far apart repeat their keys less often, so it takes more of them.
+const MIN_RANDOM_ROWS: usize = 512;
+/// About the size of a group with a short key and a few sums.
+const USUAL_GROUP_BYTES: f64 = 64.0;
+
+/// The expected size of a job's aggregate state.
+pub(super) struct StateForecast {
+    pub(super) groups_in_a_block: u64,
+    pub(super) state_bytes: f64,
+    pub(super) group_bytes: f64,
+}
+
+impl StateForecast {
+    /// The forecast for a state that may well be large.
+    pub(super) const DEFAULT: StateForecast =
+        StateForecast { groups_in_a_block: 1_000, state_bytes: 8.0 * STATE_BYTES_FOR_A_REDUCER, group_bytes: 0.0 };
+    const TINY: StateForecast = StateForecast { groups_in_a_block: 1, state_bytes: 0.0, group_bytes: 0.0 };
+
+    /// The forecast without a planning sample, for a job of at most this many `rows`. Most queries have few groups, and
+    /// each needless reducer slows every estimate. So the state is taken to be small unless there is a sign that it is not.
+    pub(super) fn from_statistics(split: &PlanSplit, rows: f64) -> StateForecast {
+        let is_distinct =
+            |call: &Expr| matches!(call.clone().unalias(), Expr::AggregateFunction(it) if it.params.distinct);
+        let entries = match &split.grouping {
+            Some(node) if !node.aggr_expr.iter().any(is_distinct) => max_groups(split).unwrap_or(0.0).min(rows),
+            _ => rows,
+        };
+        let state_bytes = StateForecast::DEFAULT.state_bytes.min(entries * USUAL_GROUP_BYTES);
+        StateForecast { state_bytes, ..StateForecast::DEFAULT }
+    }
+
+    /// Reads a planning sample: from the lowest level of `kept` if that is given, and otherwise from the scan's first block.
+    pub(super) fn measure(
+        mapper: &Mapper,
+        split: &PlanSplit,
+        plan: &Plan,
+        kept: Option<&NeededSample<'_>>,
+    ) -> Result<StateForecast> {
+        let Some(first) = plan.scan.in_order().next() else { return Ok(StateForecast::TINY) };
+        if split.grouping.as_ref().is_some_and(|node| node.group_expr.is_empty()) {
+            return Ok(StateForecast::TINY);
+        }
+        match kept {
+            Some(kept) => of_random_rows(mapper, split, plan, kept),
+            None => of_a_block(mapper, split, plan, first.block),
+        }
+    }
+}
+
+/// The first rows that reach the aggregate, and how many there were in all.
+#[derive(Default)]
+struct PassedRows {
+    kept: Vec<RowBatch>,
+    count: usize,
+}
+
+impl PassedRows {
+    fn read(&mut self, mapper: &Mapper, block: BlockId) -> Result<u64> {
+        mapper.read(block, &mut |rows| {
+            self.kept.push(rows.slice(0, SAMPLE_ROWS.saturating_sub(self.count)));
+            self.count += rows.count;
+            Ok(())
+        })
+    }
+
+    /// The state of the kept rows that `is_wanted` picks by their numbers, and how many those are.
+    fn state_of(&self, mapper: &Mapper, is_wanted: impl Fn(usize) -> bool) -> Result<(Page, f64)> {
+        let (mut grouper, mut first, mut count) = (mapper.grouping.aggregation.grouper(), 0, 0);
+        for rows in &self.kept {
+            let wanted = BooleanArray::from(Vec::from_iter((first..first + rows.count).map(&is_wanted)));
+            mapper.grouping.update(&mut grouper, &rows.filter(&wanted)?)?;
+            first += rows.count;
+            count += wanted.true_count();
+        }
+        Ok((grouper.finish(None)?, count as f64))
+    }
+}
+
+fn bytes_of(page: &Page) -> f64 {
+    RowBatch::from(page.batch().clone()).bytes() as f64
+}
+
+/// Fits a power law (as in Heaps' law) to a size at a quarter of the rows and at all of them, and follows it to `times`
+/// the rows. An exponent of 0 means that every group has been seen, and 1 that every row starts a new group.
+fn extrapolate([quarter, all]: [f64; 2], times: f64) -> f64 {
+    all * times.powf((all / quarter).log(4.0).clamp(0.0, 1.0))
+}
+
+fn of_a_block(mapper: &Mapper, split: &PlanSplit, plan: &Plan, block: BlockId) -> Result<StateForecast> {
+    let mut passed = PassedRows::default();
+    passed.read(mapper, block)?;
+    if passed.count < MIN_BLOCK_ROWS {
+        // The filter may be rare, or may only match in other blocks.
+        return Ok(StateForecast::from_statistics(split, plan.weight as f64));
+    }
+    let (all, rows) = passed.state_of(mapper, |_| true)?;
+    let (quarter, _) = passed.state_of(mapper, |row| row < rows as usize / 4)?;
+    let groups = [&quarter, &all].map(|page| page.rows() as f64);
+    let to_block = passed.count as f64 / rows;
+    let to_job = to_block * plan.weight as f64 / split.path.table.weight(block) as f64;
+    let state_bytes = extrapolate([&quarter, &all].map(bytes_of), to_job);
+    Ok(StateForecast {
+        groups_in_a_block: extrapolate(groups, to_block) as u64,
+        state_bytes,
+        group_bytes: state_bytes / extrapolate(groups, to_job),
+    })
+}
+
+/// Among random rows nearly every group looks new, even if there are only thousands. So what is extrapolated is not the
+/// groups seen, but the number of equally likely groups that would repeat as often (capture-recapture). That number stays
+/// level if the groups are few, and grows if they have a long tail.
+fn of_random_rows(mapper: &Mapper, split: &PlanSplit, plan: &Plan, kept: &NeededSample<'_>) -> Result<StateForecast> {
+    let (blocks, share) = kept.lowest_level();
+    let (mut passed, mut read) = (PassedRows::default(), 0);
+    while read < blocks.len() && passed.count < SAMPLE_ROWS {
+        passed.read(mapper, blocks[read])?;
+        read += 1;
+    }
+    let rows_in_job = (passed.count + 1) as f64 * blocks.len() as f64 / read.max(1) as f64 / share;
+    if passed.count < MIN_RANDOM_ROWS {
+        return Ok(StateForecast::from_statistics(split, rows_in_job));
+    }
+    let all = passed.state_of(mapper, |_| true)?;
+    let quarter = passed.state_of(mapper, |row| mix(0, row as u64).is_multiple_of(4))?;
+    let implied = [&quarter, &all].map(|(page, rows)| implied_groups(page.rows() as f64, *rows));
+    let to_job = rows_in_job / all.1;
+    let group_bytes = extrapolate([&quarter, &all].map(|(page, _)| bytes_of(page) / page.rows() as f64), to_job);
+    Ok(StateForecast {
+        groups_in_a_block: implied[1].min(rows_in_job / f64::from(plan.scan.len())) as u64,
+        state_bytes: group_bytes * extrapolate(implied, to_job).min(rows_in_job),
+        group_bytes,
+    })
+}
+
+/// About how many equally likely groups there are, if `rows` draws found `seen` of them.
+fn implied_groups(seen: f64, rows: f64) -> f64 {
+    let repeats = (rows - seen).max(1.0);
+    seen * (1.0 + seen * seen / (2.0 * rows * repeats))
+}
+
+/// An upper bound on the number of groups, if each key derives from one integer column with known bounds.
+///
+/// In a small sample every customer looks new, so the forecast alone would give 200 reducers to 40 billion rows that
+/// have only two million keys.
+pub(super) fn max_groups(split: &PlanSplit) -> Option<f64> {
+    let expressions = block_statistics(split).expressions;
+    let values = |key| {
+        let known = expressions.iter().find(|it| it.role == Role::Key(key) && it.min.data_type().is_integer())?;
+        let floats = |bounds| cast(bounds, &DataType::Float64).ok();
+        Some(
+            max(floats(&known.max)?.as_primitive::<Float64Type>())?
+                - min(floats(&known.min)?.as_primitive::<Float64Type>())?
+                + 1.0,
+        )
+    };
+    (0..split.grouping.as_ref()?.group_expr.len()).map(values).product()
+}
