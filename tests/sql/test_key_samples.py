@@ -106,7 +106,7 @@ def test_the_honesty_gate(cluster, tables, key):
     truths = {name: Truth(query, oracle) for name, query in queries(key).items()}
     # A job may end before it gives an estimate, and that run then counts for nothing.
     for seed in range(3 * GATE_RUNS):
-        if not (wanted := {name: truth for name, truth in truths.items() if not gates[name, "first"].conclusive}):
+        if not (wanted := {name: truth for name, truth in truths.items() if not gates[name, "last"].conclusive}):
             break
         add(cluster, tables["t"], key, "1/16", seed)
         for name, truth in wanted.items():
@@ -115,12 +115,12 @@ def test_the_honesty_gate(cluster, tables, key):
             assert not any(estimate.get("so_far") for estimate in estimates(events) if any(estimate["intervals"]))
             gates[name, "first"].add(truth, first_with_intervals(events))
             # By now the state holds many keys of which only some rows have been read.
-            gates[name, "halfway"].add(truth, next((it for it in estimates(events) if it["coverage"] > 0.4), None))
+            gates[name, "last"].add(truth, next(reversed(estimates(events)), None))
 
     report = "\n".join(f"{name}, {answer}: {gate}" for (name, answer), gate in gates.items())
     print(report)
     assert all(gate.honest for gate in gates.values()), report
-    assert all(gates[name, "first"].conclusive for name in truths), report
+    assert all(gate.conclusive for gate in gates.values()), report
 
 
 def test_keys_are_whole_and_hot_ones_do_not_swamp_the_sample(cluster, tables):
