@@ -26,7 +26,8 @@ use super::{is_misconfigured, start, urgency};
 /// A transfer may take any time in all, but fails if it makes no progress for this long.
 const READ_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// A write that has taken this long is also sent to another server, if there is one.
+/// A write is not hedged before this. A large one is hedged only if there is another server, since a second copy would
+/// share the first one's link, and a copy within the store never is, since it may take any time.
 const WRITE_HEDGE_AFTER: Duration = Duration::from_secs(2);
 
 /// An upload of this size is bulk traffic, unless its caller says otherwise. The parts of a multipart upload cannot say:
@@ -130,7 +131,8 @@ impl GatedClient {
         let repeat = match *request.method() {
             _ if urgency.priority == Priority::Vital => Repeat::Never,
             Method::GET | Method::HEAD => Repeat::Hedge(Duration::ZERO),
-            Method::PUT if self.route.servers.len() > 1 => Repeat::Hedge(WRITE_HEDGE_AFTER),
+            Method::PUT if request.headers().contains_key("x-amz-copy-source") => Repeat::Retry,
+            Method::PUT if sent_bytes < BULK_BYTES || self.route.servers.len() > 1 => Repeat::Hedge(WRITE_HEDGE_AFTER),
             _ => Repeat::Retry,
         };
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
