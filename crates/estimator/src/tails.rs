@@ -4,15 +4,16 @@
 //! But the statistics cover every block. These block maxima give the excesses over a threshold (as in the
 //! peaks-over-threshold method) above which the sample is unlikely to hold any value.
 
-use arrow::array::Array;
+use arrow::array::{Array, ArrayRef, AsArray};
 use firstlight_compute::Result;
 use firstlight_model::BlockId;
 
 use super::block_statistics::ExpressionBounds;
 use super::floats::to_floats;
 
-/// Only this many of the highest block maxima are retained. The rest count as ordinary values.
-const MAX_TAIL_LENGTH: usize = 1 << 16;
+/// A scan of more blocks than this is taken in this many stretches, as if each were one block. The first estimate waits
+/// for the tails, and evaluating a query's expressions at every block's bounds would take time in proportion to the table.
+const MAX_STRETCHES: usize = 1 << 13;
 /// An unread extreme value adds to the ordinary sampling error, so an interval must reach somewhat past it.
 pub(super) const SAFETY_FACTOR: f64 = 1.25;
 
@@ -32,7 +33,7 @@ pub(super) struct Tail {
 
 impl Tails {
     pub(super) fn new(expression: &ExpressionBounds, needed: &[BlockId]) -> Result<Tails> {
-        let ends = to_floats(&expression.probe(needed, &[0.0, 1.0])?)?;
+        let ends = to_floats(&expression.probe(&most_extreme(expression, needed)?, &[0.0, 1.0])?)?;
         let (mut upper, mut lower) = (Vec::new(), Vec::new());
         // An expression need not preserve order, so either end of a block may give its maximum.
         for first in (0..ends.len()).step_by(2) {
@@ -66,14 +67,30 @@ impl Tails {
     }
 }
 
+/// In each stretch of the `needed` blocks, those with the least and the greatest value of each of the expression's columns.
+fn most_extreme(expression: &ExpressionBounds, needed: &[BlockId]) -> Result<Vec<BlockId>> {
+    let columns = |bounds: &ArrayRef| bounds.as_struct_opt().map_or(vec![bounds.clone()], |it| it.columns().to_vec());
+    let (lower, upper) = (columns(&expression.min), columns(&expression.max));
+    if needed.len() <= MAX_STRETCHES || !lower.iter().all(|column| column.data_type().is_numeric()) {
+        return Ok(needed.to_vec());
+    }
+    let mut blocks = Vec::new();
+    for (bounds, sign) in lower.iter().map(|it| (it, -1.0)).chain(upper.iter().map(|it| (it, 1.0))) {
+        let bounds = to_floats(bounds)?;
+        let reach = |block: &&BlockId| sign * bounds.value(**block as usize);
+        for stretch in needed.chunks(needed.len().div_ceil(MAX_STRETCHES)) {
+            let known = stretch.iter().filter(|block| bounds.is_valid(**block as usize) && reach(block).is_finite());
+            blocks.extend(known.max_by(|a, b| reach(a).total_cmp(&reach(b))));
+        }
+    }
+    blocks.sort_unstable();
+    blocks.dedup();
+    Ok(blocks)
+}
+
 impl Tail {
     fn new(mut maxima: Vec<f64>) -> Tail {
-        let highest_first = |a: &f64, b: &f64| b.total_cmp(a);
-        if maxima.len() > MAX_TAIL_LENGTH {
-            maxima.select_nth_unstable_by(MAX_TAIL_LENGTH, highest_first);
-            maxima.truncate(MAX_TAIL_LENGTH);
-        }
-        maxima.sort_unstable_by(highest_first);
+        maxima.sort_unstable_by(|a, b| b.total_cmp(a));
         let mut excess = vec![(0.0, 0.0); maxima.len()];
         for place in 1..maxima.len() {
             // Lowering the threshold by `step` adds `step` to the excess of each of the `higher` maxima.
@@ -106,5 +123,29 @@ impl Tail {
         let own_excess = self.maxima[((0.025 / share) as usize).min(threshold_rank)] - threshold;
         let all = effect(threshold, sum, squares);
         SAFETY_FACTOR * all.min(share * all + effect(threshold, own_excess, own_excess * own_excess))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::Float64Array;
+
+    use super::*;
+    use crate::Role;
+
+    #[test]
+    fn a_long_scan_keeps_its_outliers_but_not_every_block() {
+        let bounds = |usual: f64, outlier: (usize, f64)| {
+            let values = (0..200_000).map(|block| if block == outlier.0 { outlier.1 } else { usual });
+            Arc::new(Float64Array::from_iter_values(values)) as ArrayRef
+        };
+        let (min, max) = (bounds(1.0, (77_777, -500.0)), bounds(9.0, (123_456, 900.0)));
+        let evaluate = Box::new(|values: &ArrayRef| Ok(values.clone()));
+        let expression = ExpressionBounds { role: Role::Argument(0), min, max, evaluate };
+        let Tails { upper, lower } = Tails::new(&expression, &Vec::from_iter(0..200_000)).unwrap();
+        assert_eq!([&upper.maxima[..2], &lower.maxima[..2]], [[900.0, 9.0], [500.0, -1.0]]);
+        assert!(upper.maxima.len() <= 2 * MAX_STRETCHES);
     }
 }

@@ -3,6 +3,7 @@
 //! Invariant: a job whose scan starts with the sample leaves the sampled rows out of every block of the table, so each
 //! record is mapped once. In a scan, the sample's blocks are numbered after the table's.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, UInt32Array};
@@ -22,8 +23,8 @@ pub(crate) struct SampleReader {
     sample: Sample,
     /// The sample has block statistics of its own, and so its own conditions that need no testing.
     scan_filter: ScanFilter,
-    /// For each of the table's own blocks, whether its statistics show that the query needs none of its rows.
-    is_skipped: Vec<bool>,
+    /// The table's own blocks that the scan reads.
+    needed: Vec<Range<BlockId>>,
 }
 
 impl SampleReader {
@@ -31,11 +32,8 @@ impl SampleReader {
     pub(crate) fn new(path: &ScanPath, scan: &Scan, live: &[bool]) -> Result<Option<SampleReader>> {
         let Some(sample) = sample_of(&path.table, scan) else { return Ok(None) };
         let scan_filter = ScanFilter::new(&over_sample(path, sample), live)?;
-        // A block that is wholly in the sample is left out of the scan even if its rows are needed.
-        let has_own_rows = |block| weight_in_scan(&path.table, Some(sample), block) > 0;
-        let mut is_skipped = Vec::from_iter((0..path.table.block_count()).map(has_own_rows));
-        scan.needed().flatten().for_each(|block| is_skipped[block as usize] = false);
-        Ok(Some(SampleReader { table: path.table.clone(), sample: sample.clone(), scan_filter, is_skipped }))
+        let needed = scan.needed().collect();
+        Ok(Some(SampleReader { table: path.table.clone(), sample: sample.clone(), scan_filter, needed }))
     }
 
     /// The number of a scan's block within the sample, if it is one of the sample's.
@@ -123,11 +121,18 @@ impl SampleReader {
     /// was cleaned up. A query that succeeds without the sample must succeed with it.
     fn rows_of_needed_blocks(&self, sample_block: BlockId) -> Option<BooleanArray> {
         let sources = || self.sample.sources(sample_block);
-        sources().any(|(block, _)| self.is_skipped[block as usize]).then(|| {
+        sources().any(|(block, _)| self.is_skipped(block)).then(|| {
             let mut wanted = BooleanBufferBuilder::new(0);
-            sources().for_each(|(block, rows)| wanted.append_n(rows as usize, !self.is_skipped[block as usize]));
+            sources().for_each(|(block, rows)| wanted.append_n(rows as usize, !self.is_skipped(block)));
             wanted.finish().into()
         })
+    }
+
+    /// Whether the statistics of one of the table's own blocks show that the query needs none of its rows.
+    fn is_skipped(&self, own_block: BlockId) -> bool {
+        let range = self.needed.get(self.needed.partition_point(|range| range.end <= own_block));
+        // A block that is wholly in the sample is left out of the scan even if its rows are needed.
+        range.is_none_or(|range| own_block < range.start) && self.weight(own_block) > 0
     }
 }
 

@@ -10,7 +10,7 @@ use firstlight_compute::Page;
 use firstlight_estimator::Role;
 use firstlight_model::{BlockId, Plan, mix};
 
-use super::kept_sample::NeededSample;
+use super::kept_sample::{NeededSample, affordable_share};
 use super::sizing::STATE_BYTES_FOR_A_REDUCER;
 use crate::analysis::block_statistics::block_statistics;
 use crate::analysis::split::PlanSplit;
@@ -27,17 +27,23 @@ const MIN_RANDOM_ROWS: usize = 512;
 const USUAL_GROUP_BYTES: f64 = 64.0;
 
 /// The expected size of a job's aggregate state.
-pub(super) struct StateForecast {
+pub(crate) struct StateForecast {
     pub(super) groups_in_a_block: u64,
     pub(super) state_bytes: f64,
     pub(super) group_bytes: f64,
+    /// The rows that will reach the aggregate, if the planning sample was random enough to tell.
+    rows: Option<f64>,
 }
 
 impl StateForecast {
     /// The forecast for a state that may well be large.
-    pub(super) const DEFAULT: StateForecast =
-        StateForecast { groups_in_a_block: 1_000, state_bytes: 8.0 * STATE_BYTES_FOR_A_REDUCER, group_bytes: 0.0 };
-    const TINY: StateForecast = StateForecast { groups_in_a_block: 1, state_bytes: 0.0, group_bytes: 0.0 };
+    pub(super) const DEFAULT: StateForecast = StateForecast {
+        groups_in_a_block: 1_000,
+        state_bytes: 8.0 * STATE_BYTES_FOR_A_REDUCER,
+        group_bytes: 0.0,
+        rows: None,
+    };
+    const TINY: StateForecast = StateForecast { groups_in_a_block: 1, state_bytes: 0.0, group_bytes: 0.0, rows: None };
 
     /// The forecast without a planning sample, for a job of at most this many `rows`. Most queries have few groups, and
     /// each needless reducer slows every estimate. So the state is taken to be small unless there is a sign that it is not.
@@ -50,6 +56,16 @@ impl StateForecast {
         };
         let state_bytes = StateForecast::DEFAULT.state_bytes.min(entries * USUAL_GROUP_BYTES);
         StateForecast { state_bytes, ..StateForecast::DEFAULT }
+    }
+
+    /// The largest share of the table's rows that is worth reading from its kept sample.
+    pub(super) fn affordable_share(&self, split: &PlanSplit) -> f64 {
+        let Some(rows) = self.rows else { return 1.0 };
+        match affordable_share(self.state_bytes / self.group_bytes, rows) {
+            // The keys' ranges take a pass over the index, so they are consulted only when they could matter.
+            ..1.0 => affordable_share(max_groups(split).unwrap_or(f64::MAX), rows),
+            whole => whole,
+        }
     }
 
     /// Reads a planning sample: from the lowest level of `kept` if that is given, and otherwise from the scan's first block.
@@ -126,6 +142,7 @@ fn of_a_block(mapper: &Mapper, split: &PlanSplit, plan: &Plan, block: BlockId) -
         groups_in_a_block: extrapolate(groups, to_block) as u64,
         state_bytes,
         group_bytes: state_bytes / extrapolate(groups, to_job),
+        rows: None,
     })
 }
 
@@ -152,6 +169,7 @@ fn of_random_rows(mapper: &Mapper, split: &PlanSplit, plan: &Plan, kept: &Needed
         groups_in_a_block: implied[1].min(rows_in_job / f64::from(plan.scan.len())) as u64,
         state_bytes: group_bytes * extrapolate(implied, to_job).min(rows_in_job),
         group_bytes,
+        rows: Some(rows_in_job),
     })
 }
 

@@ -2,11 +2,26 @@
 //!
 //! Invariant: the choice affects only how soon estimates are usable. Either way, the chunks hold every row once.
 
-use firstlight_model::{BlockId, Plan, SampleLevel};
+use std::f64::consts::SQRT_2;
+
+use firstlight_model::{BlockId, Level, Plan, SampleLevel};
 use firstlight_storage::tables::Sample;
 
 use crate::execution::sample_reader::{over_sample, weight_in_scan};
 use crate::operators::ScanPath;
+
+/// With this many groups, the moments that each level records for each group cost several times the state itself.
+const MANY_GROUPS: f64 = (1 << 18) as f64;
+/// A query with that many starts with only enough levels to give it this many rows,
+const ROWS_FOR_MANY_GROUPS: f64 = (8 << 20) as f64;
+/// or this share of its rows if that is more. Its exact answer is then little slower than without a sample.
+const SHARE_FOR_MANY_GROUPS: f64 = 1.0 / 64.0;
+
+/// The largest share of the table's rows that is worth reading from the sample, for a query that will aggregate about so
+/// many `rows` into so many `groups`.
+pub(super) fn affordable_share(groups: f64, rows: f64) -> f64 {
+    if groups < MANY_GROUPS { 1.0 } else { (ROWS_FOR_MANY_GROUPS / rows).max(SHARE_FOR_MANY_GROUPS) }
+}
 
 /// The part of a table's sample that a query needs.
 pub(super) struct NeededSample<'a> {
@@ -19,32 +34,40 @@ pub(super) struct NeededSample<'a> {
 }
 
 impl<'a> NeededSample<'a> {
-    /// `None` if the table has no sound sample, or the query needs less of the table (`own_weight`) than of the sample.
+    /// The levels that hold about `share` of the table's rows, or all of them if they hold less. `plan` must scan just the
+    /// table's own needed blocks.
+    ///
+    /// `None` if the table has no sound sample, or the query needs less of the table than of the sample.
     /// That happens when a filter picks a stretch of the table that is shorter than the sample's blocks span.
     ///
     /// It is also `None` if the query needs more of the files that the sample lacks than of the sample. Reading those
     /// first would then put estimates off for longer than sampling by block is likely to.
-    pub(super) fn of(path: &'a ScanPath, own_weight: u64) -> Option<NeededSample<'a>> {
-        let sample = path.table.sample().filter(|sample| !sample.is_damaged())?;
-        let mut uncovered = path.needed_blocks();
-        uncovered.retain(|&block| !path.table.is_covered_by_sample(block));
+    pub(super) fn of(path: &'a ScanPath, plan: &Plan, share: f64) -> Option<NeededSample<'a>> {
+        let design = path.table.sample().filter(|sample| !sample.is_damaged())?.design();
+        // Levels double, so this picks the one that is nearest.
+        let is_affordable = |level: &Level| design.share_through(*level) < share * SQRT_2;
+        let sample =
+            path.table.sample_with_levels((0..design.levels).take_while(is_affordable).count().max(1) as Level)?;
+        let own_blocks = plan.scan.needed().flatten();
+        let uncovered = Vec::from_iter(own_blocks.filter(|&block| !path.table.is_covered_by_sample(block)));
         // A sample by key promises all the rows of each of its keys, and the uncovered blocks may hold more of them.
         if !uncovered.is_empty() && sample.design().key.is_some() {
             return None;
         }
         let mut levels = sample.levels_from(path.table.block_count());
         let mut weight = 0;
-        for block in over_sample(path, sample).needed_blocks().into_iter().filter(|&block| sample.weight(block) > 0) {
+        let unpruned = over_sample(path, sample).needed_blocks().into_iter();
+        for block in unpruned.filter(|&block| block < sample.block_count() && sample.weight(block) > 0) {
             levels[usize::from(sample.scan_level_of(block))].needed.push(path.table.block_count() + block);
             weight += sample.weight(block);
         }
         let uncovered_weight = path.weight_of(uncovered.iter().copied());
-        let is_worthwhile = uncovered_weight <= weight && weight + uncovered_weight < own_weight;
+        let is_worthwhile = uncovered_weight <= weight && weight + uncovered_weight < plan.weight;
         is_worthwhile.then_some(NeededSample { path, sample, levels, uncovered })
     }
 
     /// The weight of a block in a scan that starts with this sample.
-    pub(super) fn weight(&self, block: BlockId) -> u64 {
+    fn weight(&self, block: BlockId) -> u64 {
         weight_in_scan(&self.path.table, Some(self.sample), block)
     }
 

@@ -45,9 +45,8 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
 
     let run_sample = || {
         let evaluated = PlanSplit::of(&local::evaluate_subqueries(query.plan.clone())?);
-        // Every node holds the lowest level of a remote table's sample, and few hold any one of its own blocks.
-        let prefers_kept = split.path.table.is_remote() && split.is_estimated();
-        let kept = prefers_kept.then(|| NeededSample::of(&split.path, plan.weight)).flatten();
+        // Every node holds the lowest level of the table's sample, and unlike a block it is typical of a sorted table.
+        let kept = split.is_estimated().then(|| NeededSample::of(&split.path, &plan, 0.0)).flatten();
         let scanned = kept.as_ref().map_or_else(|| plan.clone(), |kept| kept.start(plan.clone()));
         let mapper = Mapper::new(evaluated.as_ref().unwrap_or(&split), &scanned)?;
         // A corrupt block is left for the job to report. Otherwise the seed, which picks the first block, would decide
@@ -72,48 +71,46 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         wanted = wanted.min(reducers_for(forecast.group_bytes * most).max(REDUCERS_FOR_RECURRING_KEYS));
     }
     plan.reducers = options.reducers.unwrap_or(wanted.min(request.threads).min(MAX_REDUCERS)).max(1);
-    let counts_keys = !options.blocking && KeyUse::of(&split).is_some_and(|it| it.design.counts_keys());
-    if let Some(kept) = counts_keys.then(|| NeededSample::of(&split.path, plan.weight)).flatten() {
+    if !options.blocking && KeyUse::of(&split).is_some_and(|it| it.design.counts_keys()) {
         // Blocks split keys, so the table's own can never take over, and none is observed.
-        let own_blocks = Vec::from_iter(plan.scan.needed().flatten().filter(|&block| kept.leaves(block)));
-        set_scan(&mut plan, request, &split.path, own_blocks);
-        return Ok(kept.start(plan));
+        if let Some(with_sample) = starting_with_sample(&plan, request, &split.path, 1.0) {
+            return Ok(with_sample);
+        }
     }
     if !estimable || !split.is_estimated() || options.blocking {
         return Ok(plan);
     }
-    Ok(with_estimates(plan, request, &split, Some(forecast.groups_in_a_block)))
+    Ok(with_estimates(plan, request, &split, Some(&forecast)))
 }
 
-/// Readies a plan's scan for estimates, which start with the table's kept sample if it has one. `groups_in_a_block` is
-/// from the planning sample, if one was taken.
-pub(crate) fn with_estimates(plan: Plan, request: &Request, split: &PlanSplit, groups_in_a_block: Option<u64>) -> Plan {
-    let groups_in_a_block = groups_in_a_block.unwrap_or(StateForecast::DEFAULT.groups_in_a_block);
-    with_sample(plan, request, &split.path, |plan, weight| for_estimates(plan, split, weight, groups_in_a_block))
-}
-
-/// Starts a plan's scan with the table's kept sample, if it has one to use. `reorder` may first change the order of the
-/// table's own blocks, given their weights.
-pub(crate) fn with_sample(
-    mut plan: Plan,
+/// Readies a plan's scan for estimates, which start with the table's kept sample if it has one. `forecast` is from the
+/// planning sample, if one was taken.
+pub(crate) fn with_estimates(
+    plan: Plan,
     request: &Request,
-    path: &ScanPath,
-    reorder: impl FnOnce(Plan, &dyn Fn(BlockId) -> u64) -> Plan,
+    split: &PlanSplit,
+    forecast: Option<&StateForecast>,
 ) -> Plan {
-    let Some(kept) = NeededSample::of(path, plan.weight) else {
-        return reorder(plan, &|block| path.table.weight(block));
-    };
+    let forecast = forecast.unwrap_or(&StateForecast::DEFAULT);
+    // A job that is to stop early has no exact answer to delay.
+    let share = if request.options.until_error.is_some() { 1.0 } else { forecast.affordable_share(split) };
+    let mut plan = starting_with_sample(&plan, request, &split.path, share).unwrap_or_else(|| {
+        // Only estimates that start from blocks need the extreme and the rare ones early.
+        let weight = |block| split.path.table.weight(block);
+        Plan { scan: firstlight_estimator::prioritize_scan(plan.scan, weight, &block_statistics(split)), ..plan }
+    });
+    // Take-all blocks must be observed too, since that is how the estimator separates their rows from the sampled ones.
+    plan.observed_ranks =
+        firstlight_estimator::observed_ranks(forecast.groups_in_a_block) + plan.scan.take_all().len() as u32;
+    plan
+}
+
+/// The same plan, starting with at most about this `share` of the table's rows from its kept sample, if it has one to use.
+pub(crate) fn starting_with_sample(plan: &Plan, request: &Request, path: &ScanPath, share: f64) -> Option<Plan> {
+    let (kept, mut plan) = (NeededSample::of(path, plan, share)?, plan.clone());
     let own_blocks = Vec::from_iter(plan.scan.needed().flatten().filter(|&block| kept.leaves(block)));
     set_scan(&mut plan, request, path, own_blocks);
-    kept.start(reorder(plan, &|block| kept.weight(block)))
-}
-
-/// Reorders the scan as the estimator prefers, and sets how many of the first chunks are observed.
-fn for_estimates(mut plan: Plan, split: &PlanSplit, weight: impl Fn(BlockId) -> u64, groups_in_a_block: u64) -> Plan {
-    plan.scan = firstlight_estimator::prioritize_scan(plan.scan, weight, &block_statistics(split));
-    // Take-all blocks must be observed too, since that is how the estimator separates their rows from the sampled ones.
-    plan.observed_ranks = firstlight_estimator::observed_ranks(groups_in_a_block) + plan.scan.take_all().len() as u32;
-    plan
+    Some(kept.start(plan))
 }
 
 /// A plan with its tables pinned and an empty scan, which each planner then fills in.
