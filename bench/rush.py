@@ -1,10 +1,12 @@
 """The number that matters most: the wait for a usable estimate when 80 analysts send different queries at once."""
 
 from dataclasses import dataclass
+from random import Random
 from statistics import median
 
 from bench.driver import Analyst, Ask, Habit, play
 from bench.meter import Usage, metered
+from bench.peer import Peer
 from bench.questions import questions
 from bench.scoring import Judge, Outcome, percentile, print_slowest, print_table
 from bench.stage import Stage, common_options, set_stage
@@ -45,10 +47,24 @@ class Rush:
         return [*(f"{seconds:.3f}" for seconds in [*waits_s, self.duckdb_s]), *used]
 
 
-def run_rush(stage: Stage, judge: Judge, analysts: int, habit: Habit, own_seeds: bool) -> Rush:
-    queries, apis = questions(stage.random, analysts), [node.api for node in stage.cluster.nodes]
-    duckdb_s = sum(stage.peer.time(query.sql)[0] for query in queries)
-    seeds = [{"seed": stage.random.randrange(2**53)} for _ in queries]
+@dataclass(frozen=True)
+class Questions:
+    """What one rush asks. Several builds can be given the same."""
+
+    queries: list[Query]
+    seeds: list[dict]
+    duckdb_s: float
+    """How long DuckDB takes over them all, one after another."""
+
+
+def draw_questions(random: Random, peer: Peer, analysts: int) -> Questions:
+    queries = questions(random, analysts)
+    seeds = [{"seed": random.randrange(2**53)} for _ in queries]
+    return Questions(queries, seeds, sum(peer.time(query.sql)[0] for query in queries))
+
+
+def run_rush(stage: Stage, judge: Judge, asked: Questions, habit: Habit, own_seeds: bool) -> Rush:
+    queries, seeds, apis = asked.queries, asked.seeds, [node.api for node in stage.cluster.nodes]
     script = [
         Analyst([apis[n % len(apis)]], [Ask(0, Truth(query, stage.peer), habit, seeds[n] if own_seeds else {})])
         for n, query in enumerate(queries)
@@ -57,7 +73,7 @@ def run_rush(stage: Stage, judge: Judge, analysts: int, habit: Habit, own_seeds:
         played, driver_cpu_s = play(script)
     outcomes = [judge.score(it.recording, it.ask.truth, "all queries") for it in played]
     last_end_s = max(max(it.recording.waits_s, default=float("inf")) for it in played)
-    return Rush(queries, outcomes, last_end_s, duckdb_s, usage, driver_cpu_s)
+    return Rush(queries, outcomes, last_end_s, asked.duckdb_s, usage, driver_cpu_s)
 
 
 def key_figures(rushes: list[Rush], stop_once_usable: bool) -> list[str]:
@@ -80,7 +96,8 @@ def main() -> None:
     with set_stage(options) as stage:
         judge = Judge(stage.peer)
         habit = "stops" if options.stop_once_usable else "waits"
-        rushes = [run_rush(stage, judge, options.analysts, habit, options.own_seeds) for _ in range(options.runs)]
+        asked = (draw_questions(stage.random, stage.peer, options.analysts) for _ in range(options.runs))
+        rushes = [run_rush(stage, judge, each, habit, options.own_seeds) for each in asked]
 
     print_slowest([job for rush in rushes for job in zip(rush.outcomes, rush.queries, strict=True)])
     print_table(HEADER, [[str(number), *rush.cells()] for number, rush in enumerate(rushes, 1)])

@@ -94,6 +94,18 @@ def set_stage(options: argparse.Namespace) -> Iterator[Stage]:
             yield Stage(cluster, peer, random.Random(options.seed), tables)
 
 
+@contextmanager
+def second_stage(first: Stage, binary: Path, options: argparse.Namespace) -> Iterator[Stage]:
+    """A cluster of another build on the same tables, added with no sample, so that the two can take turns."""
+    with (
+        tempfile.TemporaryDirectory(prefix="bench-", dir=SCRATCH) as scratch,
+        running_cluster(Firstlight(binary.resolve()), Path(scratch), options.store, nodes=options.nodes) as cluster,
+    ):
+        cluster.add_tables(first.tables)
+        cluster.api.run(LATE_BY_DEPOT.sql)
+        yield Stage(cluster, first.peer, random.Random(options.seed), first.tables)
+
+
 def prepare_tables(
     firstlight: Firstlight, scratch: Path, options: argparse.Namespace, layout: str | None = None
 ) -> Tables:

@@ -5,14 +5,14 @@ Progress and each layout's details go to standard error, and the summary to stan
 
 import argparse
 import sys
-from contextlib import redirect_stdout
+from contextlib import nullcontext, redirect_stdout
 from pathlib import Path
 from statistics import median
 
 from bench.layouts.measure import Figures, measure_layout
 from bench.layouts.plot import add_to_plot
 from bench.layouts.report import print_details, print_summary, verdict
-from bench.stage import common_options, sample_for, set_stage
+from bench.stage import common_options, sample_for, second_stage, set_stage
 from support.accuracy import GATE_RUNS
 from support.workload import LATE_BY_DEPOT, LAYOUTS
 
@@ -25,6 +25,7 @@ def parse_options() -> argparse.Namespace:
     add("--seeds", type=int, default=GATE_RUNS, help=f"runs, each with a new sample (default: the gate's {GATE_RUNS})")
     add("--analysts", type=int, default=80, help="how many queries a rush has, or 0 for no rush (default: 80)")
     add("--until-error", default="5%", help="where the jobs that test stopping stop (default: 5%%)")
+    add("--against", type=Path, metavar="BINARY", help="an older build that takes turns with this one, with no sample")
     add("--plot", type=Path, metavar="SVG", help="adds error against time to this plot, and to its points in .json")
     add("--label", help="of this series in the plot (default: whether there is a sample)")
     options = parser.parse_args()
@@ -36,12 +37,18 @@ def parse_options() -> argparse.Namespace:
 def run_layout(layout: str, options: argparse.Namespace) -> Figures:
     print(f"\n{layout}")
     chosen = {"layout": layout, "data": options.data and options.data / layout, "sample": "off"}
-    with set_stage(argparse.Namespace(**vars(options) | chosen)) as stage:
-        figures = measure_layout(stage, options)
-    print_details(figures)
-    if options.plot:
-        duckdb_s = median(figures.queries[LATE_BY_DEPOT].duckdb_s)
-        add_to_plot(options.plot, options.label, layout, figures.curves, duckdb_s)
+    with (
+        set_stage(argparse.Namespace(**vars(options) | chosen)) as stage,
+        second_stage(stage, options.against, options) if options.against else nullcontext() as baseline,
+    ):
+        figures, baseline_figures = measure_layout(stage, baseline, options)
+    series = {"the older build": baseline_figures} if baseline_figures else {}
+    for label, found in (series | {options.label: figures}).items():
+        print(f"\n{layout}, {label}")
+        print_details(found)
+        if options.plot:
+            duckdb_s = median(figures.queries[LATE_BY_DEPOT].duckdb_s)
+            add_to_plot(options.plot, label, layout, found.curves, duckdb_s)
     return figures
 
 

@@ -7,10 +7,11 @@ from collections import defaultdict
 from contextlib import closing
 from dataclasses import dataclass, field
 from pathlib import Path
+from random import Random
 
 from bench.layouts.ideal import ideal_share
 from bench.layouts.plot import Curve
-from bench.rush import Rush, run_rush
+from bench.rush import Questions, Rush, draw_questions, run_rush
 from bench.scoring import Judge, Outcome, percentile
 from bench.stage import Stage, add_with_sample
 from support.accuracy import GOOD_SHARE, Truth
@@ -59,16 +60,14 @@ class Figures:
     sample_rows: int = 0
 
 
-def measure_layout(stage: Stage, options: argparse.Namespace) -> Figures:
-    """`stage` has its tables with no sample. Each run draws a new one, unless `options.sample` is off."""
+def measure_layout(stage: Stage, baseline: Stage | None, options: argparse.Namespace) -> tuple[Figures, Figures | None]:
+    """The figures of `stage`, and of `baseline` if there is one. The two take turns, and get the same rushes.
+
+    Both have their tables with no sample. Each run of `stage` draws a new one, unless `options.sample` is off.
+    """
     scans, has_sample = stage.tables["scans"], options.sample != "off"
-    figures = Figures(
-        rows=stage.peer.run("SELECT count(*) AS n FROM scans").rows[0]["n"],
-        table_bytes=sum(file.stat().st_size for file in scans.files()),
-        judge=Judge(stage.peer),
-        queries={query: QueryFigures(ideal_share(query, stage.peer)) for query in QUERIES},
-    )
-    truths = [Truth(query, stage.peer) for query in QUERIES]
+    figures, baseline_figures = _no_figures(stage), baseline and _no_figures(baseline)
+    truths, for_rushes = [Truth(query, stage.peer) for query in QUERIES], Random(options.seed)
     if has_sample:
         # This comes first, while few columns are in the nodes' caches: making a sample has to decode them all too.
         figures.every_column_s = _exact_s(stage, figures.judge, EVERY_COLUMN, "scans", blocking=True)
@@ -76,6 +75,13 @@ def measure_layout(stage: Stage, options: argparse.Namespace) -> Figures:
 
     for run in range(max(options.seeds, options.runs)):
         print(f"Run {run + 1}", flush=True)
+        is_timed = run < options.runs
+        asked = draw_questions(for_rushes, stage.peer, options.analysts) if is_timed and options.analysts else None
+        if baseline and is_timed:
+            for truth in truths:
+                _stop_early(baseline, baseline_figures, truth, options.until_error)
+                _run_to_the_end(baseline, baseline_figures, truth, run)
+            _rush(baseline, baseline_figures, asked)
         if has_sample:
             began = time.monotonic()
             add_with_sample(stage.cluster, "scans", scans, options.sample, seed=stage.random.randrange(2**31))
@@ -83,16 +89,29 @@ def measure_layout(stage: Stage, options: argparse.Namespace) -> Figures:
         for truth in truths:
             _stop_early(stage, figures, truth, options.until_error)
             _run_to_the_end(stage, figures, truth, run)
-            if run < options.runs:
+            if is_timed:
                 _time_exact_answers(stage, figures, truth.query, has_sample)
-        if run < options.runs and options.analysts:
-            figures.rushes.append(run_rush(stage, figures.judge, options.analysts, "waits", own_seeds=False))
+        _rush(stage, figures, asked)
 
     if has_sample:
         plan = _plan(stage, LATE_BY_DEPOT.sql)
         figures.sample_bytes = sum(Path(file).stat().st_size for file in plan.get("sample", []))
         figures.sample_rows = _sample_rows(blocks_in(plan) + plan["skipped"])
-    return figures
+    return figures, baseline_figures
+
+
+def _no_figures(stage: Stage) -> Figures:
+    return Figures(
+        rows=stage.peer.run("SELECT count(*) AS n FROM scans").rows[0]["n"],
+        table_bytes=sum(file.stat().st_size for file in stage.tables["scans"].files()),
+        judge=Judge(stage.peer),
+        queries={query: QueryFigures(ideal_share(query, stage.peer)) for query in QUERIES},
+    )
+
+
+def _rush(stage: Stage, figures: Figures, asked: Questions | None) -> None:
+    if asked:
+        figures.rushes.append(run_rush(stage, figures.judge, asked, "waits", own_seeds=False))
 
 
 def _stop_early(stage: Stage, figures: Figures, truth: Truth, until_error: str) -> None:

@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from statistics import mean, median
 
 from bench.layouts.measure import Figures, QueryFigures
-from bench.scoring import print_table
+from bench.scoring import print_slowest, print_table
 from support.accuracy import GATE_RUNS
 from support.workload import LATE_BY_DEPOT
 
@@ -102,6 +102,10 @@ def print_details(figures: Figures) -> None:
     print_table(header, rows)
     if figures.rushes:
         print("Each rush's slowest usable estimate, s:", *(f"{max(rush.usable_s):.3f}" for rush in figures.rushes))
+        print("Each rush's median, s:", *(f"{median(rush.usable_s):.3f}" for rush in figures.rushes))
+        print("Each rush's last exact answer, s:", *(f"{rush.last_end_s:.1f}" for rush in figures.rushes))
+        print("Each rush in DuckDB, s:", *(f"{rush.duckdb_s:.1f}" for rush in figures.rushes))
+        print_slowest([job for rush in figures.rushes for job in zip(rush.outcomes, rush.queries, strict=True)], 3)
     if figures.making_sample_s:
         print("Making each sample, s:", *(f"{seconds:.2f}" for seconds in figures.making_sample_s))
     for name, gate in figures.judge.gates.items():
