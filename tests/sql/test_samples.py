@@ -94,6 +94,14 @@ def test_a_filter_skips_blocks_of_the_sample_as_well_as_of_the_table(cluster, or
         run_and_check(cluster, oracle, f"SELECT count(*) AS n, sum(id) AS ids FROM t WHERE {where}")
 
 
+def test_coverage_leaves_out_the_sampled_rows_of_skipped_blocks(cluster, oracle):
+    # The blocks of the sample that hold this stretch reach far beyond it.
+    events = run_and_check(cluster, oracle, f"SELECT count(*) AS n FROM t WHERE id >= 9000 AND id < 69000 AND {DRAG}")
+    first = estimates(events)[0]
+    assert uses_sample(events)
+    assert first["coverage"] == pytest.approx(first["receipt"]["rows"][0]["n"] / 60_000, rel=0.06)
+
+
 @pytest.mark.parametrize(
     ("sql", "options"),
     [

@@ -69,6 +69,7 @@ use firstlight_storage::tables::Table;
 use self::analysis::sample_key::grouped_by_key_first;
 pub use self::continuous::table_of_a_window;
 use self::execution::program;
+use self::execution::sampled_scan::SampledScan;
 use self::language::{Query, Syntax};
 pub use self::language::{Tables, WINDOWED, WindowCall, check_inlining, type_limiter};
 use self::operators::ScanPath;
@@ -183,23 +184,27 @@ pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
 /// Lists which map reads each block of the `sampled` table, and which blocks were skipped, so that a client can check
 /// an answer's receipt against the files.
 pub fn plan_receipt(plan: &Plan, sampled: &Table) -> PlanReceipt {
-    let sampled = &if plan.work.is_user_code() { sampled.without_extreme_level() } else { sampled.clone() };
-    let mut maps = vec![Vec::new(); plan.scan.maps() as usize];
-    let sample = execution::sample_reader::sample_of(sampled, &plan.scan);
-    let receipt = |block: BlockId| match sample.zip(block.checked_sub(sampled.block_count())) {
-        Some((sample, sample_block)) => sample.receipt(sample_block),
-        None => Some(sampled.receipt(block)),
+    let table = Arc::new(if plan.work.is_user_code() { sampled.without_extreme_level() } else { sampled.clone() });
+    let with_sample = SampledScan::of(&table, &plan.scan);
+    let receipts = |block: BlockId| match &with_sample {
+        Some(scan) => scan.receipts(block),
+        None => vec![(table.receipt(block), true)],
     };
-    let blocks = sampled.block_count() + sample.map_or(0, |sample| sample.block_count());
-    let mut skipped = vec![true; blocks as usize];
+    let sample = with_sample.as_ref().map(|scan| &scan.sample);
+    let mut is_read = vec![false; (table.block_count() + sample.map_or(0, |sample| sample.block_count())) as usize];
+    let (mut maps, mut skipped) = (vec![Vec::new(); plan.scan.maps() as usize], Vec::new());
     for chunk in plan.scan.in_order() {
-        maps[chunk.id.map as usize].push(Vec::from_iter(receipt(chunk.block)));
-        skipped[chunk.block as usize] = false;
+        let needed = receipts(chunk.block).into_iter().filter_map(|(rows, is_needed)| is_needed.then_some(rows));
+        maps[chunk.id.map as usize].push(needed.collect());
+        is_read[chunk.block as usize] = true;
+    }
+    for (block, is_read) in (0..).zip(is_read) {
+        skipped.extend(receipts(block).into_iter().filter(|(_, is_needed)| !(is_read && *is_needed)).map(|it| it.0));
     }
     PlanReceipt {
         table: plan.sampled.as_ref().map(|table| table.name.clone()).unwrap_or_default(),
         sample: sample.map(|sample| sample.locations()).unwrap_or_default(),
-        skipped: (0..blocks).filter(|&block| skipped[block as usize]).filter_map(receipt).collect(),
+        skipped,
         maps,
         also_whole: plan.sampled.as_ref().is_some_and(|table| plan.whole.contains(table)),
     }

@@ -17,6 +17,7 @@ pub(crate) mod partial_result;
 pub(crate) mod program;
 mod reducer;
 pub(crate) mod sample_reader;
+pub(crate) mod sampled_scan;
 pub(crate) mod scan_filter;
 pub(crate) mod scan_reader;
 pub(crate) mod top_k;

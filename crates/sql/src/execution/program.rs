@@ -19,7 +19,7 @@ use super::mapper::Mapper;
 use super::output::{Destination, destination, encoded, exact};
 use super::partial_result::{CandidateRows, PartialResult};
 use super::reducer::Reducer;
-use super::sample_reader::{sample_of, weight_in_scan};
+use super::sampled_scan::{SampledScan, sample_of};
 use super::undecided::Undecided;
 use super::units::LEVELS_FOR_LISTS;
 use super::whole_keys::WholeKeys;
@@ -321,10 +321,10 @@ fn estimator_for(split: &PlanSplit, plan: &Plan) -> Estimator {
 
 pub(super) fn estimator_with(split: &PlanSplit, plan: &Plan, statistics: BlockStatistics) -> Estimator {
     let table = split.path.table.clone();
-    let sample = sample_of(&table, &plan.scan).cloned();
-    let design = sample.as_ref().map(|sample| (sample.design().clone(), sample.extreme_block_count()));
-    let estimator = Estimator::new(plan, move |block| weight_in_scan(&table, sample.as_ref(), block), statistics)
-        .with_whole_rows(split.has_whole_rows);
+    let sampled = SampledScan::of(&table, &plan.scan);
+    let design = sampled.as_ref().map(|it| (it.sample.design().clone(), it.sample.extreme_block_count()));
+    let weight = move |block| sampled.as_ref().map_or_else(|| table.weight(block), |sampled| sampled.weight(block));
+    let estimator = Estimator::new(plan, weight, statistics).with_whole_rows(split.has_whole_rows);
     let most_levels = if plan.has_long_lists { LEVELS_FOR_LISTS } else { Level::MAX };
     match design {
         Some((design, extreme_blocks)) => estimator

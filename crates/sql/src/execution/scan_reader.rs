@@ -47,7 +47,7 @@ impl ScanReader {
         let own = || self.table.fetch(block, &sample.with_key(&columns()));
         // The table and its sample may be in different stores, and a job must prefetch all its chunks or none.
         let nothing = || sample.is_any_remote().then(|| std::future::ready(Ok(())).boxed());
-        sample.locate(block).map_or_else(own, |block| sample.fetch(block)).or_else(nothing)
+        sample.scan.locate(block).map_or_else(own, |block| sample.fetch(block)).or_else(nothing)
     }
 
     /// Sends `sink` the rows of a block that pass the scan filter. Returns how many malformed records were skipped.
@@ -73,7 +73,7 @@ impl ScanReader {
 
     /// What a block adds to a cut's coverage.
     pub(crate) fn weight(&self, block: BlockId) -> u64 {
-        self.sample.as_ref().map_or_else(|| self.table.weight(block), |sample| sample.weight(block))
+        self.sample.as_ref().map_or_else(|| self.table.weight(block), |sample| sample.scan.weight(block))
     }
 
     /// What a chunk records for the estimator, if anything.
@@ -92,6 +92,6 @@ impl ScanReader {
     }
 
     fn in_sample(&self, block: BlockId) -> Option<(&SampleReader, BlockId)> {
-        self.sample.as_ref().and_then(|sample| Some((sample, sample.locate(block)?)))
+        self.sample.as_ref().and_then(|sample| Some((sample, sample.scan.locate(block)?)))
     }
 }

@@ -21,7 +21,7 @@ use firstlight_storage::tables::SampleDesign;
 
 use super::partial_result::CandidateRows;
 use super::program::{AnswerBuilder, estimator_with};
-use super::sample_reader::sample_of;
+use super::sampled_scan::sample_of;
 use super::units::{UnitGrouper, as_read_whole, carrying};
 use crate::analysis::sample_key::{KeyUse, Nested};
 use crate::analysis::split::PlanSplit;

@@ -5,9 +5,9 @@
 use std::f64::consts::SQRT_2;
 
 use firstlight_model::{BlockId, Level, Plan, SampleLevel};
-use firstlight_storage::tables::Sample;
 
-use crate::execution::sample_reader::{over_sample, weight_in_scan};
+use crate::execution::sample_reader::over_sample;
+use crate::execution::sampled_scan::SampledScan;
 use crate::operators::ScanPath;
 
 /// With this many groups, the moments that each level records for each group cost several times the state itself.
@@ -26,7 +26,7 @@ pub(super) fn affordable_share(groups: f64, rows: f64) -> f64 {
 /// The part of a table's sample that a query needs.
 pub(super) struct NeededSample<'a> {
     path: &'a ScanPath,
-    sample: &'a Sample,
+    scan: SampledScan,
     /// The levels, each with the blocks that statistics do not rule out.
     levels: Vec<SampleLevel>,
     /// The needed blocks of the table that the sample does not cover. They are read first, and never scaled up.
@@ -56,31 +56,28 @@ impl<'a> NeededSample<'a> {
         }
         let mut levels = sample.levels_from(path.table.block_count());
         let mut weight = 0;
-        let unpruned = over_sample(path, sample).needed_blocks().into_iter();
-        for block in unpruned.filter(|&block| block < sample.block_count() && sample.weight(block) > 0) {
+        let scan = SampledScan::new(&path.table, sample, &plan.scan);
+        let is_needed =
+            |&block: &BlockId| block < sample.block_count() && scan.weight(path.table.block_count() + block) > 0;
+        for block in over_sample(path, sample).needed_blocks().into_iter().filter(is_needed) {
             levels[usize::from(sample.scan_level_of(block))].needed.push(path.table.block_count() + block);
             weight += sample.weight(block);
         }
         let uncovered_weight = path.weight_of(uncovered.iter().copied());
         let is_worthwhile = uncovered_weight <= weight && weight + uncovered_weight < plan.weight;
-        is_worthwhile.then_some(NeededSample { path, sample, levels, uncovered })
-    }
-
-    /// The weight of a block in a scan that starts with this sample.
-    fn weight(&self, block: BlockId) -> u64 {
-        weight_in_scan(&self.path.table, Some(self.sample), block)
+        is_worthwhile.then_some(NeededSample { path, scan, levels, uncovered })
     }
 
     /// Whether one of the table's needed blocks is read after the sample. A tiny block may be wholly in the sample, and a
     /// chunk for it would add nothing to an answer's coverage.
     pub(super) fn leaves(&self, block: BlockId) -> bool {
-        self.path.table.is_covered_by_sample(block) && self.weight(block) > 0
+        self.path.table.is_covered_by_sample(block) && self.scan.weight(block) > 0
     }
 
     /// The needed blocks of the lowest level, and the share of the table's rows that it has.
     pub(super) fn lowest_level(&self) -> (Vec<BlockId>, f64) {
-        let is_lowest = |block: &BlockId| self.sample.level_of(block - self.path.table.block_count()) == 0;
-        (self.levels[0].needed.iter().copied().filter(is_lowest).collect(), self.sample.design().share_through(0))
+        let is_lowest = |block: &BlockId| self.scan.sample.level_of(block - self.path.table.block_count()) == 0;
+        (self.levels[0].needed.iter().copied().filter(is_lowest).collect(), self.scan.sample.design().share_through(0))
     }
 
     /// Puts the sample at the start of the plan's scan, whose order must otherwise be final.
@@ -89,7 +86,7 @@ impl<'a> NeededSample<'a> {
         plan.scan =
             plan.scan.starting_with_sample(&self.levels).starting_with_uncovered(&self.uncovered, uncovered_rows);
         let blocks = plan.scan.sample_blocks().chain(plan.scan.needed().flatten());
-        plan.weight = blocks.map(|block| self.weight(block)).sum();
+        plan.weight = blocks.map(|block| self.scan.weight(block)).sum();
         plan
     }
 }

@@ -28,6 +28,7 @@ mod unsampled;
 mod writer;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::ArrayRef;
@@ -81,6 +82,7 @@ struct SampleBlock {
     group: usize,
     /// In the table's unit: rows for Parquet, and bytes for text. Rows of files that are gone do not count.
     weight: u64,
+    source_span: Range<BlockId>,
 }
 
 impl Table {
@@ -160,7 +162,9 @@ impl SampleIndex {
                 let remaining = sources.iter().filter(|it| coverage.segments[segment].blocks[it.0 as usize].is_some());
                 let rows: u64 = remaining.map(|&(_, rows)| u64::from(rows)).sum();
                 let weight = ((rows as f64 * weights_per_row[segment]).round() as u64).max(rows.min(1));
-                blocks.push(SampleBlock { segment, level, group, weight });
+                let own_blocks = sources.iter().filter_map(|it| coverage.segments[segment].blocks[it.0 as usize]);
+                let source_span = own_blocks.clone().min().unwrap_or(0)..own_blocks.max().map_or(0, |last| last + 1);
+                blocks.push(SampleBlock { segment, level, group, weight, source_span });
             }
         }
         let mut extreme_sources = BTreeMap::new();
@@ -257,11 +261,24 @@ impl Sample {
         self.stored_sources(block).filter_map(|(source, rows)| Some((source?, rows)))
     }
 
-    /// Where a block is, by its file's place in [`Sample::locations`], if that lists its file.
-    pub fn receipt(&self, block: BlockId) -> Option<BlockReceipt> {
-        let block = self.files.index.layout.blocks[block as usize];
-        let sample = block.file.checked_sub(self.unused_files())?;
-        Some(BlockReceipt::Sampled { sample, first_row: block.start, rows: block.weight })
+    /// The least range of the table's own blocks that holds all of a block's [`Sample::sources`].
+    pub fn source_span(&self, block: BlockId) -> Range<BlockId> {
+        self.index.blocks[block as usize].source_span.clone()
+    }
+
+    /// Where a block's rows are, by their file's place in [`Sample::locations`], if that lists their file. They are split
+    /// into stretches by whether their source `is_needed`.
+    pub fn receipts(&self, block: BlockId, is_needed: impl Fn(BlockId) -> bool) -> Vec<(BlockReceipt, bool)> {
+        let place = self.files.index.layout.blocks[block as usize];
+        let Some(sample) = place.file.checked_sub(self.unused_files()) else { return Vec::new() };
+        let runs = self.stored_sources(block).map(|(source, rows)| (source.is_some_and(&is_needed), u64::from(rows)));
+        let mut end = place.start;
+        let stretch = |runs: &[(bool, u64)]| {
+            let (first_row, rows) = (end, runs.iter().map(|(_, rows)| rows).sum());
+            end += rows;
+            (BlockReceipt::Sampled { sample, first_row, rows }, runs[0].0)
+        };
+        Vec::from_iter(runs).chunk_by(|a, b| a.0 == b.0).map(stretch).collect()
     }
 
     /// Whether this process has found one of its blocks lost or damaged. New jobs should then do without it.
