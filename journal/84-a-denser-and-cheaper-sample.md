@@ -44,3 +44,12 @@ scan's. Nothing was measured at 600 million rows.
 In a late profile, reading the table was about 38% of the time, writing Parquet 17%, encoding and decoding pieces 15%, and
 the shuffle's own codec 5%. A fifth of the whole was still the clearing of fresh pages, since mappers retain their pieces and
 reducers hold them until the end. `--sample 1/16` buys a cheaper build with a sparser sample.
+
+## Tiny pieces
+
+Encoding each level's rows of a block apart has a fixed cost, which a table of 200,000 files of 500 rows pays about a million
+times. In a profile of its mappers, 45% of the time went to encoding pages of a few rows each. A piece of up to 48 rows now goes in
+Arrow's row format, which has no header, and a reducer decodes neighbouring ones together. That build took 156 processor
+seconds before, fully optimised, and 103 after, lightly optimised: one run each, on a busy machine. The limit of 48 was not tuned.
+
+Each chunk still sends its tally to every reducer, which was cheap with four reducers and was not measured with more.

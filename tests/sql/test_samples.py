@@ -259,3 +259,24 @@ def test_a_table_that_is_added_again_with_other_files_does_not_keep_its_old_samp
         )
     write_parcels(tmp_path / "1.parquet", 9000, 12_000)
     assert uses_sample(sample_and_check(cluster, Table(tmp_path), SQL))
+
+
+@pytest.mark.parametrize("nested", ["", ", [i, NULL] AS list"], ids=["flat", "nested"])
+def test_rows_of_small_and_large_blocks_are_copied_exactly(cluster, tmp_path, nested):
+    """A few rows travel to their reducer in another format than many do."""
+    rows = data.select(f"""
+        SELECT i AS id, ['-0.0', 'nan', NULL, '-inf', '1e-320'][1 + i % 5]::DOUBLE AS odd, i % 3 = 0 AS flag,
+            ['', NULL, 'Ölfaß' || chr(0), repeat('x', 70)][1 + i % 4] AS word, (i / 7)::DECIMAL(20, 3) AS price,
+            DATE '1969-12-01' + i::INT AS day, make_timestamp(i * 1001) AS moment, i::VARCHAR::BLOB AS bytes {nested}
+        FROM range(3000) AS r(i)""")
+    for part, block_rows in enumerate([7, 1000, 60]):
+        data.write_parquet(tmp_path / f"{part}.parquet", rows.slice(1000 * part, 1000), block_rows)
+    events = sample_and_check(cluster, Table(tmp_path), "SELECT count(*) AS n, sum(id) AS ids FROM t", "1/2")
+    copies = [row for file in events[0]["plan"]["sample"] for row in pq.read_table(file).to_pylist()]
+    originals = rows.to_pylist()
+    assert len(copies) > 1300
+    for copy in copies:
+        original = originals[copy["id"]]
+        assert (copy["_file"], copy["_row"]) == (f"{copy['id'] // 1000}.parquet", copy["id"] % 1000)
+        copy["moment"] = copy["moment"].replace(tzinfo=None)
+        assert repr([copy[name] for name in original]) == repr([*original.values()])

@@ -18,4 +18,5 @@ pub(crate) mod loader;
 pub(crate) mod output;
 pub(crate) mod result;
 pub(crate) mod sample_build;
+mod sample_pieces;
 mod sample_shuffle;

@@ -38,7 +38,8 @@ use crate::cluster::catalog::{BuildInput, sample_folder};
 use crate::cluster::membership::Members;
 use crate::cluster::wire::{decode, encode};
 use crate::jobs::job::Job;
-use crate::jobs::sample_shuffle::{Coalescer, Entry, HashLayout, batch_of, uncopyable, unpacked};
+use crate::jobs::sample_pieces::{CANDIDATE_COLUMN, PieceCodec, batch_of, uncopyable, unpacked};
+use crate::jobs::sample_shuffle::{Coalescer, Entry, HashLayout};
 
 /// The user under whom builds are listed. No token can have this name, so a build is in nobody's quota.
 pub(crate) const USER: &str = "(cluster)";
@@ -46,9 +47,6 @@ pub(crate) const USER: &str = "(cluster)";
 /// Encoding Parquet is most of a reducer's work, so even a small sample is spread over several.
 const SAMPLE_BYTES_FOR_A_REDUCER: u64 = 1 << 20;
 const REDUCERS_MAX: u32 = 200;
-
-/// A piece's columns are the source block, the position in the file, whether the row is a candidate, and the table's own.
-const CANDIDATE_COLUMN: usize = 2;
 
 /// The screen for extreme rows of a job that builds a segment of this design. This reads a few batches of the table.
 pub(crate) async fn screen(input: &BuildInput, design: SampleDesign) -> Result<Screen> {
@@ -124,6 +122,7 @@ pub(super) struct SampleBuild {
     design: SampleDesign,
     screen: Screen,
     hashes: HashLayout,
+    codec: PieceCodec,
     /// Every column of the table.
     columns: Vec<usize>,
     store: SharedStore,
@@ -144,6 +143,7 @@ impl SampleBuild {
         Ok(SampleBuild {
             job: job.id,
             hashes: HashLayout { levels: design.levels, blocks, reducers: job.plan.reducers },
+            codec: PieceCodec::new(table.schema()),
             design,
             screen: decode(screen)?,
             columns: (0..table.schema().fields().len()).collect(),
@@ -176,6 +176,10 @@ impl SampleBuild {
         batch_of(columns)
     }
 
+    fn piece(&self, level: Level, rows: &RecordBatch) -> Result<Entry> {
+        Entry::piece(&self.codec, &self.hashes, level, rows)
+    }
+
     /// If a chunk's block is of one of the segments that are being merged: those segments, and its number among theirs.
     fn locate(&self, block: BlockId) -> Option<(&Sample, BlockId)> {
         self.table.sample().zip(block.checked_sub(self.table.block_count()))
@@ -198,7 +202,7 @@ impl SampleBuild {
             columns.extend(own_columns.iter().map(unpacked).collect::<Result<Vec<_>, _>>().map_err(uncopyable)?);
             let (rows, mut first) = (batch_of(columns).map_err(uncopyable)?, 0);
             for of_block in blocks.values().chunk_by(|a, b| a == b) {
-                entries.push(Entry::piece(&self.hashes, merged.level_of(block), &rows.slice(first, of_block.len()))?);
+                entries.push(self.piece(merged.level_of(block), &rows.slice(first, of_block.len()))?);
                 first += of_block.len();
             }
         }
@@ -237,7 +241,7 @@ impl Program for SampleBuild {
         let mut by_level = BTreeMap::<Level, Coalescer>::new();
         let (mut tally, mut entries) = (Tally::default(), Vec::new());
         let mut emit = |level: Level, rows: Option<RecordBatch>| {
-            rows.map(|rows| Entry::piece(&self.hashes, level, &rows)).transpose().map(|piece| entries.extend(piece))
+            rows.map(|rows| self.piece(level, &rows)).transpose().map(|piece| entries.extend(piece))
         };
         for batch in batches.by_ref() {
             budget::check()?;
@@ -266,10 +270,9 @@ impl Program for SampleBuild {
         let mut writer = SampleWriter::new(&self.table, &self.design, &mut store_file)?;
         let (mut thresholds, mut unwritten, mut their_level) = (Thresholds::default(), Coalescer::default(), 0);
         for page in state {
-            for entry in Entry::all_in(&page?) {
-                budget::check()?;
-                let Some((_, level, _)) = entry.source else {
-                    thresholds = Thresholds::choose(&self.screen, &entry.tally()?);
+            for entries in Vec::from_iter(Entry::all_in(&page?)).chunk_by(|a, b| a.level() == b.level()) {
+                let Some(level) = entries[0].level() else {
+                    thresholds = Thresholds::choose(&self.screen, &entries[0].tally()?);
                     writer.set_thresholds(thresholds.clone());
                     continue;
                 };
@@ -277,8 +280,11 @@ impl Program for SampleBuild {
                     unwritten.take()?.map_or(Ok(()), |rows| writer.write(their_level, &rows))?;
                     their_level = level;
                 }
-                let rows = rows_of_level(entry.rows()?, level, &thresholds).map_err(uncopyable)?;
-                unwritten.push(rows)?.map_or(Ok(()), |rows| writer.write(level, &rows))?;
+                for rows in self.codec.decode(&Vec::from_iter(entries.iter().map(Entry::as_piece))) {
+                    budget::check()?;
+                    let rows = rows_of_level(rows?, level, &thresholds).map_err(uncopyable)?;
+                    unwritten.push(rows)?.map_or(Ok(()), |rows| writer.write(level, &rows))?;
+                }
             }
         }
         unwritten.take()?.map_or(Ok(()), |rows| writer.write(their_level, &rows))?;

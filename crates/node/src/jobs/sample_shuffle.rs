@@ -1,23 +1,25 @@
 //! How a sample's rows travel from the mappers of its build to the reducers.
 //!
-//! Rows of one level and block are encoded once, as a *piece*, which the shuffle then carries as a single opaque row. So
+//! Rows of one level and block are encoded once, as a [`Piece`], which the shuffle then carries as a single opaque row. So
 //! merging, sending and keeping them only copies compressed bytes: a quarter of what the rows take in memory.
 //!
-//! Invariant: state is in order of hash, then of block, and then of position. A partition's first row is the [`Tally`] of all the chunks in
-//! the state, so every reducer knows the same thresholds before it meets a piece.
+//! Invariant: state is in order of hash, then of block, and then of position. A partition's first row is the [`Tally`] of
+//! all the chunks in the state, so every reducer knows the same thresholds before it meets a piece.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, LargeBinaryBuilder, RecordBatch, UInt8Array, UInt32Array, UInt64Array};
-use arrow::compute::{cast, concat};
+use arrow::array::{
+    ArrayRef, AsArray, BooleanArray, LargeBinaryBuilder, RecordBatch, UInt8Array, UInt32Array, UInt64Array,
+};
+use arrow::compute::concat;
 use arrow::datatypes::{Int64Type, UInt8Type, UInt32Type, UInt64Type};
-use arrow::error::ArrowError;
 use bytes::Bytes;
-use firstlight_compute::{HashRange, Page, Result, runs};
-use firstlight_model::{BlockId, EXTREME_LEVEL, Failure, Level};
+use firstlight_compute::{HashRange, Page, Result};
+use firstlight_model::{BlockId, EXTREME_LEVEL, Level};
 use firstlight_storage::tables::{BATCH_ROWS, EXAMINED_ROWS, Tally};
 
 use crate::cluster::wire::{decode, encode};
+use crate::jobs::sample_pieces::{Piece, PieceCodec, batch_of, uncopyable, unpacked};
 
 /// The extreme rows get the lowest hashes, up to this one.
 const EXTREME_HASHES_END: u64 = HashRange::ALL.end / 64;
@@ -27,25 +29,22 @@ const EXTREME_HASHES_END: u64 = HashRange::ALL.end / 64;
 pub(super) struct Entry {
     hash: u32,
     /// The block, level and first position of a piece, or `None` for a tally.
-    pub(super) source: Option<(BlockId, Level, u64)>,
+    source: Option<(BlockId, Level, u64)>,
+    /// See [`Piece::is_row_wise`].
+    is_row_wise: bool,
     bytes: Bytes,
 }
 
 impl Entry {
     /// The piece of some `rows` of one level and block. Their first columns must be that block and their positions.
-    pub(super) fn piece(hashes: &HashLayout, level: Level, rows: &RecordBatch) -> Result<Entry> {
+    pub(super) fn piece(codec: &PieceCodec, hashes: &HashLayout, level: Level, rows: &RecordBatch) -> Result<Entry> {
         let block = rows.column(0).as_primitive::<UInt32Type>().value(0);
         let position = rows.column(1).as_primitive::<Int64Type>().value(0) as u64;
-        // A dictionary that is longer than its rows saves nothing.
-        let columns = rows.columns().iter().map(|column| match column.as_any_dictionary_opt() {
-            Some(dictionary) if dictionary.values().len() > column.len() => unpacked(column),
-            _ => Ok(column.clone()),
-        });
-        let rows = columns.collect::<Result<_, _>>().and_then(batch_of).map_err(uncopyable)?;
-        let bytes = runs::encode(&Page::new(rows))?;
+        let Piece { is_row_wise, bytes } = codec.encode(rows)?;
         Ok(Entry {
             hash: hashes.hash(level, block, position / BATCH_ROWS as u64),
             source: Some((block, level, position)),
+            is_row_wise,
             bytes,
         })
     }
@@ -54,11 +53,16 @@ impl Entry {
     pub(super) fn tallies(hashes: &HashLayout, tally: &Tally) -> impl Iterator<Item = Entry> {
         let (bytes, reducers) = (encode(tally), hashes.reducers);
         let first_hashes = (0..reducers).map(move |partition| HashRange::of(partition, reducers).start as u32);
-        first_hashes.map(move |hash| Entry { hash, source: None, bytes: bytes.clone() })
+        first_hashes.map(move |hash| Entry { hash, source: None, is_row_wise: false, bytes: bytes.clone() })
     }
 
-    pub(super) fn rows(&self) -> Result<RecordBatch> {
-        Ok(runs::decode(self.bytes.clone())?.batch().clone())
+    /// The level of a piece, or `None` for a tally.
+    pub(super) fn level(&self) -> Option<Level> {
+        self.source.map(|(_, level, _)| level)
+    }
+
+    pub(super) fn as_piece(&self) -> Piece {
+        Piece { is_row_wise: self.is_row_wise, bytes: self.bytes.clone() }
     }
 
     pub(super) fn tally(&self) -> Result<Tally> {
@@ -70,11 +74,13 @@ impl Entry {
         let blocks = page.batch().column(1).as_primitive::<UInt32Type>();
         let levels = page.batch().column(2).as_primitive::<UInt8Type>();
         let positions = page.batch().column(3).as_primitive::<UInt64Type>();
-        let contents = page.batch().column(4).as_binary::<i64>();
+        let is_row_wise = page.batch().column(4).as_boolean();
+        let contents = page.batch().column(5).as_binary::<i64>();
         let (offsets, bytes) = (contents.value_offsets(), Bytes::from(contents.values().clone()));
         blocks.iter().zip(levels).enumerate().map(move |(row, (block, level))| Entry {
             hash: page.hashes()[row],
             source: block.zip(level).map(|(block, level)| (block, level, positions.value(row))),
+            is_row_wise: is_row_wise.value(row),
             bytes: bytes.slice(offsets[row] as usize..offsets[row + 1] as usize),
         })
     }
@@ -100,6 +106,7 @@ impl Entry {
             Arc::new(UInt32Array::from_iter(merged.iter().map(|entry| entry.source.map(|(block, ..)| block)))),
             Arc::new(UInt8Array::from_iter(merged.iter().map(|entry| entry.source.map(|(_, level, _)| level)))),
             Arc::new(UInt64Array::from_iter(merged.iter().map(|entry| entry.source.map(|(.., position)| position)))),
+            Arc::new(BooleanArray::from_iter(merged.iter().map(|entry| Some(entry.is_row_wise)))),
             Arc::new(contents.finish()),
         ];
         batch_of(columns).map(Page::new).map_err(uncopyable)
@@ -133,20 +140,6 @@ impl Coalescer {
         });
         joined.collect::<Result<_, _>>().and_then(batch_of).map(Some).map_err(uncopyable)
     }
-}
-
-/// The same values with no dictionary.
-pub(super) fn unpacked(column: &ArrayRef) -> Result<ArrayRef, ArrowError> {
-    column.as_any_dictionary_opt().map_or_else(|| Ok(column.clone()), |it| cast(column, it.values().data_type()))
-}
-
-/// A batch whose columns are known by their places. Their types vary, as some are dictionary-encoded in some blocks.
-pub(super) fn batch_of(columns: Vec<ArrayRef>) -> Result<RecordBatch, ArrowError> {
-    RecordBatch::try_from_iter_with_nullable(columns.into_iter().map(|column| ("", column, true)))
-}
-
-pub(super) fn uncopyable(error: ArrowError) -> Failure {
-    Failure::Permanent(format!("cannot copy rows into the table's sample: {error}; add the table with --sample off"))
 }
 
 /// Gives each level a range of hashes in proportion to its size, and each block an equal part of each level's range.
@@ -209,9 +202,10 @@ mod tests {
         let piece = |hash, block, number| Entry {
             hash,
             source: Some((block, 0, u64::from(number))),
+            is_row_wise: false,
             bytes: vec![number].into(),
         };
-        let tally = Entry { hash: 5, source: None, bytes: encode(&Tally::default()) };
+        let tally = Entry { hash: 5, source: None, is_row_wise: false, bytes: encode(&Tally::default()) };
         let entries = vec![piece(6, 0, 4), piece(5, 9, 2), piece(5, 9, 1), tally.clone(), piece(5, 8, 3), tally];
         let ordered = Vec::from_iter(Entry::all_in(&Entry::page_of(entries)?));
         assert_eq!(ordered[0].source, None);
