@@ -86,7 +86,9 @@ def test_a_lost_sample_is_rebuilt_and_a_stream_has_one(binary, remote, tmp_path)
         for cached in tmp_path.glob("**/cache/*/*"):
             cached.unlink(missing_ok=True)
         built = cluster.api.json("GET", "/v1/tables/t")["sample"]["job"]
-        assert_promises_kept(cluster.api.run(SQL, every="10ms"), SQL, Oracle({"t": table}, threads=2))
+        # With no groups to forecast, the planner does not read the sample, so it is the job that meets the loss.
+        for sql in ("SELECT count(*) AS n, sum(id) AS ids FROM t", SQL):
+            assert_promises_kept(cluster.api.run(sql, every="10ms"), sql, Oracle({"t": table}, threads=2))
         wait_until(lambda: cluster.api.json("GET", "/v1/tables/t")["sample"]["job"] != built, "it is being rebuilt")
         checked_sample(cluster, remote, table, tmp_path)
 

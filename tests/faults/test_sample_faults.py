@@ -23,6 +23,8 @@ SQL = PLAIN_SQL.format("")
 # The same result, slowly enough that a job can be struck while it reads the sample.
 SLOW_FILTER = "WHERE levenshtein(repeat(id::VARCHAR, 12), repeat(lane, 12)) >= 0"
 SLOW_SQL = PLAIN_SQL.format(SLOW_FILTER)
+# The planner reads the sample to forecast a query's groups, and does without one that it finds damaged. This has none.
+UNGROUPED_SQL = "SELECT count(*) AS n, sum(length(lane)) AS letters, sum(id) AS ids, sum(kg) AS kg FROM t"
 
 
 def write_table(folder: Path, rows: int) -> Table:
@@ -100,8 +102,9 @@ DAMAGE = {
 }
 
 
+@pytest.mark.parametrize("sql", [SQL, UNGROUPED_SQL], ids=["met by the planner", "met by the job"])
 @pytest.mark.parametrize(("damage", "was_read"), [*((it, False) for it in DAMAGE), ("a flipped bit", True)])
-def test_a_damaged_sample_gives_the_right_answer_and_is_rebuilt(firstlight, tmp_path, small, damage, was_read):
+def test_a_damaged_sample_gives_the_right_answer_and_is_rebuilt(firstlight, tmp_path, small, damage, was_read, sql):
     with running_cluster(firstlight, tmp_path, nodes=2, threads=1) as cluster:
         cluster.add_sampled_table("t", small, "1/4")
         if was_read:
@@ -111,7 +114,11 @@ def test_a_damaged_sample_gives_the_right_answer_and_is_rebuilt(firstlight, tmp_
         assert damaged
         for file in damaged:
             DAMAGE[damage](file)
-        assert_promises_kept(cluster.api.run(SQL, every="10ms"), SQL, Oracle({"t": small}, threads=2))
+        events = cluster.api.run(sql, every="10ms", receipt=sql == UNGROUPED_SQL)
+        if sql == UNGROUPED_SQL:
+            # With its plan removed, the job's receipts are not checked against the damaged files.
+            assert set(map(Path, events[0].pop("plan")["sample"])) == damaged
+        assert_promises_kept(events, sql, Oracle({"t": small}, threads=2))
         wait_until(lambda: set(sample_files(cluster)) - damaged, "there is a new sample")
         assert_sample_is_sound(cluster, small)
 

@@ -71,11 +71,12 @@ def test_extreme_rows_count_once_when_the_sample_is_extended_merged_or_lost(clus
 
     for file in files:
         os.remove(file)
-    events = cluster.api.run(SQL, receipt=True)
+    # The same totals with no GROUP BY, for which the planner would read the sample, find it lost, and do without it.
+    calls = [f"{call} FILTER (WHERE k = {k})" for k in range(5) for call in ("count(*)", "sum(id)", "sum(v)")]
+    sql = f"SELECT {', '.join(f'{call} AS c{place}' for place, call in enumerate(calls))} FROM t WHERE {DRAG}"
+    events = cluster.api.run(sql, receipt=True)
     assert events[0]["plan"]["sample"] == files
-    exact = Oracle({"t": table}).run(SQL).rows
-    totals = lambda rows: sorted(tuple(int(row[it]) for it in ("k", "n", "ids", "total")) for row in rows)  # noqa: E731
-    assert totals(final(events)["rows"]) == totals(exact)
+    assert not Oracle({"t": table}).run(sql).difference(final(events)["rows"])
 
 
 def sampled_rows(cluster: Cluster, folder: Path, value: str) -> int:

@@ -205,7 +205,9 @@ def test_new_files_extend_the_sample_and_lost_ones_are_made_again(cluster, tmp_p
     expected = Oracle({"t": table}, threads=2).run(sql)
     for file in built[1]:
         Path(file).unlink()
-    assert not expected.difference(final(cluster.api.run(sql))["rows"])
+    events = cluster.api.run(sql, receipt=True)
+    assert events[0]["plan"]["sample"] == built[1]
+    assert not expected.difference(final(events)["rows"])
 
 
 def test_a_partition_column_can_be_the_key(cluster, tmp_path):

@@ -42,7 +42,8 @@ def check_job(events: list[Event], sql: str, oracle: Oracle, recompute_at_most: 
     early = [answer for answer in answers(events) if answer["type"] != "final" and answer["coverage"] > 0]
     if unsound := list(_plan_problems(plan, oracle)):
         return Verdict(problems + unsound, 0)
-    sampled = SampledPlan(plan, oracle) if plan.get("sample") else None
+    rests_on_rows = all(answer.get("basis") != "blocks" for answer in early)
+    sampled = SampledPlan(plan, oracle, covers_every_file=rests_on_rows) if plan.get("sample") else None
     if unsound := (sampled and sampled.problems) or list(_cut_problems(early, plan, sampled)):
         return Verdict(problems + unsound, 0)
 

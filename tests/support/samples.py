@@ -24,7 +24,7 @@ GONE_FILE = -2
 class SampledPlan:
     """A plan whose blocks of the table are known to tile its files. The rest is sound if `problems` is empty."""
 
-    def __init__(self, plan: dict, oracle: Oracle):
+    def __init__(self, plan: dict, oracle: Oracle, covers_every_file: bool):
         self.oracle, self.name = oracle, plan["table"]
         self.table = oracle.tables[self.name]
         blocks = [block for chunks in plan["maps"] for chunk in chunks for block in chunk] + plan["skipped"]
@@ -41,9 +41,10 @@ class SampledPlan:
         self._copied = [self._numbers_named_by(file) for file in plan["sample"]]
         named = np.concatenate(self._copied)
         self._copies = np.bincount(named[named >= 0], minlength=rows)
-        # A file of which no row was copied is taken to be one that the sample does not cover.
+        # Unless the job claims to rest on rows alone, a file of which no row was copied is taken to be uncovered.
         spans = {file: [*it.values()] for file, it in self._ranges.items()}
-        self._covered = {file for file, it in spans.items() if self._copies[it[0].start : it[-1].stop].any()}
+        has_copies = {file: self._copies[it[0].start : it[-1].stop].any() for file, it in spans.items()}
+        self._covered = {file for file in spans if covers_every_file or has_copies[file]}
         covered_rows = sum(len(it) for file in self._covered for it in spans[file]) or 1
         self._sampled_share = self._copies.sum() / covered_rows
         covered = [extent(block) for block in own if block["file"] in self._covered]
