@@ -16,7 +16,6 @@ use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Result, budget};
 use firstlight_model::api::BlockReceipt;
 use firstlight_model::{BlockId, Chunk, Failure, Scan, Source};
 use firstlight_storage::tables::{BlockBatches, Format, Sample, Table, UnsampledRows};
-use futures::FutureExt;
 
 /// Reads the chunks of one job.
 #[derive(Clone)]
@@ -74,15 +73,10 @@ impl Reader {
     /// The prefetch that a program using this reader should return from
     /// [`Program::fetch`](firstlight_compute::Program::fetch).
     pub fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
-        let Some((sample, _)) = &self.sampled else { return self.table.fetch(chunk.block, &self.columns) };
-        let fetch = match self.in_sample(chunk) {
-            // A block that cannot be fetched is drawn from the table again when it is read.
-            Some((_, block)) => sample.files().fetch(block, &self.columns).map(|fetch| fetch.map(|_| Ok(())).boxed()),
+        match &self.sampled {
+            Some((sample, _)) => sample.fetch_in_scan(&self.table, chunk.block, &self.columns),
             None => self.table.fetch(chunk.block, &self.columns),
-        };
-        // The table and its sample may be in different stores, and a job must prefetch all its chunks or none.
-        let is_any_remote = self.table.is_remote() || sample.files().is_remote();
-        fetch.or_else(|| is_any_remote.then(|| std::future::ready(Ok(())).boxed()))
+        }
     }
 
     /// Starts to read a chunk.

@@ -129,7 +129,8 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
     }
 }
 
-/// The form of a query that [`plan_of`] made `plan` for.
+/// The form of a query that [`plan_of`] made `plan` for. Lists of values that are too long need stages, so a plan that has
+/// such lists and no stages can only be of the form that groups by the sample's key first.
 fn as_planned(query: Query, plan: &Plan) -> error::Result<Query> {
     let is_by_key = plan.has_long_lists && plan.stage_graph.is_empty();
     Ok(if is_by_key { grouped_by_key_first(&query)?.unwrap_or(query) } else { query })

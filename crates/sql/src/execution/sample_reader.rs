@@ -11,7 +11,6 @@ use firstlight_compute::aggregate::{Observe, READ_WHOLE, replicate_number, singl
 use firstlight_compute::{Fetch, budget};
 use firstlight_model::{BlockId, EXTREME_LEVEL, Scan, mix};
 use firstlight_storage::tables::{Sample, UnsampledRows};
-use futures::FutureExt;
 
 use super::sampled_scan::SampledScan;
 use super::scan_filter::ScanFilter;
@@ -44,25 +43,20 @@ impl SampleReader {
         Ok(self.scan.sample.unsampled_rows(&self.scan.table, own_block)?)
     }
 
-    /// A fetch that fails is no reason to fail the chunk: `read` makes a lost block again from the table.
-    pub(crate) fn fetch(&self, sample_block: BlockId) -> Option<Fetch> {
-        let columns = self.with_key(&self.scan_filter.for_block(sample_block).columns);
-        Some(self.scan.sample.files().fetch(sample_block, &columns)?.map(|_| Ok(())).boxed())
+    /// The columns that the query decodes from one of the sample's blocks.
+    pub(crate) fn columns_of(&self, sample_block: BlockId) -> Vec<usize> {
+        self.scan_filter.for_block(sample_block).columns
+    }
+
+    /// The prefetch of any of the scan's blocks: these columns, and the sample's key, which is read whatever the query needs.
+    pub(crate) fn fetch(&self, block: BlockId, mut columns: Vec<usize>) -> Option<Fetch> {
+        columns.extend(self.key_column().filter(|key| !columns.contains(key)));
+        self.scan.sample.fetch_in_scan(&self.scan.table, block, &columns)
     }
 
     /// The column by which the table is sampled, if any.
     pub(crate) fn key_column(&self) -> Option<usize> {
         self.scan.sample.design().key.as_ref().map(|key| key.column)
-    }
-
-    /// These columns and the sample's key, which is read whatever the query needs.
-    pub(crate) fn with_key(&self, columns: &[usize]) -> Vec<usize> {
-        columns.iter().copied().chain(self.key_column().filter(|key| !columns.contains(key))).collect()
-    }
-
-    /// Whether the sample or the table is in an object store, so that some of the job's chunks are worth prefetching.
-    pub(crate) fn is_any_remote(&self) -> bool {
-        self.scan.table.is_remote() || self.scan.sample.files().is_remote()
     }
 
     /// Gives `sink` the rows of one of the sample's blocks that pass the scan filter. In a sample of keys, they carry

@@ -9,7 +9,6 @@ use firstlight_compute::Fetch;
 use firstlight_compute::aggregate::{Observe, READ_WHOLE};
 use firstlight_model::{BlockId, Chunk, Plan};
 use firstlight_storage::tables::Table;
-use futures::FutureExt;
 
 use super::sample_reader::SampleReader;
 use super::scan_filter::{BlockFilter, ScanFilter};
@@ -42,12 +41,14 @@ impl ScanReader {
 
     /// Describes the read-ahead for `block`, covering only the columns that will be decoded.
     pub(crate) fn fetch(&self, block: BlockId) -> Option<Fetch> {
-        let columns = || self.scan_filter.for_block(block).columns;
-        let Some(sample) = &self.sample else { return self.table.fetch(block, &columns()) };
-        let own = || self.table.fetch(block, &sample.with_key(&columns()));
-        // The table and its sample may be in different stores, and a job must prefetch all its chunks or none.
-        let nothing = || sample.is_any_remote().then(|| std::future::ready(Ok(())).boxed());
-        sample.scan.locate(block).map_or_else(own, |block| sample.fetch(block)).or_else(nothing)
+        let columns = match self.in_sample(block) {
+            Some((sample, sample_block)) => sample.columns_of(sample_block),
+            None => self.scan_filter.for_block(block).columns,
+        };
+        match &self.sample {
+            Some(sample) => sample.fetch(block, columns),
+            None => self.table.fetch(block, &columns),
+        }
     }
 
     /// Sends `sink` the rows of a block that pass the scan filter. Returns how many malformed records were skipped.

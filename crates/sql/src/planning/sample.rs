@@ -14,7 +14,7 @@ use crate::error::Result;
 use crate::operators::{Operator, Pipeline, RowLimit, ScanPath, Sink, local};
 
 /// Sampling must first read the broadcast tables, so it is skipped when they have more rows than this.
-const MAX_BROADCAST_ROWS: u64 = 1 << 20;
+pub(super) const MAX_BROADCAST_ROWS: u64 = 1 << 20;
 
 /// How many rows the planner searches to satisfy a `LIMIT`, before leaving the search to the cluster.
 const MAX_ROWS_SEARCHED: u64 = 1 << 22;

@@ -23,9 +23,6 @@ pub(super) const STATE_BYTES_FOR_A_REDUCER: f64 = (4 << 20) as f64;
 /// of each group, and merging those takes several reducers.
 const REDUCERS_FOR_RECURRING_KEYS: u32 = 32;
 
-/// Sampling must first read the broadcast tables, so it is skipped when they have more rows than this.
-const MAX_BROADCAST_ROWS: u64 = 1 << 20;
-
 /// Plans a single-stage query.
 pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
     let split = PlanSplit::of(&query.plan);
@@ -54,7 +51,7 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         let forecast = StateForecast::measure(&mapper, &split, &plan, kept.as_ref()).unwrap_or(StateForecast::DEFAULT);
         Ok((forecast, !mapper.grouping.aggregation.measures().is_empty()))
     };
-    let may_sample = broadcast_rows <= MAX_BROADCAST_ROWS && !request.skip_planning_sample;
+    let may_sample = broadcast_rows <= sample::MAX_BROADCAST_ROWS && !request.skip_planning_sample;
     let measured = if may_sample { sample::within_time_limit(run_sample)? } else { None };
     // Assuming that the query is estimable costs at most some observations that nobody reads.
     let (forecast, estimable) = measured.unwrap_or_else(|| match request.skip_planning_sample {

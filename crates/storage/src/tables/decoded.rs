@@ -1,7 +1,8 @@
 //! A cache of decoded columns that a node's jobs share, so that a block which many of them need is decoded once.
 //!
-//! Invariant: an entry holds exactly what [`Batches`](super::Batches) would decode. Only a successful read inserts one,
-//! and its key includes the table's version. A read still checks that its file is unchanged, even on a hit.
+//! Invariant: an entry holds exactly what [`BlockBatches`](super::BlockBatches) would decode, or a mask or key bytes of
+//! a sample. Only a successful read inserts one, and its key includes the table's version. A read still checks that its
+//! file is unchanged, even on a hit.
 //!
 //! The admission policy is to cache a column on its *second* miss. Caching costs page faults for fresh memory, which a
 //! single scan would never earn back. While several jobs run, the first miss is enough: they mostly ask about the same
@@ -27,7 +28,7 @@ const STEPS: u64 = 16;
 /// One column of one block of one table.
 pub(super) type ColumnKey = (TableVersion, BlockId, usize);
 
-/// A bounded cache of decoded Parquet columns. It holds tables' data, and never anything computed from them.
+/// A bounded cache of decoded Parquet columns. Nothing in it depends on a query.
 pub struct DecodedColumns {
     /// A `None` is a ghost entry: it records a first miss.
     columns: Cache<ColumnKey, Option<ArrayRef>, Size>,

@@ -54,7 +54,7 @@ pub struct Sample {
     files: Arc<Table>,
     /// See [`Table::without_extreme_level`].
     leaves_extremes_in_table: bool,
-    /// At each place, once it has been asked for, the same sample with only that many levels.
+    /// By count of levels, what [`Table::sample_with_levels`] has made of this sample so far.
     with_fewer_levels: Arc<[OnceLock<Sample>]>,
 }
 
@@ -68,13 +68,13 @@ struct SampleIndex {
     blocks: Vec<SampleBlock>,
     /// For each of the table's own blocks, the weight of the rows that the sample holds.
     sampled_weights: Vec<u64>,
-    /// For each of the table's own blocks that has extreme rows, its places among the segments and that one's sources.
+    /// For each of the table's own blocks that has extreme rows: which segment covers it, and which source it is there.
     extreme_sources: BTreeMap<BlockId, (usize, usize)>,
     /// By column, what [`Sample::ordinary_bounds`] gives where that is not just the table's bounds.
     narrowed_bounds: OnceLock<BTreeMap<usize, [ArrayRef; 2]>>,
 }
 
-/// Where one of the sample's blocks is described: its places among the segments, that one's levels, and their groups.
+/// One of the sample's blocks, which is the row group `segments[segment].stored.levels[level].groups[group]`.
 #[derive(Clone)]
 struct SampleBlock {
     segment: usize,
@@ -145,7 +145,8 @@ impl Table {
 }
 
 impl SampleIndex {
-    /// `levels` lists the levels of all the segments in the sample's order, each with its two places.
+    /// `levels` lists the levels of all the segments in the sample's order, each with its segment's index and its own
+    /// index in that segment.
     fn new(segments: Vec<Arc<Segment>>, coverage: SampleCoverage, levels: &[(Level, usize, usize)]) -> SampleIndex {
         let (mut sampled_weights, mut weights_per_row) = (vec![0; coverage.is_covered.len()], Vec::new());
         for (segment, covered) in segments.iter().zip(&coverage.segments) {

@@ -11,11 +11,12 @@ use arrow::compute::{filter_record_batch, take_arrays};
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 use firstlight_model::{BlockId, EXTREME_LEVEL, Failure};
+use futures::FutureExt;
 
 use super::writer::ROW_COLUMN;
 use super::{Sample, SampledRow};
-use crate::tables::Table;
 use crate::tables::batches::{BlockBatches, Form};
+use crate::tables::{Fetch, Table};
 
 impl Sample {
     /// These columns of a block, as [`Table::dictionary_batches`] gives them. `table` is the one that was sampled. The
@@ -41,6 +42,18 @@ impl Sample {
             }
             Err(failure) => Err(failure),
         }
+    }
+
+    /// The prefetch of any block of a scan that starts with this sample of `table`, numbered as it is in that scan.
+    pub fn fetch_in_scan(&self, table: &Table, block: BlockId, columns: &[usize]) -> Option<Fetch> {
+        let fetch = match block.checked_sub(table.block_count()) {
+            None => table.fetch(block, columns),
+            // A failure here must not fail the chunk, since `read` draws a lost block from the table again.
+            Some(sample_block) => self.files.fetch(sample_block, columns).map(|fetch| fetch.map(|_| Ok(())).boxed()),
+        };
+        // The table and its sample may be in different stores, and a job must prefetch all its chunks or none.
+        let is_any_remote = table.is_remote() || self.files.is_remote();
+        fetch.or_else(|| is_any_remote.then(|| std::future::ready(Ok(())).boxed()))
     }
 
     /// The column of the sample's files that holds each row's position in its own file.

@@ -98,7 +98,8 @@ impl<'a> SampleWriter<'a> {
     }
 
     /// Appends rows of one level. Their columns are the source block (`UInt32`), the position in the file (`Int64`), and
-    /// then the table's own, in the table's types or as dictionaries of strings. All the rows of one level and block must go to one writer.
+    /// then the table's own, in the table's types or as dictionaries of strings. All the rows of one level and block
+    /// must go to one writer.
     pub fn write(&mut self, level: Level, rows: &RecordBatch) -> Result<(), Failure> {
         let wanted_rows = match level {
             EXTREME_LEVEL => EXTREME_GROUP_ROWS,
