@@ -47,18 +47,20 @@ class Played:
     recording: Recording
     cancelled_s: float | None
     """When the cancel was sent, on the recording's clock."""
+    submitted: float
+    """When the ask was due, on the monotonic clock."""
 
 
 class StartBarrier:
     """A barrier that holds every analyst until all are ready, and gives them a common start time."""
 
-    def __init__(self, context, analysts: int):
+    def __init__(self, context, analysts: int, not_before: float):
         self._gathering = context.Barrier(analysts)
-        self._start = context.Value("d")
+        self._start = context.Value("d", not_before)
 
     def wait(self) -> float:
         if self._gathering.wait() == 0:
-            self._start.value = time.monotonic() + COUNTDOWN_S
+            self._start.value = max(self._start.value, time.monotonic() + COUNTDOWN_S)
         self._gathering.wait()
         return self._start.value
 
@@ -67,11 +69,14 @@ class StartBarrier:
 _starting_line: StartBarrier
 
 
-def play(analysts: list[Analyst]) -> tuple[list[Played], float]:
-    """Runs the script with a process for each analyst, so that none waits for the GIL. Also returns their CPU time."""
+def play(analysts: list[Analyst], not_before: float = 0) -> tuple[list[Played], float]:
+    """Runs the script with a process for each analyst, so that none waits for the GIL. Also returns their CPU time.
+
+    `not_before` is the earliest start, on the monotonic clock.
+    """
     context = multiprocessing.get_context("forkserver")
     context.set_forkserver_preload(["bench.driver"])
-    with context.Pool(len(analysts), _take_place, (StartBarrier(context, len(analysts)),)) as pool:
+    with context.Pool(len(analysts), _take_place, (StartBarrier(context, len(analysts), not_before),)) as pool:
         parts = pool.map(_play_part, analysts, chunksize=1)
     played = [
         Played(ask, *heard)
@@ -86,7 +91,7 @@ def _take_place(starting_line: StartBarrier) -> None:
     _starting_line = starting_line
 
 
-def _play_part(analyst: Analyst) -> tuple[list[tuple[Recording, float | None]], float]:
+def _play_part(analyst: Analyst) -> tuple[list[tuple[Recording, float | None, float]], float]:
     start, cpu_before_s = _starting_line.wait(), time.process_time()
     with ThreadPoolExecutor(max(1, len(analyst.asks))) as threads:
         heard = list(threads.map(lambda ask: Conversation(analyst.apis, ask, start).hold(), analyst.asks))
@@ -104,7 +109,7 @@ class Conversation:
         self.is_satisfied = ask.habit == "waits"
         self.cancelled_s: float | None = None
 
-    def hold(self) -> tuple[Recording, float | None]:
+    def hold(self) -> tuple[Recording, float | None, float]:
         time.sleep(max(0.0, self.submitted - time.monotonic()))
         while not self._has_ended() and self._waited_s() < GIVE_UP_S:
             try:
@@ -118,7 +123,7 @@ class Conversation:
             if not self._has_ended():
                 self.apis.append(self.apis.pop(0))
                 time.sleep(0.05)
-        return self.recording, self.cancelled_s
+        return self.recording, self.cancelled_s, self.submitted
 
     def _listen(self, api: Api) -> None:
         with self._open(api) as reply, closing(lines_of(reply)) as lines:

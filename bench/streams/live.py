@@ -140,7 +140,7 @@ def cluster_for(firstlight: Firstlight, scratch: Path, options: argparse.Namespa
     if options.urls:
         token = os.environ["FIRSTLIGHT_TOKEN"]
         cluster = Cluster(firstlight.with_variables(FIRSTLIGHT_TOKEN=token), scratch)
-        cluster.nodes = [Node(url, 0, scratch, Api(url, token)) for url in options.urls.split(",")]
+        cluster.nodes = [Node(url, 0, scratch, Api(url, token), postgres="") for url in options.urls.split(",")]
         yield cluster
         return
     with ExitStack() as stack:
