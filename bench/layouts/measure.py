@@ -83,9 +83,7 @@ def measure_layout(stage: Stage, baseline: Stage | None, options: argparse.Names
                 _run_to_the_end(baseline, baseline_figures, truth, run)
             _rush(baseline, baseline_figures, asked)
         if has_sample:
-            began = time.monotonic()
-            add_with_sample(stage.cluster, "scans", scans, options.sample, seed=stage.random.randrange(2**31))
-            figures.making_sample_s.append(time.monotonic() - began)
+            figures.making_sample_s.append(_draw_new_sample(stage, options.sample))
         for truth in truths:
             _stop_early(stage, figures, truth, options.until_error)
             _run_to_the_end(stage, figures, truth, run)
@@ -107,6 +105,18 @@ def _no_figures(stage: Stage) -> Figures:
         judge=Judge(stage.peer),
         queries={query: QueryFigures(ideal_share(query, stage.peer)) for query in QUERIES},
     )
+
+
+def _draw_new_sample(stage: Stage, share: str) -> float:
+    """Returns the seconds that it took."""
+    former_files = _plan(stage, LATE_BY_DEPOT.sql).get("sample", [])
+    began = time.monotonic()
+    add_with_sample(stage.cluster, "scans", stage.tables["scans"], share, seed=stage.random.randrange(2**31))
+    seconds = time.monotonic() - began
+    # The cluster would keep them for a day, for the receipts of ended jobs, and twenty samples fill a disk.
+    for file in former_files:
+        Path(file).unlink()
+    return seconds
 
 
 def _rush(stage: Stage, figures: Figures, asked: Questions | None) -> None:
