@@ -38,6 +38,8 @@ pub struct JobState {
     pub next_map_task: MapTaskId,
     /// Whether the latest estimate is good enough that the job needs no priority over others.
     pub usable: bool,
+    /// Whether the job's clients have gone, so that it gives way to all others.
+    pub is_unwatched: bool,
     /// During the job's ramp-up, the next answer is to rest on the chunks of a lower rank.
     pub horizon: Option<u32>,
     /// Whether the maps of the table's own blocks have been given out yet.
@@ -76,6 +78,7 @@ impl JobState {
             map_tasks: Vec::new(),
             next_map_task: 0,
             usable: spec.blocking || start.is_some(),
+            is_unwatched: false,
             horizon: None,
             is_table_placed: false,
             task_failures: 0,

@@ -29,6 +29,8 @@ pub struct Assignment {
     pub shuffle_holders: Vec<NodeId>,
     /// Whether the job has a good estimate.
     pub usable: bool,
+    /// Whether the job's clients have gone.
+    pub is_unwatched: bool,
     /// Whether there are so many map tasks that only some send for each refresh.
     pub has_many_senders: bool,
     /// The job state's horizon.
@@ -54,6 +56,7 @@ impl Assignment {
             commit: is_reduce_task.then(|| job_state.commit.clone()),
             shuffle_holders: if is_reduce_task { shuffle_holders.to_vec() } else { Vec::new() },
             usable: job_state.usable,
+            is_unwatched: job_state.is_unwatched,
             has_many_senders: job_state.map_tasks.len() > SENDERS_MAX,
             horizon: job_state.horizon,
             base: job_state.commit.window_close.as_ref().map(|window_close| window_close.base.cut.clone()),

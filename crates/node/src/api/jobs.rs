@@ -8,7 +8,7 @@ use bytes::Bytes;
 use firstlight_model::api::{Column, JobSummary, Submission};
 use firstlight_model::progress::Progress;
 use firstlight_model::{Failure, JobId, Plan};
-use firstlight_protocol::Ending;
+use firstlight_protocol::{Ending, JobState};
 use firstlight_transport::Exchange;
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -18,6 +18,7 @@ use tokio_util::sync::CancellationToken;
 use super::progress;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
+use crate::cluster::wire::{Message, encode};
 use crate::coordinator::Subscription;
 use crate::jobs::event::Delivery;
 use crate::jobs::job::{Job, Jobs, summary};
@@ -177,7 +178,7 @@ impl JobHandle {
 
     /// Reads the job's stored result, if it has one.
     pub async fn outcome(&self) -> Result<JobOutcome, Failure> {
-        let job_state = self.api.followers.current_job_state(&self.job).await?;
+        let job_state = self.poll().await?;
         Ok(match job_state.ending {
             _ if self.job.plan.continuous.is_some() => JobOutcome::Continuous,
             None => JobOutcome::Running,
@@ -190,7 +191,7 @@ impl JobHandle {
 
     /// How far the job has got, and where it runs.
     pub async fn progress(&self) -> Result<Progress, Failure> {
-        let job_state = self.api.followers.current_job_state(&self.job).await?;
+        let job_state = self.poll().await?;
         Ok(progress::of(&self.job, &job_state, &self.api.membership.members(), &self.api.exchange).await)
     }
 
@@ -202,5 +203,14 @@ impl JobHandle {
     /// Stops the job at its last estimate, and returns once its end is stored. It is safe to repeat.
     pub async fn cancel(&self) -> Result<(), Failure> {
         self.api.submitter.cancel(self.job.id).await
+    }
+
+    /// Reads the job's state for a client, and tells its coordinator that somebody is still watching.
+    async fn poll(&self) -> Result<JobState, Failure> {
+        let job_state = self.api.followers.current_job_state(&self.job).await?;
+        if job_state.ending.is_none() {
+            self.api.exchange.send(job_state.coordinator, encode(&Message::Polled(self.job.id)));
+        }
+        Ok(job_state)
     }
 }

@@ -23,6 +23,8 @@ pub(crate) enum Message {
     Report(JobId, Box<Report>, Vitals),
     /// A client has cancelled the job. The request is also stored, so this only saves time.
     Cancel(JobId),
+    /// A client has asked for the job's progress or its result, and so is still watching.
+    Polled(JobId),
     /// The stored job state names the receiver as the coordinator.
     HandOver(JobId),
     /// One node's failure detector speaks to another's.

@@ -162,6 +162,7 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
             driver.on_input(input);
         }
         driver.coordinator.on_health(runner.health.current());
+        driver.count_followers();
         let began = runner.clock.now();
         let actions = driver.coordinator.poll(began);
         let pause = if actions.is_empty() { (runner.clock.now() - began) * PAUSE_PER_POLL } else { Duration::ZERO };
@@ -194,6 +195,14 @@ impl CoordinatorDriver {
         self.coordinator.on_members(members.sorted_ids());
         self.coordinator.on_leaving(&members.leaving());
         self.watch.set_nodes(self.coordinator.watched());
+    }
+
+    /// A job that leaves something behind (windows, files or a sample) is wanted whether or not a client follows it.
+    fn count_followers(&mut self) {
+        let plan = &self.job.plan;
+        if plan.continuous.is_none() && plan.options.output.is_none() && !plan.work.is_upkeep() {
+            self.coordinator.on_followers(self.runner.clock.now(), self.claim.followers());
+        }
     }
 
     /// Applies a stored cancel or fatal error. They are stored so that they reach whichever node coordinates the job.
@@ -233,6 +242,7 @@ impl CoordinatorDriver {
             CoordinatorInput::PartialResult(reduce_task, seq, bytes) => {
                 self.coordinator.on_partial_result(self.runner.clock.now(), reduce_task, seq, bytes)
             }
+            CoordinatorInput::Polled => self.coordinator.on_polled(self.runner.clock.now()),
             CoordinatorInput::Cancel => self.coordinator.cancel(),
             CoordinatorInput::Fail(why) => self.coordinator.fail(why),
         }

@@ -30,6 +30,8 @@ pub(crate) enum CoordinatorInput {
     Report(NodeId, Box<Report>),
     /// A reduce task's partial result, with the `seq` of its cut.
     PartialResult(ReduceTask, u64, Bytes),
+    /// A client has asked for the job's progress or its result.
+    Polled,
     Cancel,
     Fail(String),
 }
@@ -56,6 +58,7 @@ struct RegistryEntry {
 pub(crate) struct Claim {
     registry: Arc<CoordinatorRegistry>,
     job: JobId,
+    updates: broadcast::Sender<JobUpdate>,
     pub(super) inputs: mpsc::Receiver<CoordinatorInput>,
 }
 
@@ -101,17 +104,22 @@ impl Claim {
         vacancy.insert(RegistryEntry {
             is_coordinating: false,
             inputs: sender,
-            updates,
+            updates: updates.clone(),
             latest_estimate: None,
             latest_status: None,
             refresh_due: None,
         });
-        Some(Claim { registry: registry.clone(), job, inputs })
+        Some(Claim { registry: registry.clone(), job, updates, inputs })
     }
 
     /// Counts the job among those that this node coordinates.
     pub(super) fn mark_coordinating(&self) {
         self.registry.0.lock().entry(self.job).and_modify(|entry| entry.is_coordinating = true);
+    }
+
+    /// How many clients are following the job, through any node.
+    pub(super) fn followers(&self) -> usize {
+        self.updates.receiver_count()
     }
 
     /// Records that the job's next answer is due `within` this time.

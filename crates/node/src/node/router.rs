@@ -92,6 +92,7 @@ impl Router {
                 self.coordinators.tell(job, CoordinatorInput::Report(from, report));
             }
             Message::HandOver(job) => self.spawn(self.takeover.clone().take_over(job)),
+            Message::Polled(job) => drop(self.coordinators.tell(job, CoordinatorInput::Polled)),
             Message::Cancel(job) => drop(self.coordinators.tell(job, CoordinatorInput::Cancel)),
         }
     }

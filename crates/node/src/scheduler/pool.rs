@@ -18,7 +18,7 @@ use futures::FutureExt;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Handle;
 
-use super::run_queue::{Demand, Priority, RunQueue, WorkItem};
+use super::run_queue::{Demand, Priority, RunQueue, Share, Tenant, WorkItem};
 use super::thread_role::{self, THREAD_ROLE, ThreadRole};
 
 /// Long tasks that belong to no registered job, such as planning, are scheduled in the background as this job.
@@ -69,7 +69,7 @@ pub(super) struct PoolState {
 impl Pool {
     pub(crate) fn start(threads: usize, budget: Budget) -> std::io::Result<Pool> {
         let mut queue = RunQueue::new(threads as u32);
-        queue.register(UNREGISTERED, String::new(), DateTime::UNIX_EPOCH);
+        queue.register(UNREGISTERED, Tenant::User("".into()), DateTime::UNIX_EPOCH);
         queue.set_demand(UNREGISTERED, Demand { priority: MapPriority::Usable, ..Demand::NOTHING_YET });
         let state = PoolState {
             queue,
@@ -107,6 +107,10 @@ impl Pool {
 
     pub(crate) fn busy_threads(&self) -> usize {
         self.0.threads - self.0.state.lock().idle_threads
+    }
+
+    pub(crate) fn unwatched_jobs(&self) -> usize {
+        self.0.state.lock().queue.unwatched_jobs()
     }
 
     /// Makes each thread exit after its current work item.
@@ -151,10 +155,8 @@ impl Pool {
     /// Adds a job to the run queue. It is given no thread for chunks until [`Pool::set_demand`] says that it has one.
     pub(crate) fn register(&self, job: JobId, plan: &Plan, chunk_source: Arc<dyn ChunkSource>) {
         let mut state = self.0.state.lock();
-        state.queue.register(job, plan.user.clone(), plan.submitted);
-        if plan.work.is_upkeep() {
-            state.queue.mark_as_upkeep(job);
-        }
+        let owner = if plan.work.is_upkeep() { Tenant::Upkeep } else { Tenant::User(plan.user.as_str().into()) };
+        state.queue.register(job, owner, plan.submitted);
         state.chunk_sources.insert(job, chunk_source);
     }
 
@@ -209,12 +211,12 @@ impl Pool {
 
 /// Runs one work item with the pool's lock released, and charges its time to its job.
 pub(super) fn run_item(item: WorkItem<Runnable>, state: &mut MutexGuard<'_, PoolState>) {
-    IN_BACKGROUND.set(matches!(item, WorkItem::Job { background: true, .. }));
+    IN_BACKGROUND.set(matches!(item, WorkItem::Job { share: Share::Background(_), .. }));
     let began = Instant::now();
     thread_role::begin_quantum(began);
     match item {
         WorkItem::Quick(step) => _ = MutexGuard::unlocked(state, || step.run()),
-        WorkItem::Job { job, task, background } => {
+        WorkItem::Job { job, task, share } => {
             let chunk_source = state.chunk_sources.get(&job).cloned();
             let yielded_before = YIELDED_TIME.get();
             MutexGuard::unlocked(state, || match task {
@@ -223,11 +225,7 @@ pub(super) fn run_item(item: WorkItem<Runnable>, state: &mut MutexGuard<'_, Pool
             });
             // A preempted item's time is charged by the threads that were blocked for it.
             if !thread_role::is_preempted() {
-                state.queue.charge(
-                    job,
-                    background,
-                    began.elapsed().saturating_sub(YIELDED_TIME.get() - yielded_before),
-                );
+                state.queue.charge(job, share, began.elapsed().saturating_sub(YIELDED_TIME.get() - yielded_before));
             }
         }
     }

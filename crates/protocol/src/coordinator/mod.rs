@@ -9,6 +9,7 @@
 //! | `answer` | the partial results at the current cut (rule 3) |
 //! | `cuts`, `refresh`, `ramp_up` | when the cut advances, and by which parcels |
 //! | `windows` | a continuous job's target frontier, and the publication of its windows |
+//! | `audience` | whether any client is still watching |
 //! | `termination` | how and when the job ends |
 //! | `recovery`, `recompute`, `failures` | moving reduce tasks, recomputing lost chunks, retrying failed tasks |
 //! | `speculation` | speculative runs of straggling map tasks |
@@ -18,6 +19,7 @@
 
 mod action;
 mod answer;
+mod audience;
 mod cuts;
 mod failures;
 #[cfg(test)]
@@ -43,6 +45,7 @@ use firstlight_model::{Failure, NodeId, TargetFrontier};
 
 pub use self::action::{CoordinatorAction, Verdict};
 use self::answer::AnswerState;
+use self::audience::Audience;
 use self::cuts::CutAdvancer;
 use self::failures::TaskFailures;
 use self::handover::Handover;
@@ -85,6 +88,7 @@ pub struct Coordinator {
     cuts: CutAdvancer,
     ramp_up: RampUp,
     windows: WindowPublisher,
+    audience: Audience,
     termination: Termination,
     recovery: Recovery,
     recomputes: Recomputes,
@@ -113,6 +117,7 @@ impl Coordinator {
             cuts: CutAdvancer::new(now, spec.clone(), &state),
             ramp_up: RampUp::new(spec.clone(), state.horizon),
             windows: WindowPublisher::default(),
+            audience: Audience::default(),
             termination: Termination::new(&spec, &state),
             recovery: Recovery::new(now, !predecessors.is_empty()),
             recomputes: Recomputes::default(),
@@ -195,6 +200,16 @@ impl Coordinator {
         self.writer.on_stored();
     }
 
+    /// This many clients are following the job. A job counts as watched unless this says otherwise.
+    pub fn on_followers(&mut self, now: Time, followers: usize) {
+        self.audience.on_followers(now, followers);
+    }
+
+    /// A client has asked for the job's progress or its result.
+    pub fn on_polled(&mut self, now: Time) {
+        self.audience.on_polled(now);
+    }
+
     /// Stops the job with its last estimate.
     pub fn cancel(&mut self) {
         self.termination.request_stop();
@@ -266,6 +281,10 @@ impl Coordinator {
             state.ending = Some(ending);
             state.map_tasks.clear();
             return;
+        }
+        let is_unwatched = self.audience.has_gone(now);
+        if self.writer.state().is_unwatched != is_unwatched {
+            self.writer.edit().is_unwatched = is_unwatched;
         }
         self.advance_answer(now, actions);
         self.advance_cut(now, actions);

@@ -295,6 +295,10 @@ impl<D: Clone> Mapper<D> {
         self.chunks_mapped
     }
 
+    pub(super) fn chunks_left(&self) -> u64 {
+        self.cursors.values().map(|cursor| cursor.unstarted.len() as u64 + cursor.deferred.len()).sum()
+    }
+
     pub(super) fn has_large_output(&self) -> bool {
         self.bytes_mapped > self.chunks_mapped * LARGE_CHUNK_BYTES
     }

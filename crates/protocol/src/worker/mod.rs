@@ -292,6 +292,21 @@ impl<D: Clone> Worker<D> {
         self.mapper.map_priority(&self.assignment)
     }
 
+    /// How many chunks the worker has mapped in all.
+    pub fn chunks_mapped(&self) -> u64 {
+        self.mapper.chunks_mapped()
+    }
+
+    /// See [`Report::has_large_output`].
+    pub fn has_large_output(&self) -> bool {
+        self.mapper.has_large_output()
+    }
+
+    /// How many chunks of its map tasks the worker has not started.
+    pub fn chunks_left(&self) -> u64 {
+        self.mapper.chunks_left()
+    }
+
     /// The next chunk, followed by about `count` that will start soon, for prefetching.
     pub fn upcoming(&self, count: usize) -> impl Iterator<Item = Chunk> {
         self.mapper.upcoming(&self.assignment, count)

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 
 use firstlight_compute::Program;
 use firstlight_compute::runs::{Purpose, RunSet};
-use firstlight_protocol::{ChunkWork, JobSpec, MapPriority, Worker};
+use firstlight_model::Plan;
+use firstlight_protocol::{Assignment, ChunkWork, JobSpec, MapPriority, Worker};
 use firstlight_storage::objects::Priority;
 
 use super::WorkerDriver;
@@ -22,6 +23,9 @@ const OVERDUE_AFTER: Duration = Duration::from_secs(2);
 
 /// A job that holds less than this is not why the node is short of space, so it is exempt from backpressure.
 const BACKPRESSURE_MIN_BYTES: u64 = 1 << 20;
+
+/// A scan of no more chunks than this is over about as soon as it could have a usable estimate.
+const FEW_CHUNKS: u32 = 32;
 
 impl ChunkSource for WorkerDriver {
     fn run_chunk(self: Arc<Self>) {
@@ -63,7 +67,35 @@ impl WorkerDriver {
         // A continuous job that keeps up has little to do, and its windows cannot wait, so it always counts as overdue.
         // With a backlog it is scheduled like any other job.
         let is_overdue = worker.assignment().is_live || !blocking && since_cut > every + OVERDUE_AFTER;
-        Demand { priority, has_chunk, is_overdue }
+        // Most of what large state costs comes after its chunks, where no forecast from them can see it.
+        let may_be_short =
+            !is_background && !worker.has_large_output() && self.awaits_exact_answer(worker.assignment());
+        Demand {
+            priority,
+            has_chunk,
+            is_overdue,
+            may_be_short,
+            // Whoever cancels a job is waiting for it to stop.
+            is_unwatched: worker.assignment().is_unwatched && !self.is_cancelled.load(Relaxed),
+            chunks_mapped: worker.chunks_mapped(),
+            chunks_left: self.chunks_left(worker),
+        }
+    }
+
+    /// Whether the job's first useful answer will probably be its last.
+    fn awaits_exact_answer(&self, assignment: &Assignment) -> bool {
+        let Plan { scan, observed_ranks, continuous, .. } = &*self.scope.job.plan;
+        let has_intervals = scan.has_sample() || *observed_ranks > 0;
+        // A question about a rare key needs more rows than any sample has.
+        let outruns_sample =
+            scan.has_sample() && !assignment.usable && assignment.horizon.is_none_or(|it| it >= scan.sample_len());
+        continuous.is_none() && (!has_intervals || outruns_sample || scan.len() <= FEW_CHUNKS)
+    }
+
+    /// The chunks that this node has yet to start. While a job has a horizon, most may not have been given out.
+    fn chunks_left(&self, worker: &Worker<Data>) -> u64 {
+        let expected = worker.assignment().horizon.map_or(0, |_| self.even_share_of_chunks);
+        worker.chunks_left().max(expected.saturating_sub(worker.chunks_mapped()))
     }
 
     /// Whether the worker's next chunk could start now. If not, this starts whatever the chunk is waiting for.

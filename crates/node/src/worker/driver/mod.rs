@@ -47,6 +47,8 @@ pub(crate) struct WorkerDriver {
     table: Arc<WorkerTable<WorkerDriver>>,
     scope: Arc<JobScope>,
     state: Mutex<DriverState>,
+    /// The job's chunks, divided by the nodes that the cluster had when this worker started.
+    even_share_of_chunks: u64,
     prefetcher: Prefetcher,
     sender: ShuffleSender,
     client: ShuffleClient,
@@ -98,6 +100,7 @@ impl WorkerDriver {
                 cut_at: now,
                 end_checked_at: now,
             }),
+            even_share_of_chunks: u64::from(job.plan.scan.len()) / nodes.max(1) as u64,
             prefetcher: Prefetcher::new(job.id, threads),
             sender: ShuffleSender::new(scope.clone(), transfer.clone(), client.clone(), threads, nodes),
             client,

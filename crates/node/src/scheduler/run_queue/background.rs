@@ -1,0 +1,110 @@
+//! The order of the jobs that are not in the foreground.
+//!
+//! Jobs whose refresh is overdue go first. Otherwise users get equal time, however many jobs each runs. Within a user's
+//! time, the job with the least work left goes first (SRPT), which minimises the mean wait for an exact answer. That
+//! alone would starve long jobs, and stop their refreshes. So a part of the time is for *ageing*: it goes to the job
+//! that has waited longest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use firstlight_model::JobId;
+
+use super::demand::{BackgroundPlace, Tenant};
+use super::shares::{Credit, FairQueue};
+
+/// Upkeep gets one part of the time for this many of each user's, and so do all the unwatched jobs together.
+const USER_WEIGHT: u32 = 15;
+
+/// Ageing gets one part of a user's time for this many that go to the least work left.
+const LEAST_LEFT_WEIGHT: u32 = 3;
+
+/// Why a background job was chosen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(in crate::scheduler) enum Choice {
+    LeastLeft,
+    Ageing,
+    /// The job needs a work item for its next refresh.
+    Refresh,
+}
+
+pub(super) struct Background {
+    overdue: FairQueue<JobId>,
+    tenants: FairQueue<Tenant>,
+    jobs_of: BTreeMap<Tenant, TenantJobs>,
+}
+
+/// One tenant's waiting jobs, in two orders.
+#[derive(Default)]
+struct TenantJobs {
+    by_work_left: BTreeSet<(Duration, JobId)>,
+    by_last_dispatch: BTreeSet<(u64, JobId)>,
+    owed_to_ageing: Credit,
+}
+
+impl Background {
+    pub(super) fn new() -> Background {
+        Background { overdue: FairQueue::new(), tenants: FairQueue::new(), jobs_of: BTreeMap::new() }
+    }
+
+    pub(super) fn is_empty(&self) -> bool {
+        self.tenants.is_empty()
+    }
+
+    pub(super) fn has_overdue(&self) -> bool {
+        !self.overdue.is_empty()
+    }
+
+    pub(super) fn insert(&mut self, job: JobId, place: &BackgroundPlace) {
+        let jobs = self.jobs_of.entry(place.tenant.clone()).or_default();
+        jobs.by_work_left.insert((place.work_left, job));
+        jobs.by_last_dispatch.insert((place.last_dispatch, job));
+        self.tenants.join(&place.tenant);
+        if place.is_overdue {
+            self.overdue.join(&job);
+        }
+    }
+
+    pub(super) fn remove(&mut self, job: JobId, place: &BackgroundPlace) {
+        let Some(jobs) = self.jobs_of.get_mut(&place.tenant) else { return };
+        jobs.by_work_left.remove(&(place.work_left, job));
+        jobs.by_last_dispatch.remove(&(place.last_dispatch, job));
+        if jobs.by_work_left.is_empty() {
+            self.tenants.leave(&place.tenant);
+        }
+        self.overdue.leave(&job);
+    }
+
+    /// Drops what is remembered of a job that has ended.
+    pub(super) fn forget(&mut self, job: JobId) {
+        self.overdue.forget(&job);
+    }
+
+    /// The job to run. While the background `is_squeezed` into its least share, that is all needed for refreshes.
+    pub(super) fn next(&mut self, is_squeezed: bool) -> Option<(JobId, Choice)> {
+        if let Some(job) = self.overdue.next() {
+            return Some((job, Choice::Refresh));
+        }
+        let jobs = self.jobs_of.get(&self.tenants.next()?)?;
+        let &(_, longest_waiting) = jobs.by_last_dispatch.first()?;
+        let &(_, least_left) = jobs.by_work_left.first()?;
+        Some(if is_squeezed {
+            (longest_waiting, Choice::Refresh)
+        } else if jobs.owed_to_ageing.is_positive() {
+            (longest_waiting, Choice::Ageing)
+        } else {
+            (least_left, Choice::LeastLeft)
+        })
+    }
+
+    pub(super) fn charge(&mut self, job: JobId, tenant: &Tenant, choice: Choice, took: Duration) {
+        self.overdue.charge(&job, took);
+        self.tenants.charge(tenant, if matches!(tenant, Tenant::User(_)) { took } else { took * USER_WEIGHT });
+        let Some(jobs) = self.jobs_of.get_mut(tenant) else { return };
+        match choice {
+            Choice::LeastLeft => jobs.owed_to_ageing.earn(took / LEAST_LEFT_WEIGHT),
+            Choice::Ageing => jobs.owed_to_ageing.spend(took),
+            Choice::Refresh => {}
+        }
+    }
+}

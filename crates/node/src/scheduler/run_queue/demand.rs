@@ -1,0 +1,157 @@
+//! What a job wants of the scheduler, and where that and the time that it has had place it in the run queue.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use chrono::{DateTime, Utc};
+use firstlight_protocol::MapPriority;
+
+// These are times on every thread of the node, so they say how long the job would take if it were alone.
+
+/// A job that is still imprecise after this long in the foreground will not be quick, and moves to the background.
+const FOREGROUND_ALLOWANCE: Duration = Duration::from_secs(1);
+
+/// A job counts as at least one round on for each of these that it has had in the foreground. So a job with costly
+/// chunks cannot stay at the front by making slow progress.
+const ROUND_ALLOWANCE: Duration = Duration::from_millis(50);
+
+/// A job is short only if its exact answer is expected to take no longer than this in all.
+const SHORT_MAX: Duration = Duration::from_secs(1);
+
+/// That forecast is ignored for this long, since a job's first work items load code and find cold caches.
+const SHORT_TRIAL: Duration = Duration::from_millis(50);
+
+/// Reruns are in the foreground as if in this round, which puts them behind new queries only.
+const RERUN_ROUND: u32 = 8;
+
+/// What a job currently wants of the scheduler.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Demand {
+    pub(crate) priority: MapPriority,
+    /// Whether the job could start a chunk at once.
+    pub(crate) has_chunk: bool,
+    /// Whether the job's clients have waited too long for a refresh.
+    pub(crate) is_overdue: bool,
+    /// Whether the job's state is small and no usable estimate is in prospect. Its cost then decides if it is short.
+    pub(crate) may_be_short: bool,
+    /// Whether the job's clients have gone.
+    pub(crate) is_unwatched: bool,
+    /// How many of the job's chunks this node has mapped.
+    pub(crate) chunks_mapped: u64,
+    /// How many of the job's chunks this node has yet to start.
+    pub(crate) chunks_left: u64,
+}
+
+impl Demand {
+    /// The demand of a job that has only just been registered.
+    pub(crate) const NOTHING_YET: Demand = Demand {
+        priority: MapPriority::Imprecise { round: 0 },
+        has_chunk: false,
+        is_overdue: false,
+        may_be_short: false,
+        is_unwatched: false,
+        chunks_mapped: 0,
+        chunks_left: 0,
+    };
+}
+
+/// Whose share of the background a job uses.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::scheduler) enum Tenant {
+    User(Arc<str>),
+    /// The cluster's own jobs, such as building a table's sample.
+    Upkeep,
+    /// All users' jobs that nobody is watching.
+    Unwatched,
+}
+
+/// What the run queue knows of one job.
+pub(super) struct JobRecord {
+    pub(super) owner: Tenant,
+    pub(super) submitted: DateTime<Utc>,
+    pub(super) demand: Demand,
+    /// The time that the job has had, divided by the node's threads.
+    pub(super) service: Service,
+    /// The number of the run queue's latest dispatch that went to this job.
+    pub(super) last_dispatch: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Service {
+    total: Duration,
+    in_foreground: Duration,
+    /// The part since the job's last chunk here was started: final merges and stages.
+    after_chunks: Duration,
+}
+
+/// A job's sort keys in the queues that it waits in, lowest first. It may be in several, or in none.
+#[derive(Default)]
+pub(super) struct Places {
+    /// Its round, and its age.
+    pub(super) foreground: Option<(u32, DateTime<Utc>)>,
+    /// Its work left.
+    pub(super) short: Option<Duration>,
+    pub(super) background: Option<BackgroundPlace>,
+}
+
+pub(super) struct BackgroundPlace {
+    pub(super) tenant: Tenant,
+    pub(super) work_left: Duration,
+    pub(super) last_dispatch: u64,
+    pub(super) is_overdue: bool,
+}
+
+impl JobRecord {
+    pub(super) fn charge(&mut self, time: Duration, in_foreground: bool) {
+        let service = &mut self.service;
+        service.total += time;
+        service.in_foreground += if in_foreground { time } else { Duration::ZERO };
+        service.after_chunks = if self.demand.chunks_left == 0 { service.after_chunks + time } else { Duration::ZERO };
+    }
+
+    pub(super) fn tenant(&self) -> Tenant {
+        if self.demand.is_unwatched { Tenant::Unwatched } else { self.owner.clone() }
+    }
+
+    pub(super) fn places(&self, has_tasks: bool) -> Places {
+        let Demand { priority, has_chunk, is_overdue, is_unwatched, .. } = self.demand;
+        if !has_chunk && !has_tasks {
+            return Places::default();
+        }
+        let is_running_ahead = priority == MapPriority::Ahead && !has_tasks;
+        let is_urgent = !is_unwatched && !is_running_ahead;
+        let (work_left, is_overdue) = (self.work_left(), is_overdue && !is_unwatched);
+        let foreground = self.round().filter(|_| is_urgent).map(|round| (round, self.submitted));
+        // An overdue job competes for the background's share even if it is also in the foreground.
+        let background = (foreground.is_none() || is_overdue).then(|| BackgroundPlace {
+            tenant: self.tenant(),
+            work_left,
+            last_dispatch: self.last_dispatch,
+            is_overdue,
+        });
+        Places { foreground, short: (is_urgent && self.is_short(work_left)).then_some(work_left), background }
+    }
+
+    /// The job's round in the foreground, or `None` if it belongs in the background.
+    fn round(&self) -> Option<u32> {
+        let time = self.service.in_foreground;
+        let by_time = (time < FOREGROUND_ALLOWANCE).then(|| time.div_duration_f32(ROUND_ALLOWANCE) as u32);
+        match self.demand.priority {
+            MapPriority::Rerun => Some(RERUN_ROUND),
+            MapPriority::Imprecise { round } => by_time.map(|by_time| by_time.max(round)),
+            MapPriority::Ahead => by_time,
+            MapPriority::Usable => None,
+        }
+    }
+
+    /// The remaining chunks are expected to cost what the earlier ones did, with their merges. Nothing says how long
+    /// the work after them will take, so it is expected to go on for as long again.
+    fn work_left(&self) -> Duration {
+        let Demand { chunks_mapped, chunks_left, .. } = self.demand;
+        self.service.total.mul_f64(chunks_left as f64 / chunks_mapped.max(1) as f64) + self.service.after_chunks
+    }
+
+    fn is_short(&self, work_left: Duration) -> bool {
+        self.demand.may_be_short && (self.service.total < SHORT_TRIAL || self.service.total + work_left <= SHORT_MAX)
+    }
+}
