@@ -138,6 +138,9 @@ def test_estimates_are_honest_while_the_sample_lacks_files_that_are_unlike_the_r
     assert {it["rows"][0]["n"] for it in run("SELECT count(*) AS n FROM t")[1:]} == {420_000}
     events = run(f"SELECT median(kg) AS middle FROM t WHERE {drag}")
     assert first_with_intervals(events)["rows"][0]["middle"] == pytest.approx(0.525, abs=0.01)
+    # The new group has no sampled row. Its median must get an interval all the same, or no job could stop.
+    events = run(f"SELECT k, median(kg) AS middle FROM t WHERE {drag} GROUP BY k")
+    assert all(first_with_intervals(events)["intervals"])
 
     assert not run(totals.format("id >= 400000"))[0]["plan"].get("sample")
     assert {it["basis"] for it in estimates(run(totals.format(f"id < 400000 AND {drag}")))} == {"rows"}

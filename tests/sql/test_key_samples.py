@@ -89,6 +89,7 @@ def queries(key: str) -> dict[str, Query]:
             "service", f"SELECT service, median(kg) AS kg, quantile_cont(customer, 0.8) AS customers {rows} GROUP BY 1"
         ),
         "a count of groups": query("", f"SELECT count(*) AS ids FROM (SELECT max(kg) AS kg {rows} GROUP BY {key})"),
+        "a median of groups": query("", f"SELECT median(kg) AS kg FROM ({inner})"),
         "nested": query(
             "service",
             f"""SELECT service, count(*) AS ids, avg(late) AS late_rate, avg(kg) AS kg, sum(scans) AS scans
@@ -163,6 +164,16 @@ def test_a_distinct_count_that_is_too_large_for_a_list_keeps_its_interval(cluste
     events = cluster.api.run(sql, receipt=True, every="10ms", small_rows=100)
     assert_promises_kept(events, sql, oracle)
     assert {"n", "ids", "some", "kg"} <= first_with_intervals(events)["intervals"][0].keys()
+
+
+def test_a_distinct_count_that_is_too_large_for_a_list_is_scaled_by_all_the_levels(cluster, tmp_path):
+    """Percentiles that are too large use only five levels. This is the smallest sample that has six."""
+    rows = data.select("SELECT i // 30 AS shipment, (i % 30)::INT AS step FROM range(9000000) r(i)")
+    add(cluster, data.write_parquet_folder(tmp_path, rows, 100_000), "shipment", "1/2")
+    sql = f"SELECT count(*) AS n, count(DISTINCT shipment) AS ids FROM t WHERE {DRAG.replace('12', '3')}"
+    last = estimates(cluster.api.run(sql, every="10ms", small_rows=1000))[-1]
+    assert last["coverage"] > 0.49
+    assert last["rows"] == [pytest.approx({"n": 9_000_000, "ids": 300_000}, rel=0.02)]
 
 
 def test_a_whole_key_is_not_scaled_and_a_partly_read_one_makes_no_group(cluster, tables):

@@ -113,16 +113,16 @@ impl<'a> CutSample<'a> {
         whole_levels: Level,
         coverage: &Coverage,
     ) -> Result<Self> {
-        // The extreme rows are not scaled up, so they are no part of the sampling frame.
+        // Extreme rows and uncovered files are not scaled up, so they are no part of the sampling frame.
         let weight_of = |chunk: &Chunk| (estimator.weight)(chunk.block);
-        let whole = (rows.weight - rows.extreme_chunks.iter().map(weight_of).sum::<u64>()) as f64;
-        let extremes_read: u64 =
-            rows.extreme_chunks.iter().filter(|it| coverage.cut.contains(it.id)).map(weight_of).sum();
+        let whole = (rows.weight - rows.unscaled_chunks.iter().map(weight_of).sum::<u64>()) as f64;
+        let unscaled_read: u64 =
+            rows.unscaled_chunks.iter().filter(|it| coverage.cut.contains(it.id)).map(weight_of).sum();
         // Until a level is whole, the cut is no random sample. It is scaled by its weight, and gets no intervals.
         let read = match whole_levels.checked_sub(1) {
             Some(highest) => rows.shares[usize::from(highest)] * whole,
             None if estimator.keys.as_ref().is_none_or(KeyDesign::may_scale_partial_keys) => {
-                (coverage.weight - extremes_read) as f64
+                (coverage.weight - unscaled_read) as f64
             }
             None => whole,
         };

@@ -51,7 +51,7 @@ pub(super) struct RowDesign {
     /// The weight of all the scan's chunks.
     pub(super) weight: u64,
     /// The first chunks of the scan, which hold the sample's extreme rows and the blocks that it does not cover.
-    pub(super) extreme_chunks: Vec<Chunk>,
+    pub(super) unscaled_chunks: Vec<Chunk>,
     /// Unlike [`Population::tails`], these are of all the needed blocks: a sample of rows takes no block whole.
     tails: OnceLock<BTreeMap<usize, Tails>>,
 }
@@ -96,7 +96,7 @@ impl Estimator {
             scan: plan.scan.clone(),
             shares,
             weight: plan.weight,
-            extreme_chunks: Vec::new(),
+            unscaled_chunks: Vec::new(),
             tails: OnceLock::new(),
         };
         Estimator { rows: Some(rows), ..self }
@@ -105,7 +105,7 @@ impl Estimator {
     /// Says whether the aggregate also gets rows that are not from the scan, such as the other branches of a `UNION ALL`.
     /// They must be observed as [`READ_WHOLE`](firstlight_compute::aggregate::READ_WHOLE).
     pub fn with_whole_rows(self, has_whole_rows: bool) -> Estimator {
-        Estimator { has_whole_rows, ..self }
+        Estimator { has_whole_rows: self.has_whole_rows || has_whole_rows, ..self }
     }
 
     /// The same estimator, for a kept sample that holds all the rows of a key or none.
@@ -113,13 +113,13 @@ impl Estimator {
         Estimator { has_whole_rows: self.has_whole_rows || keys.counts_keys(), keys: Some(keys), ..self }
     }
 
-    /// The estimator for a sample whose blocks hold extreme rows if their numbers in the scan are below `end`. They too
-    /// must be observed as rows that were read whole. Call this after [`Estimator::with_whole_rows`].
+    /// The estimator for a scan that starts with blocks numbered below `end`: extreme rows, and files that the sample lacks.
+    /// They too must be observed as rows that were read whole. Call this after [`Estimator::with_row_sample`].
     pub fn with_extreme_rows(mut self, end: BlockId) -> Estimator {
         if let Some(rows) = &mut self.rows {
             let of_sample = rows.scan.in_order().take(rows.scan.sample_len() as usize);
-            rows.extreme_chunks = of_sample.take_while(|chunk| chunk.block < end).collect();
-            self.has_whole_rows |= !rows.extreme_chunks.is_empty();
+            rows.unscaled_chunks = of_sample.take_while(|chunk| chunk.block < end).collect();
+            self.has_whole_rows |= !rows.unscaled_chunks.is_empty();
         }
         self
     }

@@ -1,32 +1,43 @@
 //! Estimates of the exact answer from the state at a cut, with 95% confidence intervals where they can be trusted.
 //!
-//! If the table has a kept sample, a cut starts as a sample of rows, with textbook variances. Otherwise, and once it
-//! reaches the table's own blocks, it is a cluster sample: blocks are what was drawn, and intervals come from the
-//! variation between them.
+//! A cut is seen as one of three kinds of sample:
+//!
+//! - **Rows**, if the scan starts with the table's kept sample. Its whole levels have textbook variances.
+//! - **Keys**, if that sample was drawn by a column. Each key is then a cluster of rows.
+//! - **Blocks**, if there is no kept sample. Intervals come from the variation between blocks. After a kept sample the
+//!   table's own blocks are a second opinion, which takes over only where it is narrower and agrees.
+//!
+//! Some rows are *read whole* before the first interval: the sample's extreme rows, files that it does not cover yet, the
+//! other branches of a `UNION ALL`, and take-all blocks. They count only for themselves, and add no variance.
 //!
 //! A block is *observed* if its own totals are stored in the state beside the combined ones, which is so for
 //! the first [`observed_ranks`] of a scan. A *call* is one aggregate call of the query, and a *measure* is one of the
-//! additive totals (a count, a sum, a sum of squares) from which a call's value follows.
+//! additive totals (a count, a sum, a sum of squares) from which a call's value follows. What mappers record, including
+//! the moments and random groups of a level, is in [`firstlight_compute::aggregate`].
 //!
 //! Invariant: an estimate is a function of the plan, the table's index and the cut. `docs/estimates.md` has the
-//! method, and `journal/08-estimator.md` the measurements behind its constants.
+//! method, and entries 8, 75, 79 and 83 of the journal the measurements behind its constants.
 //!
 //! ```text
 //! Estimator --at a cut--> CutSample --evaluate--> scaled values --HAVING, ORDER BY, LIMIT--> the rows that are shown
-//!                              `------intervals(those rows)--> bounds, reasons and grades --> precision
+//!                              |------intervals(those rows)--> bounds, reasons and grades --> precision, shortfall
+//!                              `------limits(hidden rows)----> whether they could yet be in the answer
 //! ```
 //!
 //! | Step | Technique | Modules |
 //! | --- | --- | --- |
-//! | Design, before reading | Stratification, a take-all stratum | `strata`, `take_all`, `scan_order` |
+//! | What a job knows before reading | The design, and the index's bounds | `estimator`, `block_statistics` |
+//! | Design of a sample of blocks | Stratification, a take-all stratum | `strata`, `stratum_keys`, `take_all`, `scan_order` |
 //! | Point estimates | Ratio estimation within a sampling frame | `frame`, `cut_sample` |
-//! | Variances | Taylor linearisation, successive differences | `linearisation`, `residuals` |
+//! | A call as a linear function of measures | Taylor linearisation | `linearisation` |
 //! | Variances from rows | Horvitz-Thompson, and the handover to blocks | `row_sample` |
+//! | Variances from blocks | Successive differences | `residuals` |
 //! | Samples of keys | Allowances for large keys and heavy hitters | `key_sample` |
 //! | Percentiles from rows | Woodruff's intervals | `percentiles` |
 //! | What the sample missed | Bounds from block statistics | `tails`, `anomalies`, `outlying_keys` |
 //! | Intervals | Student's t, widened for skew and selection bias | `margin`, `selection_bias`, `intervals` |
 //! | When to stop | A grade for each row, and limits for the hidden ones | `precision`, `limits` |
+//! | Shared types | Columns and cells, why a cell has no interval, conversions | `cell`, `reason`, `floats` |
 
 mod anomalies;
 mod block_statistics;
@@ -64,7 +75,7 @@ pub use self::key_sample::{InnerGroups, KeyDesign};
 pub use self::limits::Limits;
 pub use self::percentiles::is_inner_percentile;
 pub use self::precision::{MIN_GROUP_SHARE, precision, shortfall};
-pub use self::reason::Reason;
+pub use self::reason::{Reason, is_estimable_from_rows};
 pub use self::row_sample::{MIN_ROWS_FOR_ALL_GROUPS, blocks_take_over, unseen_share};
 pub use self::scan_order::prioritize_scan;
 pub use self::selection_bias::Selection;

@@ -18,7 +18,7 @@ use super::linearisation::Groups;
 use super::reason::Reason;
 
 /// The standard errors on each side of a 95% interval.
-pub(super) const NORMAL_LIMIT: f64 = 1.96;
+const NORMAL_LIMIT: f64 = 1.96;
 /// The further standard errors that make it a 99.9% interval.
 const FAR_LIMIT: f64 = 1.35;
 
@@ -108,11 +108,14 @@ impl PercentileEstimate<'_> {
     fn share_at(&self, row: usize, errors: f64) -> f64 {
         let Some(moments) = self.groups.moments.as_ref().map(|moments| &moments[row]) else { return f64::NAN };
         let (count, share) = (self.sampled.count, self.sampled.share_below());
-        // Values that were drawn together may all be alike, so they count as one. Those that are not scaled up have no
-        // error, and can only make this one smaller.
+        // Rows that were read whole have no error, so counting them as if they had been sampled errs on the safe side.
+        // That does not hold for the groups of heavy hitters, which are not scaled up but are themselves estimates.
+        let is_of_inner_groups = self.groups.sample.keys.is_some_and(|keys| keys.inner_groups.is_some());
+        let values = if is_of_inner_groups { moments.total(count) } else { self.groups.totals[count][row] };
+        // Values that were drawn together may all be alike, so they count as one.
         let in_large_key = self.groups.sample.keys.map_or(0.0, |keys| keys.rows_in_a_large_key(self.groups, row));
         let thinning = self.sampled.thinning[row] as f64;
-        let size = moments.total(count) / moments.cluster_size(count).max(in_large_key) / thinning;
+        let size = values / moments.cluster_size(count).max(in_large_key) / thinning;
         let unread = 1.0 - (1.0 - self.groups.frames[row].unread()) / thinning;
         let standard_error = (share * (1.0 - share) * unread / size).sqrt();
         // One more value on each side makes up for the binomial's being discrete, and skewed in a tail.

@@ -36,6 +36,11 @@ pub enum Reason {
     NoValue,
 }
 
+/// Whether a function can have an interval, given a sample of rows.
+pub fn is_estimable_from_rows(function: Function) -> bool {
+    matches!(Reason::of(function), None | Some(Reason::Percentile))
+}
+
 impl Reason {
     /// The reason why a function has no interval from blocks, if it is not a function of additive measures.
     pub fn of(function: Function) -> Option<Reason> {

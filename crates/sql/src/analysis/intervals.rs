@@ -17,7 +17,7 @@ use firstlight_model::api::Column;
 
 use super::proportions::quantity_of;
 use super::so_far::columns_so_far;
-use super::split::PlanSplit;
+use super::split::{PlanSplit, key_columns};
 use crate::error::{Error, Result};
 use crate::operators::lineage::{Lineage, Origin, columns_of};
 use crate::operators::{Expression, Operator, RowBatch, RowLimit};
@@ -82,8 +82,7 @@ impl IntervalAnalysis {
         else {
             return Ok(analysis);
         };
-        // The aggregate's output has its keys first, so later columns correspond to its calls.
-        let keys = node.schema.fields().len() - node.aggr_expr.len();
+        let keys = key_columns(node);
         let calls = |sources: Vec<usize>| -> Vec<usize> {
             sources.into_iter().filter_map(|source| source.checked_sub(keys)).collect()
         };

@@ -7,7 +7,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Ope
 use firstlight_estimator::Quantity;
 
 use super::proportions::quantity_of;
-use super::split::PlanSplit;
+use super::split::{PlanSplit, key_columns};
 use crate::operators::lineage::{Lineage, Origin, columns_of};
 
 /// How a query's estimates decide which of its groups are shown.
@@ -23,7 +23,7 @@ pub(crate) struct Membership {
 
 /// A filter, divided into the comparisons that intervals can decide.
 pub(crate) enum Condition {
-    /// It is taken at its value so far, as it reads only keys or tests for NULL.
+    /// It is taken at its value so far, which for a condition on keys alone is exact.
     Plain(Expr),
     Comparison {
         estimate: Estimate,
@@ -54,7 +54,7 @@ impl Membership {
     /// Returns `None` if no estimate has a say in which groups are shown.
     pub(crate) fn of(split: &PlanSplit) -> Option<Membership> {
         let node = split.grouping.as_ref().filter(|_| split.is_estimated())?;
-        let keys = node.schema.fields().len() - node.aggr_expr.len();
+        let keys = key_columns(node);
         let calls_of = |formula: &Expr| -> Vec<usize> {
             columns_of(formula, &node.schema).into_iter().filter_map(|column| column.checked_sub(keys)).collect()
         };
@@ -114,10 +114,17 @@ impl Condition {
         estimate: &impl Fn(Expr) -> Option<Estimate>,
     ) -> Condition {
         use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
-        if calls_of(&formula).is_empty() || matches!(formula, Expr::IsNull(_) | Expr::IsNotNull(_)) {
+        if calls_of(&formula).is_empty() {
             return Condition::Plain(formula);
         }
-        let Expr::BinaryExpr(BinaryExpr { left, op, right }) = formula else { return Condition::Unknown };
+        // An aggregate that has a value keeps one, but one that is NULL so far may get a value from any unread row.
+        let unless_null = |test| Box::new([Condition::Plain(test), Condition::Unknown]);
+        let BinaryExpr { left, op, right } = match formula {
+            Expr::IsNull(ref call) if call.try_as_col().is_some() => return Condition::And(unless_null(formula)),
+            Expr::IsNotNull(ref call) if call.try_as_col().is_some() => return Condition::Or(unless_null(formula)),
+            Expr::BinaryExpr(binary) => binary,
+            _ => return Condition::Unknown,
+        };
         let both = |left, right| Box::new([left, right].map(|side| Condition::of(side, calls_of, estimate)));
         let double = |side: Expr| cast(side, arrow::datatypes::DataType::Float64);
         let (estimated, operator, threshold) = match (op, calls_of(&left).is_empty(), calls_of(&right).is_empty()) {

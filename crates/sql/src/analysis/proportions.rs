@@ -11,6 +11,7 @@ use datafusion::logical_expr::{Aggregate, BinaryExpr, Cast, Expr, ExprSchemable,
 use firstlight_compute::aggregate::Function;
 use firstlight_estimator::Quantity;
 
+use super::split::key_columns;
 use crate::semantics::function_of;
 
 /// The values that stand for "all the rows" in a fraction and in a percentage.
@@ -67,9 +68,7 @@ fn as_whole(value: f64) -> Option<f64> {
 /// The aggregate call whose result `expr` is.
 fn call_behind<'a>(expr: &Expr, aggregate: &'a Aggregate) -> Option<&'a AggregateFunction> {
     let place = aggregate.schema.maybe_index_of_column(expr.try_as_col()?)?;
-    // The aggregate's output has its keys first.
-    let keys = aggregate.schema.fields().len() - aggregate.aggr_expr.len();
-    match without_casts(&aggregate.aggr_expr[place.checked_sub(keys)?]) {
+    match without_casts(&aggregate.aggr_expr[place.checked_sub(key_columns(aggregate))?]) {
         Expr::AggregateFunction(call) => Some(call),
         _ => None,
     }

@@ -5,7 +5,7 @@
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 use firstlight_compute::aggregate::Function;
-use firstlight_estimator::{InnerGroups, KeyDesign};
+use firstlight_estimator::{InnerGroups, KeyDesign, is_estimable_from_rows};
 use firstlight_model::SampleKey;
 
 use super::split::PlanSplit;
@@ -87,7 +87,7 @@ impl Nested {
     fn of(split: &PlanSplit, inner: &Aggregate, key_place: usize) -> Option<(Nested, InnerGroups)> {
         let node = split.regrouping.as_ref()?;
         let operators = &split.path.operators[split.path.operators.len() - split.on_coordinator.len() - 1..];
-        let is_estimable = |(function, _): &(Function, _)| is_from_totals(*function);
+        let is_estimable = |(function, _): &(Function, _)| is_estimable_from_rows(*function);
         if split.on_coordinator.iter().any(Operator::is_aggregate) || !calls_of(node)?.iter().any(is_estimable) {
             return None;
         }
@@ -110,10 +110,6 @@ impl Nested {
         let inner_groups = InnerGroups { have_aggregates: !calls.is_empty(), are_one_for_a_key };
         Some((Nested { key_place, outer, is_grouped_by_totals }, inner_groups))
     }
-}
-
-fn is_from_totals(function: Function) -> bool {
-    matches!(function, Function::Count | Function::Sum | Function::Mean | Function::Variance { .. })
 }
 
 fn has_grouping_sets(node: &Aggregate) -> bool {

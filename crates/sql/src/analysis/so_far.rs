@@ -5,6 +5,7 @@
 
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 
+use super::split::key_columns;
 use crate::operators::ScanPath;
 use crate::operators::lineage::{Lineage, columns_of};
 
@@ -19,7 +20,7 @@ pub(crate) fn columns_so_far(path: &ScanPath, is_estimated: impl Fn(&Aggregate, 
         marks = match &operator.plan {
             LogicalPlan::Aggregate(node) => {
                 is_grouped = true;
-                let keys = node.schema.fields().len() - node.aggr_expr.len();
+                let keys = key_columns(node);
                 let grouped = node.group_expr.iter().flat_map(|key| match key {
                     Expr::GroupingSet(sets) => sets.distinct_expr(),
                     key => vec![key],

@@ -68,7 +68,7 @@ impl PlanSplit {
     /// needs their covariances.
     pub(crate) fn joint_calls(&self) -> Vec<Vec<usize>> {
         let Some(node) = &self.grouping else { return Vec::new() };
-        let (mut lineage, keys) = (Lineage::new(&node.schema), node.schema.fields().len() - node.aggr_expr.len());
+        let (mut lineage, keys) = (Lineage::new(&node.schema), key_columns(node));
         let mut joint = Vec::new();
         for operator in &self.path.operators[self.path.row_wise().len() + 1..] {
             for expr in operator.plan.expressions() {
@@ -129,6 +129,11 @@ impl PlanSplit {
         }
         Ok(needed)
     }
+}
+
+/// How many columns of an aggregate's output are keys. They come first, and each later column is one of its calls.
+pub(super) fn key_columns(node: &Aggregate) -> usize {
+    node.schema.fields().len() - node.aggr_expr.len()
 }
 
 /// Whether a table can be sampled. It cannot be if its first operator that is not row-wise has several inputs: an outer

@@ -54,6 +54,8 @@ fn a_job_stops_only_once_having_is_decided_for_every_group() {
         (format!("count(*) BETWEEN {fifth} AND {fifth} + 1 OR count(*) > {}", 3 * fifth / 2), false),
         (format!("sum(kg) / count(kg) > 1 AND count(*) > count(kg) AND count(*) > {}", 3 * fifth / 2), true),
         ("max(id) = 23999 OR depot = 'a'".to_owned(), false),
+        ("max(id) IS NOT NULL".to_owned(), true),
+        ("max(id) FILTER (WHERE depot = 'a' OR id < 0) IS NOT NULL".to_owned(), false),
     ];
     for (condition, is_decided) in cases {
         for reducers in [1, 3] {
@@ -63,6 +65,12 @@ fn a_job_stops_only_once_having_is_decided_for_every_group() {
             assert_eq!(answer.precision == Precision::Sufficient, is_decided, "{condition}");
         }
     }
+}
+
+#[test]
+fn a_group_that_is_shown_for_being_null_so_far_forbids_stopping() {
+    let sql = format!("{BY_DEPOT} HAVING max(id) FILTER (WHERE id % 24000 = 23999) IS NULL");
+    assert_eq!(halfway(&Warehouse::new(), &sql, Options::default()).precision, Precision::Usable);
 }
 
 #[test]

@@ -12,7 +12,7 @@
 //! Invariant: each cut runs one of the two paths, so the exact answer takes nothing from the second.
 
 use datafusion::logical_expr::Expr;
-use firstlight_estimator::Reason;
+use firstlight_estimator::is_estimable_from_rows;
 use firstlight_model::{Input, StageId};
 
 use super::planner::has_subquery;
@@ -52,5 +52,5 @@ pub(super) fn add_estimates(physical: &mut PhysicalPlan, split: &PlanSplit) {
 /// A maximum or a distinct count would be over those levels alone, rather than over the rows read so far.
 fn can_be_estimated(call: &Expr) -> bool {
     let Expr::AggregateFunction(call) = call.clone().unalias_nested().data else { return false };
-    function_of(&call).is_ok_and(|(function, _)| matches!(Reason::of(function), None | Some(Reason::Percentile)))
+    function_of(&call).is_ok_and(|(function, _)| is_estimable_from_rows(function))
 }
