@@ -141,6 +141,17 @@ def test_intervals_do_not_widen_when_the_tables_own_blocks_begin(cluster, tables
         assert median(after[cell] / first[cell] for cell in first) <= 1
 
 
+def test_blocks_that_have_missed_an_incident_do_not_take_over_with_narrow_intervals(cluster, tables):
+    """The incident moves the rates by about three of this sample's standard errors, which may go unnoticed."""
+    truth, gate = Truth(CASES["a short incident"].query(), Oracle(tables, threads=2)), Gate()
+    for seed in range(GATE_RUNS):
+        cluster.add_sampled_table("t", tables["t"], "1/128", seed)
+        for estimate in estimates(cluster.api.run(truth.query.sql, seed=seed, every="10ms")):
+            gate.add(truth, estimate if estimate["coverage"] > 0.1 else None)
+    assert gate.honest, gate
+    assert gate.conclusive, gate
+
+
 PERCENTILES = [
     "median(drifting)",
     "approx_median(drifting)",

@@ -46,6 +46,8 @@ pub struct CutSample<'a> {
     pub(super) whole_levels: Option<Level>,
     /// Present if those levels hold whole keys.
     pub(super) keys: Option<&'a KeyDesign>,
+    /// If these are the blocks that follow a kept sample, the expansion factor of that sample.
+    pub(super) scale_of_rows: Option<f64>,
     tails: Option<&'a BTreeMap<usize, Tails>>,
     stratification: Option<&'a Strata>,
     pub(super) until_error: Option<f64>,
@@ -102,6 +104,7 @@ impl Estimator {
         let own = Coverage { cut: rows.scan.own_part_of(&coverage.cut), weight: own_weight, ..coverage.clone() };
         let mut challenger = CutSample::of_blocks(self, self.population()?, &own)?;
         challenger.read_take_all.extend((0..whole_levels).map(level_number));
+        challenger.scale_of_rows = Some(primary.scan.scale());
         Ok(CutSamples { primary, challenger: Some(challenger) })
     }
 }
@@ -200,6 +203,7 @@ impl<'a> CutSample<'a> {
         Ok(CutSample {
             whole_levels: None,
             keys: None,
+            scale_of_rows: None,
             tails: Some(&population.tails),
             stratification: population.strata.as_ref(),
             anomalies: unseen_anomalies(estimator, population, &coverage.cut)?,

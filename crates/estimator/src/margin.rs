@@ -12,6 +12,8 @@ use super::reason::Reason;
 use super::residuals::{Residuals, SamplingError, Slots};
 use super::row_sample;
 
+/// The standard errors on each side of a 95% interval.
+pub(super) const NORMAL_LIMIT: f64 = 1.96;
 /// With fewer observed blocks, the sample could well miss a tenth of the table that differs from the rest.
 pub(super) const MIN_BLOCKS_FOR_INTERVALS: usize = 16;
 /// A group, and what is counted in it, must have been seen in this many blocks, or in all of a smaller frame.
@@ -138,7 +140,9 @@ pub(super) fn margins(
     let typical_skew =
         |(place, estimate): (usize, _)| typical(estimate, components, |components| components[place].error.skew);
     let typical: Vec<f64> = estimates.iter().enumerate().map(typical_skew).collect();
-    let has_many_groups = components.iter().flatten().count() >= 16;
+    let known_groups = components.iter().flatten().count();
+    let has_many_groups = known_groups >= 16;
+    let unnoticed_errors = NORMAL_LIMIT * row_sample::allowance_after_rows(groups.sample, known_groups);
     // Optional stopping: a job that stops at its first narrow interval selects samples that underestimate their
     // variance.
     let stopping_penalty: f64 = if groups.sample.until_error.is_some() { 2.0 } else { 1.0 };
@@ -160,6 +164,7 @@ pub(super) fn margins(
             };
             let (down, up) =
                 limits(error, typical[place], if is_unbounded { stopping_penalty.powi(2) } else { 0.0 }, extra);
+            let [down, up] = [down, up].map(|limit| limit.hypot(unnoticed_errors * error.variance.sqrt()));
             let (tails_down, tails_up) = estimate.unseen_tails(row);
             if (is_unbounded && has_many_groups && typical[place].abs() > MAX_UNBOUNDED_SKEW)
                 || tails_down.max(tails_up) > estimate.value(row).abs().max(down + up)

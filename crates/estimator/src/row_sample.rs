@@ -5,11 +5,13 @@
 //!
 //! Once the table's own blocks are being read, they are a second and independent sample. It is larger, but may be badly
 //! clustered. It takes over only where its intervals are narrower and agree with the rows', so that an estimate never
-//! gets worse for having read more.
+//! gets worse for having read more. Agreement rules out only a large error, so the blocks' intervals leave room for the
+//! small ones that the rows could not have noticed.
 
 use firstlight_compute::aggregate::{Formula, Moments};
 
 use super::cell::CellEstimate;
+use super::cut_sample::CutSample;
 use super::intervals::Intervals;
 use super::linearisation::{CallEstimate, Gradient, Groups};
 use super::margin::ErrorComponent;
@@ -34,6 +36,9 @@ const MIN_NARROWED_SHARE: f64 = 0.9;
 const MAX_CONTRADICTED_SHARE: f64 = 0.02;
 /// Two estimates contradict each other if they differ by this many times their joint 95% margin: three standard errors.
 const CONTRADICTION: f64 = 1.5;
+/// Blocks that have missed an incident are all off the same way. Their intervals allow for a shift of this many times the
+/// rows' margin over all the groups together, which the test for a [`CONTRADICTION`] notices about five times in six.
+const UNNOTICED_SHIFT: f64 = 2.0;
 /// The least width of a believable interval from blocks, as a share of what as many random rows would give.
 const MIN_WIDTH_RATIO: f64 = 0.4;
 
@@ -122,10 +127,10 @@ fn skew(moments: &Moments<'_>, formula: Formula) -> f64 {
 /// Whether the estimate from the table's own blocks should be shown in place of that from the sample's rows. Both
 /// intervals must be of the same groups and columns.
 pub fn blocks_take_over(by_rows: &Intervals, by_blocks: &Intervals) -> bool {
-    // How much narrower the intervals would be if the blocks read were as good as that many random rows.
-    let expected_ratio = ((by_blocks.scale - 1.0) / (by_rows.scale - 1.0)).sqrt();
     let mut cells = Vec::new();
     for (rows, blocks) in by_rows.columns.iter().zip(&by_blocks.columns) {
+        let groups = blocks.cells.iter().flatten().count();
+        let expected_ratio = width_ratio(by_blocks.scale, by_rows.scale).hypot(unnoticed_shift(groups));
         let mut deviations = Vec::new();
         for (row, &grade) in by_rows.grades.values().iter().enumerate() {
             let mut cell = Comparison { rows: Grade::from(grade).rows(), is_narrowed: false, is_contradicted: false };
@@ -158,6 +163,23 @@ pub fn blocks_take_over(by_rows: &Intervals, by_blocks: &Intervals) -> bool {
             && total(|it| it.is_contradicted) <= MAX_CONTRADICTED_SHARE * total(|_| true)
     };
     !cells.is_empty() && holds_by(|_| 1.0) && holds_by(|it| it.rows)
+}
+
+/// The shift that the rows could fail to notice in a column of so many `groups`, in units of the blocks' own 95% margin.
+/// It is zero unless `blocks` follow a kept sample.
+pub(super) fn allowance_after_rows(blocks: &CutSample<'_>, groups: usize) -> f64 {
+    blocks.scale_of_rows.map_or(0.0, |of_rows| unnoticed_shift(groups) / width_ratio(blocks.scan.scale(), of_rows))
+}
+
+/// The same shift, in units of the rows' margin for one group.
+fn unnoticed_shift(groups: usize) -> f64 {
+    UNNOTICED_SHIFT / (groups as f64).sqrt()
+}
+
+/// How much narrower the blocks' intervals are than the rows', if the blocks are as good as that many random rows. The
+/// arguments are the two expansion factors.
+fn width_ratio(of_blocks: f64, of_rows: f64) -> f64 {
+    ((of_blocks - 1.0) / (of_rows - 1.0)).sqrt()
 }
 
 /// What the blocks' interval for one cell does to the rows'.
