@@ -56,6 +56,28 @@ so only the others need estimating. That narrows an interval by `sqrt(1 - covera
 But every block of the table would have to aggregate its sampled rows too, with their moments, to take them out of the
 sample's. That slows every exact answer, to gain little until the job is nearly over, so it was not built.
 
+### An incident that the rows can hardly see
+
+Those layouts' incidents either show in the index or are large. A later review made one that is neither: one block in 250 has a
+rate of 95% among rates of 5%, which moves the total by about three standard errors of a 1/64 sample. Half the time the blocks
+that had missed it seemed to agree with the rows, and took over with intervals far narrower than their error. A test can only
+rule out a shift that it has the power to see, so the blocks' intervals now allow, in quadrature, for twice the rows' margin over
+all the groups together. That is a tenth of the rows' width for 500 groups, and all of it for four, which therefore seldom hand over.
+
+Two million rows, 12 groups, 20 samples; the share held in the first estimate past 15%, and in the last:
+
+| Query | Before, % | After, % |
+| --- | --- | --- |
+| The rate | 85.4, 86.7 | 98.3, 95.6 |
+| The rate, sampled by a key, on two reducers | 78.3, 88.3 | 99.2, 99.0 |
+| A count and a mean of the flagged rows | 84.6, 90.2 | 99.0, 97.3 |
+| A sum with three blocks sixfold, sampled by a key | 92.3, 94.6; 5% and 2.5% far off | 92.3, 97.3; none far off |
+
+Never handing over would be as honest, but would leave a query that outruns its sample unusable until the end, even on a well mixed
+table. That is now the price for a query of a few groups. How much later others become usable was not measured.
+
+### A count of all rows
+
 A plain `count(*)` now comes from the index. The job still scans, so that the final answer is counted like any other. Scaling
 by the known size of the sample would have done the same for a count in any unfiltered query, but it changes every variance.
 
