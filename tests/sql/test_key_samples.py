@@ -89,7 +89,7 @@ def queries(key: str) -> dict[str, Query]:
             "service", f"SELECT service, median(kg) AS kg, quantile_cont(customer, 0.8) AS customers {rows} GROUP BY 1"
         ),
         "a count of groups": query("", f"SELECT count(*) AS ids FROM (SELECT max(kg) AS kg {rows} GROUP BY {key})"),
-        "a median of groups": query("", f"SELECT median(kg) AS kg FROM ({inner})"),
+        "a median of groups": query("service", f"SELECT service, median(kg) AS kg FROM ({inner}) GROUP BY 1"),
         "nested": query(
             "service",
             f"""SELECT service, count(*) AS ids, avg(late) AS late_rate, avg(kg) AS kg, sum(scans) AS scans
