@@ -57,3 +57,8 @@ time that it takes with no sample. Real times were not measured here.
   of the horizon. It then moved to the end of those, where no cut was left to make. It now passes over them.
 - I expected a coordinator that turns a hundred times slower, and cannot tell, to cost under 10 s. Refreshes stay
   within that, but the usable estimate took 10.6 s, since the node is both a straggling mapper and the only reducer.
+  A review found the cause: each of the straggler's levels was given a speculative run of its own, after a wait of its
+  own. They now go together, and it takes 9.0 s. A deaf opening node cost 4.3 s, and costs 3.7 s now that its own failed
+  calls count against it. The story has its first limits, of 10 s and 4 s, again.
+- **A refresh could hold part of the lowest level**, even only its extreme rows, and showed 872 for a count of three
+  million. The first cut now waits for that level. Withholding the answer instead would have removed the horizon.

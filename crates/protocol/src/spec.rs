@@ -68,6 +68,11 @@ impl JobSpec {
         self.scan.sample_len() > 0
     }
 
+    /// Whether `label` has chunks of the sample.
+    pub(crate) fn is_in_sample(&self, label: &Label) -> bool {
+        label.spans().iter().any(|span| span.map >= self.scan.own_maps())
+    }
+
     /// The rank below which chunks may be mapped ahead of `horizon`. Without a sample, only a large cluster has a
     /// horizon, and most of its nodes are waiting anyway.
     pub(crate) fn run_ahead_limit(&self, horizon: u32) -> u32 {

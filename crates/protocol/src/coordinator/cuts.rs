@@ -6,8 +6,9 @@
 //! The cut advances only once the last one has been answered, because a reducer cannot undo a merge. It then advances
 //! once a period, and if the state or the cluster is large only some of the map tasks send each time. While the estimate
 //! is imprecise it also advances sooner. In a sample, that is when all the levels below the horizon are offered, since
-//! part of a level improves nothing. Among the table's blocks, it is whenever the map tasks finish a round; the last
-//! few are waited for briefly, then left out.
+//! part of a level improves nothing. Part of the lowest level is no random sample at all, so not even a refresh is made
+//! of it. Among the table's blocks, it is whenever the map tasks finish a round; the last few are waited for briefly,
+//! then left out.
 //!
 //! Stages can take many seconds at each cut, however little is in it. So a job that has them pauses after every
 //! estimate, and abandons an estimate rather than keep the exact answer waiting.
@@ -163,8 +164,11 @@ impl CutAdvancer {
             tasks.iter().flat_map(|task| offers_of(task, state, peers)).map(|offer| offer.label.len()).sum()
         };
         let (offered, offered_ahead) = (chunks_offered(&due), chunks_offered(&ahead));
-        let awaited: BTreeSet<MapTaskId> =
-            due.iter().filter(|task| offers_of(task, state, peers).is_empty()).map(|task| task.id).collect();
+        let offered_labels = due.iter().flat_map(|task| offers_of(task, state, peers)).map(|offer| &offer.label);
+        let lacking = ramp_up.lacking_of_lowest_level(state, offered_labels);
+        let is_awaited =
+            |task: &&&MapTask| offers_of(task, state, peers).is_empty() || !task.todo.intersection(&lacking).is_empty();
+        let awaited: BTreeSet<MapTaskId> = due.iter().filter(is_awaited).map(|task| task.id).collect();
         let reaches_end = offered + offered_ahead >= state.chunks_before(&self.end);
         // The pause after stages is for the sake of mapping, so it ends when mapping waits for an answer or a commit.
         let is_paused = || self.refresh.is_paused(now) && !ramp_up.is_under_way() && !mapping_lacks_room(state, peers);
@@ -189,10 +193,11 @@ impl CutAdvancer {
 
         let has_large_output = peers.reports().any(|(_, report)| report.has_large_output);
         let is_due = self.refresh.is_due(now);
-        if is_due && !reaches_end && !self.spec.blocking && (offered == 0 || !has_large_output) {
+        let has_too_little = offered == 0 || !lacking.is_empty();
+        if is_due && !reaches_end && !self.spec.blocking && (has_too_little || !has_large_output) {
             self.collect(now, state, peers, &awaited, has_large_output, actions);
         }
-        if offered == 0 {
+        if has_too_little {
             // Perhaps a worker no longer hears. Every worker must confirm a new revision, which will show which.
             if self.waiting.probe_at.take_if(|at| *at <= now).is_some() {
                 writer.mark_dirty();

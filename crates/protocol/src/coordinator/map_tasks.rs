@@ -64,8 +64,8 @@ pub(super) fn withdraw_for_new_nodes(
     let unmapped = |task: &MapTask| peers.map_task_report(task).map_or(0, |report| u64::from(report.unmapped));
     // A blocking job commits only whole maps, so those that are begun stay where they are. So do a sample's, which would
     // only go back to the nodes that hold them.
-    let reads_sample = |task: &MapTask| task.todo.spans().iter().any(|span| span.map >= spec.scan.own_maps());
-    let is_movable = |task: &&MapTask| !reads_sample(task) && (!spec.blocking || unmapped(task) == task.todo.len());
+    let is_movable =
+        |task: &&MapTask| !spec.is_in_sample(&task.todo) && (!spec.blocking || unmapped(task) == task.todo.len());
     let movable: Vec<&MapTask> = state.unspeculated().filter(is_movable).collect();
     // With fewer maps than nodes, some node would still be idle afterward, and this would repeat for ever.
     if movable.iter().map(|task| task.todo.spans().len()).sum::<usize>() < trusted.len() {

@@ -16,7 +16,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use firstlight_model::{Label, NodeId};
+use firstlight_model::{Label, NodeId, Span};
 
 use super::action::Verdict;
 use super::writer::StateWriter;
@@ -63,6 +63,22 @@ impl RampUp {
     pub(super) fn uncommitted(&self, state: &JobState) -> u64 {
         let spans = self.within.iter().flat_map(Label::spans);
         spans.map(|span| u64::from(span.end.saturating_sub(state.commit.cut.prefix(span.map)))).sum()
+    }
+
+    /// The chunks of the sample's lowest level that are neither committed nor `offered`. Without them a cut may hold
+    /// nothing but extreme rows, or rows of a few days, and its estimate would be wrong by any factor.
+    pub(super) fn lacking_of_lowest_level<'a>(
+        &self,
+        state: &JobState,
+        offered: impl Iterator<Item = &'a Label>,
+    ) -> Label {
+        let (Some(within), Some(lowest)) = (&self.within, self.spec.scan.levels().first()) else {
+            return Label::default();
+        };
+        let spans = within.spans().iter().filter(|span| lowest.maps.contains(&span.map));
+        let uncommitted = spans.map(|&span| Span { start: state.commit.cut.prefix(span.map), ..span });
+        let uncommitted: Label = uncommitted.filter(|span| span.start < span.end).collect();
+        offered.fold(uncommitted, |lacking, label| lacking.minus(label))
     }
 
     /// Brings in the nodes that have something to do. A continuous job has all nodes, since its tasks come and go.

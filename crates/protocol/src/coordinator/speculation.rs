@@ -24,7 +24,7 @@ pub(super) struct Speculation {
 }
 
 impl Speculation {
-    /// Starts speculative runs for at most one map task, since they take up all the idle nodes. Tasks that are not
+    /// Starts speculative runs for at most one straggler, since they take up all the idle nodes. Tasks that are not
     /// yet due are left out of account.
     pub(super) fn poll(
         &mut self,
@@ -50,21 +50,32 @@ impl Speculation {
         if idle.is_empty() {
             return;
         }
-        let lagging =
-            unfinished.into_iter().filter(|task| is_worth_speculating(now, task, peers, idle.len(), per_chunk));
+        let lagging = unfinished.iter().filter(|task| is_worth_speculating(now, task, peers, idle.len(), per_chunk));
         let since = |id| self.lagging_since.get(&id).copied().unwrap_or(now);
         self.lagging_since = lagging.map(|task| (task.id, since(task.id))).collect();
         let lag_min = peers.health().timeouts().lag;
         let Some((&id, _)) = self.lagging_since.iter().find(|&(_, &since)| now - since >= lag_min) else { return };
 
-        let straggler = writer.edit().map_tasks.iter_mut().find(|task| task.id == id);
-        if let Some(MapTask { node, todo, purpose: MapPurpose::Advance { attempt, speculated }, .. }) = straggler {
-            *speculated = true;
-            let by_node = assign_by_affinity(todo, &idle);
-            let (node, next_attempt) = (*node, *attempt + 1);
-            writer.record_verdict(node, Reason::SlowMapping, Remedy::Speculated);
-            map_tasks::add(spec, writer, by_node, next_attempt);
-        }
+        let Some(straggler) = state.map_tasks.iter().find(|task| task.id == id) else { return };
+        // Each level of a sample is a small task, and the next answer needs them all, so they go together.
+        let is_sibling = |task: &MapTask| {
+            task.node == straggler.node && spec.is_in_sample(&straggler.todo) && spec.is_in_sample(&task.todo)
+        };
+        let chosen = unfinished.iter().filter(|task| task.id == id || is_sibling(task));
+        let (node, chosen) = (straggler.node, Vec::from_iter(chosen.map(|task| task.id)));
+        writer.record_verdict(node, Reason::SlowMapping, Remedy::Speculated);
+        chosen.into_iter().for_each(|id| speculate(spec, writer, id, &idle));
+    }
+}
+
+/// Gives the `idle` nodes a map task's chunks too, unless others have them already.
+fn speculate(spec: &JobSpec, writer: &mut StateWriter, id: MapTaskId, idle: &[NodeId]) {
+    let task = writer.edit().map_tasks.iter_mut().find(|task| task.id == id);
+    if let Some(MapTask { todo, purpose: MapPurpose::Advance { attempt, speculated }, .. }) = task
+        && !std::mem::replace(speculated, true)
+    {
+        let (by_node, next_attempt) = (assign_by_affinity(todo, idle), *attempt + 1);
+        map_tasks::add(spec, writer, by_node, next_attempt);
     }
 }
 

@@ -112,6 +112,10 @@ impl Peers {
                 Liveness::Dead(Reason::Silent)
             }
             None if has_waited(timeouts.silence) => Liveness::Dead(Reason::Unconfirmed),
+            // The node's own word that its calls to this one fail is the second piece of evidence.
+            None if has_waited(timeouts.suspicion) && peer.fails_to_reach(self.me) => {
+                Liveness::Dead(Reason::Unconfirmed)
+            }
             None if has_waited(timeouts.suspicion) => Liveness::Suspected,
             None => shared,
         }
@@ -332,6 +336,10 @@ impl Peers {
 }
 
 impl Peer {
+    fn fails_to_reach(&self, node: NodeId) -> bool {
+        self.report.as_ref().is_some_and(|report| report.unreached.iter().any(|task| task.node == node))
+    }
+
     fn is_excluded(&self, now: Time) -> bool {
         self.exclusion.is_some_and(|(until, _)| until > now)
     }

@@ -25,6 +25,17 @@ fn the_second_answer_is_usable_and_holds_no_more_than_it_needs() {
     }
 }
 
+/// The period ends while one node is still mapping its part of the lowest level.
+#[test]
+fn no_estimate_rests_on_part_of_the_lowest_level() {
+    for has_large_output in [false, true] {
+        let (huge_block, map_time) = (Some(3200 - 128), Duration::from_millis(15));
+        for outcome in run_story(|calm| Scenario { has_large_output, huge_block, map_time, ..sampled(calm) }) {
+            assert!(outcome.cut_sizes[0] >= 4, "{:?}", outcome.cut_sizes);
+        }
+    }
+}
+
 #[test]
 fn workers_start_while_the_first_job_state_is_being_stored() {
     for outcome in run_story(|calm| Scenario { store_latency: seconds(1), ..sampled(calm) }) {
@@ -74,9 +85,9 @@ fn waiting_at_the_horizon_is_not_straggling_and_does_not_widen_the_job() {
 #[test]
 fn a_fault_of_an_opening_node_costs_one_timeout() {
     use Harm::*;
-    // A deaf node's timeout runs only from its next assignment. A slow coordinator is a slow reducer too, and cannot tell.
-    let stories = [Crash, Freeze, Isolate, Mute, NoRoom].map(|harm| (harm, [5, 4]));
-    for (harm, limits_s) in stories.into_iter().chain([(Deafen, [5, 5]), (Slow, [20, 8])]) {
+    // A slow coordinator is a slow reducer too, and cannot tell.
+    let stories = [Crash, Freeze, Isolate, Mute, Deafen, NoRoom].map(|harm| (harm, [4, 4]));
+    for (harm, limits_s) in stories.into_iter().chain([(Slow, [10, 8])]) {
         for nodes in [4, 64] {
             let waits = [Victim::Coordinator, Victim::Seats(1..2)].map(|victim| {
                 let faults = vec![at_the_start(victim, harm)];
