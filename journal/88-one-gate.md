@@ -68,6 +68,9 @@ is the least ever seen, and creeps up at a fixed 5 ms a second while it holds re
 At 400 the store is kept busy with fewer requests in flight than there are nodes, but the shares are uneven. The price of the
 slow creep is that a store whose delay jumps by a second, for good, is underused for about three minutes.
 
+A review found that every commit and lease began a pause for the other requests, though it obeyed none itself. With a
+modelled delay of 0.7 s and one commit a second, no read was sent in 20 s. They can now only shorten a pause.
+
 ## Hedges
 
 A request is hedged only once a later one has overtaken it, as TCP's RACK finds a loss. In a queue nothing overtakes, so an

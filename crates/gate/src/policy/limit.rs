@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::{Settings, Time};
+use crate::{Priority, Settings, Time};
 
 const LIMIT_MIN: f64 = 1.0 / 16.0;
 const LIMIT_MAX: f64 = 512.0;
@@ -78,22 +78,22 @@ impl Limit {
     }
 
     /// An attempt was answered. Up to `transfer_time` of its delay is put down to its size.
-    pub(super) fn on_answer(&mut self, now: Time, sent_at: Time, transfer_time: Duration) {
+    pub(super) fn on_answer(&mut self, now: Time, sent_at: Time, priority: Priority, transfer_time: Duration) {
         self.base_delay = Some(self.base_delay.unwrap_or(Duration::MAX).min(now - sent_at));
         let delay = (now - sent_at).saturating_sub(transfer_time);
         self.round.least_delay = Some(self.round.least_delay.map_or(delay, |least| least.min(delay)));
         self.failure_share -= FAILURE_SHARE_GAIN * self.failure_share;
-        self.on_end(now, sent_at, now - sent_at);
+        self.on_end(now, sent_at, priority, now - sent_at);
     }
 
-    pub(super) fn on_failure(&mut self, now: Time, sent_at: Time) {
+    pub(super) fn on_failure(&mut self, now: Time, sent_at: Time, priority: Priority) {
         self.round.has_failure = true;
         self.failure_share += FAILURE_SHARE_GAIN * (1.0 - self.failure_share);
         // A refusal can take no time at all, and a pause in proportion to that would be none.
-        self.on_end(now, sent_at, self.settings.target_delay.max(now - sent_at));
+        self.on_end(now, sent_at, priority, self.settings.target_delay.max(now - sent_at));
     }
 
-    fn on_end(&mut self, now: Time, sent_at: Time, round_trip: Duration) {
+    fn on_end(&mut self, now: Time, sent_at: Time, priority: Priority, round_trip: Duration) {
         if sent_at >= self.round.began {
             let ceiling = if self.round.was_reached { LIMIT_MAX } else { self.value.max(self.settings.initial_limit) };
             let scale = self.scale();
@@ -104,7 +104,9 @@ impl Limit {
             }
             self.round = Round { began: now, ..Round::default() };
         }
-        self.paused_until = now + round_trip.mul_f64((1.0 / self.value - 1.0).max(0.0)).min(PAUSE_MAX);
+        let pause_until = now + round_trip.mul_f64((1.0 / self.value - 1.0).max(0.0)).min(PAUSE_MAX);
+        // Vital requests never pause. If each began a pause for the others, a steady run of them would shut those out.
+        self.paused_until = if priority == Priority::Vital { pause_until.min(self.paused_until) } else { pause_until };
     }
 
     /// The factor by which the round that has just ended changes the limit.

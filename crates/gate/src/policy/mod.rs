@@ -175,7 +175,7 @@ impl Policy {
         // A caller with a timeout of its own cancels just the slowest attempts, and they must not go uncounted.
         let overdue = AWAY_AFTER + self.usual_delay.bound() + transfer_time(&pending.request);
         if let Some(attempt) = pending.slots.iter().flatten().find(|attempt| now - attempt.sent_at > overdue) {
-            self.limit.on_failure(now, attempt.sent_at);
+            self.limit.on_failure(now, attempt.sent_at, pending.request.urgency.priority);
         }
         if self.requests.is_empty() && !self.is_away(now) {
             self.silence = None;
@@ -223,7 +223,7 @@ impl Policy {
     fn on_answer(&mut self, now: Time, id: RequestId, attempt: Attempt) {
         let Some(pending) = self.forget(now, id) else { return };
         let transfer_time = transfer_time(&pending.request);
-        self.limit.on_answer(now, attempt.sent_at, transfer_time);
+        self.limit.on_answer(now, attempt.sent_at, pending.request.urgency.priority, transfer_time);
         self.usual_delay.observe((now - attempt.sent_at).saturating_sub(transfer_time));
         self.budget.on_answer();
         self.servers.on_answer(now, attempt.server);
@@ -235,12 +235,13 @@ impl Policy {
     }
 
     fn on_failure(&mut self, now: Time, id: RequestId, attempt: Attempt) {
+        let Some(pending) = self.requests.get_mut(&id) else { return };
         if !self.servers.has_replacement(now, attempt.server) {
-            self.limit.on_failure(now, attempt.sent_at);
+            self.limit.on_failure(now, attempt.sent_at, pending.request.urgency.priority);
         }
-        let Some(pending) = self.requests.get_mut(&id).filter(|it| it.slots.iter().all(Option::is_none)) else {
+        if pending.slots.iter().any(Option::is_some) {
             return;
-        };
+        }
         let failing_for = now - *pending.first_failure.get_or_insert(now);
         if pending.request.repeat == Repeat::Never || failing_for >= self.settings.patience {
             return self.give_up(now, id);

@@ -208,3 +208,17 @@ fn a_vital_request_passes_a_full_gate() {
     let renewals = Vec::from_iter((0..20).map(|_| policy.submit(ms(1), read(Priority::Vital))));
     assert_eq!(Vec::from_iter(policy.poll(ms(1)).into_iter().map(|(id, _)| id)), renewals);
 }
+
+/// As when etcd's disk is slow, while commits and leases go on.
+#[test]
+fn vital_requests_do_not_shut_others_out_of_a_slow_service() {
+    let mut cluster = Cluster::acquainted(1, 1, SETTINGS);
+    let mut slow = |now, _| Some((now + ms(700), Outcome::Answered(())));
+    cluster.run(10, &mut slow);
+    let mut answers = 0;
+    for _ in 0..20 {
+        cluster.nodes[0].submit(cluster.now, read(Priority::Vital));
+        answers += cluster.run(1, &mut slow).answers();
+    }
+    assert!(answers >= 20 + 5, "{answers}");
+}
