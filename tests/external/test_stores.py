@@ -275,6 +275,17 @@ def test_an_output_whose_coordinator_dies_while_copying_is_finished_by_another(
         assert final(cluster.sql("SELECT count(*) AS n FROM written"))["rows"] == [{"n": 500}]
 
 
+def test_an_output_whose_claim_meets_a_copy_of_itself_is_published(s3, proxy, prefix, firstlight, tmp_path):
+    """S3 answers 409 to a conditional put while another of the same key is under way, such as its own hedge."""
+    with cluster_in(f"{s3.url}/{prefix}", through(proxy, firstlight), tmp_path / "cluster") as cluster:
+        proxy.strikes, proxy.chances = re.compile(rb"PUT \S*/out/_FIRSTLIGHT"), {"conflict": 1}
+        job = cluster.api.submit("SELECT 1 AS one", output=f"{s3.url}/{prefix}/out")
+        wait_until(lambda: proxy.outcomes["conflict"] >= 3, "the claim is tried again")
+        proxy.chances = {}
+        final(list(cluster.api.watch(job)))
+        assert "_SUCCESS" in s3.list(f"{prefix}/out")
+
+
 def test_a_refresh_reads_only_the_new_files(s3, proxy, prefix, firstlight, tmp_path):
     content = data.write_parquet(tmp_path / "a.parquet", data.select("SELECT 1 AS n"), 1).path.read_bytes()
 

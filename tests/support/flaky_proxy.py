@@ -11,7 +11,10 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass, field
 
 REQUEST = re.compile(rb"(GET|HEAD|PUT|POST|DELETE) /\S* HTTP/1\.1\r\n")
-BUSY = b"HTTP/1.1 503 Slow Down\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+REFUSALS = {
+    fate: b"HTTP/1.1 %s\r\nContent-Length: 0\r\nConnection: close\r\n\r\n" % status
+    for fate, status in {"fail": b"503 Slow Down", "conflict": b"409 Conflict"}.items()
+}
 
 
 @dataclass
@@ -25,7 +28,7 @@ class FlakyProxy:
     """The server's capacity. Requests are served in order of arrival, even those whose client has gone."""
     busy_until: float = 0
     chances: dict[str, float] = field(default_factory=dict)
-    """The probability of each fault: `fail` with 503, `stall` for ever, or be `cut` in the middle of the reply."""
+    """The probability of each fault: `fail` with 503, `conflict` with 409, `stall` for ever, or be `cut` short."""
     strikes: re.Pattern = re.compile(b"")
     """Faults hit only the requests whose start matches this pattern."""
     outcomes: Counter = field(default_factory=Counter)
@@ -58,8 +61,8 @@ class FlakyProxy:
                 if REQUEST.match(piece):
                     fate = self.draw(piece)
                     await asyncio.sleep(self.delay_s + self.queueing_s())
-                if fate == "fail":
-                    return to_client.write(BUSY)
+                if fate in REFUSALS:
+                    return to_client.write(REFUSALS[fate])
                 if fate != "stall":
                     to_server.write(piece)
                     await to_server.drain()

@@ -102,8 +102,12 @@ impl ObjectOutput {
             return self.mark(&claim, owner.into()).await;
         }
         match claim.store().put_opts(claim.key(), owner.into(), PutMode::Create.into()).await {
-            Err(Error::AlreadyExists { .. }) if self.holds(folder).await? => Ok(()),
-            Err(Error::AlreadyExists { .. }) => Err(self.taken()),
+            Err(Error::AlreadyExists { .. }) => match get(&claim).await? {
+                Some(holder) if holder == self.staging.to_string() => Ok(()),
+                Some(_) => Err(self.taken()),
+                // S3 also refuses a put while another is under way, which may be a hedge of this very one.
+                None => Err(Failure::Transient(format!("cannot write {claim}: another write of it is under way"))),
+            },
             outcome => outcome.map(drop).map_err(|error| claim.failure("write", error)),
         }
     }
