@@ -42,6 +42,18 @@ pub(super) struct Claim<'a> {
     guard: quick_cache::sync::PlaceholderGuard<'a, RangeKey, u64, OnDisk, DefaultHashBuilder, DeleteOnEviction>,
 }
 
+/// A file that is written and not yet in the index. Dropping this deletes it: a fetch ends with its job, perhaps during
+/// the write, and a file that is not in the index would never be evicted.
+struct Unindexed(Option<(Arc<Path>, RangeKey)>);
+
+impl Drop for Unindexed {
+    fn drop(&mut self) {
+        if let Some((folder, key)) = &self.0 {
+            delete(folder, *key);
+        }
+    }
+}
+
 impl DiskCache {
     /// Opens a cache of at most `capacity_bytes` in `folder`. Existing files are indexed on another thread.
     pub fn open(folder: &Path, capacity_bytes: u64) -> Arc<DiskCache> {
@@ -110,8 +122,11 @@ impl DiskCache {
         if size_bytes > self.sizes.capacity() {
             return;
         }
-        if super::blocking(move || Ok(this.write(key, &bytes))).await == Ok(true) {
-            claim.guard.insert(size_bytes).unwrap_or_else(|_| delete(&self.folder, key));
+        let write = move || Ok(this.write(key, &bytes).then(|| Unindexed(Some((this.folder.clone(), key)))));
+        if let Ok(Some(mut file)) = super::blocking(write).await
+            && claim.guard.insert(size_bytes).is_ok()
+        {
+            file.0 = None;
         }
     }
 
@@ -216,6 +231,21 @@ mod tests {
             fs::write(&path, damaged).unwrap();
             assert_eq!(cache.read(key), None);
         }
+    }
+
+    #[tokio::test]
+    async fn a_fill_that_is_abandoned_leaves_no_file_outside_the_index() {
+        let folder = tempfile::tempdir().unwrap();
+        let cache = DiskCache::with_empty_index(folder.path(), 1 << 30);
+        for key in 0..8 {
+            futures::FutureExt::now_or_never(keep(&cache, key, vec![1; 1 << 20]));
+        }
+        let is_settled = async {
+            while Arc::strong_count(&cache) > 1 || bytes_on_disk(folder.path()) > cache.bytes() {
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+        };
+        tokio::time::timeout(std::time::Duration::from_secs(60), is_settled).await.expect("files were left behind");
     }
 
     #[tokio::test]

@@ -202,13 +202,20 @@ pub async fn outlasting_outages<T, Attempt: Future<Output = Result<T, Failure>>>
     attempt: impl Fn() -> Attempt,
 ) -> Result<T, Failure> {
     const PAUSE: Duration = Duration::from_millis(100);
+    const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+    let mut has_answered_probe = false;
     loop {
-        match attempt().await {
-            Err(Failure::Transient(why)) if address.is_some_and(Address::is_away) => {
-                tracing::debug!(why, "waiting for a store");
-            }
-            outcome => return outcome,
+        let outcome = attempt().await;
+        let (Err(Failure::Transient(why)), Some(address)) = (&outcome, address.filter(|it| it.is_away())) else {
+            return outcome;
+        };
+        // A store also seems away if all that it is asked for is one object that it cannot serve. A probe tells the two
+        // apart, but only the second time, since an outage may have ended just now.
+        let answers_probe = probe(&address.client.url, PROBE_TIMEOUT).await;
+        if std::mem::replace(&mut has_answered_probe, answers_probe) && answers_probe {
+            return outcome;
         }
+        tracing::debug!(why, "waiting for a store");
         tokio::time::sleep(PAUSE).await;
     }
 }
