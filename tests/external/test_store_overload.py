@@ -1,4 +1,4 @@
-"""What a cluster asks of an object store that is busy, away or partly dead. These count requests, and time nothing."""
+"""What a cluster asks of an object store that is busy, away or partly dead. The tests count requests."""
 
 import re
 import time
@@ -25,6 +25,7 @@ LARGE = "SELECT id, warm AS total FROM local"
 TOTAL = ROWS // 100 * sum(range(100))
 SEED = 1
 """Planning reads the first block of the seeded order, which the planning node may not have for another seed."""
+CHECKPOINT_AGE_S = 3
 CHORES = re.compile(r"heartbeats|prefix=\S*checkpoints(/|%2F)[& ]|POST /data\?delete")
 """What one node does for the whole cluster: it writes and deletes heartbeats, and looks for old checkpoints."""
 
@@ -99,15 +100,18 @@ def test_an_idle_cluster_asks_nothing_of_the_store_and_a_warm_query_only_lists_i
     wait_until(lambda: rig.proxy.requests.total() >= 6, "two heartbeats have been written")
     assert rig.requests() == []
 
-    def requests_of_a_query() -> list[str]:
+    # With another seed, planning may read one block: its file's footer, and its columns.
+    for seed, reads_allowed in ((SEED, 0), (SEED, 0), (SEED, 0), (None, 2)):
         rig.proxy.requests.clear()
-        job = final(rig.cluster.api.run(WARM, seed=SEED))["job"]
+        began = time.monotonic()
+        job = final(rig.cluster.api.run(WARM, seed=seed))["job"]
         assert total_of(rig.cluster.nodes[1].api.watch(job)) == TOTAL
-        return rig.requests()
-
-    # On a busy machine a run may last long enough to write a checkpoint, or to be speculated on.
-    [listing] = min((requests_of_a_query() for _ in range(3)), key=len)
-    assert re.match(r"GET \S*list-type=2\S*prefix=t(/|%2F)", listing)
+        # On a busy machine a run may be speculated on, or last long enough to write checkpoints.
+        may_checkpoint = time.monotonic() - began >= CHECKPOINT_AGE_S
+        assert rig.reads() <= reads_allowed or rig.cluster.api.json("GET", f"/v1/jobs/{job}")["verdicts"]
+        others = [line for line in rig.requests() if ".parquet" not in line]
+        [listing] = [line for line in others if not (may_checkpoint and "checkpoints" in line)]
+        assert re.match(r"GET \S*list-type=2\S*prefix=t(/|%2F)", listing)
 
 
 def test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits(rig, folder):

@@ -82,12 +82,14 @@ def test_a_lost_sample_is_rebuilt_and_a_stream_has_one(binary, remote, tmp_path)
         assert lost
         for path in lost:
             remote.delete(path)
-        # The nodes hold the low levels, and so would not miss them until their caches had been emptied.
-        for cached in tmp_path.glob("**/cache/*/*"):
-            cached.unlink(missing_ok=True)
         built = cluster.api.json("GET", "/v1/tables/t")["sample"]["job"]
         # With no groups to forecast, the planner does not read the sample, so it is the job that meets the loss.
-        for sql in ("SELECT count(*) AS n, sum(id) AS ids FROM t", SQL):
+        ungrouped = "SELECT count(*) AS n, sum(id) AS ids FROM t"
+        assert_promises_kept(cluster.api.run(ungrouped, every="10ms"), ungrouped, Oracle({"t": table}, threads=2))
+        # The nodes hold the low levels, and so may not miss them until their caches have been emptied.
+        for cached in tmp_path.glob("**/cache/*/*"):
+            cached.unlink(missing_ok=True)
+        for sql in (ungrouped, SQL):
             assert_promises_kept(cluster.api.run(sql, every="10ms"), sql, Oracle({"t": table}, threads=2))
         wait_until(lambda: cluster.api.json("GET", "/v1/tables/t")["sample"]["job"] != built, "it is being rebuilt")
         checked_sample(cluster, remote, table, tmp_path)
