@@ -72,6 +72,26 @@ def fetched_bytes(cluster: Cluster) -> float:
     return sum(node.api.metrics()["firstlight_cache_fetched_bytes_total"] for node in cluster.nodes)
 
 
+def test_no_number_of_maps_makes_a_warm_table_cold(firstlight, s3, proxy, prefix, tmp_path):
+    rows = data.select("SELECT unit(i, 0) AS kg FROM range(1500000) t(i)")
+    files = {f"{at}.parquet": rows.slice(at, 10_000) for at in range(0, len(rows), 10_000)}
+    for name, part in files.items():
+        data.write_parquet(tmp_path / name, part, len(part))
+        s3.write(f"{prefix}/t/{name}", (tmp_path / name).read_bytes())
+    with cluster_in(f"{s3.url}/{prefix}", through(proxy, firstlight), tmp_path / "cluster") as cluster:
+        cluster.add_table("t", f"{s3.url}/{prefix}/t")
+
+        def fetched_by_a_scan(**options) -> float:
+            before = fetched_bytes(cluster)
+            final(cluster.sql("SELECT sum(kg) AS kg FROM t", seed=1, **options))
+            return fetched_bytes(cluster) - before
+
+        cold = fetched_by_a_scan()
+        shares = [fetched_by_a_scan(maps=maps) / cold for maps in (3, 50, 6000)]
+        # Planning may read a block or two that belong to another node.
+        assert max(shares) < 0.05, shares
+
+
 def check_main_job_through_a_kill(cluster: Cluster, oracle: Oracle) -> None:
     """The coordinator dies at the first estimate, and another node serves the rest, and later the stored result."""
     job, events = cluster.api.submit(MAIN_JOB, receipt=True, every="10ms"), []

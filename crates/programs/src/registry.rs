@@ -51,12 +51,12 @@ impl Registry {
             }
             Code::Commands(commands) => chain::stage_graph(commands.steps.len()),
         };
-        let Request { options, nodes, threads, .. } = request;
+        let Request { options, placement, threads, .. } = request;
         if options.until_error.is_some() {
             return Err(Failure::Permanent("only SQL has intervals; leave out until_error".to_owned()));
         }
         let blocks = 0..table.block_count();
-        let maps = options.maps.unwrap_or(Scan::maps_for(*nodes, blocks.end));
+        let maps = options.maps.unwrap_or(Scan::maps_for(placement, blocks.end));
         let wanted = table.summary("").bytes.div_ceil(INPUT_BYTES_FOR_A_REDUCER).min(u64::from(REDUCERS_MAX)) as u32;
         Ok(Plan {
             nonce: rand::random(),
@@ -66,7 +66,9 @@ impl Registry {
             sampled: Some(table.pin(program.input.name())),
             whole: Vec::new(),
             weight: blocks.clone().map(|block| table.weight(block)).sum(),
-            scan: Scan::new(options.seed.unwrap_or_default(), maps, blocks).numbered_from(table.first_number()),
+            scan: Scan::new(options.seed.unwrap_or_default(), maps, blocks)
+                .placed_on(placement)
+                .numbered_from(table.first_number()),
             reducers: options.reducers.unwrap_or(wanted.min(*threads)).max(1),
             stage_graph,
             has_long_lists: false,

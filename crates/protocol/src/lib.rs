@@ -69,7 +69,7 @@ pub use message::{Assignment, MapTaskReport, Offer, RebuildReport, Report, Slice
 pub use sequencer::{Probe, Sequencer};
 pub use spec::{JobSpec, Time};
 pub use stage_output::{Pull, StageOutputId, StageProgress, StageReport, StageRun, StageSlice};
-pub use takeover::{Succession, TakeoverStep};
+pub use takeover::{Shard, Succession, TakeoverStep};
 pub use window_progress::{Base, EmittedWindows, EpochStart, Published, WindowClose, WindowProgress};
 pub use worker::{
     BlockedOn, ChunkOutcome, ChunkWork, Delivery, FetchSource, Gathered, MapPriority, Piece, Pulled, StageResult,

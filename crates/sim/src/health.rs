@@ -3,14 +3,23 @@
 use std::sync::Arc;
 
 use firstlight_model::{JobId, NodeId};
-use firstlight_protocol::{Health, HealthMessage, Reason, Succession, TICK, TakeoverStep, Vitals, Watchlist};
+use firstlight_protocol::{Health, HealthMessage, Reason, Shard, Succession, TICK, TakeoverStep, Vitals, Watchlist};
 
 use crate::Mark;
 use crate::world::{World, trace};
 
 impl World {
     fn job(&self) -> JobId {
-        JobId(self.scenario.seed)
+        // The seed's last digit picks the job's shard.
+        JobId(self.scenario.seed.rotate_right(4))
+    }
+
+    /// Whether a node gets to know of a hint: as a standby, or because the hint names it.
+    pub(crate) fn hears_of_hint(&mut self, id: NodeId, named: NodeId) -> bool {
+        let shard = Shard::of(self.job());
+        let process = self.process(id);
+        named == id
+            || Succession { me: id, members: &process.members, health: process.detector.health() }.watches_hints(shard)
     }
 
     pub(crate) fn health(&mut self, id: NodeId) -> Arc<Health> {

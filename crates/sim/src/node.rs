@@ -191,7 +191,7 @@ impl World {
         self.ask_store(id, renew, move |world, view| {
             let Some((members, hint)) = view else { return };
             world.on_members(id, members);
-            world.process(id).hint = hint;
+            world.process(id).hint = hint.filter(|&named| world.hears_of_hint(id, named));
             match hint {
                 Some(_) => world.take_over_if_orphaned(id),
                 None => world.end_work(id),

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use firstlight_model::{BlockId, Partition, SampleLevel, Scan, StageGraph};
+use firstlight_model::{BlockId, Partition, Placement, SampleLevel, Scan, StageGraph};
 use firstlight_protocol::Time;
 
 use crate::rng::{Rng, millis};
@@ -279,7 +279,8 @@ impl Scenario {
             blocks = blocks.end..blocks.end + chunks;
             SampleLevel::whole(blocks.clone(), u64::from(chunks) * SAMPLE_BLOCK_ROWS)
         });
-        Scan::new(self.seed, self.maps, 0..own).starting_with_sample(&Vec::from_iter(levels))
+        let placement = Placement::new((0..self.nodes).map(|seat| (seat, 1)));
+        Scan::new(self.seed, self.maps, 0..own).placed_on(&placement).starting_with_sample(&Vec::from_iter(levels))
     }
 
     fn random_fault(&self, rng: &mut Rng, length: Duration) -> Fault {

@@ -1,7 +1,7 @@
 //! The input to planning, for SQL and for users' programs.
 
 use chrono::{DateTime, Utc};
-use firstlight_model::Options;
+use firstlight_model::{Options, Placement};
 
 /// A query as it was submitted, and the cluster that will run it.
 #[derive(Clone, Debug)]
@@ -14,8 +14,8 @@ pub struct Request {
     pub submitted: DateTime<Utc>,
     /// The job's options. The caller should have chosen the seed by now; if not, it is zero.
     pub options: Options,
-    /// How many nodes the cluster has.
-    pub nodes: u32,
+    /// The nodes that tables' blocks are placed on.
+    pub placement: Placement,
     /// How many compute threads the cluster has in all.
     pub threads: u32,
     /// Whether to plan without reading a sample of the tables, at the price of a worse estimate of the state's size.

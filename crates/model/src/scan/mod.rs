@@ -1,25 +1,24 @@
 //! How a table's blocks become chunks and maps.
 //!
 //! Two choices are made, and kept independent. *When* a block is read is its rank in a seeded, stratified order.
-//! *Where* it is read is its map: each *stripe* of `maps` neighbouring blocks gives one block to each map, whatever the
-//! seed. So every map is a sample of the whole table, and a slow machine delays no particular day; and a block has the
-//! same map in every job, so caches stay warm. See `journal/02-order-and-chunks.md`.
+//! *Where* it is read is its node in the cluster's [`Placement`], whatever the seed and the number of maps, so caches
+//! stay warm. A node's blocks are scattered over the table and dealt evenly to its maps. So every map is a sample of the
+//! whole table, and a slow machine delays no particular day. See `journal/02-order-and-chunks.md`.
 //!
 //! A scan of a few stretches of a table can follow the whole table's order, passing over what it does not need. Jobs
 //! with one seed then start with the same blocks, whatever span of time each asks for, and can share the decoding.
 
+mod maps;
 mod sample;
 
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use self::maps::LazyLayout;
 pub use self::sample::{SampleLevel, ScanLevel};
 use crate::order::StratifiedOrder;
-use crate::{BlockId, ChunkId, Cut, Label, MapId, mix};
-
-/// With fewer, the nodes' shares would be uneven, and that of a dead node would fall on too few others.
-const MAPS_FOR_A_NODE_MIN: u32 = 8;
+use crate::{BlockId, ChunkId, Cut, Label, MapId, Placement};
 
 /// A scan follows its table's order only if that is cheap: it has at most this many stretches,
 const SHARING_STRETCHES_MAX: usize = 8;
@@ -43,10 +42,12 @@ pub struct Scan {
     seed: u64,
     /// How many maps the table's own blocks have.
     maps: u32,
-    /// The stripe that the table's first block is in. See [`Scan::numbered_from`].
-    first_stripe: u32,
-    /// How many blocks of that stripe would come before the table's first.
-    lead: u32,
+    /// The number by which the table's first block is placed. See [`Scan::numbered_from`].
+    first_number: i64,
+    /// The nodes that the maps are divided among. There are no more of them than maps.
+    placement: Placement,
+    #[serde(skip)]
+    layout: LazyLayout,
     /// The blocks that the job must read, as sorted ranges.
     needed: Vec<Needed>,
     /// The size of the table, if the order is the table's. Otherwise it is an order of the needed blocks alone.
@@ -87,27 +88,15 @@ impl Scan {
         Scan {
             seed,
             maps: maps.max(1),
-            first_stripe: 0,
-            lead: 0,
+            first_number: 0,
+            placement: Placement::default(),
+            layout: LazyLayout::default(),
             needed: Needed::ranges(needed),
             table_blocks: None,
             prioritized: Vec::new(),
             take_all: Vec::new(),
             levels: Vec::new(),
         }
-    }
-
-    /// How many maps suit a cluster and a table. Another number would give every block another map, and so leave every
-    /// cache cold. So it changes only when the cluster has doubled or halved.
-    pub fn maps_for(nodes: u32, table_blocks: u32) -> u32 {
-        (MAPS_FOR_A_NODE_MIN * nodes.max(8)).next_power_of_two().min(table_blocks)
-    }
-
-    /// The same scan, with the table's blocks striped as if they were numbered from `first_number`. A table that loses
-    /// its oldest files numbers the rest as before, and so they keep their maps.
-    pub fn numbered_from(self, first_number: i64) -> Scan {
-        let maps = i64::from(self.maps);
-        Scan { first_stripe: first_number.div_euclid(maps) as u32, lead: first_number.rem_euclid(maps) as u32, ..self }
     }
 
     /// The same scan in the order of its whole table, which has this many blocks, if that is cheap to follow.
@@ -204,16 +193,8 @@ impl Scan {
             Ok(place) => prioritized[place].1,
             Err(earlier) => usual + (prioritized.len() - earlier) as u32,
         };
-        let mut ranked = Vec::new();
-        for Needed { blocks, .. } in &self.needed {
-            for stripe in (blocks.start + self.lead) / self.maps..=(blocks.end - 1 + self.lead) / self.maps {
-                let place = stripe * self.maps + (map + self.maps - self.first_map_of(stripe)) % self.maps;
-                let block = place.wrapping_sub(self.lead);
-                if blocks.contains(&block) {
-                    ranked.push((self.sample_len() + actual_rank(self.rank_of(block)), block));
-                }
-            }
-        }
+        let with_rank = |block| (self.sample_len() + actual_rank(self.rank_of(block)), block);
+        let mut ranked = Vec::from_iter(self.blocks_of(map).map(with_rank));
         ranked.sort_unstable();
         ranked
             .into_iter()
@@ -244,18 +225,7 @@ impl Scan {
 
     /// The last cut, which holds every chunk.
     pub fn end(&self) -> Cut {
-        let mut lengths = vec![0; self.maps as usize];
-        let mut whole_stripes = 0;
-        for Needed { blocks, .. } in &self.needed {
-            // Any `maps` blocks that make up whole stripes give one to each map, so only the ragged ends are walked.
-            let first_whole = ((blocks.start + self.lead).next_multiple_of(self.maps) - self.lead).min(blocks.end);
-            let stripes = (blocks.end - first_whole) / self.maps;
-            whole_stripes += stripes;
-            for block in (blocks.start..first_whole).chain(first_whole + stripes * self.maps..blocks.end) {
-                lengths[self.map_of(block) as usize] += 1;
-            }
-        }
-        lengths.iter_mut().for_each(|length| *length += whole_stripes);
+        let mut lengths = self.own_map_lengths();
         lengths.resize(self.maps() as usize, 0);
         self.sample_chunks().for_each(|chunk| lengths[chunk.id.map as usize] += 1);
         lengths.into()
@@ -295,22 +265,12 @@ impl Scan {
         let earlier = &self.needed[..self.needed.partition_point(|needed| needed.blocks.start < block)];
         earlier.last().map_or(0, |last| last.position + block.min(last.blocks.end) - last.blocks.start)
     }
-
-    fn map_of(&self, block: BlockId) -> MapId {
-        let place = block + self.lead;
-        (place % self.maps + self.first_map_of(place / self.maps)) % self.maps
-    }
-
-    /// The map that gets the first block of a stripe. It varies, or a map might always get the short last block of a
-    /// file.
-    fn first_map_of(&self, stripe: u32) -> MapId {
-        (mix(0, u64::from(stripe.wrapping_add(self.first_stripe))) % u64::from(self.maps)) as MapId
-    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::mix;
 
     #[test]
     fn every_needed_block_is_in_exactly_one_chunk_however_it_is_derived() {
@@ -318,6 +278,7 @@ mod tests {
             let keeps = |block: &u32| !mix(seed, u64::from(block / (1 + seed as u32 % 40))).is_multiple_of(3);
             let needed: Vec<BlockId> = (0..seed as u32).filter(keeps).collect();
             let scan = Scan::new(seed, 1 + seed as u32 % 13, needed.iter().copied());
+            let scan = scan.placed_on(&Placement::new((0..seed as u32 % 6).map(|seat| (seat, 1 + seat % 2))));
             let scan = scan.numbered_from(seed as i64 * 7 % 101 - 50);
             let scan = if seed % 3 == 0 { scan } else { scan.in_order_of_table(seed as u32) };
             let mut prioritized = Vec::from_iter(scan.in_order().filter(|it| mix(seed, it.rank.into()) % 8 < seed % 2));
@@ -352,15 +313,6 @@ mod tests {
         let (mut month, week) = (blocks(0..900), blocks(600..810));
         month.retain(|block| week.contains(block));
         assert_eq!(month, week);
-    }
-
-    #[test]
-    fn a_block_keeps_its_map_when_blocks_before_it_come_and_go() {
-        let before = Scan::new(1, 7, 0..100);
-        for dropped in [-30, -1, 5, 14, 33] {
-            let after = Scan::new(2, 7, 0..150).numbered_from(dropped);
-            assert!((33..100).all(|block| before.map_of(block) == after.map_of((i64::from(block) - dropped) as u32)));
-        }
     }
 
     #[test]

@@ -114,9 +114,14 @@ impl JobsApi {
         self.jobs.running_for(user)
     }
 
-    /// How many users' jobs are running in the whole cluster, as far as this node has heard.
+    /// How many users' jobs are running in the whole cluster, by this node's last count, which may be old.
     pub fn running_count(&self) -> usize {
         self.records.running_count().saturating_sub(self.jobs.running_for(sample_build::USER))
+    }
+
+    /// Brings [`Self::running_count`] up to date.
+    pub async fn count_running(&self) {
+        self.records.count_running().await;
     }
 
     /// Describes how a query would run, without running it.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::api::NodeSummary;
-use firstlight_model::{Failure, NodeId};
+use firstlight_model::{Failure, NodeId, Placement};
 use firstlight_storage::meta::{Lease, Listing, MetaStore, Put};
 use firstlight_storage::retry::retry_transient;
 use firstlight_transport::Exchange;
@@ -73,6 +73,13 @@ impl Members {
 
     pub(crate) fn sorted_ids(&self) -> &[NodeId] {
         &self.sorted_ids
+    }
+
+    /// Where tables' blocks are read. A member that is leaving has none, unless all are.
+    pub(crate) fn placement(&self) -> Placement {
+        let all_leave = self.iter().all(|member| member.is_leaving);
+        let staying = self.iter().filter(|member| all_leave || !member.is_leaving);
+        Placement::new(staying.map(|member| (member.id.seat, member.threads)))
     }
 
     /// The members that are draining.

@@ -21,7 +21,7 @@ pub(crate) enum Message {
     Collect(JobId, MapTaskId),
     /// A worker tells its coordinator what it has done and holds.
     Report(JobId, Box<Report>, Vitals),
-    /// A client has cancelled the job. The request is also stored, so this only saves time.
+    /// Tells a job's coordinator or worker that it is cancelled. That is also stored, so this only saves time.
     Cancel(JobId),
     /// A client has asked for the job's progress or its result, and so is still watching.
     Polled(JobId),

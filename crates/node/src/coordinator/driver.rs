@@ -37,6 +37,9 @@ const PAUSE_MAX: Duration = Duration::from_millis(15);
 /// stop with it, and the job may have been cancelled precisely because that computation never ends.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// How often a coordinator looks for a stored cancel of which no message has told it.
+const CANCEL_CHECK_PERIOD: Duration = Duration::from_secs(1);
+
 /// How long an exact answer waits for the check of its files before its clients are told why.
 const FILE_CHECK_NOTICE_AFTER: Duration = Duration::from_secs(2);
 
@@ -80,6 +83,8 @@ enum ActionOutcome {
     /// The conditional write of the job state failed, because another coordinator has taken the job over.
     Fenced,
     FilesChecked(Result<(), Failure>),
+    /// A cancel of the job is stored.
+    Cancelled,
     /// The last cut was made a while ago, and the job has not ended.
     ExactAnswerIsLate,
     Finished(Box<Result<FinishedCut, Failure>>),
@@ -154,6 +159,7 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
     };
     driver.on_members();
     driver.on_halts();
+    driver.await_stored_cancel();
     driver.expect_refresh();
 
     loop {
@@ -205,24 +211,39 @@ impl CoordinatorDriver {
         }
     }
 
-    /// Applies a stored cancel or fatal error. They are stored so that they reach whichever node coordinates the job.
+    /// Applies a stored fatal error. It is stored so that it reaches whichever node coordinates the job.
     fn on_halts(&mut self) {
         if let Some(reason) = self.runner.records.halt_reason(Halt::Fatal(self.job.id)) {
             self.coordinator.fail(reason);
-        } else if self.is_cancelled() {
-            self.coordinator.cancel();
         }
     }
 
-    fn is_cancelled(&self) -> bool {
-        self.runner.records.halt_reason(Halt::Cancelled(self.job.id)).is_some()
+    fn await_stored_cancel(&mut self) {
+        let (records, job) = (self.runner.records.clone(), self.job.id);
+        self.pending_actions.push(Box::pin(async move {
+            loop {
+                sleep(CANCEL_CHECK_PERIOD).await;
+                if records.is_cancelled(job).await.is_ok_and(|is_cancelled| is_cancelled) {
+                    return ActionOutcome::Cancelled;
+                }
+            }
+        }));
+    }
+
+    /// Stops the job. Its workers are told at once, since the job's end may have to wait for a store.
+    fn cancel(&mut self) {
+        self.coordinator.cancel();
+        if self.stopping_since.is_none() {
+            self.stopping_since = Some(self.runner.clock.now());
+            let message = encode(&Message::Cancel(self.job.id));
+            self.coordinator.watched().for_each(|node| self.runner.exchange.send(node, message.clone()));
+        }
     }
 
     /// Fails a cancelled job that has not stopped in time. Called after each write of the job state, which happens at
     /// least every few seconds.
     fn enforce_stop_timeout(&mut self) {
-        let now = self.runner.clock.now();
-        if self.is_cancelled() && now - *self.stopping_since.get_or_insert(now) > STOP_TIMEOUT {
+        if self.stopping_since.is_some_and(|since| self.runner.clock.now() - since > STOP_TIMEOUT) {
             self.coordinator.fail("the job was cancelled, and its last estimate was lost with its coordinator".into());
         }
     }
@@ -243,7 +264,7 @@ impl CoordinatorDriver {
                 self.coordinator.on_partial_result(self.runner.clock.now(), reduce_task, seq, bytes)
             }
             CoordinatorInput::Polled => self.coordinator.on_polled(self.runner.clock.now()),
-            CoordinatorInput::Cancel => self.coordinator.cancel(),
+            CoordinatorInput::Cancel => self.cancel(),
             CoordinatorInput::Fail(why) => self.coordinator.fail(why),
         }
     }
@@ -251,6 +272,7 @@ impl CoordinatorDriver {
     /// Feeds a slow action's outcome to the coordinator. Returns whether the loop should continue.
     fn on_outcome(&mut self, outcome: ActionOutcome) -> bool {
         match outcome {
+            ActionOutcome::Cancelled => self.cancel(),
             ActionOutcome::Fenced => {
                 tracing::info!(job = %self.job.id, "another node has taken the job over");
                 return false;

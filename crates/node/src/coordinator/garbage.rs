@@ -29,6 +29,7 @@ pub(crate) async fn collect_job_garbage(membership: Membership, records: Arc<Job
 
 async fn collect_once(records: &JobRecords) -> Result<(), Failure> {
     records.delete_obsolete_halts().await?;
+    records.delete_obsolete_referrals().await?;
     records.delete_late_checkpoints().await?;
     // A node that died during a submit left a hidden draft of the output folder. Once a retry has stored a different
     // plan, the draft can never be used, so it needs no grace period.

@@ -83,6 +83,11 @@ impl CoordinatorRegistry {
         Some(Subscription { backlog, updates: entry.updates.subscribe() })
     }
 
+    /// Whether this node is coordinating `job`, submitting it, or looking after it.
+    pub(crate) fn is_claimed(&self, job: JobId) -> bool {
+        self.0.lock().contains_key(&job)
+    }
+
     /// How late the most overdue refresh is.
     pub(crate) fn worst_delay(&self) -> Duration {
         self.0.lock().values().filter_map(|entry| entry.refresh_due).map(|due| due.elapsed()).max().unwrap_or_default()

@@ -3,15 +3,18 @@
 //! [`Succession`] decides which jobs this node is responsible for, and what each needs. This module reads the hints,
 //! job states and leases that it decides from, and carries its steps out.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{TimeDelta, Utc};
 use firstlight_model::{Failure, JobId};
-use firstlight_protocol::{JobState, Reason, Succession, TakeoverStep, Watchlist};
+use firstlight_protocol::{JobState, Reason, Shard, Succession, TakeoverStep, Watchlist};
 use firstlight_storage::meta::Version;
 use firstlight_storage::streams::Streams;
 use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
 use super::registry::{Claim, CoordinatorInput, CoordinatorRegistry};
@@ -19,7 +22,7 @@ use super::runner::CoordinatorRunner;
 use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
-use crate::cluster::records::{Hint, JobRecords, Stored};
+use crate::cluster::records::{Hint, HintWatch, JobRecords, Stored};
 use crate::cluster::versions;
 use crate::jobs::job::{Jobs, summary};
 use crate::jobs::output;
@@ -28,6 +31,9 @@ use crate::streams::continuous;
 
 const PERIOD: Duration = Duration::from_millis(500);
 const JOBS_AT_ONCE: usize = 16;
+
+/// The nodes of a cluster take turns to list all the hints, about this long apart however many nodes there are.
+const SWEEP_SPACING: Duration = Duration::from_secs(1);
 
 /// A submit writes the hint and the plan concurrently. A hint that has had no plan for this long is from a failed
 /// submit.
@@ -47,41 +53,115 @@ pub(crate) struct Takeover {
 }
 
 impl Takeover {
-    /// Checks each job that this node is responsible for, periodically and whenever the members, hints or suspects
-    /// change.
+    /// Looks after the jobs that this node is responsible for, for as long as the node runs.
     pub(crate) async fn take_over_orphans(self: Arc<Self>) {
-        let (mut member_changes, mut hint_changes) = (self.membership.changes(), self.records.hint_changes());
-        let (mut health_changes, watch) = (self.health.changes(), self.health.watch());
+        tokio::join!(self.stand_by(), self.check_own_jobs(), self.sweep());
+    }
+
+    /// Checks the other nodes' jobs that have fallen to this one, periodically and whenever the members, hints or
+    /// suspects change.
+    async fn stand_by(self: &Arc<Self>) {
+        let (mut member_changes, mut health_changes) = (self.membership.changes(), self.health.changes());
+        let (me, watch, mut shards) = (self.membership.id(), self.health.watch(), BTreeMap::new());
         loop {
             let (members, health) = (self.membership.members(), health_changes.borrow_and_update().clone());
-            let succession = Succession { me: self.membership.id(), members: members.sorted_ids(), health: &health };
-            let (mut mine, mut watchlist) = (self.records.hints(), Watchlist::default());
-            mine.iter().for_each(|(&job, hint)| succession.watch(job, hint.value.coordinator, &mut watchlist));
+            let succession = Succession { me, members: members.sorted_ids(), health: &health };
+            self.watch_shards(succession, &mut shards).await;
+            let mut hints = Vec::from_iter(shards.values_mut().flat_map(HintWatch::hints));
+            let mut watchlist = Watchlist::default();
+            hints.iter().for_each(|(job, hint)| succession.watch(*job, hint.value.coordinator, &mut watchlist));
             watch.set(watchlist);
-            mine.retain(|&job, hint| succession.is_responsible(job, hint.value.coordinator));
-            let check_job = async |(job, hint)| {
-                if let Err(failure) = self.check_job(job, hint).await {
-                    tracing::warn!(%job, %failure, "cannot check whether a job needs a coordinator; will try again");
-                }
-            };
-            futures::stream::iter(mine).for_each_concurrent(JOBS_AT_ONCE, check_job).await;
+            hints.retain(|(job, hint)| {
+                hint.value.coordinator != me && succession.is_responsible(*job, hint.value.coordinator)
+            });
+            let check_job = async |(job, hint)| warn_of(job, self.check_job(job, hint).await);
+            futures::stream::iter(hints).for_each_concurrent(JOBS_AT_ONCE, check_job).await;
 
+            let mut hint_changes = FuturesUnordered::from_iter(shards.values_mut().map(HintWatch::changed));
             tokio::select! {
                 Ok(()) = member_changes.changed() => {}
-                Ok(()) = hint_changes.changed() => {}
+                Some(()) = hint_changes.next() => {}
                 Ok(()) = health_changes.changed() => {}
                 () = sleep(PERIOD) => {}
             }
         }
     }
 
-    /// Takes over a job that its coordinator handed to this node. If this fails, the periodic check tries again.
-    pub(crate) async fn take_over(self: Arc<Self>, job: JobId) {
-        if let Some(hint) = self.records.hints().remove(&job)
-            && let Err(failure) = self.check_job(job, hint).await
-        {
-            tracing::warn!(%job, %failure, "cannot take a job over; will try again");
+    /// Makes `shards` the watches that this node should have. One that cannot be opened is tried at the next call.
+    async fn watch_shards(&self, succession: Succession<'_>, shards: &mut BTreeMap<Shard, HintWatch>) {
+        shards.retain(|&shard, _| succession.watches_hints(shard));
+        let missing = Shard::all().filter(|&shard| !shards.contains_key(&shard) && succession.watches_hints(shard));
+        let open = |shard| async move { Some((shard, self.records.watch_hints(Some(shard)).await.ok()?)) };
+        let opened = join_all(Vec::from_iter(missing).into_iter().map(open)).await;
+        shards.extend(opened.into_iter().flatten());
+    }
+
+    /// Checks the jobs that are referred to this node, and those whose hints name it while it does not coordinate them.
+    /// Most of those have just ended.
+    async fn check_own_jobs(self: &Arc<Self>) {
+        let Takeover { records, registry, .. } = &**self;
+        let mut referral_changes = records.referral_changes();
+        loop {
+            let accept = async |(job, referral): (JobId, Stored<()>)| {
+                warn_of(job, self.accept_referral(job, referral.version).await);
+            };
+            futures::stream::iter(records.referrals()).for_each_concurrent(JOBS_AT_ONCE, accept).await;
+            let check = async |job| {
+                let outcome = if registry.is_claimed(job) { Ok(true) } else { self.check_own_job(job).await };
+                if !matches!(outcome, Ok(false)) {
+                    records.add_own_job(job);
+                }
+                warn_of(job, outcome.map(drop));
+            };
+            futures::stream::iter(records.take_own_jobs()).for_each_concurrent(JOBS_AT_ONCE, check).await;
+            tokio::select! {
+                Ok(()) = referral_changes.changed() => {}
+                () = sleep(PERIOD) => {}
+            }
         }
+    }
+
+    /// Checks a job if its hint names this node, and says whether it does.
+    async fn check_own_job(self: &Arc<Self>, job: JobId) -> Result<bool, Failure> {
+        match self.records.hint_of(job).await? {
+            Some(hint) if hint.value.coordinator == self.membership.id() => {
+                self.check_job(job, hint).await.map(|()| true)
+            }
+            _ => Ok(false),
+        }
+    }
+
+    async fn accept_referral(self: &Arc<Self>, job: JobId, referral: Version) -> Result<(), Failure> {
+        self.check_handed_job(job).await?;
+        self.records.delete_referral(job, referral).await
+    }
+
+    /// Finds any hint that names this node without its knowledge, such as one whose write took effect long after it had
+    /// seemed to fail.
+    async fn sweep(&self) {
+        loop {
+            let period = SWEEP_SPACING * self.membership.members().sorted_ids().len() as u32;
+            sleep(period.mul_f64(0.5 + rand::random::<f64>())).await;
+            for (job, hint) in self.records.hints().await.unwrap_or_default() {
+                if hint.value.coordinator == self.membership.id() {
+                    self.records.add_own_job(job);
+                }
+            }
+        }
+    }
+
+    /// Takes over a job that its coordinator handed to this node. If this fails, the job's referral follows.
+    pub(crate) async fn take_over(self: Arc<Self>, job: JobId) {
+        warn_of(job, self.check_handed_job(job).await);
+    }
+
+    /// Checks a job whose state may name this node before its hint does.
+    async fn check_handed_job(self: &Arc<Self>, job: JobId) -> Result<(), Failure> {
+        if let Some(hint) = self.records.hint_of(job).await? {
+            self.check_job(job, hint).await?;
+            self.records.add_own_job(job);
+        }
+        Ok(())
     }
 
     /// Does whatever a job needs: nothing, a corrected hint, a new coordinator here, or a clean-up.
@@ -109,13 +189,17 @@ impl Takeover {
             TakeoverStep::CheckLease(_) => Some(Reason::LeaseExpired),
             TakeoverStep::TakeOver(reason) => reason,
         };
-        let Some((build, plan)) = records.plan_and_build(job).await? else {
+        let (planned, is_cancelled) = tokio::try_join!(records.plan_and_build(job), records.is_cancelled(job))?;
+        let Some((build, plan)) = planned else {
             return if Utc::now() - hint.value.written > PLAN_TIMEOUT {
                 records.clean_up_ended(job, hint.version).await
             } else {
                 Ok(())
             };
         };
+        if is_cancelled {
+            self.registry.tell(job, CoordinatorInput::Cancel);
+        }
         tracing::info!(%job, reason = reason.map(Reason::name), "taking a job over");
         self.metrics.jobs_taken_over.inc();
         // This build cannot run the job. The coordinator still starts, in order to store the failure.
@@ -151,5 +235,12 @@ impl Takeover {
         }
         // The hint goes last, so that a clean-up that is interrupted is tried again.
         records.clean_up_ended(job, hint).await
+    }
+}
+
+/// Logs the failure of a check that will be made again.
+fn warn_of(job: JobId, outcome: Result<(), Failure>) {
+    if let Err(failure) = outcome {
+        tracing::warn!(%job, %failure, "cannot check whether a job needs a coordinator; will try again");
     }
 }

@@ -64,8 +64,9 @@ pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, screen: 
         weight += remaining.clone().map(|block| merged.weight(block)).sum::<u64>();
         blocks.extend(remaining.map(|block| table.block_count() + block));
     }
-    let maps = Scan::maps_for(members.iter().count() as u32, table.block_count());
-    let scan = Scan::new(seed, maps, blocks).numbered_from(table.first_number());
+    let placement = members.placement();
+    let maps = Scan::maps_for(&placement, table.block_count());
+    let scan = Scan::new(seed, maps, blocks).placed_on(&placement).numbered_from(table.first_number());
     let source_weight: u64 = sources_of(&table, &scan).into_iter().map(|block| table.weight(block)).sum();
     let threads: u32 = members.iter().map(|member| member.threads).sum();
     let source_bytes = table.summary(name).bytes as f64 * source_weight as f64 / table.total_weight() as f64;

@@ -125,7 +125,7 @@ impl Node {
         let clock = MonotonicClock::start();
         let catalog =
             Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), settings.decoded_bytes(), cache));
-        let records = Arc::new(JobRecords::open(meta, store.clone()).await?);
+        let records = Arc::new(JobRecords::open(meta, store.clone(), membership.id()).await?);
         let pool = Pool::start(limits.threads, budget.clone()).context("cannot start the compute threads")?;
         if settings.has_room_for_a_shuffle_thread() {
             pool.start_shuffle_thread().context("cannot start the compute threads")?;

@@ -93,7 +93,10 @@ impl Router {
             }
             Message::HandOver(job) => self.spawn(self.takeover.clone().take_over(job)),
             Message::Polled(job) => drop(self.coordinators.tell(job, CoordinatorInput::Polled)),
-            Message::Cancel(job) => drop(self.coordinators.tell(job, CoordinatorInput::Cancel)),
+            Message::Cancel(job) => {
+                self.coordinators.tell(job, CoordinatorInput::Cancel);
+                self.workers.get(job).inspect(|driver| driver.on_cancelled());
+            }
         }
     }
 

@@ -111,6 +111,7 @@ impl Pass<'_> {
 
         let ended = records.ended_jobs().await?;
         let running = records.running_plans().await?;
+        let hinted = records.hints().await?;
         for (&job, record) in &ended {
             // A running query may be reading this job's windows as a table.
             let is_read = running.iter().any(|plan| continuous::reads_windows_of(plan, &record.value.summary));
@@ -132,7 +133,7 @@ impl Pass<'_> {
                         }
                         // A plan with no hint is from a submit that died between its two writes. A hint gets the job
                         // run, or cleaned up after.
-                        let is_lost = !ended.contains_key(&job) && !records.seems_running(job);
+                        let is_lost = !ended.contains_key(&job) && !hinted.contains_key(&job);
                         if is_lost && self.has_outlived_grace(format!("lost {job}")) {
                             records.hint(job, None, membership.id()).await?;
                         }
@@ -158,7 +159,7 @@ impl Pass<'_> {
     async fn remove_unneeded_samples(&mut self, folders: Vec<String>, needed: HashSet<JobId>) -> Result<(), Failure> {
         let records = &self.collector.records;
         let needed: HashSet<String> =
-            needed.into_iter().chain(records.hints().into_keys()).map(|job| job.to_string()).collect();
+            needed.into_iter().chain(records.hints().await?.into_keys()).map(|job| job.to_string()).collect();
         for folder in folders.iter().filter(|folder| !needed.contains(*folder)) {
             let prefix = format!("{}/{folder}", catalog::SAMPLES);
             if self.has_outlived_grace(prefix.clone()) {

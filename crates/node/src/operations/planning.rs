@@ -115,14 +115,13 @@ impl Planner {
         check_options(&options)?;
         options.seed.get_or_insert_with(|| self.choose_seed());
         let members = self.membership.members();
-        let nodes = members.iter().count() as u32;
         let threads = members.iter().map(|member| member.threads).sum();
         Ok(Request {
             sql,
             user: user.to_owned(),
             submitted: Utc::now(),
             options,
-            nodes,
+            placement: members.placement(),
             threads,
             skip_planning_sample: false,
         })

@@ -13,12 +13,13 @@ use firstlight_model::{Failure, JobId};
 use firstlight_protocol::Ending;
 use firstlight_storage::retry::retry_transient;
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use tokio::time::{Instant, sleep};
 
 use super::submit::Submitter;
 use crate::cluster::catalog::{BuildInput, BuildStatus, Catalog, SampleChange, SampledTable};
 use crate::cluster::membership::Membership;
-use crate::cluster::records::{Halt, JobRecords};
+use crate::cluster::records::{Halt, HintWatch, JobRecords};
 use crate::cluster::versions::BUILD;
 use crate::jobs::sample_build;
 
@@ -67,22 +68,26 @@ impl SampleKeeper {
 
     async fn follow_catalog(&self) {
         let Ok([mut added, mut of_streams]) = retry_transient(|| self.catalog.watch_samples()).await else { return };
-        let (mut hints, mut queued) = (self.records.hint_changes(), HashSet::new());
+        let (mut hints, mut queued) = (None, HashSet::new());
         loop {
-            hints.mark_unchanged();
             let listings = [added.borrow_and_update().clone(), of_streams.borrow_and_update().clone()];
             let tables = Vec::from_iter(listings.iter().flat_map(|listing| SampledTable::all_in(listing)).flatten());
             self.report_damage(&tables).await;
             let builds = tables.into_iter().filter_map(|table| Some((table.sample.running_build()?, table)));
             let builds = Vec::from_iter(builds.filter(|_| self.membership.is_first_member()));
-            let awaits_build = !builds.is_empty();
+            // Only the one node that sees to the builds watches every job's hint, and only while there are any builds.
+            if builds.is_empty() {
+                hints = None;
+            } else if hints.is_none() {
+                hints = self.records.watch_hints(None).await.ok();
+            }
             queued = self.advance_builds(builds, &queued).await;
             sleep(PAUSE_MIN).await;
             tokio::select! {
                 Ok(()) = added.changed() => {}
                 Ok(()) = of_streams.changed() => {}
                 // A job's hint is deleted when the job ends.
-                Ok(()) = hints.changed(), if awaits_build => {}
+                Some(()) = OptionFuture::from(hints.as_mut().map(HintWatch::changed)) => {}
                 () = sleep(PERIOD) => {}
             }
         }
@@ -236,7 +241,7 @@ impl SampleKeeper {
 
     /// Cancels the builds whose tables have been replaced or dropped. `is_build` saves reading a running job's plan twice.
     async fn cancel_unwanted(&self, is_build: &mut HashMap<JobId, bool>) -> Result<(), Failure> {
-        let running = self.records.hints();
+        let running = self.records.hints().await?;
         is_build.retain(|job, _| running.contains_key(job));
         for &job in running.keys() {
             if !is_build.contains_key(&job)

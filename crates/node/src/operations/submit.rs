@@ -4,6 +4,7 @@
 //! client's idempotency key decides the job's id, so however often a submit is repeated, and on whichever nodes, it
 //! starts at most one job.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -180,12 +181,20 @@ impl Submitter {
     pub(crate) async fn cancel(&self, job: JobId) -> Result<(), Failure> {
         let deadline = Instant::now() + CANCEL_TIMEOUT;
         let mut pause = CANCEL_POLL_MIN;
+        let (message, mut told) = (encode(&Message::Cancel(job)), HashSet::new());
         retry_briefly(|| self.records.store_halt(Halt::Cancelled(job), "a client cancelled it")).await?;
         while Instant::now() < deadline {
             match self.records.job_state(job).await?.map(|stored| stored.value) {
                 Some(job_state) if job_state.ending.is_some() => return Ok(()),
-                // The coordinator watches for the stored request, but a message is quicker.
-                Some(job_state) => self.exchange.send(job_state.coordinator, encode(&Message::Cancel(job))),
+                // The coordinator looks for the stored request now and then, but a message is quicker.
+                Some(job_state) => {
+                    self.exchange.send(job_state.coordinator, message.clone());
+                    // A coordinator that has not stopped the job by now may be lost, and so not have told the mappers.
+                    let mappers = job_state.map_tasks.iter().map(|task| task.node).filter(|_| pause == CANCEL_POLL_MAX);
+                    mappers
+                        .filter(|&node| told.insert(node))
+                        .for_each(|node| self.exchange.send(node, message.clone()));
+                }
                 None => {}
             }
             sleep(pause).await;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use firstlight_model::{Cut, Label, NodeId, Span};
 
-use super::placement::{assign_by_affinity, assign_first, assign_to_sequencers, place_lanes, whole_maps};
+use super::placement::{assign_again, assign_first, assign_to_sequencers, place_lanes, whole_maps};
 use super::writer::StateWriter;
 use crate::health::peers::Peers;
 use crate::message::placement;
@@ -98,6 +98,7 @@ pub(super) fn assign_unassigned(
     let horizon = state.horizon.filter(|_| spec.opens_with_sample());
     let task_nodes = state.map_tasks.iter().map(|it| it.node).chain(state.reduce_tasks.iter().map(|it| it.node));
     let mut in_job: BTreeSet<NodeId> = task_nodes.chain(peers.reports().map(|(node, _)| node)).collect();
+    let members = peers.members();
     let limit = horizon.map_or(u32::MAX, |horizon| spec.run_ahead_limit(horizon));
 
     // A node sends once for all the levels that are due. Each later level is a task of its own, so that a cut can take
@@ -110,7 +111,7 @@ pub(super) fn assign_unassigned(
             continue;
         }
         let ahead = horizon.is_some_and(|horizon| level.ranks.end > horizon).then_some(level.ranks.end);
-        let nodes = place_lanes(level.maps.len() as u32, peers.me(), trusted);
+        let nodes = place_lanes(level.maps.len() as u32, peers.me(), &members, trusted);
         for &span in unassigned.spans() {
             let node = nodes[(span.map - level.maps.start) as usize];
             if ahead.is_none() || in_job.contains(&node) {
@@ -132,8 +133,8 @@ fn assign_own_blocks(spec: &JobSpec, end: &Cut, assigned: &Label, writer: &mut S
     let unassigned = end.label().intersection(&whole_maps(maps)).minus(&state.commit.cut.label()).minus(assigned);
     let by_node = match (&spec.continuous, std::mem::replace(&mut state.is_table_placed, true)) {
         (Some(continuous), _) => assign_to_sequencers(&unassigned, maps, trusted, continuous.stream),
-        (None, false) => assign_first(&unassigned, maps, trusted),
-        (None, true) => assign_by_affinity(&unassigned, trusted),
+        (None, false) => assign_first(&unassigned, &spec.scan, trusted),
+        (None, true) => assign_again(&unassigned, &spec.scan, trusted),
     };
     add(spec, writer, by_node, 0);
 }

@@ -1,10 +1,13 @@
 //! Which node gets which task.
 //!
-//! Maps are placed by rendezvous hashing with bounded loads, so that a map returns to where its blocks are cached, and
-//! a dead node's maps spread over all the others.
+//! The plan says on which node each map's blocks are cached (see [`firstlight_model::Placement`]), and the map goes
+//! there. What a job suspects of a node moves only that node's maps. They spread over all the others, by rendezvous
+//! hashing with bounded loads.
+
+use std::cell::LazyCell;
 
 use firstlight_model::stream::StreamId;
-use firstlight_model::{Label, NodeId, Span, mix};
+use firstlight_model::{Label, MapId, NodeId, Scan, Span, mix};
 
 use crate::ReduceTask;
 
@@ -23,10 +26,30 @@ pub(super) fn first_reduce_tasks(partitions: u32, coordinator: NodeId, nodes: &[
 
 /// Gives each span to the node with the highest affinity for its map, among those that are below their quota.
 pub(super) fn assign_by_affinity(label: &Label, nodes: &[NodeId]) -> Vec<(NodeId, Label)> {
+    assign_within_quotas(label, nodes, |_| None)
+}
+
+/// Divides maps that have been taken back evenly among `nodes`. Each stays with its blocks if there is room there.
+pub(super) fn assign_again(label: &Label, scan: &Scan, nodes: &[NodeId]) -> Vec<(NodeId, Label)> {
+    assign_within_quotas(label, nodes, |map| planned_node(scan, map, nodes))
+}
+
+fn assign_within_quotas(
+    label: &Label,
+    nodes: &[NodeId],
+    preferred: impl Fn(MapId) -> Option<usize>,
+) -> Vec<(NodeId, Label)> {
     let mut by_node = vec![Vec::new(); nodes.len()];
     // Every node gets `quota` spans, and `extras` of the nodes get one more.
     let (quota, mut extras) = (label.spans().len() / nodes.len(), label.spans().len() % nodes.len());
+    let mut displaced = Vec::new();
     for &span in label.spans() {
+        match preferred(span.map).filter(|&at| by_node[at].len() < quota) {
+            Some(at) => by_node[at].push(span),
+            None => displaced.push(span),
+        }
+    }
+    for span in displaced {
         let room = quota + usize::from(extras > 0);
         let with_room = (0..nodes.len()).filter(|&at| by_node[at].len() < room);
         let chosen = with_room.max_by_key(|&at| affinity(u64::from(span.map), nodes[at])).expect("the quotas add up");
@@ -36,21 +59,38 @@ pub(super) fn assign_by_affinity(label: &Label, nodes: &[NodeId]) -> Vec<(NodeId
     labelled(nodes, by_node)
 }
 
-/// Places all of a job's `maps`, even those in which it has no chunks, and then keeps only `label`. Otherwise a query's
-/// filter would change where the other maps go, and leave their caches cold.
-pub(super) fn assign_first(label: &Label, maps: u32, nodes: &[NodeId]) -> Vec<(NodeId, Label)> {
-    let all = whole_maps(maps);
-    let by_node = assign_by_affinity(&all, nodes).into_iter().map(|(node, chunks)| (node, chunks.intersection(label)));
-    by_node.filter(|(_, chunks)| !chunks.is_empty()).collect()
+/// Gives each of the maps in `label` to the node that its blocks are placed on, if that is among the sorted `nodes`.
+pub(super) fn assign_first(label: &Label, scan: &Scan, nodes: &[NodeId]) -> Vec<(NodeId, Label)> {
+    let (mut by_node, mut displaced) = (vec![Vec::new(); nodes.len()], Vec::new());
+    for &span in whole_maps(scan.own_maps()).spans() {
+        planned_node(scan, span.map, nodes).map_or(&mut displaced, |at| &mut by_node[at]).push(span);
+    }
+    // Maps in which the job has no chunks are placed too. Otherwise a query's filter would change where the others go.
+    for (node, maps) in assign_by_affinity(&displaced.into(), nodes) {
+        by_node[nodes.partition_point(|&other| other < node)].extend(maps.spans());
+    }
+    let needed = |maps: Vec<Span>| Label::from(maps).intersection(label).spans().to_vec();
+    labelled(nodes, by_node.into_iter().map(needed).collect())
+}
+
+/// The position among the sorted `nodes` of the one that `map`'s blocks are placed on, in its latest incarnation.
+fn planned_node(scan: &Scan, map: MapId, nodes: &[NodeId]) -> Option<usize> {
+    let seat = scan.seat_of(map)?;
+    nodes.partition_point(|node| node.seat <= seat).checked_sub(1).filter(|&at| nodes[at].seat == seat)
 }
 
 /// The node for each of the `lanes` of a sample's level: of those that hold the lane, the next from `coordinator` on.
 ///
 /// So a job opens on its coordinator and a few neighbours, and jobs with different coordinators spread over the cluster.
-pub(super) fn place_lanes(lanes: u32, coordinator: NodeId, nodes: &[NodeId]) -> Vec<NodeId> {
-    let nearest =
-        |holders: Vec<NodeId>| holders.into_iter().min_by_key(|node| node.seat.wrapping_sub(coordinator.seat));
-    lane_holders(lanes, nodes).into_iter().map(|holders| nearest(holders).expect("every lane is held")).collect()
+/// Who holds a lane depends on the `members` alone. A lane with no `trusted` holder goes where it would without them.
+pub(super) fn place_lanes(lanes: u32, coordinator: NodeId, members: &[NodeId], trusted: &[NodeId]) -> Vec<NodeId> {
+    let nearest = |holders: &[NodeId]| {
+        let usable = holders.iter().copied().filter(|node| trusted.binary_search(node).is_ok());
+        usable.min_by_key(|node| node.seat.wrapping_sub(coordinator.seat))
+    };
+    let substitutes = LazyCell::new(|| lane_holders(lanes, trusted));
+    let place = |(lane, holders): (usize, &Vec<NodeId>)| nearest(holders).or_else(|| nearest(&substitutes[lane]));
+    lane_holders(lanes, members).iter().enumerate().map(|it| place(it).expect("every lane is held")).collect()
 }
 
 /// Which of the `lanes` of a sample's level `node` may be asked to map, and so should have in its cache. `members` must
@@ -123,6 +163,8 @@ fn labelled(nodes: &[NodeId], by_node: Vec<Vec<Span>>) -> Vec<(NodeId, Label)> {
 
 #[cfg(test)]
 mod tests {
+    use firstlight_model::Placement;
+
     use super::*;
 
     fn nodes(count: u32) -> Vec<NodeId> {
@@ -149,13 +191,38 @@ mod tests {
             let mut nodes = Vec::from_iter((0..count).map(|it| NodeId { seat: mix(1, it) as u32, incarnation: 1 }));
             nodes.sort_unstable();
             for &coordinator in nodes.iter().take(20) {
-                let placed = place_lanes(lanes, coordinator, &nodes);
+                let placed = place_lanes(lanes, coordinator, &nodes, &nodes);
                 assert!(placed.contains(&coordinator));
                 for (lane, &node) in (0..).zip(&placed) {
                     let held = lanes_held_by(node, lanes, &nodes);
                     assert!(held.contains(&lane) && held.len() as u32 <= lanes.div_ceil(count as u32));
                 }
             }
+        }
+    }
+
+    #[test]
+    fn suspecting_a_node_moves_only_its_own_maps_and_lanes() {
+        let members = nodes(64);
+        let (suspect, trusted) = (members[0], &members[1..]);
+        let scan = Scan::new(1, 512, 0..50_000).placed_on(&Placement::new(members.iter().map(|node| (node.seat, 4))));
+        let all = scan.end().label();
+        let (before, after) = (assign_first(&all, &scan, &members), assign_first(&all, &scan, trusted));
+        assert!(before[1..].iter().zip(&after).all(|((_, old), (_, new))| old.minus(new).is_empty()));
+        assert_eq!(after.iter().map(|(_, chunks)| chunks.len()).sum::<u64>(), 50_000);
+
+        for lanes in [4, 32, 64, 1024] {
+            let [before, after] = [&members[..], trusted].map(|it| place_lanes(lanes, members[5], &members, it));
+            assert!(before.iter().zip(&after).all(|(&old, &new)| new != suspect && (old == new || old == suspect)));
+        }
+    }
+
+    #[test]
+    fn a_node_that_joins_a_running_job_takes_its_share_and_no_other_map_moves() {
+        let scan = Scan::new(1, 60, 0..6000).placed_on(&Placement::new((0..4).map(|seat| (seat, 4))));
+        for (node, chunks) in assign_again(&scan.end().label(), &scan, &nodes(5)) {
+            assert_eq!(chunks.spans().len(), 12);
+            assert!(node.seat == 4 || chunks.spans().iter().all(|span| scan.seat_of(span.map) == Some(node.seat)));
         }
     }
 

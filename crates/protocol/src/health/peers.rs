@@ -89,6 +89,11 @@ impl Peers {
         members.iter().for_each(|&node| self.peers.entry(node).or_default().is_member = true);
     }
 
+    /// The nodes that hold leases, sorted, whatever this job thinks of them.
+    pub(crate) fn members(&self) -> Vec<NodeId> {
+        self.peers.iter().filter(|&(&node, peer)| peer.is_member || node == self.me).map(|(&node, _)| node).collect()
+    }
+
     /// The nodes that the detector should watch: those that take part in the job, and those that no lease vouches for.
     pub(crate) fn watched(&self) -> impl Iterator<Item = NodeId> {
         self.peers.iter().filter(|(_, peer)| peer.is_enlisted || !peer.is_member).map(|(&node, _)| node)

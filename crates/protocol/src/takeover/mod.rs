@@ -2,11 +2,15 @@
 //!
 //! Each running job has a *hint* in the metadata store, which names its coordinator. One node is responsible for the
 //! job: the one that the hint names, or if that is suspected or has lost its lease, the first responsive node in the
-//! job's *line of succession*. The line is a rendezvous hash of the members, so every node derives the same one, and a
-//! dead node's jobs spread over the cluster. Only the first few in line, the *standbys*, watch the coordinator.
+//! job's *line of succession*. Jobs are divided by id into a few [`Shard`]s, and each shard's line is a rendezvous hash
+//! of the members. So every node derives the same line, and a dead node's jobs spread over the cluster. Only the first
+//! few in line, the *standbys*, watch a shard's hints and its jobs' coordinators. As their leases expire others move up
+//! and read the hints, so a job is found however many nodes fail.
 //!
 //! Invariant: all of this affects only speed. Two nodes may briefly both take a job over, and the conditional write of
 //! the job state then fences one of them (rule 5).
+
+use std::fmt;
 
 use firstlight_model::{JobId, NodeId, mix};
 
@@ -18,6 +22,28 @@ const STANDBYS: usize = 3;
 /// A job may be taken from a coordinator that holds a lease only up to this epoch. Each side of a network partition
 /// finds the other silent, so without a limit they would take the job back and forth.
 const EARLY_TAKEOVER_EPOCH_MAX: u32 = 2;
+
+/// The jobs whose ids start with one hexadecimal digit, which is also how it is displayed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Shard(u8);
+
+impl Shard {
+    /// The shard that `job` is in.
+    pub fn of(job: JobId) -> Shard {
+        Shard((job.0 >> 60) as u8)
+    }
+
+    /// Every shard.
+    pub fn all() -> impl Iterator<Item = Shard> {
+        (0..16).map(Shard)
+    }
+}
+
+impl fmt::Display for Shard {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:x}", self.0)
+    }
+}
 
 /// One node's view of the cluster, from which it works out its duties to a job.
 #[derive(Clone, Copy)]
@@ -49,10 +75,17 @@ impl Succession<'_> {
         self.responsible_node(job, named) == Some(self.me)
     }
 
+    /// Whether this node must watch the hints of `shard`. One more does than a job has standbys, since any of them may
+    /// be the job's own coordinator.
+    pub fn watches_hints(&self, shard: Shard) -> bool {
+        let own_weight = weight(shard, self.me);
+        self.members.iter().filter(|&&node| weight(shard, node) > own_weight).nth(STANDBYS).is_none()
+    }
+
     /// Whether this node is one of the first few in line for the job.
     pub fn is_standby(&self, job: JobId, named: NodeId) -> bool {
-        let own_weight = weight(job, self.me);
-        let mut ahead = self.members.iter().filter(|&&node| node != named && weight(job, node) > own_weight);
+        let (shard, own_weight) = (Shard::of(job), weight(Shard::of(job), self.me));
+        let mut ahead = self.members.iter().filter(|&&node| node != named && weight(shard, node) > own_weight);
         named != self.me && ahead.nth(STANDBYS - 1).is_none()
     }
 
@@ -85,12 +118,12 @@ impl Succession<'_> {
             return Some(named);
         }
         let responsive = self.members.iter().copied().filter(|&node| !self.health.is_suspected(node));
-        responsive.max_by_key(|&node| weight(job, node))
+        responsive.max_by_key(|&node| weight(Shard::of(job), node))
     }
 }
 
-fn weight(job: JobId, node: NodeId) -> u64 {
-    mix(job.0, node.seat.into())
+fn weight(shard: Shard, node: NodeId) -> u64 {
+    mix(shard.0.into(), node.seat.into())
 }
 
 #[cfg(test)]
@@ -112,5 +145,20 @@ mod tests {
         let succeeds = |&me: &NodeId| Succession { me, members: &members[1..], health }.is_responsible(job, named);
         let successors: Vec<NodeId> = members[1..].iter().copied().filter(succeeds).collect();
         assert!(successors.len() == 1 && standbys.contains(&successors[0]));
+    }
+
+    #[test]
+    fn four_nodes_hear_of_a_job_and_they_include_every_standby() {
+        let health = &Health::default();
+        for count in [4, 8, 1000] {
+            let members: Vec<NodeId> = (0..count).map(|seat| NodeId { seat, incarnation: 1 }).collect();
+            let views = Vec::from_iter(members.iter().map(|&me| Succession { me, members: &members, health }));
+            for job in (0..40).map(|it| JobId(mix(1, it))) {
+                let (watchers, others): (Vec<Succession>, Vec<_>) =
+                    views.iter().partition(|it| it.watches_hints(Shard::of(job)));
+                assert_eq!(watchers.len(), STANDBYS + 1);
+                assert!(watchers.iter().all(|named| others.iter().all(|it| !it.is_standby(job, named.me))));
+            }
+        }
     }
 }

@@ -87,6 +87,10 @@ impl Quotas {
         abandoned: &CancellationToken,
     ) -> Result<AcceptedJob, Refused> {
         let _permit = self.submits.acquire().await;
+        // The count dates from this node's last submit. That is good enough to admit a job, but not to refuse one.
+        if jobs.running_count() >= self.jobs_max {
+            jobs.count_running().await;
+        }
         check_quota("jobs running", user, jobs.running_for(user), jobs.running_count(), self.jobs_max)?;
         Ok(jobs.submit(user, key, submission, abandoned).await?)
     }

@@ -145,9 +145,10 @@ pub(crate) fn base_plan(
 
 /// Assigns the `needed` blocks to maps, in the random order that the plan's seed gives.
 pub(crate) fn set_scan(plan: &mut Plan, request: &Request, path: &ScanPath, needed: Vec<BlockId>) {
-    let maps = request.options.maps.unwrap_or(Scan::maps_for(request.nodes, path.table.block_count()));
+    let maps = request.options.maps.unwrap_or(Scan::maps_for(&request.placement, path.table.block_count()));
     plan.weight = path.weight_of(needed.iter().copied());
     plan.scan = Scan::new(plan.scan.seed(), maps, needed)
+        .placed_on(&request.placement)
         .numbered_from(path.table.first_number())
         .in_order_of_table(path.table.block_count());
 }

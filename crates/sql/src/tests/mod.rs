@@ -173,7 +173,7 @@ fn request(sql: &str, options: Options) -> Request {
         user: "ann".to_owned(),
         submitted,
         options,
-        nodes: 2,
+        placement: Default::default(),
         threads: 16,
         skip_planning_sample: false,
     }

@@ -121,6 +121,11 @@ impl MetaStore {
         with_timeout("list", prefix, self.backend.list(prefix)).await
     }
 
+    /// How many keys start with `prefix`.
+    pub async fn count(&self, prefix: &str) -> Result<usize, Failure> {
+        with_timeout("count", prefix, self.backend.count(prefix)).await
+    }
+
     /// Reclaims the space of superseded values. Call it every minute or so: etcd keeps all history since the last call.
     pub async fn compact(&self) -> Result<(), Failure> {
         let late = |_| Failure::Transient("the metadata store took too long to compact; check its disk".to_owned());
@@ -157,6 +162,9 @@ trait MetaBackend: Send + Sync {
     async fn put_if(&self, key: &str, expected: Option<Version>, value: Bytes) -> Result<Put, Failure>;
     async fn delete_if(&self, key: &str, expected: Version) -> Result<bool, Failure>;
     async fn list(&self, prefix: &str) -> Result<Listing, Failure>;
+    async fn count(&self, prefix: &str) -> Result<usize, Failure> {
+        Ok(self.list(prefix).await?.len())
+    }
     async fn compact(&self) -> Result<(), Failure>;
     /// Starts to publish the prefix's changes, until no one is watching.
     fn follow(self: Arc<Self>, prefix: String, snapshots: watch::Sender<Snapshot>) -> Result<(), Failure>;

@@ -1,14 +1,15 @@
 //! Halts: stored reasons why a job must stop, or a statement must not be planned.
 //!
 //! Only a job's coordinator writes its job state, and a job may have no coordinator just when it has to be stopped. So
-//! any node may write one of these keys instead. Every node reads them before it starts and then watches them, so
-//! looking one up costs no round trip.
+//! any node may write one of these keys instead. Crashes are rare and concern every node, so every node watches their
+//! halts, and looking one up costs no round trip. Cancels are common, so nobody watches those: a job's coordinator is
+//! told by a message, and reads the key in case that was lost.
 //!
 //! | Key | Means | Deleted |
 //! | --- | --- | --- |
 //! | `halts/cancelled/JOB` | a client cancelled the job | once the job has ended |
-//! | `halts/fatal/JOB` | the job brought a node down | once the job has ended |
-//! | `halts/statement/DIGEST` | this user's statement brought a node down | after [`QUARANTINE`] |
+//! | `halts/crashed/job/JOB` | the job brought a node down | once the job has ended |
+//! | `halts/crashed/statement/DIGEST` | this user's statement brought a node down | after [`QUARANTINE`] |
 
 use std::time::Duration;
 
@@ -18,8 +19,11 @@ use firstlight_storage::meta::Snapshot;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::jobs::{HALTS_PREFIX, JobRecords};
+use super::jobs::JobRecords;
 use crate::cluster::wire::{decode, encode};
+
+const HALTS_PREFIX: &str = "halts/";
+pub(super) const CRASHES_PREFIX: &str = "halts/crashed/";
 
 /// How long a statement that brought a node down is refused. It outlasts any client's retries, but is not for ever,
 /// since the cause may have been in a table that has since been replaced.
@@ -47,8 +51,8 @@ impl Halt {
     fn key(self) -> String {
         match self {
             Halt::Cancelled(job) => format!("{HALTS_PREFIX}cancelled/{job}"),
-            Halt::Fatal(job) => format!("{HALTS_PREFIX}fatal/{job}"),
-            Halt::Statement(digest) => format!("{HALTS_PREFIX}statement/{digest:032x}"),
+            Halt::Fatal(job) => format!("{CRASHES_PREFIX}job/{job}"),
+            Halt::Statement(digest) => format!("{CRASHES_PREFIX}statement/{digest:032x}"),
         }
     }
 }
@@ -66,18 +70,23 @@ impl JobRecords {
         self.meta.delete_if(&halt.key(), entry.version).await.map(drop)
     }
 
-    /// The reason for a halt, if it was stored as of a moment ago.
+    /// Whether a cancel of the job is stored.
+    pub(crate) async fn is_cancelled(&self, job: JobId) -> Result<bool, Failure> {
+        Ok(self.meta.get(&Halt::Cancelled(job).key()).await?.is_some())
+    }
+
+    /// The reason for a halt after a crash, if it was stored as of a moment ago.
     pub(crate) fn halt_reason(&self, halt: Halt) -> Option<String> {
-        let record: HaltRecord = decode(&self.halts.borrow().get(&halt.key())?.value).ok()?;
+        let record: HaltRecord = decode(&self.crashes.borrow().get(&halt.key())?.value).ok()?;
         Some(record.reason)
     }
 
-    /// A receiver that wakes whenever any halt is stored or deleted.
+    /// A receiver that wakes whenever a halt after a crash is stored or deleted.
     pub(crate) fn halt_changes(&self) -> watch::Receiver<Snapshot> {
-        self.halts.clone()
+        self.crashes.clone()
     }
 
-    /// Completes, with the reason, once a halt is stored.
+    /// Completes, with the reason, once a halt after a crash is stored.
     pub(crate) async fn halted(&self, halt: Halt) -> String {
         let mut changes = self.halt_changes();
         loop {
@@ -93,8 +102,7 @@ impl JobRecords {
 
     /// Deletes the halts of jobs that have ended, and those of statements whose quarantine is over.
     pub(crate) async fn delete_obsolete_halts(&self) -> Result<(), Failure> {
-        let halts = self.halts.borrow().clone();
-        for (key, entry) in halts.iter() {
+        for (key, entry) in &self.meta.list(HALTS_PREFIX).await? {
             let HaltRecord { halt, written, .. } = decode(&entry.value)?;
             let is_obsolete = match halt {
                 Halt::Statement(_) => (Utc::now() - written).to_std().is_ok_and(|age| age > QUARANTINE),

@@ -1,6 +1,6 @@
-//! Reads and writes the records of running jobs: plans, job states, hints and names.
+//! Reads and writes the records of running jobs: plans, job states and names.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,17 +11,17 @@ use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot, Version};
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::shared::SharedStore;
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::halts::CRASHES_PREFIX;
+use super::hints::{RunningCount, referrals_prefix};
 use crate::cluster::versions::BUILD;
 use crate::cluster::wire::{decode, encode};
-
-pub(super) const HALTS_PREFIX: &str = "halts/";
-const HINTS_PREFIX: &str = "running/";
 
 const READS_AT_ONCE: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -33,14 +33,6 @@ pub(crate) type RequestDigest = [u8; blake3::OUT_LEN];
 pub(crate) struct Stored<T> {
     pub(crate) value: T,
     pub(crate) version: Version,
-}
-
-/// Says that a job may be running, and which node was last known to coordinate it. Every node watches the hints, and so
-/// finds orphaned jobs without reading their states. Only the job state is authoritative.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Hint {
-    pub(crate) coordinator: NodeId,
-    pub(crate) written: DateTime<Utc>,
 }
 
 /// Which continuous job has a name. The record outlives the job, so that the numbers of the windows that are published
@@ -73,15 +65,29 @@ struct InlineResult {
 pub(crate) struct JobRecords {
     pub(super) meta: MetaStore,
     pub(super) store: SharedStore,
-    running: watch::Receiver<Snapshot>,
-    pub(super) halts: watch::Receiver<Snapshot>,
+    pub(super) me: NodeId,
+    /// The jobs whose hints may name this node.
+    pub(super) own_jobs: Mutex<BTreeSet<JobId>>,
+    pub(super) running: RunningCount,
+    pub(super) referrals: watch::Receiver<Snapshot>,
+    pub(super) crashes: watch::Receiver<Snapshot>,
 }
 
 impl JobRecords {
-    /// Starts watching the hints and the halts, and returns once both have been read.
-    pub(crate) async fn open(meta: MetaStore, store: SharedStore) -> Result<JobRecords, Failure> {
-        let halts = retry_transient(|| meta.watch(HALTS_PREFIX)).await?;
-        Ok(JobRecords { halts, running: retry_transient(|| meta.watch(HINTS_PREFIX)).await?, meta, store })
+    /// Starts watching node `me`'s referrals and the halts after crashes, and returns once both have been read.
+    pub(crate) async fn open(meta: MetaStore, store: SharedStore, me: NodeId) -> Result<JobRecords, Failure> {
+        let crashes = retry_transient(|| meta.watch(CRASHES_PREFIX)).await?;
+        let prefix = referrals_prefix(me);
+        let referrals = retry_transient(|| meta.watch(&prefix)).await?;
+        Ok(JobRecords {
+            meta,
+            store,
+            me,
+            own_jobs: Mutex::default(),
+            running: RunningCount::default(),
+            referrals,
+            crashes,
+        })
     }
 
     pub(crate) fn store(&self) -> &SharedStore {
@@ -152,14 +158,14 @@ impl JobRecords {
             let (plan, job_state) = tokio::try_join!(self.plan(job), self.job_state(job))?;
             Ok::<_, Failure>(plan.zip(job_state).map(|(plan, job_state)| (job, plan, job_state.value)))
         };
-        let jobs = by_job::<Hint>(&self.meta.list(HINTS_PREFIX).await?).into_keys();
+        let jobs = self.hints().await?.into_keys();
         let found: Vec<_> = futures::stream::iter(jobs).map(read).buffered(READS_AT_ONCE).try_collect().await?;
         Ok(found.into_iter().flatten().collect())
     }
 
-    /// The plans of the jobs that may be running, read from the store itself and not from the watch.
+    /// The plans of the jobs that may be running.
     pub(crate) async fn running_plans(&self) -> Result<Vec<Plan>, Failure> {
-        let jobs = by_job::<Hint>(&self.meta.list(HINTS_PREFIX).await?);
+        let jobs = self.hints().await?;
         let plans = futures::future::try_join_all(jobs.into_keys().map(|job| self.plan(job))).await?;
         Ok(plans.into_iter().flatten().collect())
     }
@@ -193,44 +199,11 @@ impl JobRecords {
         }
     }
 
-    /// The hints, as of a moment ago.
-    pub(crate) fn hints(&self) -> BTreeMap<JobId, Stored<Hint>> {
-        by_job(&self.running.borrow())
-    }
-
-    pub(crate) fn hint_changes(&self) -> watch::Receiver<Snapshot> {
-        self.running.clone()
-    }
-
-    /// How many jobs had a hint a moment ago.
-    pub(crate) fn running_count(&self) -> usize {
-        self.running.borrow().len()
-    }
-
-    /// Whether the job had a hint a moment ago.
-    pub(crate) fn seems_running(&self, job: JobId) -> bool {
-        self.running.borrow().contains_key(&hint_key(job))
-    }
-
-    /// Writes a hint in place of `previous`. A conflict is no error: another node has just written one.
-    pub(crate) async fn hint(&self, job: JobId, previous: Option<Version>, coordinator: NodeId) -> Result<(), Failure> {
-        let hint = Hint { coordinator, written: Utc::now() };
-        self.meta.put_if(&hint_key(job), previous, encode(&hint)).await.map(drop)
-    }
-
-    /// Deletes an ended job's checkpoints, and then its hint. If this fails, the hint leads another node to finish it.
-    pub(crate) async fn clean_up_ended(&self, job: JobId, hint: Version) -> Result<(), Failure> {
-        // Few jobs leave any in an object store. One periodic listing finds them all, in place of one for each job.
-        if self.store.address().is_none() {
-            self.delete_checkpoints(job).await?;
-        }
-        self.meta.delete_if(&hint_key(job), hint).await.map(drop)
-    }
-
     /// Deletes the checkpoints that ended jobs still have. A reducer may write one before it hears of its job's end.
     pub(crate) async fn delete_late_checkpoints(&self) -> Result<(), Failure> {
         let jobs = self.store.list_prefixes("checkpoints").await?;
-        for job in jobs.iter().filter_map(|name| name.parse().ok()).filter(|&job| !self.seems_running(job)) {
+        let running = self.hints().await?;
+        for job in jobs.iter().filter_map(|name| name.parse().ok()).filter(|job| !running.contains_key(job)) {
             if self.job_state(job).await?.is_some_and(|job_state| job_state.value.ending.is_some()) {
                 self.delete_checkpoints(job).await?;
             }
@@ -261,10 +234,6 @@ pub(crate) fn result_prefix(job: JobId) -> String {
 /// Where the log of a user's program is in the shared store.
 pub(crate) fn log_prefix(job: JobId) -> String {
     format!("logs/{job}")
-}
-
-fn hint_key(job: JobId) -> String {
-    format!("{HINTS_PREFIX}{job}")
 }
 
 /// Decodes a listing whose keys end in job ids. Entries that cannot be read are left out.

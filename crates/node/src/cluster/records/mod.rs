@@ -7,7 +7,8 @@
 //! | --- | --- | --- |
 //! | `plans/JOB` | the plan, its build and a digest of its request; in the end, a tombstone | once each |
 //! | `job_states/JOB` | the job state; in the end, with a small result | by the coordinator, in place of the version that it knows |
-//! | `running/JOB` | a hint of who coordinates the job | at the submit, and at each takeover |
+//! | `running/JOB` | a [hint](hints) of who coordinates the job | at the submit, and at each takeover |
+//! | `referrals/NODE/JOB` | nothing: it asks that node to look at the job | before a hint that names another node than its writer |
 //! | `ended/JOB` | the job's line in listings | before its hint is deleted |
 //! | `halts/…` | a [reason to stop](halts), such as a cancel | by any node |
 //! | `outputs/RANDOM` | a plan that intends to write an output | before its hidden folder is made |
@@ -23,10 +24,12 @@
 
 mod deletion;
 mod halts;
+mod hints;
 mod jobs;
 
 pub(crate) use self::deletion::EndedJob;
 pub(crate) use self::halts::{Halt, QUARANTINE};
+pub(crate) use self::hints::{Hint, HintWatch};
 pub(crate) use self::jobs::{
-    Hint, JobRecords, NameRecord, PlanRecord, RequestDigest, Stored, checkpoints_prefix, log_prefix, result_prefix,
+    JobRecords, NameRecord, PlanRecord, RequestDigest, Stored, checkpoints_prefix, log_prefix, result_prefix,
 };

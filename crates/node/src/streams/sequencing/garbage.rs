@@ -48,10 +48,10 @@ impl Sequencing {
 
     /// Removes the pins on streams' history that belong to no running job.
     async fn unpin_abandoned(&self, first_seen: &mut HashMap<(StreamId, JobId), Instant>) -> Result<(), Failure> {
-        let mut unused = Vec::new();
+        let (running, mut unused) = (self.records.hints().await?, Vec::new());
         for stream in self.streams.list().await? {
             let holders = stream.holders().await?.into_iter();
-            unused.extend(holders.filter(|&job| !self.records.seems_running(job)).map(|job| (stream.id(), job)));
+            unused.extend(holders.filter(|job| !running.contains_key(job)).map(|job| (stream.id(), job)));
         }
         for (stream, job) in past_grace_period(first_seen, unused, ABANDONED_GRACE) {
             self.streams.get(stream).await?.unpin(job).await?;

@@ -35,8 +35,9 @@ use crate::cluster::records::Halt;
 use crate::jobs::job::Job;
 use crate::scheduler::Demand;
 
-/// How often a worker may read its job's stored state, in case the assignment that ended the job was lost.
-const END_CHECK_PERIOD: Duration = Duration::from_secs(2);
+/// How often a worker whose assignment has not changed asks the metadata store whether its job has ended or been
+/// cancelled. A coordinator that is heard changes it more often than this, so most workers never ask.
+const END_CHECK_PERIOD: Duration = Duration::from_secs(4);
 
 /// How long an ended job is remembered, so that a late assignment does not start it again.
 const TOMBSTONE_LIFETIME: Duration = Duration::from_secs(10);
@@ -69,7 +70,9 @@ struct DriverState {
     /// The number of the latest cut, and when this node heard of it.
     cut_seq: u64,
     cut_at: Time,
-    /// When the job's stored state was last read for its ending.
+    /// The revision of the assignment at the last tick.
+    revision: u64,
+    /// When the job was last known to be running, from a new revision or from the store.
     end_checked_at: Time,
 }
 
@@ -98,6 +101,7 @@ impl WorkerDriver {
                 demand: Demand::NOTHING_YET,
                 cut_seq: 0,
                 cut_at: now,
+                revision: 0,
                 end_checked_at: now,
             }),
             even_share_of_chunks: u64::from(job.plan.scan.len()) / nodes.max(1) as u64,
@@ -190,27 +194,38 @@ impl WorkerDriver {
         self.step(|worker, now| worker.on_tick(now, health.clone(), busy_threads, threads));
 
         let (mut state, now) = (self.state.lock(), self.services.clock.now());
-        if now - state.end_checked_at > END_CHECK_PERIOD {
+        let revision = state.worker.as_ref().map_or(0, |worker| worker.assignment().revision);
+        if std::mem::replace(&mut state.revision, revision) != revision {
             state.end_checked_at = now;
-            if !self.services.records.seems_running(self.scope.job.id) {
-                self.spawn(self.clone().end_if_over());
-            }
+        } else if now - state.end_checked_at > END_CHECK_PERIOD {
+            state.end_checked_at = now;
+            self.spawn(self.clone().end_if_over());
         }
         state.demand.has_chunk
     }
 
-    /// Stops work on a halted job without waiting for an assignment, since the job may have no coordinator to send one.
+    /// Starts no more chunks, apart from those that the job's last estimate needs again.
+    pub(crate) fn on_cancelled(&self) {
+        self.is_cancelled.store(true, Relaxed);
+    }
+
+    /// Stops work on a job that crashed a node without waiting for an assignment, since it may have no coordinator.
     fn obey_halts(&self) {
-        let id = self.scope.job.id;
-        let is_stored = |halt| self.services.records.halt_reason(halt).is_some();
-        self.is_cancelled.fetch_or(is_stored(Halt::Cancelled(id)), Relaxed);
-        if is_stored(Halt::Fatal(id)) {
+        if self.services.records.halt_reason(Halt::Fatal(self.scope.job.id)).is_some() {
             self.end();
         }
     }
 
     async fn end_if_over(self: Arc<Self>) {
         let (records, id) = (&self.services.records, self.scope.job.id);
+        // A hint is far smaller than a job state, and a job that has one is running or about to be cleaned up after.
+        let Ok(hint) = records.hint_of(id).await else { return };
+        if hint.is_some() {
+            if records.is_cancelled(id).await.is_ok_and(|is_cancelled| is_cancelled) {
+                self.on_cancelled();
+            }
+            return;
+        }
         let is_over = match records.job_state(id).await {
             Ok(Some(job_state)) => job_state.value.ending.is_some(),
             // Either the job has been garbage-collected, or its first state is still being stored.

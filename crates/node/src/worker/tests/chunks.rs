@@ -33,7 +33,7 @@ async fn a_chunk_has_the_same_bytes_on_nodes_with_different_threads_and_memory()
         user: "analyst".to_owned(),
         submitted: Utc::now(),
         options: Options::default(),
-        nodes: 2,
+        placement: Default::default(),
         threads: 8,
     };
     let plan = Arc::new(sql::plan(&request, &catalog.latest(vec!["t".to_owned()]).await.unwrap()).unwrap());

@@ -188,6 +188,12 @@ impl MetaBackend for Etcd {
         Ok(self.list_with_revision(prefix).await.map_err(self.failed("list", prefix))?.0)
     }
 
+    async fn count(&self, prefix: &str) -> Result<usize, Failure> {
+        let mut request = self.range_below(prefix);
+        request["count_only"] = true.into();
+        Ok(self.read(Priority::Bulk, &request).await.map_err(self.failed("count", prefix))?.count as usize)
+    }
+
     /// Compacts up to the revision of the previous call. One period's history stays, so that a broken watch can resume.
     async fn compact(&self) -> Result<(), Failure> {
         let (_, now) = self.list_with_revision("nothing/").await.map_err(self.failed("compact", "history"))?;

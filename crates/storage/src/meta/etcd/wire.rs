@@ -36,6 +36,8 @@ pub(super) struct Range {
     pub header: Header,
     #[serde(default)]
     pub kvs: Vec<KeyValue>,
+    #[serde(default, deserialize_with = "number")]
+    pub count: i64,
 }
 
 #[derive(Deserialize)]

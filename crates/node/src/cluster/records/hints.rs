@@ -1,0 +1,178 @@
+//! Hints: stored notes of which jobs are running and where, by which a job that has lost its coordinator is found.
+//!
+//! Invariant: what a job costs the metadata store in watch events does not depend on the size of the cluster. A node
+//! watches only the [shards](Shard) that it is a standby of. Of the jobs that it coordinates itself, it keeps a list in
+//! memory. A node that names another in a hint first leaves it a *referral*, under a prefix that only that node watches.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use firstlight_model::{Failure, JobId, NodeId};
+use firstlight_protocol::Shard;
+use firstlight_storage::meta::{Put, Snapshot, Version};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use super::jobs::{JobRecords, Stored, by_job};
+use crate::cluster::wire::encode;
+
+const HINTS_PREFIX: &str = "running/";
+const REFERRALS_PREFIX: &str = "referrals/";
+
+/// A node that takes submits counts the running jobs at most this often.
+const COUNT_PERIOD: Duration = Duration::from_millis(250);
+
+/// Says that a job may be running, and which node was last known to coordinate it. Only the job state is authoritative.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Hint {
+    pub(crate) coordinator: NodeId,
+    pub(crate) written: DateTime<Utc>,
+}
+
+/// This node's last count of the hints.
+#[derive(Default)]
+pub(super) struct RunningCount {
+    count: AtomicUsize,
+    asked_at: Mutex<Option<Instant>>,
+}
+
+/// A watch on some hints.
+pub(crate) struct HintWatch(watch::Receiver<Snapshot>);
+
+impl HintWatch {
+    /// The hints, as of a moment ago.
+    pub(crate) fn hints(&mut self) -> BTreeMap<JobId, Stored<Hint>> {
+        by_job(&self.0.borrow_and_update())
+    }
+
+    /// Completes once the hints have changed since they were last read.
+    pub(crate) async fn changed(&mut self) {
+        // The watch ends only when the node is stopping.
+        if self.0.changed().await.is_err() {
+            std::future::pending().await
+        }
+    }
+}
+
+impl JobRecords {
+    /// Watches the hints of one shard, or all of them. Only a fixed number of a cluster's nodes may do either.
+    pub(crate) async fn watch_hints(&self, shard: Option<Shard>) -> Result<HintWatch, Failure> {
+        let digit = shard.map(|shard| shard.to_string()).unwrap_or_default();
+        self.meta.watch(&format!("{HINTS_PREFIX}{digit}")).await.map(HintWatch)
+    }
+
+    /// Every hint.
+    pub(crate) async fn hints(&self) -> Result<BTreeMap<JobId, Stored<Hint>>, Failure> {
+        Ok(by_job(&self.meta.list(HINTS_PREFIX).await?))
+    }
+
+    /// A job's hint. It has none once it has ended and been cleaned up after.
+    pub(crate) async fn hint_of(&self, job: JobId) -> Result<Option<Stored<Hint>>, Failure> {
+        self.get(&hint_key(job)).await
+    }
+
+    /// How many jobs had a hint when this node last counted. It counts again in the background, so that no submit waits.
+    pub(crate) fn running_count(self: &Arc<Self>) -> usize {
+        let mut asked_at = self.running.asked_at.lock();
+        if asked_at.is_none_or(|at| at.elapsed() >= COUNT_PERIOD) {
+            *asked_at = Some(Instant::now());
+            let records = self.clone();
+            tokio::spawn(async move { records.count_running().await });
+        }
+        self.running.count.load(Relaxed)
+    }
+
+    /// How many jobs have a hint now. While the store does not answer, the last count stands.
+    pub(crate) async fn count_running(&self) -> usize {
+        if let Ok(count) = self.meta.count(HINTS_PREFIX).await {
+            self.running.count.store(count, Relaxed);
+        }
+        self.running.count.load(Relaxed)
+    }
+
+    /// Writes a hint in place of `previous`. A conflict is no error: another node has just written one.
+    pub(crate) async fn hint(&self, job: JobId, previous: Option<Version>, coordinator: NodeId) -> Result<(), Failure> {
+        if coordinator != self.me {
+            self.refer(job, coordinator).await?;
+        }
+        let hint = Hint { coordinator, written: Utc::now() };
+        let outcome = self.meta.put_if(&hint_key(job), previous, encode(&hint)).await;
+        // A write that seems to have failed may have happened.
+        if coordinator == self.me {
+            self.add_own_job(job);
+        }
+        outcome.map(drop)
+    }
+
+    /// Deletes an ended job's checkpoints, and then its hint. If this fails, the hint leads another node to finish it.
+    pub(crate) async fn clean_up_ended(&self, job: JobId, hint: Version) -> Result<(), Failure> {
+        // Few jobs leave any in an object store. One periodic listing finds them all, in place of one for each job.
+        if self.store.address().is_none() {
+            self.delete_checkpoints(job).await?;
+        }
+        self.meta.delete_if(&hint_key(job), hint).await.map(drop)
+    }
+
+    /// Notes that a job's hint may name this node.
+    pub(crate) fn add_own_job(&self, job: JobId) {
+        self.own_jobs.lock().insert(job);
+    }
+
+    /// Takes the jobs whose hints may name this node. The caller must add back those that it is not done with.
+    pub(crate) fn take_own_jobs(&self) -> BTreeSet<JobId> {
+        std::mem::take(&mut self.own_jobs.lock())
+    }
+
+    /// Asks `node` to look at a job. The store reaches it even if this node cannot, as after a handover in a partition.
+    async fn refer(&self, job: JobId, node: NodeId) -> Result<(), Failure> {
+        let key = format!("{}{job}", referrals_prefix(node));
+        // An earlier referral is replaced, since its reader may be about to delete it.
+        loop {
+            let previous = self.meta.get(&key).await?.map(|entry| entry.version);
+            if self.meta.put_if(&key, previous, Bytes::new()).await? != Put::Conflict {
+                return Ok(());
+            }
+        }
+    }
+
+    /// The jobs that had been referred to this node a moment ago.
+    pub(crate) fn referrals(&self) -> BTreeMap<JobId, Stored<()>> {
+        by_job(&self.referrals.borrow())
+    }
+
+    /// A receiver that wakes whenever this node's referrals change.
+    pub(crate) fn referral_changes(&self) -> watch::Receiver<Snapshot> {
+        self.referrals.clone()
+    }
+
+    /// Deletes a referral that this node has acted on.
+    pub(crate) async fn delete_referral(&self, job: JobId, version: Version) -> Result<(), Failure> {
+        self.meta.delete_if(&format!("{}{job}", referrals_prefix(self.me)), version).await.map(drop)
+    }
+
+    /// Deletes the referrals of jobs that have ended, which nodes that died have left unread.
+    pub(crate) async fn delete_obsolete_referrals(&self) -> Result<(), Failure> {
+        for (key, entry) in self.meta.list(REFERRALS_PREFIX).await? {
+            if let Some(Ok(job)) = key.rsplit('/').next().map(str::parse)
+                && self.hint_of(job).await?.is_none()
+            {
+                self.meta.delete_if(&key, entry.version).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn referrals_prefix(node: NodeId) -> String {
+    format!("{REFERRALS_PREFIX}{node}/")
+}
+
+fn hint_key(job: JobId) -> String {
+    format!("{HINTS_PREFIX}{job}")
+}
