@@ -12,6 +12,9 @@ A map runs on one node, so for any number of maps to leave blocks where they are
 second. A plan now records the members' seats and threads. From those every node derives each block's node, each node's
 maps, and the deal of a node's blocks to its own maps. With one node, that is the old deal exactly.
 
+On three nodes with 150 blocks in S3, scans with 3, 50 and 6,000 maps, run in turn after one that warmed the caches, had
+fetched 68%, 47% and 32% of the table again. Each now fetches under 5% (`tests/external/test_stores.py`).
+
 Two other designs were dropped on paper. A fixed number of maps, which `--maps` splits or merges, needs thousands of maps
 on four nodes, and merging mixes nodes. Arcs of a ring work only if there are far more maps than arcs.
 

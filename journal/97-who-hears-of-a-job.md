@@ -36,6 +36,9 @@ The line of succession is now the shard's and not the job's, so a dead node's jo
 Watch events for a job that is submitted and cancelled, by etcd's own counter, over 20 jobs
 (`tests/faults/test_cluster_size.py`):
 
-RESULTS
+| Nodes | Before | After |
+| --- | --- | --- |
+| 3 | 12 | 6 |
+| 8 | 32 | 8 |
 
 etcd's processor time was not measured again. A change of members still reaches every node.
