@@ -1,4 +1,4 @@
-# One gate before each outside service
+# 88. One gate before each outside service
 
 **The problem.** One query on an unread column ended all service. `make bench NAME=overload` shows it on one machine: 16
 nodes, a real S3 server behind a proxy that serves 100 requests a second in order of arrival, and one warm query a second.

@@ -1,4 +1,4 @@
-# A warm query needs no store
+# 89. A warm query needs no store
 
 **The problem.** With the store away, a query whose blocks were all cached took as long as the outage: a median of 44 s in
 [one of 60 s](88-one-gate.md). We listed what such a query asked of the store.

@@ -23,6 +23,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 37 [What broke with hundreds of nodes](37-hundreds-of-nodes.md)
 - 57 [Large state: the exchange could not keep up with the maps](57-large-state.md)
 - 68 [A pause during a rebuild](68-a-pause-during-a-rebuild.md)
+- 90 [Busy is not failed](90-busy-is-not-failed.md)
+- 91 [Takeover and failover in the protocol](91-takeover-and-failover-in-the-protocol.md)
 
 ## SQL, state and programs
 
@@ -42,6 +44,19 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 08 [The estimator](08-estimator.md)
 - 74 [Building a table's sample](74-building-the-sample.md)
 - 75 [Estimates from rows, and the handover to blocks](75-estimates-from-rows.md)
+- 77 [Pacing a job by its answers](77-pacing-a-job-by-its-answers.md)
+- 78 [Where a job opens](78-where-a-job-opens.md)
+- 79 [Intervals for percentiles, the handover attacked, and what the estimator can lose](79-percentiles-and-the-handover.md)
+- 80 [Saying what is not known](80-saying-what-is-not-known.md)
+- 81 [The sample in stages, in joins that repeat rows, and in users' programs](81-samples-in-stages.md)
+- 82 [Scaling each branch of a UNION ALL](82-union-all.md)
+- 83 [Sampling by a column](83-sampling-by-a-column.md)
+- 84 [A denser sample, and a cheaper build](84-a-denser-and-cheaper-sample.md)
+- 85 [The level of extreme rows](85-the-level-of-extreme-rows.md)
+- 86 [A sample that covers files, not block numbers](86-segments-of-a-sample.md)
+- 87 [Estimates while a sample lacks some files](87-files-that-a-sample-lacks.md)
+- 92 [Two ways to finish, and what coverage counts](92-two-ways-to-finish.md)
+- 93 [Where a rush's time goes, once there is a sample](93-the-cost-of-a-rush.md)
 - 18 [The p99 wait for a usable estimate](18-scheduling.md)
 - 40 [Keeping Parquet's dictionaries](40-coded-columns.md)
 - 41 [What fresh memory costs](41-fresh-memory.md)
@@ -68,6 +83,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 34 [Collecting garbage with no locks](34-collection.md)
 - 62 [Tables that gave wrong answers](62-tables-that-lie.md)
 - 63 [Tying the shared store to its etcd](63-tying-the-stores.md)
+- 88 [One gate before each outside service](88-one-gate.md)
+- 89 [A warm query needs no store](89-a-warm-query-needs-no-store.md)
 
 ## Clients
 
