@@ -23,6 +23,9 @@ query about today alone does. That limit is a judgement, and was not measured: o
 sooner than a missing ninth can be read, and on a sorted one far later. A sample by key is not used while it lacks a needed
 file, since that file may hold more rows of its keys.
 
+That limit alone kept a young stream from its sample: in a fault test on a busy machine, none of six queries used it. So up
+to a million missing rows, which take milliseconds, are now read first whatever the sample's size.
+
 Such an estimate says `"basis": "blocks"`, as the contract requires when the sample does not cover all that the query reads. A query
 whose filter rules the missing files out says `"rows"`.
 

@@ -126,14 +126,14 @@ class Flow:
     queries: list[Query] = field(default_factory=list)
     table_counts: list[Event] = field(default_factory=list)
     """How each count of the stream's table ended, one after another."""
-    sampled_counts: list[list] = field(default_factory=list)
-    """Whether a count of the table used its sample, and then a count from before it, that one, and one from after."""
     cancelled: float | None = None
     table: list[list] = field(default_factory=list)
     """At the end: each row's id, date, depot, charge and timing."""
     rejected: list[str] = field(default_factory=list)
     tally: dict[str, int] = field(default_factory=dict)
     """The stream's own counts, at the end."""
+    sampled_counts: list[list] = field(default_factory=list)
+    """Whether a count of the table used its sample, and then a count from before it, that one, and one from after."""
 
     def date_s(self, at: float) -> float:
         return self.origin_s + at

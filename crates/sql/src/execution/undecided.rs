@@ -98,7 +98,9 @@ impl<'a> LargestGroups<'a> {
     /// Offers the rows of `page` that are `wanted`.
     pub(super) fn offer(&mut self, page: &Page, wanted: impl Fn(usize) -> bool) -> Result<()> {
         let sizes = self.sizes(page);
-        self.pages.push(filtered(page, |row| sizes[row] > self.floor && wanted(row))?);
+        let candidates = filtered(page, |row| sizes[row] > self.floor && wanted(row))?;
+        // Even an empty page takes memory, and a large state has tens of thousands of pages.
+        self.pages.extend(Some(candidates).filter(|page| page.rows() > 0));
         if self.pages.iter().map(Page::rows).sum::<usize>() > 2 * self.most {
             self.pages = vec![self.largest()?];
         }

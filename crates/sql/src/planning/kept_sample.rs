@@ -17,6 +17,9 @@ const ROWS_FOR_MANY_GROUPS: f64 = (8 << 20) as f64;
 /// or this share of its rows if that is more. Its exact answer is then little slower than without a sample.
 const SHARE_FOR_MANY_GROUPS: f64 = 1.0 / 64.0;
 
+/// So few rows are read in milliseconds. A young stream's table nearly always has more outside its sample than in it.
+const FEW_UNCOVERED_ROWS: u64 = 1 << 20;
+
 /// The largest share of the table's rows that is worth reading from the sample, for a query that will aggregate about so
 /// many `rows` into so many `groups`.
 pub(super) fn affordable_share(groups: f64, rows: f64) -> f64 {
@@ -40,8 +43,8 @@ impl<'a> NeededSample<'a> {
     /// `None` if the table has no sound sample, or the query needs less of the table than of the sample.
     /// That happens when a filter picks a stretch of the table that is shorter than the sample's blocks span.
     ///
-    /// It is also `None` if the query needs more of the files that the sample lacks than of the sample. Reading those
-    /// first would then put estimates off for longer than sampling by block is likely to.
+    /// It is also `None` if the query needs many rows of the files that the sample lacks, and more than of the sample.
+    /// Reading those first would then put estimates off for longer than sampling by block is likely to.
     pub(super) fn of(path: &'a ScanPath, plan: &Plan, share: f64) -> Option<NeededSample<'a>> {
         let design = path.table.sample().filter(|sample| !sample.is_damaged())?.design();
         // Levels double, so this picks the one that is nearest.
@@ -64,7 +67,8 @@ impl<'a> NeededSample<'a> {
             weight += sample.weight(block);
         }
         let uncovered_weight = path.weight_of(uncovered.iter().copied());
-        let is_worthwhile = uncovered_weight <= weight && weight + uncovered_weight < plan.weight;
+        let is_quick = uncovered_weight <= weight || path.rows_in(uncovered.iter().copied()) <= FEW_UNCOVERED_ROWS;
+        let is_worthwhile = is_quick && weight + uncovered_weight < plan.weight;
         is_worthwhile.then_some(NeededSample { path, scan, levels, uncovered })
     }
 
