@@ -25,6 +25,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 68 [A pause during a rebuild](68-a-pause-during-a-rebuild.md)
 - 90 [Busy is not failed](90-busy-is-not-failed.md)
 - 91 [Takeover and failover in the protocol](91-takeover-and-failover-in-the-protocol.md)
+- 96 [One placement of blocks](96-one-placement.md)
+- 97 [Who hears of a job](97-who-hears-of-a-job.md)
 
 ## SQL, state and programs
 
@@ -57,6 +59,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 87 [Estimates while a sample lacks some files](87-files-that-a-sample-lacks.md)
 - 92 [Two ways to finish, and what coverage counts](92-two-ways-to-finish.md)
 - 93 [Where a rush's time goes, once there is a sample](93-the-cost-of-a-rush.md)
+- 94 [Short work first](94-short-work-first.md)
+- 95 [What shared scans could save](95-shared-scans.md)
 - 18 [The p99 wait for a usable estimate](18-scheduling.md)
 - 40 [Keeping Parquet's dictionaries](40-coded-columns.md)
 - 41 [What fresh memory costs](41-fresh-memory.md)
