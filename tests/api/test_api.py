@@ -1,10 +1,13 @@
 """The HTTP API. Any node serves any client."""
 
 import re
+import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from http.client import HTTPConnection
 from itertools import cycle
 from random import Random
+from urllib.parse import urlsplit
 from uuid import uuid4
 
 import pytest
@@ -15,6 +18,7 @@ from support.api import RefusedError
 from support.endless import next_estimate
 from support.events import answers, final
 from support.promises import assert_promises_kept, check_job
+from support.throttling import total
 from support.workload import REFERENCE_QUERIES
 
 
@@ -156,3 +160,19 @@ def test_jobs_at_once_do_not_mix(cluster, reference, reference_oracle):
         jobs = [pool.submit(node.api.run, sql, receipt=True) for node, sql in zip(cycle(cluster.nodes), queries)]
     for job, sql in zip(jobs, queries, strict=True):
         assert check_job(job.result(), sql, reference_oracle, recompute_at_most=1).problems == [], sql
+
+
+def test_a_client_that_hangs_up_in_mid_submit_leaves_no_job_without_a_coordinator(cluster):
+    address, taken_over = urlsplit(cluster.api.url), total(cluster.nodes, "jobs_taken_over_total")
+    keys = [uuid4().hex for _ in range(150)]
+    for delay, key in enumerate(keys):
+        connection = HTTPConnection(address.hostname, address.port)
+        headers = {"Authorization": f"Bearer {cluster.api.token}", "Idempotency-Key": key}
+        connection.request("POST", "/v1/jobs", '{"sql": "SELECT 1 AS one"}', headers)
+        # The delays sweep across the few milliseconds in which a job is stored.
+        time.sleep(delay / 15_000)
+        connection.close()
+    for key in keys:
+        job = cluster.api.json("POST", "/v1/jobs", {"sql": "SELECT 1 AS one"}, {"Idempotency-Key": key})["job"]
+        assert final(list(cluster.api.watch(job)))["rows"] == [{"one": 1}]
+    assert total(cluster.nodes, "jobs_taken_over_total") == taken_over

@@ -77,6 +77,7 @@ def test_extreme_rows_count_once_when_the_sample_is_extended_merged_or_lost(clus
     events = cluster.api.run(sql, receipt=True)
     assert events[0]["plan"]["sample"] == files
     assert not Oracle({"t": table}).run(sql).difference(final(events)["rows"])
+    assert not Oracle({"t": table}).run(SQL).difference(final(cluster.api.run(SQL))["rows"])
 
 
 def sampled_rows(cluster: Cluster, folder: Path, value: str) -> int:

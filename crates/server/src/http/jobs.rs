@@ -69,16 +69,24 @@ pub(super) async fn submit(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response, Refused> {
-    let key = headers.get("idempotency-key").map(|key| key.as_bytes());
+    let key = headers.get("idempotency-key").map(|key| key.as_bytes().to_vec());
     // The body must be read before it is known to be a program, so the limit goes by the caller's role.
     let bytes_max = if caller.role.includes(Role::Programmer) { PROGRAM_BYTES_MAX } else { QUERY_BYTES_MAX };
-    let (body, _reservation) = quotas.read(&caller.user, body, bytes_max).await?;
+    let (body, reservation) = quotas.read(&caller.user, body, bytes_max).await?;
     let submission: Submission = parse(&body)?;
     if submission.program.is_some() {
         caller.require(Role::Programmer, "running a program")?;
     }
-    // If the client hangs up, this future is dropped, and that stops the planning.
-    let accepted = quotas.submit(&jobs, &caller.user, key, submission, &CancellationToken::new()).await?;
+    // If the client hangs up, this future is dropped. That must stop the planning, but not a submit that has begun to
+    // store its job, which would then have no coordinator until a takeover.
+    let abandoned = CancellationToken::new();
+    let _abandon_on_drop = abandoned.clone().drop_guard();
+    let submitting = tokio::spawn(async move {
+        let _reservation = reservation;
+        quotas.submit(&jobs, &caller.user, key.as_deref(), submission, &abandoned).await
+    });
+    let stopping = |_| Refused::new(StatusCode::SERVICE_UNAVAILABLE, "this node is stopping; submit to another");
+    let accepted = submitting.await.map_err(stopping)??;
     let job = accepted.job().clone();
     if !parameters.follow {
         return Ok(Json(Submitted { job: job.id().to_string() }).into_response());

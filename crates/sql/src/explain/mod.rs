@@ -4,7 +4,7 @@
 pub(crate) mod staged;
 
 use datafusion::logical_expr::LogicalPlan;
-use firstlight_model::Plan;
+use firstlight_model::{Plan, Scan};
 
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::sample_key::KeyUse;
@@ -12,7 +12,7 @@ use crate::analysis::split::PlanSplit;
 use crate::continuous;
 use crate::error::Result;
 use crate::language::Query;
-use crate::operators::Operator;
+use crate::operators::{Operator, ScanPath};
 
 /// Describes a single-stage or continuous plan.
 pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
@@ -33,8 +33,7 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
 
     let (path, scan) = (&split.path, &plan.scan);
     let unit = if path.is_weighed_in_rows() { "rows" } else { "bytes" };
-    let blocks = path.table.block_count();
-    lines.push(format!("Sampled: {}, {} of its {blocks} blocks ({} {unit})", path.name, scan.len(), plan.weight));
+    lines.push(format!("Sampled: {} ({} {unit})", blocks_read(path, scan), plan.weight));
     if !broadcast.is_empty() {
         lines.push(format!("Read whole by every node: {}", broadcast.join(", ")));
     }
@@ -74,6 +73,15 @@ fn early_answers(split: &PlanSplit, analysis: &IntervalAnalysis, plan: &Plan) ->
     }
     lines.extend(analysis.no_interval.iter().map(|(name, why)| format!("  No interval for {name}: {why}")));
     lines
+}
+
+/// Which table a scan reads, and how much of it.
+fn blocks_read(path: &ScanPath, scan: &Scan) -> String {
+    let (name, own_blocks, blocks) = (&path.name, scan.len() - scan.sample_len(), path.table.block_count());
+    match scan.sample_len() {
+        0 => format!("{name}, {own_blocks} of its {blocks} blocks"),
+        first => format!("{name}, {own_blocks} of its {blocks} blocks, after {first} for its sample"),
+    }
 }
 
 /// One line for an operator, followed by the plans of its broadcast inputs.

@@ -13,9 +13,7 @@ use crate::staged::{Choices, plan_stages};
 pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     let (physical, sampled) = plan_stages(&query.plan, &plan.options, Choices::stored_in(plan))?;
     let mut lines = vec![match &sampled {
-        Some(path) => {
-            format!("Sampled: {}, {} of its {} blocks", path.name, plan.scan.len(), path.table.block_count())
-        }
+        Some(path) => format!("Sampled: {}", super::blocks_read(path, &plan.scan)),
         None => "No table is sampled".to_owned(),
     }];
     if let Some((branch, output_mode)) = &physical.map {
