@@ -59,7 +59,9 @@ def sample_files(cluster: Cluster) -> list[Path]:
 
 
 def stored_samples(cluster: Cluster) -> set[Path]:
-    return set(cluster.store_folder.glob("samples/**/*.parquet"))
+    # Unlike `glob`, this survives a folder that the garbage collector removes meanwhile.
+    folders = os.walk(cluster.store_folder / "samples")
+    return {Path(folder, name) for folder, _, names in folders for name in names if name.endswith(".parquet")}
 
 
 def running_jobs(cluster: Cluster) -> list[dict]:
