@@ -14,7 +14,7 @@ The hash also makes the sample disposable. A sample block that is lost, or fails
 table by the mapper that wanted it.
 
 The other way to finish is to throw the sample's state away and scan the whole table. It needs no hash for each row, but
-it needs two states in one job, and coverage would fall at the switch. **It was not built, so the two were not compared.**
+it needs two states in one job, and coverage would fall at the switch. It was built and compared [later](92-two-ways-to-finish.md).
 
 ## What is a random sample?
 

@@ -46,6 +46,17 @@ to decoding the table's own blocks**, and 12% to decoding the sample's.
 | Cache a column at its first miss while eight or more jobs run (`ccbac7f`) | Taken, to save the second decoding. A cold rush took 48 s before and 49 s after, one run each, so **it has shown no gain**. |
 | Count the blocks that have been read exactly, and estimate only the rest from the sample | Not built. By calculation, a query that needs 18% would be usable after about 40% of its blocks instead of 100%. It must group each block's sampled rows a second time, which every exact answer would pay for. |
 
+The same queries explain the miss with four times the rows: the five slowest of 160 were all usable only at 100%, which is four
+times as many blocks, while the median wait did not move.
+
+## One query alone
+
+A usable `late_by_depot` takes three estimates: at 0.1%, at 1.4%, which is just short of its ideal, and at 2.8%. From the cache of columns that is
+about 50 ms. The benchmark times the second read of a new sample, which took twice that in a profile on a busy machine: **78% of it was decoding the
+sample** and checking its checksums, and 5% was grouping. [Pacing](77-pacing-a-job-by-its-answers.md) cut the rows read from 17 to 36 million to
+17, and [the opening](78-where-a-job-opens.md) removed a write before the first estimate. But the old pipeline mapped while it waited for answers, so
+the wait did not fall. Decoding the lowest levels when a sample is attached is the next thing to try.
+
 ## The exact answer
 
 With a sample, the exact `storm_week` takes about 1.4 times the processor time. In its profile, 23% is copying columns to
