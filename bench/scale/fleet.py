@@ -116,11 +116,12 @@ def time_day(fleet: Fleet, options: argparse.Namespace) -> tuple[list[Played], l
     """Times the working day. Exact answers are costly at this scale, so jobs that overrun are cancelled."""
     day, truths = day_of(options), list(map(fleet.truth, fleet.queries))[:QUESTIONS]
     analysts, others = script(fleet.random, day, fleet.apis, lambda _: truths[0]), cycle(truths)
+    every = {"every": options.every} if options.every else {}
     for analyst, own in zip(analysts, cycle(truths), strict=False):
         for place, ask in enumerate(analyst.asks):
             truth = own if day.is_in_rush(ask) else next(others)
             seed = {"seed": fleet.random.randrange(2**31)} if options.own_seeds else {}
-            analyst.asks[place] = replace(ask, truth=truth, habit=options.habit or ask.habit, options=seed)
+            analyst.asks[place] = replace(ask, truth=truth, habit=options.habit or ask.habit, options=seed | every)
 
     lead_s = max(0, options.start - time.time())
     start = time.monotonic() + lead_s
@@ -128,7 +129,7 @@ def time_day(fleet: Fleet, options: argparse.Namespace) -> tuple[list[Played], l
     def keep_one_running(number: int) -> list[Played]:
         query = (TOP_CUSTOMERS, LATE_BY_DEPOT)[number % 2]
         time.sleep(lead_s)
-        return [fleet.follow(query, {}, -1 - number) for _ in iter(closing_time.is_set, True)]
+        return [fleet.follow(query, every, -1 - number) for _ in iter(closing_time.is_set, True)]
 
     def close() -> None:
         over.wait(lead_s + day.length_s + options.grace)
@@ -205,6 +206,7 @@ def main() -> None:
     add("--start", type=float, default=0, help="the Unix time at which the day begins (default: at once)")
     add("--faults", type=float, nargs="+", help="the seconds into the day at which the operator strikes")
     add("--habit", choices=["stops", "waits"], help="what every analyst does (default: a mix)")
+    add("--every", help="every job's refresh period, such as 5s (default: the cluster's)")
     add("--own-seeds", action="store_true", help="each analyst insists on a sample of their own")
     add("--dump", type=Path, help="a file for each ask's wait, when it was sent, and when each event came")
     options = parser.parse_args()

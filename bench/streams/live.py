@@ -128,6 +128,14 @@ class Run:
         self.cluster.run("stream", "drop", self.stream)
 
 
+def is_alive(node: Node) -> bool:
+    """The owner of a running cluster may have killed some of its nodes for good."""
+    with suppress(*REQUEST_ERRORS):
+        replace(node.api, silence_s=3).text("GET", "/healthz")
+        return True
+    return False
+
+
 def figures(name: str, waits: list[tuple[float, float]]) -> list[str]:
     """The key figures. Each wait is paired with the time at which it began."""
     waits_s = np.array([wait_s for wait_s, _ in waits])
@@ -176,6 +184,7 @@ def main() -> None:
             batches = list(sending)
         if rushing:
             rushing.result()
+        cluster.nodes = list(filter(is_alive, cluster.nodes))
         run.judge(batches)
         run.end()
 
