@@ -152,20 +152,23 @@ def time_day(fleet: Fleet, options: argparse.Namespace) -> tuple[list[Played], l
     endings = Counter((it.recording.events or [{}])[-1].get("type") for it in played + heavy_jobs)
     print("Their endings, with the heavy jobs':", dict(endings))
     if options.faults:
-        print_waits_around(options.faults, played)
+        print_waits_around(options.faults, start, played)
     figures = report(fleet.judge, day, played, [(it.ask.truth.query, it.recording) for it in heavy_jobs])
     return played + heavy_jobs, figures
 
 
-def print_waits_around(faults_s: list[float], played: list[Played]) -> None:
-    """For each fault, the asks that were still waiting for a usable estimate then, or that came soon after."""
+def print_waits_around(faults_s: list[float], start: float, played: list[Played]) -> None:
+    """For each fault, the asks that were still waiting for a usable estimate then, or that came soon after.
+
+    The faults are timed from `start`, on the monotonic clock, even if the analysts were ready only later.
+    """
     usable_s = [it.recording.wait_s(it.ask.truth.first_usable(it.recording.events)) for it in played]
     rows = []
     for fault_s in faults_s:
         waits_s = [
             wait_s
             for it, wait_s in zip(played, usable_s, strict=True)
-            if fault_s - wait_s < it.ask.at_s < fault_s + AFTERMATH_S
+            if fault_s - wait_s < it.submitted - start < fault_s + AFTERMATH_S
         ]
         cells = [f"{percentile(waits_s, share):.2f}" if waits_s else "" for share in (0.5, 1)]
         rows.append([f"{fault_s:g} s", str(len(waits_s)), *cells])
