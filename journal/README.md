@@ -27,6 +27,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 91 [Takeover and failover in the protocol](91-takeover-and-failover-in-the-protocol.md)
 - 96 [One placement of blocks](96-one-placement.md)
 - 97 [Who hears of a job](97-who-hears-of-a-job.md)
+- 98 [The full load on 25 and 100 machines](98-the-full-load-on-real-machines.md)
 
 ## SQL, state and programs
 
