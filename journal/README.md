@@ -106,6 +106,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 20 [Random queries](20-random-queries.md)
 - 28 [Testing windows](28-testing-windows.md)
 - 54 [A second audit: streams under faults](54-the-audit.md)
+- 99 [An audit of samples under faults](99-an-audit-of-samples-under-faults.md)
 - 58 [A newcomer's machine, and wrong things](58-a-newcomers-machine.md)
 - 56 [Real machines, and their power cut](56-real-machines.md)
 - 61 [DuckDB's and SQLite's sqllogictest suites](61-sqllogictest-suites.md)

@@ -101,7 +101,7 @@ def test_an_idle_cluster_asks_nothing_of_the_store_and_a_warm_query_only_lists_i
     assert rig.requests() == []
 
     # With another seed, planning may read one block: its file's footer, and its columns.
-    reads = []
+    request_counts = []
     for seed, reads_allowed in ((SEED, 0), (SEED, 0), (SEED, 0), (None, 2)):
         rig.proxy.requests.clear()
         began = time.monotonic()
@@ -110,11 +110,11 @@ def test_an_idle_cluster_asks_nothing_of_the_store_and_a_warm_query_only_lists_i
         # On a busy machine a run may be speculated on, or last long enough to write checkpoints.
         may_checkpoint = time.monotonic() - began >= CHECKPOINT_AGE_S
         assert rig.reads() <= reads_allowed or rig.cluster.api.json("GET", f"/v1/jobs/{job}")["verdicts"]
-        reads.append(rig.reads())
+        request_counts.append(len(rig.requests()))
         others = [line for line in rig.requests() if ".parquet" not in line]
         [listing] = [line for line in others if not (may_checkpoint and "checkpoints" in line)]
         assert re.match(r"GET \S*list-type=2\S*prefix=t(/|%2F)", listing)
-    assert 0 in reads[:3]
+    assert 1 in request_counts[:3]
 
 
 def test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits(rig, folder):

@@ -172,8 +172,9 @@ def test_each_branch_of_a_union_is_scaled_by_its_own_coverage(cluster, oracle, t
     assert oracle.run(sql).difference(final(events)["rows"]) is None
     exact = {row["k"]: row["parcels"] for row in final(events)["rows"]}
     first = first_with_intervals(events)
+    assert first["coverage"] < 0.8
     assert first["basis"] == ("blocks" if share == "off" else "rows")
-    # However late the first interval comes on a busy machine, a branch that was not scaled would be twice this far off.
+    # A branch that was not scaled would be twice this far off.
     error = min(0.1, (1 - first["coverage"]) / 2)
     assert {row["k"]: row["parcels"] for row in first["rows"]} == pytest.approx(exact, rel=error)
     for estimate in estimates(events)[estimates(events).index(first) :]:
