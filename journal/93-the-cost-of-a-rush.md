@@ -87,3 +87,13 @@ eight cores, with 100 million rows either way, as the medians of three series of
 
 The 4 ms that remain are in planning, which still prunes and lists the blocks in one pass each. That is linear, so 30 TB in
 1.6 million blocks would add some 35 ms. A second level of statistics would remove it.
+
+## Afterwards: other queries, fewer cores and more rows
+
+The figures above did not hold beside the reference runs. With new queries on eight cores, the slowest of 80 took 1.5 to 6.7 times the
+goal at 600 million rows, and up to 17 times at 1.1 billion (101 s, on `by_depot`). [Performance](../docs/performance.md#a-smaller-machine-and-a-larger-table)
+has every run. It was a wrong guess that a denser sample had nearly closed the gap: it moved the point at which a query outruns the sample, and
+the limit of 2 GB moves that point back as the table grows. Past it, a query on a sorted table waits for its exact answer, behind the other 79.
+
+Two things to try, neither built: an estimate that takes the blocks that were read exactly, and the sample's rows for the unread blocks only, so that
+its intervals narrow all the way; and keeping a job that is not yet usable ahead of those that are, however long it has run.
