@@ -15,13 +15,16 @@ from support import data, endless, words
 from support.binary import Firstlight
 from support.cluster import STORES, Cluster, running_cluster
 from support.oracle import Oracle
+from support.processes import pinned_to
 from support.tables import Tables
 
 Maker = Callable[[Path], Tables]
 
 LONGEST_FILES = ("test_faults.py", "test_kafka.py", "test_ray.py")
+MEASURED_CORES = 4
 
 
+@pytest.hookimpl(trylast=True)
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     """Spreads the longest tests among the workers, so that the suite does not end by waiting for them.
 
@@ -35,6 +38,18 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     heads = sorted((starts[turn % workers] + turn // workers, turn) for turn in range(len(longest)))
     for place, turn in heads:
         items.insert(place, longest[turn])
+
+
+@pytest.fixture(scope="session", autouse=True)
+def own_cores(request) -> Iterator[None]:
+    """In a run of measured tests alone, confines each worker and all that it starts to cores that no other uses."""
+    cores = sorted(os.sched_getaffinity(0))
+    if all(item.get_closest_marker("measured") for item in request.session.items):
+        worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+        first = worker % max(1, len(cores) // MEASURED_CORES) * MEASURED_CORES
+        cores = cores[first : first + MEASURED_CORES]
+    with pinned_to(set(cores)):
+        yield
 
 
 @pytest.fixture(scope="session")
