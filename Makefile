@@ -18,7 +18,7 @@ DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 .DEFAULT_GOAL := help
 .NOTPARALLEL:
 .PHONY: help build demo check test prepare lint format web test-rust break-rules test-binary test-measured chaos
-.PHONY: fuzz fuzz-abuse bench rust-tools python-tools web-tools test-tools
+.PHONY: audit fuzz fuzz-abuse bench rust-tools python-tools web-tools test-tools
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-14s %s\n", $$1, $$2 }' Makefile
@@ -74,6 +74,14 @@ chaos: build python-tools test-tools ## Strike real clusters with 950 faults und
 	PYTHONPATH=tests $(PYTHON) -m faults.chaos --stream --faults 200 --clusters $$((($(CLUSTERS) + 1) / 2)) $(ARGS)
 	PYTHONPATH=tests $(PYTHON) -m faults.chaos --stream --store embedded --faults 100 --clusters $(CLUSTERS) $(ARGS)
 	PYTHONPATH=tests $(PYTHON) -m faults.chaos --stream --samples --store embedded --faults 50 --clusters $(CLUSTERS) $(ARGS)
+
+audit: build python-tools test-tools ## As root, record clusters under load and faults, and check the list of promises (SEED=N)
+	@seed=$(or $(SEED),$$(date +%s)); out=$$(mktemp -d); status=0; echo "Seed $$seed; the records go to $$out"; \
+	export PYTHONPATH=tests; \
+	$(PYTHON) -m audit.batch --seed $$seed --seconds 480 --out $$out/batch || status=1; \
+	$(PYTHON) -m audit.streams --setup kafka --seed $$seed --seconds 550 --out $$out/kafka || status=1; \
+	$(PYTHON) -m audit.streams --setup embedded --seed $$seed --seconds 350 --out $$out/embedded || status=1; \
+	exit $$status
 
 fuzz: build python-tools ## Hold more random queries against DuckDB (ARGS="--first 500 --seeds 100", or --help)
 	PYTHONPATH=tests $(PYTHON) -m sql.fuzz $(ARGS)

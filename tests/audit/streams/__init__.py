@@ -1,0 +1,1 @@
+"""The recorder of streams and continuous queries."""

@@ -1,0 +1,136 @@
+"""Plants one error at a time in a record, and demands that the check meant for it fails more often than before."""
+
+from pathlib import Path
+
+import pyarrow as pa
+
+from .check import Checker, Record
+
+PLANTS = []
+
+
+def breaks(promise: str):
+    return lambda plant: PLANTS.append((promise, plant))
+
+
+def edit_table(record: Record, edit, names=("scans.before", "scans.after")) -> None:
+    for name in names:
+        table = record.tables[name]
+        record.tables[name] = pa.Table.from_pylist(edit(table.to_pylist()), table.schema)
+
+
+def timely_id(record: Record) -> int:
+    """The first record of the run, which has a key and was acknowledged before any fault."""
+    return record["batch"][0]["rows"][0][0]
+
+
+def window(record: Record, name: str, seq: int = 5) -> dict:
+    job = next(it["job"] for it in record["submit"] if it["name"] == name)
+    return next(
+        it
+        for it in record["text"]
+        if (it["event"]["type"], it["event"].get("job"), it["event"].get("seq")) == ("window", job, seq)
+    )
+
+
+def sights(record: Record, text: dict) -> list[dict]:
+    return [it for it in record["event"] if it["digest"] == text["digest"]]
+
+
+@breaks("P8 no acknowledged record is lost")
+def a_record_is_lost(record):
+    edit_table(record, lambda rows: [it for it in rows if it["id"] != timely_id(record)])
+
+
+@breaks("P8 no record counts twice, or unsent")
+def a_record_is_doubled(record):
+    edit_table(record, lambda rows: rows + [it for it in rows if it["id"] == timely_id(record)])
+
+
+@breaks("P8 the table has the values that were sent")
+def a_value_is_changed(record):
+    edit_table(record, lambda rows: [it | {"v": 5000} if it["id"] == timely_id(record) else it for it in rows])
+
+
+@breaks("P16 the table outlives a restart with empty folders")
+def a_restart_loses_a_record(record):
+    edit_table(record, lambda rows: [it for it in rows if it["id"] != timely_id(record)], ["scans.after"])
+
+
+@breaks("P43 no record acknowledged in time is late")
+def a_timely_record_is_late(record):
+    edit_table(record, lambda rows: [it | {"_timing": "late"} if it["id"] == timely_id(record) else it for it in rows])
+
+
+@breaks("P41 a reused key gets 409 and does not count")
+def a_reused_key_is_accepted(record):
+    send = next(it for it in record["send"] if it["status"] == 409)
+    send |= {"status": 200, "reply": '{"accepted": 3, "rejected": []}'}
+
+
+@breaks("P44 a window equals DuckDB's")
+def a_window_counts_one_too_many(record):
+    window(record, "joined")["event"]["rows"][0]["n"] += 1
+
+
+@breaks("P7 every reader gets the same window")
+def one_reader_gets_other_bytes(record):
+    text = window(record, "program")
+    record["text"].append(text | {"digest": "other"})
+    sights(record, text)[-1]["digest"] = "other"
+
+
+@breaks("P45 a reader gets every window after its last")
+def one_reader_skips_a_window(record):
+    record["event"].remove(sights(record, window(record, "keys"))[-1])
+
+
+@breaks("P44 no window is left out")
+def the_last_window_is_never_published(record):
+    job = window(record, "top")["event"]["job"]
+    last = window(
+        record,
+        "top",
+        max(
+            it["event"]["seq"] for it in record["text"] if it["event"]["type"] == "window" and it["event"]["job"] == job
+        ),
+    )
+    record["event"] = [it for it in record["event"] if it["digest"] != last["digest"]]
+
+
+@breaks("P43 no window closes early")
+def a_window_comes_early(record):
+    sights(record, window(record, "batches"))[0]["t"] -= 300
+
+
+@breaks("P49 the table's counts never go back")
+def a_count_goes_back(record):
+    [it for it in record["look"] if it["what"] == "count"][-1]["rows"][0][0] = 1
+
+
+@breaks("P46 a provisional holds whole batches of its window")
+def a_provisional_has_half_a_batch(record):
+    job = window(record, "batches")["event"]["job"]
+    event = next(it["event"] for it in record["text"] if it["event"].get("job") == job and it["event"].get("windows"))
+    for row in event["windows"][0]["rows"]:
+        row["n"] -= 1
+
+
+@breaks("P47 a continuous job outlives every outage")
+def a_query_has_failed(record):
+    record["job"][0]["reply"]["state"] = "failed"
+
+
+@breaks("P38 no node logs a panic")
+def a_node_panics(record):
+    record["log"][0]["panics"].append("thread 'main' panicked")
+
+
+def main(out: Path) -> int:
+    before, missed = Checker(Record(out)).judge().broken, 0
+    for promise, plant in PLANTS:
+        plant(record := Record(out))
+        is_found = len(Checker(record).judge().broken[promise]) > len(before[promise])
+        missed += not is_found
+        print(f"{plant.__name__:<40}{'found' if is_found else 'MISSED':<8}{promise}", flush=True)
+    return 1 if missed else 0
