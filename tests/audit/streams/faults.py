@@ -11,7 +11,8 @@ from contextlib import suppress
 from .world import wrong_clock
 
 ANYWHERE = ["kill_node", "kill_node", "pause_node", "pause_node", "stutter_node", "drain_node", "kill_most", "kill_all"]
-ANYWHERE += ["pause_all", "cut_from_peers", "cut_one_way", "cut_node", "silence", "lone_wrong_clock", "fill_log_disk"]
+ANYWHERE += ["pause_all", "cut_from_peers", "cut_one_way", "cut_node", "silence", "fill_log_disk"]
+ANYWHERE += ["lone_fast_clock", "lone_slow_clock"]
 WITH_SERVICES = ["cut_from_etcd", "cut_from_kafka", "cut_from_store", "kill_etcd_member", "pause_etcd_member"]
 WITH_SERVICES += ["kill_etcd", "pause_etcd", "kill_broker", "pause_broker", "cut_broker", "kill_kafka", "kill_store"]
 WITH_SERVICES += ["pause_store", "kill_everything"]
@@ -102,11 +103,11 @@ class Faults:
             pipes = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
             return subprocess.Popen(wrapper + node.command, env=node.environment | environment, **pipes)
 
-    def lone_wrong_clock(self):
-        """After a power cut, the first node up has a clock that is an hour out, and is alone for a while."""
+    def lone_wrong_clock(self, ahead_s: int):
+        """After a power cut, the first node up has a wrong clock, and is alone for a while."""
         everyone = self.killed(self.world.nodes)
         victims = next(everyone)
-        process = self.miscast(self.rng.choice(victims), [], wrong_clock(self.rng.choice([3600, 3600, -3600])))
+        process = self.miscast(self.rng.choice(victims), [], wrong_clock(ahead_s))
         time.sleep(12)
         yield victims
         process.kill()
@@ -135,6 +136,8 @@ class Faults:
         return {
             "kill_node": lambda: self.killed([self.victim()]),
             "kill_most": lambda: self.killed(self.rng.sample(world.nodes, len(world.nodes) - 1)),
+            "lone_fast_clock": lambda: self.lone_wrong_clock(3600),
+            "lone_slow_clock": lambda: self.lone_wrong_clock(-3600),
             "kill_all": lambda: self.killed(world.nodes),
             "pause_node": lambda: self.paused([self.victim()]),
             "pause_all": lambda: self.paused(world.nodes),

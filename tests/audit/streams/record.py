@@ -142,7 +142,7 @@ def record(binary: Path, out: Path, given) -> None:
 
 def settle(clients: Clients, note) -> None:
     """Waits until the table has caught up with the log, and the watermark is past all that may be on time."""
-    past = iso(int(time.time() + 8 + 6) * 1000)
+    past, found = iso(int(time.time() + 8 + 6) * 1000), {}
     while time.time() < clients.give_up:
         status, text = clients.ask("GET", f"/v1/streams/{STREAM}")
         found = json.loads(text) if status == 200 else {}

@@ -1,0 +1,91 @@
+# The audit's runs
+
+[The recorders](../../tests/audit/README.md) check [the list of promises](promises.md), with every node as its own
+process. Their auditor read none of the engine's code. Add each later check below, with its build, seeds and options.
+
+## 1. The build of 96875c7, before any fix
+
+**The extended recorders show the known bugs that they were extended for, and two further ways into known ones.** Under
+crashes, pauses and partitions no acknowledged record was lost or doubled, no window had a wrong row, and the main load's
+exact answers and receipts were all right. Every run exited with 1.
+
+The runs were short. Up to four shared four cores, on a machine whose load reached 84, so the broken waits (P1, P2) may
+owe something to that. The limits were not changed for it.
+
+| Run | Recorder and options | Seed | Faults |
+| --- | --- | --- | --- |
+| b1 | `batch --seconds 70 --without delete_sample_indexes hostile` | 3101 | 3 |
+| b2 | `batch --seconds 480 --without delete_sample_indexes hostile` | 3103 | 28, of all the other 26 kinds |
+| b3 | `batch --embedded --seconds 70 --faults kill_intact pause --without sort_keys subqueries everyday_sql unions stopped_reason` | 3109 | 4, and hostile statements |
+| e1 | `streams --setup embedded --seconds 70 --faults kill_node,pause_node,cut_from_peers` | 3102 | 3 |
+| k1 | `streams --setup kafka --seconds 240 --without lone_fast_clock lone_slow_clock fill_log_disk` | 3107 | 15, of 14 kinds |
+| t1 | `streams --setup topic --seconds 50 --fault-seconds 5 --faults kill_node,kill_broker`, with only dropped streams and backlogs of the new requests | 3110 | 4 |
+| e2, e5 | `streams --setup embedded --fault-seconds 4`, for 25 and 20 s, with none of the new requests: a lone slow clock; a lone fast one | 3104, 3108 | 1 each |
+| e3 | the same for 25 s, with `--faults missing_mount` | 3105 | 2 |
+| e4, e6 | the same for 25 and 15 s, with `--faults fill_log_disk` | 3106, 3111 | 2 and 1 |
+
+### Broken
+
+| Promise | Run: broken of checked | What |
+| --- | --- | --- |
+| P4, sort keys | b2: 165 of 232; b1: 30 of 49 | wrong rows, or an internal error, for keys that are not selected; an inner `ORDER BY` is dropped |
+| P4, subqueries | b2: 332 of 365; b1: 65 of 71 | every statement but the control |
+| P4, other everyday SQL | b2: 394 of 394; b1: 82 of 82 | each of these statements was chosen for a known bug |
+| P3, a union's coverage | b2: 220 of 232; b1: 35 of 35 | the other branches are not counted |
+| P63 `whole_rows`, P64 `reason`, P60 `late_records` | wherever they were checked | not built yet |
+| P1 | b2: 1 of 247 | a small union had no answer for 79 s, across five faults |
+| P2 | b2: 8 of 1,715 | 10.1 to 14.2 s, each during a fault; five were of unions |
+| P31 | b2: 1 class of 27 | 2.2% far off, from blocks, where only some files are sorted |
+| P47, P44 | k1: 3 of 13 queries failed, so 637 windows never came; e1: 2 of 12 | a changed lookup table, and a value that cannot be cast |
+| P50, P33 | k1: 1 query's windows, and 2 queries' tables; e1: 1 table | unreadable once the joined file has changed |
+| P50 | k1: 4 of 4 readings; t1: 4 of 4; e1: 3 of 4 | windows are unreadable once their stream is dropped |
+| P50 | 1 in each streams run that ended | a program's job has no `windows_JOB` |
+| P60 | k1: 206 of 1,515 records; e1: 135 of 1,183; t1: 49 of 1,095 | a backlog in order is late, with `--idle 1h` |
+| P43 | e5: 9,372 of 44,957 records | fresh records are late after a lone fast clock |
+| P42 | e2: 14,026 records | fresh records are `future` under a lone slow clock |
+| P47, P23, P33, P22 | e3: 3 of 13 batch queries failed, and 84 requests were refused; the run never ended | a node without its mount fails continuous queries for good |
+| P22, P38 | e4: the run never ended, and one node died | after a full disk under the nodes' logs the stream does not recover; a node that starts meanwhile exits with 101 |
+
+Two of these go beyond what was known:
+
+- **A lookup table that changes between a submit's 200 and the first window fails the query**, with no restart or fault
+  (e1, 2 s after the submit; k1). It is now the query `lookups_changed_at_once`.
+- **A node without its mount does not only hide records.** It also ends running continuous queries, and gives final
+  refusals to good ones, with the embedded metadata too (e3).
+
+### Held
+
+| Promise | Checks in b2, none broken | | Promise | Checks in k1, none broken |
+| --- | ---: | --- | --- | ---: |
+| P4, P35 exact answers of the main load | 385 | | P7 the same window for every reader | 6,054 |
+| P5 receipts recompute | 1,679 | | P8 no acknowledged record is lost | 96,685 |
+| P6 never backward | 2,157 | | P8 none counts twice | 99,512 |
+| P16 jobs outlive a restart | 452 | | P8 a backlog's records count once | 1,515 |
+| P18 same bytes | 259 | | P43 none that came in time is late | 72,087 |
+| P19, P20 one history, nothing older | 9,934 | | P44 a window equals DuckDB's | 1,564 |
+| P27 outputs are whole | 329 | | P52 a dropped stream takes nothing, and starts empty | 10 |
+
+Every other check of those runs held too.
+
+### Whether the checks can fail, and pass
+
+The streams' checker found all 15 planted errors in e1's record. The batch checker found all 18 in b1's.
+This build cannot
+pass P62 or `late_records`, so k1's record was mended by hand to what the contract asks: both then passed, and both failed
+once one window was spoilt. P63, P64, the windows of a dropped stream, the backlogs, the lookups and most of the new
+statements **have never been seen to pass**, so a failure on a fixed build may be the check's own.
+
+The recorders' older checks are as they were, with two changes that the contract asks for: a union's coverage counts
+`whole_rows`, and a window may have an `error` if, and only if, DuckDB cannot compute it either. The streams' recorder no
+longer waits for the last window of a query that has already failed. It crashed at the end of e3 and e4, when the stream
+had not recovered in 180 s; that is mended, and those two runs' tables were never judged.
+
+### Not exercised
+
+- The fault `delete_sample_indexes`, whose known bugs would have hidden others; most of the streams' kinds on the
+  embedded and `topic` set-ups, and 14 kinds on Kafka; the new faults together with the new requests, or on Kafka.
+- Hostile statements on etcd, or beside continuous queries. Hostile batches, PostgreSQL sessions and programs.
+- A single misdated record in a backfill; a backfill across an outage with the default `--idle`; a missing mount with
+  etcd; flipped bits in a stream's files; upgrades, backups and loss of power; `--retention`; memory over a long ingest.
+- Bad files and formats of tables; the Python client, the page and Ray.
+- P10 to P13, P25, P40, P53 to P58, and nearly all of P66 to P80, which the recorders do not check.
