@@ -45,6 +45,9 @@ owe something to that. The limits were not changed for it.
 | P42 | e2: 14,026 records | fresh records are `future` under a lone slow clock |
 | P47, P23, P33, P22 | e3: 3 of 13 batch queries failed, and 84 requests were refused; the run never ended | a node without its mount fails continuous queries for good |
 | P22, P38 | e4: the run never ended, and one node died | after a full disk under the nodes' logs the stream does not recover; a node that starts meanwhile exits with 101 |
+| P48, P23, P22 | e6: the stream never settled, and 2 of 49 batch queries were given up | the same fault, until every node was restarted. By hand: the table then lacked 0 of 6,780 acknowledged records. |
+| P38, P65 | b3: 3 of 14 processes passed 1.25 budgets, and the watchdog killed 2; 1 node of 5 was still busy at the end | hostile statements |
+| P1, P2, P16, P22, P30, P34, P35, P37 | b3: 12 of 67 jobs never ended, 7 of 45 clients heard no ending, and waits reached 230 s | ordinary jobs beside those statements; no answer that came was wrong |
 
 Two of these go beyond what was known:
 
