@@ -104,7 +104,7 @@ def _notes(answer: Answer) -> list[str]:
         notes += [f"{mark} in {', '.join(columns)}: {reason}" for (mark, reason), columns in names.items()]
     if answer.skipped_records:
         notes.append(f"Bad records skipped: {answer.skipped_records:,}")
-    return notes
+    return notes + [f"Warning: {warning}" for warning in answer.warnings]
 
 
 def _basis_note(answer: Answer) -> str:

@@ -9,6 +9,7 @@ from __future__ import annotations
 import json
 import sys
 import uuid
+import warnings
 from collections.abc import Generator, Iterator
 from contextlib import closing, suppress
 from dataclasses import replace
@@ -28,7 +29,7 @@ if TYPE_CHECKING:
 class Query:
     """A job that has started. One thread at a time may read it."""
 
-    def __init__(self, nodes: Nodes, events: Events, *, is_ours: bool, may_stop: bool) -> None:
+    def __init__(self, nodes: Nodes, events: Events, *, is_ours: bool) -> None:
         if events.started["type"] == "error":
             raise FirstlightError(events.started["message"])
         #: The job's id, by which anyone can watch or cancel it.
@@ -39,9 +40,9 @@ class Query:
         #: The newest answer that has been read.
         self.latest: Answer | None = None
         self._nodes, self._events = nodes, events
-        # Whether leaving the job cancels it, and whether its stopping short of the exact answer is expected.
+        # Whether leaving the job cancels it, and whether a cancel is no surprise.
         self._is_ours = is_ours and not self.is_continuous
-        self._may_stop = may_stop or self.is_continuous
+        self._expects_cancel = not self._is_ours
         self._end: Json | None = None
 
     @classmethod
@@ -57,11 +58,11 @@ class Query:
                 if "name" not in submission:
                     cancel(nodes, nodes.fetch(request, BRIEF)["job"])
             raise
-        return cls(nodes, events, is_ours=True, may_stop="until_error" in submission)
+        return cls(nodes, events, is_ours=True)
 
     @classmethod
     def attach(cls, nodes: Nodes, job: str, after: int) -> Self:
-        return cls(nodes, Events(nodes, events_of(job, after), after), is_ours=False, may_stop=True)
+        return cls(nodes, Events(nodes, events_of(job, after), after), is_ours=False)
 
     def __repr__(self) -> str:
         return f"<Query {self.job}: iterate over it, or call {'.windows()' if self.is_continuous else '.exact()'}>"
@@ -150,11 +151,13 @@ class Query:
             self._events.close()
         if self._end["type"] == "error":
             raise FirstlightError(self._end["message"])
-        if self._end["type"] == "stopped" and not self._may_stop:
+        if self._end["type"] == "stopped" and self._end.get("reason") != "until_error" and not self._expects_cancel:
             raise FirstlightError(f"job {self.job} was cancelled by someone else. .latest has its last estimate")
         if not self.is_continuous:
             if self.latest is None or self.latest.event is not self._end:
                 self.latest = self._last_answer(self._end)
+                for warning in self.latest.warnings:
+                    warnings.warn(warning, stacklevel=2)
             yield self.latest
 
     def _last_answer(self, event: Json) -> Answer:
@@ -167,7 +170,7 @@ class Query:
 
     def _cancel(self) -> None:
         if self._end is None and not self._nodes.has_ended():
-            self._may_stop = True
+            self._expects_cancel = True
             cancel(self._nodes, self.job)
 
 

@@ -126,7 +126,9 @@ def test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_wai
     cold, large = api.submit(COLD), api.submit(LARGE.replace("local", "local WHERE id < 20000"))
     wait_until(lambda: rig.total("store_requests_waiting") > 20, "the cold query's reads are held back")
 
-    assert api.run(WARM, until_error="50%", every="10ms")[-1]["type"] == "stopped"
+    stopped = api.run(WARM, until_error="50%", every="10ms")[-1]
+    assert stopped["type"] == "stopped"
+    assert "has not confirmed" in stopped["warnings"][0]
     job = final(api.run(WARM.replace("FROM t", "FROM local")))["job"]
     assert total_of(cluster.nodes[1].api.watch(job)) == TOTAL
     # Only the store can say that no file of the table has changed.

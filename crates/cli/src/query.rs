@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use firstlight_client::{Client, Events, Kind};
+use firstlight_client::{Client, Events, Kind, Line};
 use firstlight_model::api::{NewTable, SampleOptions, SampleShare};
 use firstlight_model::{Fraction, Options, OutputFormat, Since};
 use futures::TryStreamExt;
@@ -249,6 +249,8 @@ pub async fn follow(
     // A job cannot be cancelled until `started` has given its id.
     let mut uncancelled_job: Option<String> = None;
     let (mut is_exact, mut has_ended) = (false, false);
+    // The job's last event, if a cancel that did not come from here has cut short the answer that was asked for.
+    let mut cancellation = None;
     let outcome = loop {
         tokio::select! {
             line = events.try_next() => match line {
@@ -262,9 +264,14 @@ pub async fn follow(
                     is_exact = line.kind() == Kind::Final;
                     has_ended = is_exact || line.kind() == Kind::Stopped;
                     view.show(&line)?;
+                    let is_ours = matches!(on_interrupt, OnInterrupt::Cancel(_));
+                    cancellation = (is_ours && line.is_cancellation()).then_some(line);
                 }
                 Ok(None) if signals.is_interrupted() && !is_exact => return Ok(INTERRUPTED.into()),
-                Ok(None) => return Ok(ExitCode::SUCCESS),
+                Ok(None) => match cancellation.as_ref().and_then(Line::job) {
+                    Some(job) => bail!("job {job} was cancelled by someone else, before it had the answer that was asked for"),
+                    None => return Ok(ExitCode::SUCCESS),
+                },
                 Err(error) => break Err(error.into()),
             },
             () = &mut interrupt => view.stopping(),

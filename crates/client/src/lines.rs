@@ -2,7 +2,7 @@
 //!
 //! Invariant: a [`Line`] is complete, valid JSON. A line that a dying node left half written is never delivered.
 
-use firstlight_model::api::Event;
+use firstlight_model::api::{Event, StopReason};
 use serde::Deserialize;
 
 /// One event, exactly as the node wrote it. Its rows are not parsed until someone needs them.
@@ -45,6 +45,7 @@ pub(crate) struct EventHeader {
     pub(crate) job: Option<String>,
     pub(crate) message: Option<String>,
     stream: Option<String>,
+    reason: Option<StopReason>,
     #[serde(default)]
     pub(crate) seq: u64,
     #[serde(default)]
@@ -65,6 +66,11 @@ impl Line {
     /// Whether this is the `started` event of a continuous job.
     pub fn is_continuous_start(&self) -> bool {
         self.header.stream.is_some()
+    }
+
+    /// Whether this is a `stopped` event that a cancel caused, and not the job's `until_error`.
+    pub fn is_cancellation(&self) -> bool {
+        self.kind() == Kind::Stopped && self.header.reason != Some(StopReason::UntilError)
     }
 
     /// The event's text, without the line break. [`firstlight_model::api`] has the types to parse it into.

@@ -127,6 +127,9 @@ pub struct Started {
     /// The stream that it reads, if it is continuous.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream: Option<String>,
+    /// For a continuous query, the columns that identify a row. The others may change while its window is open.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keys: Option<Vec<String>>,
     /// The job's chunks, if a receipt was asked for.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<PlanReceipt>,
@@ -180,6 +183,12 @@ pub struct Answer<Rows> {
     /// How many bad records in the cut were skipped, if the table allows that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub skipped_records: Option<u64>,
+    /// Why the job stopped at this estimate. Only a `stopped` event has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<StopReason>,
+    /// How the answer may differ from what its tables' folders hold now. Every client shows these to its user.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub warnings: Vec<String>,
     /// The cut and the unscaled result, if a receipt was asked for.
     #[serde(default = "Option::default", skip_serializing_if = "Option::is_none")]
     pub receipt: Option<Receipt<Rows>>,
@@ -192,6 +201,16 @@ pub struct Answer<Rows> {
     pub counters: Counters,
     /// What the job has cost so far.
     pub stats: Stats,
+}
+
+/// Why a job stopped short of its exact answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum StopReason {
+    /// The estimate is within the job's `until_error`.
+    UntilError,
+    /// Somebody cancelled the job, so the estimate may be of any precision.
+    Cancelled,
 }
 
 /// What an estimate is drawn from.
@@ -253,6 +272,8 @@ impl<Rows> Answer<Rows> {
             unseen: self.unseen,
             usable: self.usable,
             skipped_records,
+            reason: self.reason,
+            warnings: self.warnings,
             receipt,
             output,
             counters,

@@ -140,6 +140,10 @@ impl Program for WindowProgram {
         self.schema.clone()
     }
 
+    fn key_columns(&self) -> Option<Vec<String>> {
+        Some(self.answers.key_columns())
+    }
+
     fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {
         Err(Failure::Permanent(format!("{:?} has no block, and is mapped a pane at a time", chunk.id)))
     }

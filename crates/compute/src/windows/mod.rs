@@ -98,6 +98,10 @@ impl Program for Windowed {
         self.inner.schema()
     }
 
+    fn key_columns(&self) -> Option<Vec<String>> {
+        self.inner.key_columns()
+    }
+
     fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let columns = self.inner.input_columns();
         let mut weight = 0;

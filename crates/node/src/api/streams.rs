@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use firstlight_model::Failure;
+use firstlight_model::api::Column;
 use firstlight_model::stream::{StreamDefinition, StreamStatus};
 use firstlight_storage::streams::Streams;
 use futures::future::try_join_all;
@@ -11,7 +12,7 @@ use crate::cluster::catalog::Catalog;
 use crate::cluster::membership::Membership;
 use crate::metrics::Metrics;
 use crate::streams::ingest::{Appended, Ingest};
-use crate::streams::status::status_of;
+use crate::streams::status::{columns_of, status_of};
 
 /// The cluster's streams.
 #[derive(Clone)]
@@ -40,6 +41,11 @@ impl StreamsApi {
     pub async fn status(&self, name: &str) -> Result<Option<StreamStatus>, Failure> {
         let Some(stream) = self.streams.named(&name.to_lowercase()).await? else { return Ok(None) };
         status_of(&self.membership, &stream).await.map(Some)
+    }
+
+    /// A stream's columns. `None` if there is no such stream.
+    pub async fn columns(&self, name: &str) -> Result<Option<Vec<Column>>, Failure> {
+        Ok(self.streams.for_ingest(&name.to_lowercase()).await?.map(|stream| columns_of(&stream)))
     }
 
     /// Drops a stream, and says whether it existed. Given an `id`, a later stream of the same name is left alone.

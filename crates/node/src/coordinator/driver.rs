@@ -82,7 +82,7 @@ enum ActionOutcome {
     Stored(StoredJobState),
     /// The conditional write of the job state failed, because another coordinator has taken the job over.
     Fenced,
-    FilesChecked(Result<(), Failure>),
+    FilesChecked(Result<Vec<String>, Failure>),
     /// A cancel of the job is stored.
     Cancelled,
     /// The last cut was made a while ago, and the job has not ended.
@@ -248,6 +248,11 @@ impl CoordinatorDriver {
         }
     }
 
+    /// What the check of the tables' files has to tell the job's clients. `None` until the check has passed.
+    fn file_warnings(&self) -> Option<Vec<String>> {
+        self.file_check.peek()?.clone().ok()
+    }
+
     /// Records when the next answer is due, for the metric of overdue refreshes.
     fn expect_refresh(&self) {
         if !self.job.plan.options.blocking {
@@ -286,7 +291,7 @@ impl CoordinatorDriver {
             ActionOutcome::ExactAnswerIsLate if self.file_check.peek().is_none() => {
                 self.claim.publish(JobUpdate::Status(events::unchecked_event()))
             }
-            ActionOutcome::ExactAnswerIsLate | ActionOutcome::FilesChecked(Ok(())) => {}
+            ActionOutcome::ExactAnswerIsLate | ActionOutcome::FilesChecked(Ok(_)) => {}
             ActionOutcome::FilesChecked(Err(failure)) => self.coordinator.fail(failure.to_string()),
             ActionOutcome::FrontierFound(outcome) => self.coordinator.on_frontier_found(outcome),
             ActionOutcome::WindowsEmitted(seq, outcome) => {
@@ -327,6 +332,8 @@ impl CoordinatorDriver {
             CoordinatorAction::Store(job_state) => {
                 // Only the write that ends the job saves an answer.
                 let answer = if job_state.ending.is_some() { self.answer.take() } else { None };
+                let warnings = || self.file_warnings().unwrap_or_else(|| vec![events::UNCHECKED.to_owned()]);
+                let answer = answer.map(|answer| ArrowAnswer { warnings: warnings(), ..answer });
                 let rows = self.external_rows.clone();
                 let storing = runner.clone().store(job.clone(), self.version, *job_state, answer, rows);
                 self.pending_actions
@@ -366,12 +373,17 @@ impl CoordinatorDriver {
                         provisional,
                     });
                 }
+                let warnings = self.file_warnings().unwrap_or_default();
                 if let Some(answer) = &mut self.answer {
                     answer.stats = self.coordinator.job_state().stats();
                     runner.metrics.estimates.inc();
                     self.claim.publish(JobUpdate::Estimate {
                         seq: answer.seq,
-                        event: EncodedEvent::new(Event::Estimate(answer.clone())),
+                        event: EncodedEvent::new(Event::Estimate(ArrowAnswer {
+                            reason: None,
+                            warnings,
+                            ..answer.clone()
+                        })),
                     });
                 }
             }

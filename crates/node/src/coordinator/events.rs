@@ -4,7 +4,7 @@ use std::fmt::Display;
 
 use firstlight_compute::{ArrowRows, Precision, ProgramAnswer};
 use firstlight_model::Failure;
-use firstlight_model::api::{self, Basis, Column, Event, Receipt, Started, Stats};
+use firstlight_model::api::{self, Basis, Column, Event, Receipt, Started, Stats, StopReason};
 use firstlight_protocol::{Commit, Ending, JobState};
 use firstlight_sql as sql;
 use firstlight_storage::tables::sql_type_name;
@@ -29,7 +29,8 @@ pub(crate) async fn started_event(
     let columns =
         fields.map(|field| Column { name: field.name().clone(), sql_type: sql_type_name(field.data_type()) }).collect();
     let stream = job.plan.continuous.as_ref().map(|continuous| continuous.name.clone());
-    let mut started = Started { job: job.id.to_string(), coordinator, columns, stream, plan: None };
+    let keys = if stream.is_some() { loader.program(job).await?.key_columns() } else { None };
+    let mut started = Started { job: job.id.to_string(), coordinator, columns, stream, keys, plan: None };
     let Some(sampled) = job.plan.sampled.as_ref().filter(|_| job.plan.options.receipt) else {
         return Ok(EncodedEvent::new(Event::Started(started)));
     };
@@ -59,6 +60,8 @@ pub(super) fn answer(job: &Job, commit: &Commit, finished: ProgramAnswer) -> Arr
         unseen: finished.unseen_share.filter(|_| basis_of(job) == Basis::Rows),
         usable: (!commit.complete).then_some(finished.precision != Precision::Imprecise),
         skipped_records: Some(commit.totals.skipped_records).filter(|&skipped| skipped > 0),
+        reason: (!commit.complete && finished.precision == Precision::Sufficient).then_some(StopReason::UntilError),
+        warnings: Vec::new(),
         receipt: finished.unscaled_rows.map(receipt),
         output: job.plan.options.output.clone().filter(|_| commit.complete),
         counters: finished.counters,
@@ -75,7 +78,11 @@ pub(super) fn last_event(job: &Job, job_state: &JobState, answer: Option<ArrowAn
     let answer = || ArrowAnswer { stats: job_state.stats(), ..answer.unwrap_or_else(|| no_answer(job, job_state)) };
     Some(match job_state.ending.as_ref()? {
         Ending::Finished => EncodedEvent::new(Event::Final(answer())),
-        Ending::Stopped => EncodedEvent::new(Event::Stopped(answer())),
+        Ending::Stopped => {
+            let mut answer = answer();
+            answer.reason.get_or_insert(StopReason::Cancelled);
+            EncodedEvent::new(Event::Stopped(answer))
+        }
         Ending::Failed(message) => error_event(message),
     })
 }
@@ -101,6 +108,10 @@ pub(super) fn unchecked_event() -> EncodedEvent {
     EncodedEvent::new(Event::Status { state: "waiting".to_owned(), message: message.to_owned() })
 }
 
+/// The warning on an estimate that ends its job before the tables' files have been checked.
+pub(super) const UNCHECKED: &str = "The store has not confirmed that the tables' files are unchanged, so this estimate \
+    may be of files that have since been replaced.";
+
 /// The empty answer that ends a job stopped before its first estimate, or a continuous job.
 fn no_answer(job: &Job, job_state: &JobState) -> ArrowAnswer {
     let windows_before = job.plan.continuous.as_ref().map_or(0, |continuous| continuous.windows_before);
@@ -119,6 +130,8 @@ fn no_answer(job: &Job, job_state: &JobState) -> ArrowAnswer {
         unseen: job.plan.scan.is_covered_by_sample().then_some(1.0),
         usable: Some(false),
         skipped_records: None,
+        reason: None,
+        warnings: Vec::new(),
         receipt: None,
         output: None,
         counters: Default::default(),

@@ -4,18 +4,20 @@
 //! write commits them, so a crash before it leaves only garbage, and a crash after it loses nothing.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_compute::Precision;
 use firstlight_model::Failure;
 use firstlight_protocol::{Commit, Ending, JobState, Verdict};
 use firstlight_storage::meta::Version;
-use firstlight_storage::objects::outlasting_outages;
+use firstlight_storage::objects::{outlasting_outages, unanswering_stores};
 use firstlight_storage::output::Part;
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::streams::Streams;
 use firstlight_transport::Exchange;
 use futures::future::{BoxFuture, Shared};
+use tokio::time::timeout;
 
 use super::events::{self, ArrowAnswer};
 use crate::cluster::catalog::Catalog;
@@ -47,9 +49,13 @@ pub(crate) struct CoordinatorRunner {
     pub(crate) inline_result_bytes: u64,
 }
 
-/// The check that the tables' files have not changed since they were indexed. The exact answer and windows wait for
-/// it. Estimates do not, even one that ends the job, so they come while the table's store is away.
-pub(super) type FileCheck = Shared<BoxFuture<'static, Result<(), Failure>>>;
+/// The check that the tables' files have not changed since they were indexed. It gives a warning for each table that has
+/// gained files. The exact answer and windows wait for it, and so does an estimate that meets `until_error`, unless a
+/// store is away. Other estimates do not.
+pub(super) type FileCheck = Shared<BoxFuture<'static, Result<Vec<String>, Failure>>>;
+
+/// How often an estimate that waits for the check of its files looks whether a store is away.
+const OUTAGE_POLL: Duration = Duration::from_millis(50);
 
 /// A successful write of a job state.
 pub(super) struct StoredJobState {
@@ -140,11 +146,15 @@ impl CoordinatorRunner {
     }
 
     /// Verifies that the job's tables still have the files that were indexed.
-    pub(super) async fn check_files(self: Arc<Self>, job: Arc<Job>, has_published: bool) -> Result<(), Failure> {
+    pub(super) async fn check_files(
+        self: Arc<Self>,
+        job: Arc<Job>,
+        has_published: bool,
+    ) -> Result<Vec<String>, Failure> {
         // A published window proves that an earlier coordinator's check passed. A continuous query keeps the tables
         // that it began with, so a takeover must not fail it over files that changed later.
         if has_published {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let pins = || job.plan.sampled.iter().chain(&job.plan.whole).cloned().collect();
         // An outage says nothing about the files, so retry without limit. The driver drops this future when the job
@@ -188,6 +198,8 @@ impl CoordinatorRunner {
         };
         if commit.complete {
             file_check.await?;
+        } else if finished.precision == Precision::Sufficient {
+            await_unless_a_store_is_away(file_check).await?;
         }
         let verdict = match finished.precision {
             Precision::Imprecise => Verdict::Imprecise { doublings: finished.shortfall.log2().ceil() as u8 },
@@ -200,5 +212,16 @@ impl CoordinatorRunner {
         let external_rows =
             ExternalRows { parts: finished.written.take().unwrap_or_default(), spilled: finished.spilled.take() };
         Ok(FinishedCut { answer: Some(events::answer(&job, &commit, finished)), external_rows, verdict })
+    }
+}
+
+/// Waits for the check however slow the store is, but not through an outage, so that a warm cluster still answers.
+async fn await_unless_a_store_is_away(mut file_check: FileCheck) -> Result<(), Failure> {
+    loop {
+        match timeout(OUTAGE_POLL, &mut file_check).await {
+            Ok(outcome) => return outcome.map(drop),
+            Err(_) if unanswering_stores().is_empty() => {}
+            Err(_) => return Ok(()),
+        }
     }
 }

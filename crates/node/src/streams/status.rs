@@ -40,17 +40,20 @@ pub(crate) async fn status_of(membership: &Membership, stream: &Stream) -> Resul
         });
         warnings.extend(head.and_then(|head| head.halted).filter(|why| !warnings.contains(why)));
     }
-    let columns = stream.schema().fields().iter();
     Ok(StreamStatus {
         id: stream.id().to_string(),
         name: stream.name().to_owned(),
         definition: stream.definition().clone(),
-        columns: columns
-            .map(|field| Column { name: field.name().clone(), sql_type: sql_type_name(field.data_type()) })
-            .collect(),
+        columns: columns_of(stream),
         warnings,
         records: partitions.iter().fold(RecordCounts::default(), |sum, partition| sum + partition.records),
         watermark: partitions.iter().map(|partition| partition.watermark).min().flatten(),
         partitions,
     })
+}
+
+/// The columns of a stream's table.
+pub(crate) fn columns_of(stream: &Stream) -> Vec<Column> {
+    let fields = stream.schema().fields().iter();
+    fields.map(|field| Column { name: field.name().clone(), sql_type: sql_type_name(field.data_type()) }).collect()
 }

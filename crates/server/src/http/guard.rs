@@ -25,7 +25,7 @@ pub(super) const ARROW_STREAM: &str = "application/vnd.apache.arrow.stream";
 pub(super) fn needed_role(method: &Method, route: &str) -> Option<Role> {
     match (method.as_str(), route) {
         ("GET", "/v1/me" | "/v1/nodes" | "/v1/openapi.json" | "/metrics") => None,
-        ("POST", "/v1/streams/{name}/records") => Some(Role::Ingest),
+        ("POST", "/v1/streams/{name}/records") | ("GET", "/v1/streams/{name}/columns") => Some(Role::Ingest),
         (
             "GET",
             "/v1/jobs"

@@ -74,6 +74,7 @@ pub(crate) fn routes(api: &NodeApi, tokens: Arc<Tokens>, quotas: Arc<Quotas>, in
         .routes(routes!(streams::list))
         .routes(routes!(streams::create, streams::show, streams::remove))
         .routes(routes!(streams::ingest))
+        .routes(routes!(streams::columns))
         .routes(routes!(cluster::nodes))
         .routes(routes!(cluster::drain))
         .routes(routes!(tokens::holder))

@@ -62,11 +62,14 @@ pub(super) async fn as_arrow(
     let own_rows = answer.rows.decode()?;
     // A large result's rows are stored after its event, which may then not even name the columns.
     let schema = if own_rows.num_columns() > 0 { own_rows.schema() } else { job.schema().await? };
-    let metadata = HashMap::from([
+    let mut metadata = HashMap::from([
         ("exact".to_owned(), is_exact.to_string()),
         ("coverage".to_owned(), answer.coverage.to_string()),
         ("row_count".to_owned(), answer.row_count.to_string()),
     ]);
+    if !answer.warnings.is_empty() {
+        metadata.insert("warnings".to_owned(), answer.warnings.join("\n"));
+    }
     let mut encoder = Encoder::new(Arc::new(Schema::new_with_metadata(schema.fields().clone(), metadata)))?;
     let first = encoder.write(&own_rows)?;
     let pieces = stream::iter([Ok(first)]).chain(stream::try_unfold(Some((encoder, more_rows)), next_piece));

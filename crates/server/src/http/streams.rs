@@ -7,6 +7,7 @@ use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::{Extension, Json};
+use firstlight_model::api::Column;
 use firstlight_model::stream::{Ingested, StreamDefinition, StreamStatus};
 use firstlight_node::api::{Appended, StreamsApi};
 use serde::Deserialize;
@@ -79,6 +80,21 @@ pub(super) async fn show(
     Path(name): Path<String>,
 ) -> Result<Json<StreamStatus>, Refused> {
     Ok(Json(streams.status(&name).await?.ok_or_else(|| unknown(&name))?))
+}
+
+/// A stream's columns, by which a sender can tell how to write a value.
+#[utoipa::path(
+    get,
+    path = "/v1/streams/{name}/columns",
+    operation_id = "stream_columns",
+    params(("name" = String, Path)),
+    responses((status = OK, body = Vec<Column>))
+)]
+pub(super) async fn columns(
+    State(streams): State<StreamsApi>,
+    Path(name): Path<String>,
+) -> Result<Json<Vec<Column>>, Refused> {
+    Ok(Json(streams.columns(&name).await?.ok_or_else(|| unknown(&name))?))
 }
 
 #[derive(Deserialize)]

@@ -44,7 +44,6 @@ pub(super) struct JobRunner {
 /// A running or ended job, and how much of its answer the client has been sent.
 pub(super) struct JobAnswer {
     runner: JobRunner,
-    user: String,
     job: JobHandle,
     /// The column types that the client has been told to expect.
     described_types: Vec<Type>,
@@ -87,7 +86,6 @@ impl JobAnswer {
             let events = accepted.follow_from_start().unwrap_or_else(|| mpsc::channel(1).1);
             Ok(JobAnswer {
                 runner,
-                user,
                 job,
                 described_types,
                 events,
@@ -157,20 +155,9 @@ impl JobAnswer {
             }
             Event::Error { message } => return Err(Error::from_message(message, code::DATA_EXCEPTION)),
             Event::Final(answer) => answer,
-            Event::Stopped(answer) if self.job.plan().options.until_error.is_none() || answer.coverage == 0.0 => {
+            Event::Stopped(answer) if answer.reason != Some(api::StopReason::UntilError) => {
                 let message = format!("job {} was cancelled from elsewhere", answer.job);
                 return Err(Error::new(code::QUERY_CANCELED, message));
-            }
-            // An estimate holds only its first rows. Rather than return part of an answer, run the query again to its
-            // exact end.
-            Event::Stopped(answer) if answer.row_count > answer.rows.decode()?.num_rows() as u64 => {
-                let sql = self.job.plan().work.to_string();
-                *self =
-                    JobAnswer::start(self.runner.clone(), self.user.clone(), sql, None, self.described_types.clone())
-                        .await?;
-                let notice = format!("{} rows are too many for an estimate, so this will be exact", answer.row_count);
-                self.notices.push_back(notice);
-                return Ok(());
             }
             Event::Stopped(answer) => {
                 self.notices.push_back(about_estimate(&answer));
@@ -181,6 +168,7 @@ impl JobAnswer {
         // The last event may be read more than once, but its notice is sent only the first time.
         if self.row_count.is_none() {
             self.notices.extend(answer.skipped_records.map(|count| format!("{count} bad records were skipped")));
+            self.notices.extend(answer.warnings.iter().cloned());
         }
         self.row_count = Some(answer.row_count);
         self.more_rows = more_rows;

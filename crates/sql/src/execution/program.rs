@@ -157,6 +157,14 @@ impl AnswerBuilder {
         AnswerBuilder { estimator: Some(estimator), known_count: None, ..self }
     }
 
+    /// The names of the columns that depend on no aggregate.
+    pub(crate) fn key_columns(&self) -> Vec<String> {
+        let is_aggregated = |name: &String| {
+            self.analysis.no_interval.contains_key(name) || self.analysis.estimated().any(|other| other == name)
+        };
+        self.columns.iter().map(|column| column.name.clone()).filter(|name| !is_aggregated(name)).collect()
+    }
+
     /// Turns one partition's state into its encoded partial result.
     pub(crate) fn reduce(
         &self,
@@ -290,7 +298,9 @@ impl AnswerBuilder {
             let contenders = partials.iter().flat_map(|partial| &partial.contenders);
             Undecided::among(membership, contenders, offered.saturating_sub(shown.row_count))
         });
-        let at_most = match (may_lack_groups, undecided.forbids_stopping) {
+        // An estimate that holds only its first rows cannot stand for the whole answer.
+        let is_cut_short = shown.row_count > shown.rows.count;
+        let at_most = match (may_lack_groups, undecided.forbids_stopping || is_cut_short) {
             (true, _) => Precision::Imprecise,
             (false, true) => Precision::Usable,
             (false, false) => Precision::Sufficient,

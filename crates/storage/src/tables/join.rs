@@ -76,7 +76,7 @@ impl Table {
             decoded: None,
             is_read_once: false,
             cache: None,
-            last_check_began: Arc::default(),
+            last_check: Arc::default(),
         })
     }
 }

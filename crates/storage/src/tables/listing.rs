@@ -52,14 +52,8 @@ impl Folder {
         })
     }
 
-    /// The same for files below `root`, in an object store.
-    pub async fn check_in_store(root: &Address, files: &[FileEntry]) -> Result<(), Failure> {
-        // One listing request returns a thousand ETags. But a single-file table may share its folder with any number of
-        // other objects, so it gets a HEAD request.
-        let objects = match files {
-            [file] => Vec::from_iter(root.join(&file.path)?.head().await?),
-            _ => root.list().await?,
-        };
+    /// The same for files below `root`, in an object store that now has these `objects`.
+    pub fn check_in_store(root: &Address, files: &[FileEntry], objects: &[ObjectMeta]) -> Result<(), Failure> {
         let by_path: HashMap<_, _> = objects.iter().map(|object| (root.path_to(object), object)).collect();
         files.iter().try_for_each(|file| {
             let version = ObjectVersion::new(root.join(&file.path)?, file.size_bytes, file.fingerprint, None);
@@ -148,7 +142,7 @@ fn one_file(path: &Path, is_managed: bool) -> Result<Listed, Failure> {
 }
 
 /// The paths of the visible files below `root`. Fails on any sign of a transactional table format.
-fn walk(root: &Path) -> Result<Vec<PathBuf>, Failure> {
+pub(super) fn walk(root: &Path) -> Result<Vec<PathBuf>, Failure> {
     // Opening a file is checked too, but even the names in a protected folder are not for a job to list.
     root.canonicalize().and_then(|root| crate::secrets::check(&root)).map_err(|error| unlistable(root, &error))?;
     transactional::check_above(root)?;

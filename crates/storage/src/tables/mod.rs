@@ -38,7 +38,6 @@ mod types;
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
 use arrow::array::{RecordBatch, UInt64Array};
 use arrow::datatypes::{Schema, SchemaRef};
@@ -93,8 +92,8 @@ pub struct Table {
     /// See [`Table::for_one_pass`].
     is_read_once: bool,
     cache: Option<Arc<DiskCache>>,
-    /// When the latest successful [`Table::check_files`] began.
-    last_check_began: Arc<tokio::sync::Mutex<Option<Instant>>>,
+    /// The latest successful [`Table::check_files`].
+    last_check: Arc<tokio::sync::Mutex<Option<freshness::PassedCheck>>>,
 }
 
 /// The decoded contents of one block.
@@ -169,7 +168,7 @@ impl Table {
             decoded: None,
             is_read_once: false,
             cache: None,
-            last_check_began: Arc::default(),
+            last_check: Arc::default(),
         })
     }
 

@@ -294,9 +294,18 @@ impl Catalog {
         self.indexes.get_or_insert_async(&(version, Vec::new()), self.load_index(name, version)).await
     }
 
-    /// Fails if a file of any of these tables has changed or gone since it was indexed.
-    pub(crate) async fn check_files(&self, pins: Vec<PinnedTable>) -> Result<(), Failure> {
-        try_join_all(self.pinned(pins).await?.into_values().map(Table::check_files)).await.map(drop)
+    /// Fails if a file of any of these tables has changed or gone since it was indexed. Returns a warning for each table
+    /// whose folder has gained files.
+    pub(crate) async fn check_files(&self, pins: Vec<PinnedTable>) -> Result<Vec<String>, Failure> {
+        let checks = self.pinned(pins).await?.into_iter().map(async |(name, table)| {
+            let new_files = table.check_files().await?;
+            Ok::<_, Failure>(new_files.map(|new_files| {
+                format!(
+                    "This answer leaves out {new_files}. To bring {name} up to date, run `firstlight table add` again."
+                )
+            }))
+        });
+        Ok(try_join_all(checks).await?.into_iter().flatten().collect())
     }
 
     /// The stream whose records, or rejected lines, this table holds.

@@ -1,0 +1,15 @@
+# `--until-error` ends with an estimate of files that were replaced
+
+- **Status:** fixed
+- **Class:** 2
+- **Reported as:** tables 10
+- **Tests:** `tests/api/test_stale_tables.py::test_an_estimate_that_ends_its_job_is_not_of_files_that_were_replaced`, `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`
+
+**How it showed.** With a warm cache and a slow store, the mean was 49.5 where the files held 1,049.5.
+
+**Cause.** Only the exact answer waited for the check of the files.
+
+**Fix.** An estimate that meets the bound waits too, however slow the store, unless a store is away. A job that ends
+before its check has passed, by an outage or a cancel, has a warning in its last event.
+
+**Cost.** Such a job takes at least as long as one listing of its tables.
