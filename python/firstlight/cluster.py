@@ -76,6 +76,7 @@ class Cluster:
         urls = [url.strip().rstrip("/") for url in named.split(",") if url.strip()]
         self._nodes = Nodes(urls, token, ca or os.environ.get("FIRSTLIGHT_CA"))
         self._nodes.refresh_members()
+        self._nodes.follow_members()
 
     def __repr__(self) -> str:
         return f"<Firstlight{', local,' if self._nodes.engine else ''} at {self._nodes}>"
@@ -88,6 +89,7 @@ class Cluster:
 
     def close(self) -> None:
         """Ends a local engine, with its jobs and its streams. A cluster goes on."""
+        self._nodes.stop_following_members()
         if self._nodes.engine:
             self._nodes.engine.close()
 
@@ -175,6 +177,9 @@ class Cluster:
 
         With a `key`, the same call made again within an hour adds nothing, even from another process. Never use one
         key for different records. A time with no zone is in UTC.
+
+        If the call raises anything, the exception says how many records are stored, and has a `resume_key`. Send the
+        same records with that as the `key`, and those that are stored are left out.
         """
         return send(self._nodes, stream, records, key or uuid.uuid4().hex)
 

@@ -82,7 +82,7 @@ class Events:
             time.sleep(0.1)
 
     def _connect(self) -> Reply:
-        self._nodes.refresh_members_in_background()
+        self._nodes.follow_members()
         if self._job:
             self._reply = self._nodes.send(events_of(self._job, self._seq), RESTART)
         else:

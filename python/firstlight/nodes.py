@@ -6,11 +6,13 @@ is not made to start again.
 """
 
 import json
+import math
 import os
 import random
 import ssl
 import threading
 import time
+import weakref
 from collections.abc import Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
@@ -29,8 +31,8 @@ Json = dict[str, Any]
 #: An idle stream carries a keepalive twice a second. After this much silence, its node is frozen or cut off.
 SILENCE_S = 2.0
 
-#: How old the list of nodes may be when a job or a batch is sent.
-MEMBERS_FRESH_S = 60.0
+#: How often a client asks who the members are.
+MEMBERS_PERIOD_S = 5.0
 
 
 class FirstlightError(Exception):
@@ -39,6 +41,10 @@ class FirstlightError(Exception):
 
 class UnavailableError(FirstlightError):
     """No node could serve a request in time. It may or may not have taken effect."""
+
+
+class TooLargeError(FirstlightError):
+    """The request is larger than any node takes."""
 
 
 @dataclass(frozen=True)
@@ -70,6 +76,8 @@ class Request:
     key: str | None = None
     follows: bool = False
     accept: str = "*/*"
+    #: When the cluster may forget `key`. It is by the wall clock, which runs on while the machine sleeps.
+    expires_at: float = math.inf
 
 
 def route(*segments: str) -> str:
@@ -132,12 +140,12 @@ class Nodes:
         for url in urls:
             if urlsplit(url).scheme not in ("http", "https") or not urlsplit(url).hostname:
                 raise FirstlightError(f"{url!r} is neither a cluster's folder nor a URL like http://127.0.0.1:7401")
-        self._queue = urls
+        self._queue, self._given = urls, set(urls)
         self._token = token.strip()
         self._ca = ca
         self.engine = engine
         self._lock = threading.Lock()
-        self._refreshed_at = -MEMBERS_FRESH_S
+        self._refresher: threading.Thread | None = None
 
     def __repr__(self) -> str:
         return ",".join(self._queue)
@@ -155,18 +163,20 @@ class Nodes:
             # Members with another scheme are ignored, so a token that was sent over TLS never travels without it.
             schemes = {urlsplit(url).scheme for url in self._queue}
             self._queue += [url for url in members if url not in self._queue and urlsplit(url).scheme in schemes]
-            self._refreshed_at = time.monotonic()
+            # A node that has left may come back, but a long line of them must not hold up the members.
+            current = self._given.union(members)
+            self._queue = sorted(self._queue, key=lambda url: url not in current)
 
-    def refresh_members_in_background(self) -> None:
-        """Refreshes the members if the list is old, without blocking. On failure, the known nodes stay in use."""
+    def follow_members(self) -> None:
+        """Keeps the list of nodes current from now on, so that the client outlives the nodes that it first knew."""
+        with self._lock:
+            # A forked process has none of its parent's threads.
+            if not (self.engine or (self._refresher and self._refresher.is_alive())):
+                self._refresher = threading.Thread(target=_refresh_while_in_use, args=[weakref.ref(self)], daemon=True)
+                self._refresher.start()
 
-        def refresh_members() -> None:
-            with suppress(FirstlightError):
-                self.refresh_members()
-
-        if time.monotonic() - self._refreshed_at > MEMBERS_FRESH_S:
-            self._refreshed_at = time.monotonic()
-            threading.Thread(target=refresh_members, daemon=True).start()
+    def stop_following_members(self) -> None:
+        self._refresher = None
 
     def demote(self, url: str) -> None:
         """Sends a node to the back of the queue."""
@@ -185,6 +195,8 @@ class Nodes:
             while time.monotonic() - began < timeouts.total_s:
                 if self.has_ended():
                     raise FirstlightError("the local engine has ended. `connect()` starts another")
+                if time.time() > request.expires_at:
+                    raise UnavailableError(f"no node confirmed the request in time ({last_error})")
                 if url := next((url for url in self._queue if url not in tries.values()), None):
                     tries[self._start_try(url, request, timeouts)] = url
                 done, _ = wait(tries, timeouts.hedge_s, FIRST_COMPLETED)
@@ -197,7 +209,7 @@ class Nodes:
                         if reply.status < 300:
                             return reply
                         if reply.status < 500 and reply.status != 429:
-                            raise FirstlightError(reply.refusal())
+                            raise (TooLargeError if reply.status == 413 else FirstlightError)(reply.refusal())
                         last_error, reached_at = f"{url}: {reply.refusal()}", time.monotonic()
                     except (OSError, HTTPException) as error:
                         last_error, reached_at = f"{url}: {error!r}", time.monotonic()
@@ -251,6 +263,17 @@ class Nodes:
             return ssl.create_default_context(cafile=self._ca)
         except OSError as error:
             raise FirstlightError(f"could not read the authority in {self._ca}: {error}") from None
+
+
+def _refresh_while_in_use(reference: "weakref.ref[Nodes]") -> None:
+    while True:
+        time.sleep(MEMBERS_PERIOD_S)
+        if not (nodes := reference()) or nodes._refresher is not threading.current_thread():
+            return
+        # On failure, the known nodes stay in use.
+        with suppress(FirstlightError):
+            nodes.refresh_members()
+        del nodes
 
 
 def _discard(late: Future[Reply]) -> None:

@@ -1,22 +1,33 @@
 """Sends records to a stream.
 
 Invariant: each batch has one key for all its tries, so it counts once. The same records are always cut into the same
-batches, so a whole call can be repeated under the same key too.
+batches, and a batch that is too large into the same halves, so a whole call can be repeated under the same key too. A
+call that fails says how far it got, in a key with which the next leaves out what is stored.
 """
 
+import datetime
 import json
 import math
-from collections.abc import Iterable, Iterator, Mapping
+import re
+import time
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import suppress
 from dataclasses import dataclass
-from datetime import date, time
 from decimal import Decimal
+from functools import cache
 from typing import Any, NamedTuple, Protocol, runtime_checkable
 from urllib.parse import quote
 from uuid import UUID
 
-from firstlight.nodes import RESTART, Nodes, Request, UnavailableError, route
+from firstlight.nodes import RESTART, FirstlightError, Nodes, Request, TooLargeError, route
 
 BATCH_BYTES = 1 << 20
+
+#: A stream remembers a key for an hour. The rest is room for the last try, and for clocks that differ.
+KEY_LIFETIME_S = 50 * 60
+
+#: From here on, a float no longer tells one integer from the next.
+EXACT_FLOAT_MAX = 2.0**53
 
 Record = Mapping[str, Any]
 
@@ -43,21 +54,96 @@ class Sent:
     rejected: list[Rejection]
 
 
+class _Progress(NamedTuple):
+    """How far a call has got. It is replaced whole, so that an interrupt cannot leave it half updated."""
+
+    stored: int = 0
+    accepted: int = 0
+    #: How many of the next records are in a batch that may be stored too, and when that was first sent.
+    in_flight: int = 0
+    sent_at: int = 0
+
+
+class _Sender:
+    def __init__(self, nodes: Nodes, stream: str, key: str) -> None:
+        self._nodes, self._path = nodes, route("streams", stream, "records")
+        resumed = re.fullmatch(r"(.*)@resume:(\d+):(\d+):(\d+):(\d+)", key, re.DOTALL)
+        self._key = resumed[1] if resumed else key
+        self.progress = _Progress(*map(int, resumed.groups()[1:])) if resumed else _Progress()
+        self.rejected: list[Rejection] = []
+
+    def store(self, number: int, first: int, lines: list[bytes], is_whole: bool = True) -> None:
+        """Stores batch `number`, or a part of it, whose first record is the call's `first`."""
+        end = first + len(lines)
+        if end <= self.progress.stored:
+            return
+        if first == self.progress.stored:
+            try:
+                return self._post(f"{number}" if is_whole else f"{number}/{first}-{end}", lines)
+            except TooLargeError as error:
+                if len(lines) == 1:
+                    self.progress = self.progress._replace(in_flight=0, sent_at=0)
+                    raise FirstlightError(f"record {first} is too large: {error}") from None
+        half = len(lines) // 2
+        self.store(number, first, lines[:half], is_whole=False)
+        self.store(number, first + half, lines[half:], is_whole=False)
+
+    def _post(self, batch: str, lines: list[bytes]) -> None:
+        stored, accepted, _, sent_at = self.progress
+        self.progress = _Progress(stored, accepted, len(lines), sent_at or int(time.time()))
+        key, expires_at = f"{quote(self._key)}/{batch}", self.progress.sent_at + KEY_LIFETIME_S
+        reply = self._nodes.fetch(Request("POST", self._path, b"\n".join(lines), key, expires_at=expires_at), RESTART)
+        self.rejected += [Rejection(stored + each["line"] - 1, each["why"]) for each in reply["rejected"]]
+        self.progress = _Progress(stored + len(lines), accepted + reply["accepted"])
+
+    @property
+    def resume_key(self) -> str:
+        return f"{self._key}@resume:{':'.join(map(str, self.progress))}"
+
+    @property
+    def has_expired(self) -> bool:
+        return self.progress.in_flight > 0 and time.time() > self.progress.sent_at + KEY_LIFETIME_S
+
+    def advice(self) -> str:
+        stored, accepted, in_flight, _ = self.progress
+        said = f"The first {stored} records are stored"
+        said += f", {stored - accepted} of them as rejected." if stored > accepted else "."
+        if self.has_expired:
+            return (
+                f"{said} The next {in_flight} were sent too long ago to be sent again safely. The stream has all of "
+                "them or none: look, and send just those that it lacks, with a new key"
+            )
+        unsure = f" The next {in_flight} may be." if in_flight else ""
+        return f"{said}{unsure} To finish, send them all again with key={self.resume_key!r}"
+
+
 def send(nodes: Nodes, stream: str, records: Iterable[Record] | Frame, key: str) -> Sent:
-    accepted, before = 0, 0
-    rejected: list[Rejection] = []
-    for number, lines in enumerate(_batches(_each_of(records))):
-        nodes.refresh_members_in_background()
-        request = Request("POST", route("streams", stream, "records"), b"\n".join(lines), f"{quote(key)}/{number}")
-        try:
-            reply = nodes.fetch(request, RESTART)
-        except UnavailableError as error:
-            advice = f"The first {before} records are stored. To finish, send them all again with key={key!r}"
-            raise UnavailableError(f"{error}. {advice}") from None
-        accepted += reply["accepted"]
-        rejected += [Rejection(before + each["line"] - 1, each["why"]) for each in reply["rejected"]]
-        before += len(lines)
-    return Sent(accepted, rejected)
+    sender, first = _Sender(nodes, stream, key), 0
+    if sender.has_expired:
+        raise FirstlightError(sender.advice())
+
+    @cache
+    def column_types() -> dict[str, str]:
+        columns = nodes.fetch(Request("GET", route("streams", stream, "columns")), RESTART)
+        return {column["name"].lower(): column["type"] for column in columns}
+
+    nodes.follow_members()
+    try:
+        for number, lines in enumerate(_batches(_each_of(records), column_types)):
+            sender.store(number, first, lines)
+            first += len(lines)
+        if first < sender.progress.stored or sender.progress.in_flight:
+            raise FirstlightError("these are fewer records than the call that gave this key had already sent")
+        return Sent(sender.progress.accepted, sender.rejected)
+    except BaseException as error:
+        if any(sender.progress):
+            if isinstance(error, FirstlightError):
+                error.args = (f"{error}. {sender.advice()}",)
+            else:
+                error.add_note(sender.advice())
+        with suppress(AttributeError):
+            error.resume_key = sender.resume_key  # type: ignore[attr-defined]
+        raise
 
 
 def _each_of(records: Iterable[Record] | Frame) -> Iterable[Record]:
@@ -70,12 +156,17 @@ def _each_of(records: Iterable[Record] | Frame) -> Iterable[Record]:
     return (record for batch in from_frame(records).to_batches(8192) for record in batch.to_pylist())
 
 
-def _batches(records: Iterable[Record]) -> Iterator[list[bytes]]:
+def _batches(records: Iterable[Record], column_types: Callable[[], dict[str, str]]) -> Iterator[list[bytes]]:
     lines: list[bytes] = []
     size = 0
     for record in records:
-        lines.append(_encode({name: _finite(value) for name, value in record.items()}).encode())
-        size += len(lines[-1]) + 1
+        line = _encode({name: _for_column(value, name, column_types) for name, value in record.items()}).encode()
+        # A record that may be refused for its size goes alone, so that mending it changes no other batch.
+        if lines and len(line) >= BATCH_BYTES:
+            yield lines
+            lines, size = [], 0
+        lines.append(line)
+        size += len(line) + 1
         if size >= BATCH_BYTES:
             yield lines
             lines, size = [], 0
@@ -83,19 +174,36 @@ def _batches(records: Iterable[Record]) -> Iterator[list[bytes]]:
         yield lines
 
 
-def _finite(value: object) -> object:
-    """JSON has no number for NaN or infinity, so they go as text."""
-    return json.dumps(value) if isinstance(value, float) and not math.isfinite(value) else value
+def _for_column(value: object, name: str, column_types: Callable[[], dict[str, str]]) -> object:
+    """Undoes what pandas does to a column with a gap: the gap becomes NaN, and the integers around it floats."""
+    if not (value is None or isinstance(value, str | int | float | list | tuple | dict)):
+        value = math.nan if isinstance(value, Decimal) and value.is_nan() else _plain(value)
+    if not isinstance(value, float) or (math.isfinite(value) and not value.is_integer()):
+        return value
+    sql_type = column_types().get(str(name).lower(), "")
+    if math.isnan(value) and sql_type not in ("REAL", "DOUBLE"):
+        return None
+    if re.fullmatch(r"(TINYINT|SMALLINT|INTEGER|BIGINT)( UNSIGNED)?", sql_type) and abs(value) < EXACT_FLOAT_MAX:
+        return int(value)
+    # JSON has no number for NaN or infinity, so they go as text.
+    return value if math.isfinite(value) else json.dumps(value)
 
 
-def _plain(value: object) -> object:
-    if isinstance(value, date | time):
+def _plain(value: Any) -> object:
+    """A value that JSON has no type for, in one that it has."""
+    # The types are known by name, since pandas and NumPy need not be installed.
+    kind = getattr(getattr(value, "dtype", None), "kind", None)
+    if type(value).__name__ in ("NaTType", "NAType") or (kind in ("M", "m") and str(value) == "NaT"):
+        return None
+    if isinstance(value, datetime.date | datetime.time):
         return value.isoformat()
     if isinstance(value, Decimal | UUID):
         return format(value, "f" if isinstance(value, Decimal) else "")
-    if hasattr(value, "tolist"):
-        # A NumPy scalar or array.
-        return _finite(value.tolist())
+    # NumPy's own conversion would turn a time in nanoseconds into an integer.
+    if kind == "M":
+        return list(value) if value.ndim else str(value) if value.dtype == "M8[ns]" else value.tolist()
+    if kind != "m" and hasattr(value, "tolist"):
+        return value.tolist()
     raise TypeError(f"a record cannot hold {value!r}, which is a {type(value).__name__}")
 
 

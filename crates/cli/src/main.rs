@@ -18,6 +18,7 @@ mod nodes;
 mod output;
 mod paths;
 mod query;
+mod send;
 mod settings;
 mod shell;
 mod signals;
@@ -170,6 +171,7 @@ impl Command {
             Command::Watch { job, after, remote, format } => return query::watch(&job, after, &remote, format).await,
             Command::Generate(dataset) => return dataset.run(),
             Command::Demo { rows, stay } => return demo::run(rows, stay).await,
+            Command::Stream(command) => return command.run().await,
             Command::Jobs(remote) => jobs::list(&remote).await?,
             Command::Progress { job, remote } => jobs::progress(&job, &remote).await?,
             Command::Nodes(remote) => nodes::list(&remote).await?,
@@ -177,7 +179,6 @@ impl Command {
             Command::Log { job, remote } => jobs::log(&job, &remote).await?,
             Command::Cancel { job, remote } => jobs::cancel(&job, &remote).await?,
             Command::Table(command) => command.run().await?,
-            Command::Stream(command) => command.run().await?,
             Command::Token(command) => command.run().await?,
             Command::Settings => output::print(settings::reference())?,
             Command::Completions { shell } => {
@@ -201,6 +202,8 @@ impl Command {
             Command::Sql { query, .. } | Command::Explain(query) if query.is_local() => machine::cores(),
             Command::Embedded => machine::cores(),
             Command::Shell(shell) if shell.is_local() => machine::cores(),
+            // The prompt blocks its thread, while the client must go on following the cluster's members.
+            Command::Shell(_) => 1,
             Command::Mapreduce { job, .. } if job.is_local() => machine::cores(),
             _ => return runtime::Builder::new_current_thread().enable_all().build(),
         };

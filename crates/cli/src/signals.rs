@@ -34,6 +34,15 @@ pub struct Signals {
 
 impl Signals {
     pub fn listen() -> io::Result<Signals> {
+        Signals::listen_with_graceful(&[SIGINT])
+    }
+
+    /// Like [`Signals::listen`], but a first SIGTERM is treated as Ctrl-C, for a command that holds data to deliver.
+    pub fn listen_for_any_stop() -> io::Result<Signals> {
+        Signals::listen_with_graceful(&[SIGINT, SIGTERM, SIGHUP])
+    }
+
+    fn listen_with_graceful(graceful: &'static [i32]) -> io::Result<Signals> {
         // Under `nohup` the output is no terminal, and a hang-up must stay ignored.
         let hang_up = io::stdout().is_terminal().then_some(SIGHUP);
         let mut incoming = signal_hook::iterator::Signals::new([SIGINT, SIGTERM].into_iter().chain(hang_up))?;
@@ -42,7 +51,7 @@ impl Signals {
         std::thread::Builder::new().name("signals".into()).spawn(move || {
             for signal in incoming.forever() {
                 let interrupted = interrupted.lock().clone();
-                if signal != SIGINT || interrupted.is_cancelled() {
+                if !graceful.contains(&signal) || interrupted.is_cancelled() {
                     // The lock is held through the exit, so no clean-up can be registered after these have run.
                     let mut clean_ups = clean_ups.lock();
                     clean_ups.drain(..).rev().for_each(|clean_up| clean_up());
@@ -73,7 +82,8 @@ impl Signals {
         *self.interrupted.lock() = CancellationToken::new();
     }
 
-    fn interrupt(&self) -> CancellationToken {
+    /// A token that Ctrl-C cancels, for other threads to look at.
+    pub fn interrupt(&self) -> CancellationToken {
         self.interrupted.lock().clone()
     }
 

@@ -1,25 +1,15 @@
 //! `firstlight stream`: the streams that a cluster takes records into.
 
-use std::io::{self, BufRead, BufReader};
+use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use firstlight_client::Client;
+use anyhow::Result;
 use firstlight_model::stream::{StreamDefinition, StreamStatus};
 use humantime::parse_duration;
-use tokio::sync::mpsc;
 
 use crate::connect::Remote;
 use crate::output::{self, Cell, Table, counted, grouped};
-
-/// The size of the buffer for standard input. Each read is cut at a line boundary.
-const PIECE_BYTES: usize = 64 << 10;
-
-/// A batch holds whatever was read while the previous one was in flight, up to this many pieces.
-const BATCH_PIECES: usize = 32;
-
-/// How many rejected lines are printed. All of them can be queried in `NAME_rejected`.
-const SHOWN_REJECTIONS: u64 = 10;
+use crate::send::{Position, send};
 
 /// What to do with streams.
 #[derive(clap::Subcommand)]
@@ -65,6 +55,9 @@ pub enum StreamCommand {
         name: String,
         #[command(flatten)]
         remote: Remote,
+        /// Go on from where a send of the same input was cut short. That send printed the position
+        #[arg(long, value_name = "POSITION")]
+        resume: Option<Position>,
     },
     /// List the streams, and how far each has got
     List {
@@ -81,8 +74,8 @@ pub enum StreamCommand {
 }
 
 impl StreamCommand {
-    pub async fn run(self) -> Result<()> {
-        match self {
+    pub async fn run(self) -> Result<ExitCode> {
+        let printed = match self {
             StreamCommand::Create { name, remote, schema, time, lateness, partitions, topic, ahead, idle, history } => {
                 let ahead = ahead.unwrap_or_else(StreamDefinition::default_ahead);
                 let idle = idle.unwrap_or_else(StreamDefinition::default_idle);
@@ -93,7 +86,9 @@ impl StreamCommand {
                 let partitions = counted(stream.partitions.len() as u64, "partition");
                 output::print([format!("Created the stream {}, with {partitions}.", stream.name)])
             }
-            StreamCommand::Send { name, remote } => send(&remote.client()?, &name).await,
+            StreamCommand::Send { name, remote, resume } => {
+                return send(&remote.client()?, &name, resume.unwrap_or_default()).await;
+            }
             StreamCommand::List { remote } => {
                 let streams = remote.client()?.streams().await?;
                 streams.iter().for_each(warn);
@@ -104,52 +99,8 @@ impl StreamCommand {
                 remote.client()?.drop_stream(&name).await?;
                 output::print([format!("Dropped the stream {name}.")])
             }
-        }
-    }
-}
-
-/// Sends standard input to a stream. Only one batch is in flight at a time, so that a backfill reaches the log in the
-/// order in which it was read.
-async fn send(client: &Client, stream: &str) -> Result<()> {
-    // Discover the other nodes first, so that a batch can fail over to them.
-    client.nodes().await?;
-    let (sender, mut pieces) = mpsc::channel(BATCH_PIECES);
-    let reading = std::thread::spawn(move || read_pieces(&sender));
-    let mut batch = Vec::new();
-    let mut lines = 0;
-    let (mut accepted, mut rejected) = (0, 0);
-    while pieces.recv_many(&mut batch, BATCH_PIECES).await > 0 {
-        let body = std::mem::take(&mut batch).concat();
-        let count = body.iter().filter(|&&byte| byte == b'\n').count() as u64;
-        let reply = client.send_records(stream, body).await;
-        let reply =
-            reply.with_context(|| format!("only the first {} are known to be stored", counted(lines, "line")))?;
-        for (rejection, _) in reply.rejected.iter().zip(rejected..SHOWN_REJECTIONS) {
-            output::note(format!("line {} was rejected: {}", lines + rejection.line, rejection.why));
-        }
-        lines += count;
-        accepted += reply.accepted;
-        rejected += reply.rejected.len() as u64;
-    }
-    reading.join().expect("reading does not panic").context("cannot read standard input")?;
-    let others = (rejected > 0).then(|| format!(" {stream}_rejected has the other {}.", counted(rejected, "line")));
-    output::print([format!("Stored {} in {stream}.{}", counted(accepted, "record"), others.unwrap_or_default())])
-}
-
-/// Reads standard input, and forwards complete lines as soon as they arrive.
-fn read_pieces(pieces: &mpsc::Sender<Vec<u8>>) -> io::Result<()> {
-    let mut input = BufReader::with_capacity(PIECE_BYTES, io::stdin().lock());
-    loop {
-        let buffered = input.fill_buf()?;
-        let mut piece = buffered[..buffered.iter().rposition(|&byte| byte == b'\n').map_or(0, |end| end + 1)].to_vec();
-        input.consume(piece.len());
-        // The buffer holds no complete line, so block until the line or the input ends.
-        if piece.is_empty() {
-            input.read_until(b'\n', &mut piece)?;
-        }
-        if piece.is_empty() || pieces.blocking_send(piece).is_err() {
-            return Ok(());
-        }
+        };
+        printed.map(|()| ExitCode::SUCCESS)
     }
 }
 

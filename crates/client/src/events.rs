@@ -147,6 +147,7 @@ impl JobFollower {
 
         // Discover the other nodes in the background, so that the first estimate does not wait. If discovery fails, the
         // client keeps the nodes that it already knows.
+        self.client.follow_members();
         let client = self.client.clone();
         tokio::spawn(async move { client.nodes().await });
 

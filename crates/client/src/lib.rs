@@ -16,6 +16,7 @@
 //! # Ok(()) }
 //! ```
 
+mod batch_key;
 mod events;
 mod lines;
 mod monotonic;
@@ -24,6 +25,7 @@ mod nodes;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
@@ -36,10 +38,14 @@ use futures::future::ready;
 use reqwest::{Method, Response};
 use serde::de::DeserializeOwned;
 
+pub use crate::batch_key::BatchKey;
 pub use crate::events::Events;
 use crate::events::JobTarget;
 pub use crate::lines::{Kind, Line};
 use crate::nodes::{ApiRequest, NodePool, Timeouts};
+
+/// How often a client that follows a job or sends records asks who the members are.
+const MEMBERS_PERIOD: Duration = Duration::from_secs(5);
 
 /// Files to send with a program, by name.
 pub type Files = BTreeMap<String, Vec<u8>>;
@@ -53,6 +59,9 @@ pub enum Error {
     /// A node understood the request and rejected it, as any other node would.
     #[error("{0}")]
     Refused(String),
+    /// The request is larger than any node takes. A batch of records may be sent as smaller ones.
+    #[error("{0}")]
+    TooLarge(String),
     /// The job failed.
     #[error("{0}")]
     Failed(String),
@@ -174,8 +183,13 @@ impl Client {
 
     /// Appends a batch of JSON lines to a stream. An idempotency key makes it count once, despite retries.
     pub async fn send_records(&self, stream: &str, lines: Vec<u8>) -> Result<Ingested, Error> {
-        let key = format!("{:032x}", rand::random::<u128>());
-        let request = ApiRequest::new(Method::POST, &["streams", stream, "records"]).idempotency_key(&key).lines(lines);
+        self.send_batch(stream, BatchKey::random(), lines).await
+    }
+
+    /// Like [`Client::send_records`], but a call that failed or was dropped can be repeated, with the same key and lines.
+    pub async fn send_batch(&self, stream: &str, key: BatchKey, lines: Vec<u8>) -> Result<Ingested, Error> {
+        self.follow_members();
+        let request = ApiRequest::new(Method::POST, &["streams", stream, "records"]).batch(key, lines);
         self.fetch(request, Timeouts::RESTART).await
     }
 
@@ -222,6 +236,25 @@ impl Client {
     /// The nodes, each with its load if it answers.
     pub async fn loads(&self) -> Result<Vec<NodeSummary>, Error> {
         self.fetch(ApiRequest::new(Method::GET, &["nodes"]).query("load=true"), Timeouts::PLANNING).await
+    }
+
+    /// Keeps the list of nodes current for as long as the client lives, so that it outlives the nodes that it first knew.
+    /// Following a job or sending records does this by itself.
+    pub fn follow_members(&self) {
+        let mut refresher = self.nodes.refresher.lock();
+        // A task also finishes with its runtime, which a client may outlive.
+        if refresher.as_ref().is_some_and(|task| !task.is_finished()) {
+            return;
+        }
+        let nodes = Arc::downgrade(&self.nodes);
+        *refresher = Some(tokio::spawn(async move {
+            loop {
+                tokio::time::sleep(MEMBERS_PERIOD).await;
+                let Some(nodes) = nodes.upgrade() else { return };
+                // On failure, the nodes that are known stay in use.
+                Client { nodes }.nodes().await.ok();
+            }
+        }));
     }
 
     /// Asks a node to hand over its work and exit. Returns once the node has accepted, not once it has left.

@@ -18,9 +18,10 @@ use rand::seq::SliceRandom;
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Certificate, Method, Response, StatusCode, Url};
 use serde::Serialize;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 
-use crate::Error;
+use crate::{BatchKey, Error};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -73,6 +74,8 @@ pub(crate) struct ApiRequest {
     path: Vec<String>,
     query: Option<String>,
     idempotency_key: Option<String>,
+    /// Present if the request may be sent only until this key expires.
+    batch_key: Option<BatchKey>,
     /// The content type and the bytes of the body.
     body: Option<(&'static str, Bytes)>,
 }
@@ -81,7 +84,7 @@ impl ApiRequest {
     /// `path` is what follows `/v1`.
     pub(crate) fn new(method: Method, path: &[&str]) -> ApiRequest {
         let path = ["v1"].iter().chain(path).map(|segment| segment.to_string()).collect();
-        ApiRequest { method, path, query: None, idempotency_key: None, body: None }
+        ApiRequest { method, path, query: None, idempotency_key: None, batch_key: None, body: None }
     }
 
     pub(crate) fn query(self, query: impl Into<String>) -> ApiRequest {
@@ -97,8 +100,9 @@ impl ApiRequest {
         Ok(ApiRequest { body: Some(("application/json", json.into())), ..self })
     }
 
-    pub(crate) fn lines(self, lines: Vec<u8>) -> ApiRequest {
-        ApiRequest { body: Some(("application/jsonl", lines.into())), ..self }
+    pub(crate) fn batch(self, key: BatchKey, lines: Vec<u8>) -> ApiRequest {
+        let body = Some(("application/jsonl", lines.into()));
+        ApiRequest { body, batch_key: Some(key), ..self.idempotency_key(&key.to_string()) }
     }
 }
 
@@ -108,8 +112,8 @@ enum AttemptError {
     Unreachable(String),
     /// The node was busy, or the connection broke. The request may have taken effect.
     Interrupted(String),
-    /// The node rejected the request, as any other node would.
-    Refused(String),
+    /// The request was rejected, as it would be at any other node.
+    Refused(Error),
 }
 
 /// The known nodes in order of preference, and the HTTP client that reaches them.
@@ -117,6 +121,10 @@ pub(crate) struct NodePool {
     http: reqwest::Client,
     token: String,
     queue: Mutex<Vec<Url>>,
+    /// The URLs that the client was given. One may be a proxy's, which no list of members has.
+    given: Vec<Url>,
+    /// The task of [`crate::Client::follow_members`].
+    pub(crate) refresher: Mutex<Option<JoinHandle<()>>>,
 }
 
 impl NodePool {
@@ -145,7 +153,13 @@ impl NodePool {
             http = http.tls_certs_only([]);
         }
         let http = http.build().map_err(|error| Error::Invalid(format!("could not set up HTTP: {}", cause(&error))))?;
-        Ok(NodePool { http, token: token.trim().into(), queue: Mutex::new(queue) })
+        Ok(NodePool {
+            http,
+            token: token.trim().into(),
+            given: queue.clone(),
+            queue: Mutex::new(queue),
+            refresher: Mutex::default(),
+        })
     }
 
     /// Adds members to the queue, shuffled so that the clients of a dead node do not all turn to the same one.
@@ -155,7 +169,9 @@ impl NodePool {
         let mut queue = self.queue.lock();
         // Never downgrade: a token that was given for HTTPS must not be sent over plain HTTP.
         urls.retain(|url| queue.iter().any(|known| known.scheme() == url.scheme()));
-        enqueue(&mut queue, urls);
+        enqueue(&mut queue, urls.clone());
+        // A node that has left may come back, but a long line of them must not hold up the members.
+        queue.sort_by_cached_key(|url| !urls.contains(url) && !self.given.contains(url));
     }
 
     /// Sends a node to the back of the queue.
@@ -197,7 +213,7 @@ impl NodePool {
             let was_interrupted = matches!(outcome, Err(AttemptError::Interrupted(_)));
             match outcome {
                 Ok(reply) => return Ok((node, reply)),
-                Err(AttemptError::Refused(message)) => return Err(Error::Refused(message)),
+                Err(AttemptError::Refused(error)) => return Err(error),
                 Err(AttemptError::Unreachable(why) | AttemptError::Interrupted(why)) => last_error = Some(why),
             }
             in_flight.retain(|other| *other != node);
@@ -228,7 +244,7 @@ impl NodePool {
         read: impl Fn(Response) -> Reading,
     ) -> Result<T, Error> {
         self.try_node(parse_url(url)?, request, &read).await.map_err(|miss| match miss {
-            AttemptError::Refused(message) => Error::Refused(message),
+            AttemptError::Refused(error) => error,
             AttemptError::Unreachable(why) | AttemptError::Interrupted(why) => Error::Unavailable(why),
         })
     }
@@ -239,6 +255,10 @@ impl NodePool {
         request: &ApiRequest,
         read: &impl Fn(Response) -> Reading,
     ) -> Result<T, AttemptError> {
+        if request.batch_key.is_some_and(|key| key.has_expired()) {
+            let why = "the batch was first sent too long ago to be sent again: it could count twice";
+            return Err(AttemptError::Refused(Error::Invalid(why.into())));
+        }
         let mut url = node.clone();
         if let Ok(mut segments) = url.path_segments_mut() {
             segments.pop_if_empty().extend(&request.path);
@@ -253,7 +273,7 @@ impl NodePool {
         }
 
         let classify = |error: reqwest::Error| match format!("{}: {}", name(&node), cause(&error)) {
-            why if error.is_builder() => AttemptError::Refused(why),
+            why if error.is_builder() => AttemptError::Refused(Error::Refused(why)),
             why if why.contains("UnknownIssuer") => {
                 AttemptError::Unreachable(format!("{why}; give --ca, or FIRSTLIGHT_CA, the cluster's secrets/ca.pem"))
             }
@@ -276,7 +296,8 @@ impl NodePool {
             | StatusCode::BAD_GATEWAY
             | StatusCode::SERVICE_UNAVAILABLE
             | StatusCode::GATEWAY_TIMEOUT => AttemptError::Interrupted(message),
-            _ => AttemptError::Refused(message),
+            StatusCode::PAYLOAD_TOO_LARGE => AttemptError::Refused(Error::TooLarge(message)),
+            _ => AttemptError::Refused(Error::Refused(message)),
         })
     }
 }

@@ -1,0 +1,17 @@
+# A client that runs for long dies once the nodes that it first knew have been replaced
+
+- **Status:** fixed
+- **Class:** 5
+- **Reported as:** clients 1
+- **Tests:** `tests/faults/test_changing_members.py::test_stream_send_carries_on_at_a_node_that_joined_after_it_started`, `tests/faults/test_changing_members.py::test_a_reader_of_windows_carries_on_at_a_node_that_joined_after_it_started`
+
+**How it showed.** `stream send`, `watch` and Python's `windows()` were stuck after the only node that they knew was
+drained, although another had joined.
+
+**Cause.** They asked for the members only when they connected.
+
+**Fix.** The Rust client, the shell and the Python package ask every 5 s for as long as they live. Nodes that have left
+go to the back of the queue. A client can still be stranded if every node that it knows ends within 5 s of the first new
+one joining.
+
+**Cost.** One `GET /v1/nodes` every 5 s for each such client, and a thread for each Python connection.

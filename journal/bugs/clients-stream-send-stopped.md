@@ -1,0 +1,17 @@
+# `stream send` drops what it has read when it is stopped, and cannot be resumed exactly
+
+- **Status:** fixed
+- **Class:** 1
+- **Reported as:** clients 4
+- **Tests:** `tests/streams/test_senders.py::test_stream_send_stores_or_reports_the_lines_that_it_has_read_when_it_is_stopped`, `tests/streams/test_senders.py::test_stream_send_resumes_exactly_after_a_batch_whose_reply_never_came`
+
+**How it showed.** At SIGTERM it had taken 11 lines from its pipe, stored one, and printed nothing. After a failure, the
+batch in flight might be stored too, under a key that nobody knew.
+
+**Cause.** It did not listen for signals, and kept no position.
+
+**Fix.** At a first signal it stops reading and sends the rest. However else it ends, short of SIGKILL, it prints a
+position for `--resume`: the stored lines, and the size and key of the batch in flight. Unconfirmed lines that came from
+a pipe are saved to a file.
+
+**Cost.** A new option.

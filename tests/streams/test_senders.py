@@ -1,0 +1,251 @@
+"""`firstlight stream send` and `db.send`: a send that is cut short says how far it got, and can be resumed exactly."""
+
+import fcntl
+import json
+import os
+import re
+import signal
+import struct
+import subprocess
+import termios
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+
+import firstlight
+from support.api import Api, RefusedError
+from support.binary import Firstlight
+from support.clients import SMALL, create_stream, eventually, line, started, stored
+from support.cluster import running_cluster
+from support.processes import wait_until
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def db(cluster):
+    return firstlight.connect(cluster.folder)
+
+
+def unread(pipe) -> int:
+    return struct.unpack("i", fcntl.ioctl(pipe, termios.FIONREAD, bytes(4)))[0]
+
+
+def failing_source(records):
+    yield from records
+    raise ConnectionError("the source went away")
+
+
+def interrupted_source(records):
+    yield from records
+    raise KeyboardInterrupt
+
+
+@pytest.mark.parametrize(
+    "spoil",
+    [
+        lambda records: [*records, records[0] | {"note": timedelta(hours=1)}],
+        lambda records: [*records, records[0] | {"note": "x" * (17 << 20)}],
+        failing_source,
+        interrupted_source,
+    ],
+    ids=["a-value-that-cannot-be-sent", "a-record-that-is-refused", "the-source-raises", "ctrl-c"],
+)
+def test_a_send_that_fails_midway_says_what_it_stored(cluster, db, spoil):
+    """If db.send raises after storing some records, it must say so and give the key, or a retry doubles them."""
+    create_stream(cluster)
+    records = [{"id": number, "at": datetime.now(UTC), "note": "x" * 100} for number in range(20_000)]
+    with pytest.raises((TypeError, ConnectionError, KeyboardInterrupt, firstlight.FirstlightError)) as failure:
+        db.send("s", spoil(records))
+    error = failure.value
+    said = " ".join([str(error), *getattr(error, "__notes__", [])])
+    time.sleep(3)
+    key = re.search(r"key='([^']+)'", said)
+    assert stored(cluster.api) == 0 or key, f"{stored(cluster.api)} are stored, and it said: {error!r}"
+    db.send("s", records, **({"key": key[1]} if key else {}))
+    time.sleep(3)
+    assert eventually(lambda: stored(cluster.api) == len(records), 10), stored(cluster.api)
+
+
+@pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGINT], ids=["sigterm", "ctrl-c"])
+def test_stream_send_stores_or_reports_the_lines_that_it_has_read_when_it_is_stopped(cluster, how):
+    """Lines that the sender has taken from its pipe are stored before it exits, since the node soon answers."""
+    create_stream(cluster)
+    node = cluster.nodes[0]
+    with started(cluster, "stream", "send", "s") as sender:
+        sender.stdin.write(line(0))
+        assert eventually(lambda: stored(node.api) == 1, 30)
+        os.kill(node.pid, signal.SIGSTOP)
+        try:
+            for number in range(1, 11):
+                sender.stdin.write(line(number))
+                time.sleep(0.05)
+            assert eventually(lambda: unread(sender.stdin) == 0, 5)
+            sender.send_signal(how)
+            time.sleep(0.3)
+        finally:
+            os.kill(node.pid, signal.SIGCONT)
+        sender.wait(30)
+        said = (sender.stdout.read() + sender.stderr.read()).decode()
+    assert eventually(lambda: stored(node.api) == 11, 8), (
+        f"it read 11 lines, stored {stored(node.api)}, and said {said!r}"
+    )
+
+
+@pytest.mark.parametrize("size", [600_000, 400_000], ids=["600-kB", "control-400-kB"])
+def test_stream_send_keeps_its_batches_within_the_limit(cluster, tmp_path, size):
+    """Lines that are each far below 16 MiB are all stored, however many of them come together."""
+    create_stream(cluster)
+    (tmp_path / "in").write_bytes(b"".join(line(number, "x" * size) for number in range(100)))
+    with (tmp_path / "in").open("rb") as source, started(cluster, "stream", "send", "s", stdin=source) as sender:
+        said = sender.communicate(timeout=100)
+    assert b"Stored 100 records" in said[0], said
+
+
+@contextmanager
+def gateway(api: Api, verdict) -> Iterator[str]:
+    """The URL of a proxy that hides the cluster's members. `verdict(body)` may give a status with which to refuse a
+    batch, or "lose" to store it and never reply."""
+    has_ended = threading.Event()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.reply(200, "[]" if self.path == "/v1/nodes" else api.text("GET", self.path))
+
+        def do_POST(self):
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            if isinstance(outcome := verdict(body), int):
+                return self.reply(outcome, '{"message": "refused"}')
+            try:
+                reply = 200, api.text("POST", self.path, body, {"Idempotency-Key": self.headers["Idempotency-Key"]})
+            except RefusedError as refused:
+                reply = refused.status, refused.body
+            return has_ended.wait() if outcome == "lose" else self.reply(*reply)
+
+        def reply(self, status, text):
+            self.send_response(status)
+            self.send_header("Content-Length", str(len(text.encode())))
+            self.end_headers()
+            self.wfile.write(text.encode())
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            has_ended.set()
+            server.shutdown()
+
+
+def assert_each_once(cluster, count: int) -> None:
+    """The stream has just the ids below `count`. A last record shows when the table has caught up."""
+    cluster.api.json("POST", "/v1/streams/s/records", line(-1))
+    sql = "SELECT min(id) AS least, count(*) - 1 AS n, count(DISTINCT id) - 1 AS ids, max(id) + 1 AS bound FROM s"
+    wait_until(lambda: cluster.api.run(sql)[-1]["rows"][0]["least"] == -1, "the table has every record")
+    assert cluster.api.run(sql)[-1]["rows"] == [{"least": -1, "n": count, "ids": count, "bound": count}]
+
+
+def send(cluster, lines: bytes, url: str | None = None, **options) -> subprocess.CompletedProcess:
+    command = cluster.firstlight.command("stream", "send", "s", cluster=url or cluster.urls, **options)
+    variables = cluster.firstlight.environment() | {"TMPDIR": str(cluster.folder.parent)}
+    return subprocess.run(command, input=lines, env=variables, capture_output=True)
+
+
+@pytest.mark.parametrize("source", ["the same input", "the saved lines"])
+def test_stream_send_resumes_exactly_after_a_batch_whose_reply_never_came(cluster, tmp_path, source):
+    create_stream(cluster)
+    lines = [line(number) for number in range(30)]
+    with gateway(cluster.api, lambda body: "lose" if lines[10] in body else None) as url:
+        command = cluster.firstlight.with_variables(TMPDIR=str(tmp_path))
+        pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE, "bufsize": 0}
+        with subprocess.Popen(
+            command.command("stream", "send", "s", cluster=url), env=command.environment(), **pipes
+        ) as sender:
+            for end in (10, 20):
+                sender.stdin.write(b"".join(lines[end - 10 : end]))
+                wait_until(lambda end=end: stored(cluster.api) == end, "the lines are stored")
+            sender.stdin.write(b"".join(lines[20:]))
+            wait_until(lambda: unread(sender.stdin) == 0, "the lines are read")
+            while sender.poll() is None:
+                sender.terminate()
+                time.sleep(0.5)
+            said = sender.stderr.read().decode()
+    assert sender.returncode != 0
+    assert "first 10 lines" in said
+    if source == "the same input":
+        position, rest = re.search(r"same input with `--resume (\S+)`", said)[1], b"".join(lines)
+    else:
+        position, path = re.search(r"`--resume (\S+) < (\S+)`", said).groups()
+        rest = Path(path).read_bytes()
+    assert send(cluster, rest, resume=position).returncode == 0
+    assert_each_once(cluster, 30)
+
+
+def test_a_batch_is_not_sent_again_once_its_key_may_be_forgotten(cluster, db):
+    create_stream(cluster)
+    an_hour_ago = int(time.time()) - 3600
+    done = send(cluster, line(0) + line(1), resume=f"1:1:{an_hour_ago}-{'0' * 32}")
+    assert (done.returncode, b"too long ago" in done.stderr) == (1, True)
+    with pytest.raises(firstlight.FirstlightError, match="too long ago"):
+        db.send("s", [json.loads(line(0)), json.loads(line(1))], key=f"k@resume:1:1:1:{an_hour_ago}")
+    assert_each_once(cluster, 0)
+
+
+def test_python_stops_retrying_a_batch_after_its_machine_has_slept(cluster, monkeypatch):
+    create_stream(cluster)
+    now, tries = time.time, []
+
+    def fall_asleep(body):
+        tries.append(body)
+        monkeypatch.setattr(time, "time", lambda: now() + 7200)
+        return 503 if len(tries) == 1 else None
+
+    with gateway(cluster.api, fall_asleep) as url, pytest.raises(firstlight.FirstlightError, match="too long ago"):
+        firstlight.connect(url, cluster.api.token).send("s", [json.loads(line(0))])
+    assert len(tries) == 1
+
+
+def refuse_large_batches(body: bytes) -> int | None:
+    return 413 if body.count(b"\n") > 40 or b"huge" in body else None
+
+
+def test_stream_send_halves_a_batch_that_is_too_large_and_names_a_line_that_is(cluster):
+    create_stream(cluster)
+    lines = [line(number) for number in range(300)]
+    lines.insert(200, line(999, "huge"))
+    with gateway(cluster.api, refuse_large_batches) as url:
+        done = send(cluster, b"".join(lines), url)
+        assert (done.returncode, b"line 201 is too large" in done.stderr) == (1, True), done.stderr
+        assert send(cluster, b"".join(lines), url, resume=201).returncode == 0
+    assert_each_once(cluster, 300)
+
+
+def test_stream_send_names_a_line_that_no_node_takes(cluster):
+    create_stream(cluster)
+    done = send(cluster, line(0) + line(1, "x" * (17 << 20)) + line(2))
+    assert (done.returncode, b"line 2 is too large" in done.stderr) == (1, True), done.stderr
+    assert_each_once(cluster, 1)
+
+
+def test_python_halves_a_batch_that_is_too_large_and_resumes_within_it(cluster, db):
+    create_stream(cluster)
+    records = [json.loads(line(number)) for number in range(300)]
+    spoilt = [*records[:200], records[200] | {"note": "huge"}, *records[201:]]
+    with gateway(cluster.api, refuse_large_batches) as url:
+        limited = firstlight.connect(url, cluster.api.token)
+        with pytest.raises(firstlight.FirstlightError, match=r"record 200 is too large.* first 200 records") as failure:
+            limited.send("s", spoilt)
+    # With the record mended, the whole would now pass as one batch.
+    for _ in range(2):
+        assert db.send("s", records, key=failure.value.resume_key).accepted == 300
+    assert_each_once(cluster, 300)
