@@ -10,6 +10,7 @@ import json
 from datetime import datetime
 from functools import cached_property
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
+from warnings import warn
 
 from firstlight import display
 from firstlight.job import Pair, decode_key
@@ -65,6 +66,8 @@ class Answer:
         self.unseen: float | None = event.get("unseen")
         #: Bad records that were left out, if the table allows that.
         self.skipped_records: int = event.get("skipped_records", 0)
+        #: How the answer may differ from what its tables' folders hold now, as when they have gained files.
+        self.warnings: list[str] = event.get("warnings", [])
         #: The folder that holds the rows, if they went there.
         self.output: str | None = event.get("output")
         #: What a program has counted, by group and then by name.
@@ -77,7 +80,7 @@ class Answer:
     @cached_property
     def rows(self) -> list[dict[str, Any]]:
         """Each row by column name, with decimals as `Decimal`, timestamps as `datetime`, and so on."""
-        return self.to_arrow(intervals=False).to_pylist()
+        return self._values().to_pylist()
 
     @cached_property
     def intervals(self) -> list[dict[str, Interval]]:
@@ -105,10 +108,23 @@ class Answer:
         no interval. `intervals=False` leaves those out. `intervals=True` gives them to every column of numbers, in an
         exact answer too, so that all of a job's answers have the same columns.
         """
-        from firstlight.arrow import from_json, with_intervals
+        from firstlight.arrow import with_intervals
 
-        table = from_json(self.event["rows"], self.columns) if self._table is None else self._table
-        return with_intervals(table, self, intervals)
+        table = with_intervals(self._values(), self, intervals)
+        if not self.exact and len(table) < self.row_count:
+            warn(f"this estimate holds only the first {len(table):,} of its {self.row_count:,} rows", stacklevel=2)
+        return table
+
+    def _values(self) -> pa.Table:
+        from firstlight.arrow import from_json
+
+        return from_json(self.event["rows"], self.columns) if self._table is None else self._table
+
+    def _caveats(self, rows_held: int) -> dict[str, Any]:
+        """What a frame must say of itself: `row_count` if it lacks rows, and `warnings` if there are any."""
+        caveats: dict[str, Any] = {"exact": self.exact, "coverage": self.coverage}
+        caveats |= {"row_count": self.row_count} if rows_held < self.row_count else {}
+        return caveats | ({"warnings": self.warnings} if self.warnings else {})
 
     def _first_rows(self, count: int) -> list[dict[str, Any]]:
         """The first `count` rows, for display, without converting the rest."""
@@ -118,11 +134,16 @@ class Answer:
         """As `to_arrow`. Integers and booleans have pandas' nullable types. `attrs` has `exact` and `coverage`."""
         import pandas as pd
 
+        from firstlight.arrow import holds_nested_integers
+
         table = self.to_arrow(intervals=intervals)
         # NumPy's types would turn a column of integers into floats at its first null, and lose digits.
         nullable: dict[str, Any] = {type_: pd.api.types.pandas_dtype(name) for type_, name in _NULLABLE.items()}
         frame: pd.DataFrame = table.to_pandas(types_mapper=lambda type_: nullable.get(str(type_)))
-        frame.attrs.update(exact=self.exact, coverage=self.coverage)
+        for name in table.column_names:
+            if holds_nested_integers(table[name].type):
+                frame[name] = pd.Series(table[name].to_pylist(), dtype=object)
+        frame.attrs.update(self._caveats(len(frame)).items())
         return frame
 
     def to_polars(self, *, intervals: bool | None = None) -> pl.DataFrame:

@@ -9,7 +9,7 @@ import json
 import re
 from collections.abc import Callable
 from contextlib import suppress
-from datetime import time
+from datetime import datetime, time
 from decimal import Decimal
 from functools import partial
 from itertools import accumulate
@@ -32,7 +32,6 @@ _NANOS = {"day": 86_400 * 10**9, "hour": 3600 * 10**9, "min": 60 * 10**9, "sec":
 
 def from_json(rows: list[dict[str, Any]], columns: list[Column]) -> pa.Table:
     """Decodes an event's JSON rows into an Arrow table."""
-    # A map or a union is sent as text.
     return pa.table({name: (_decoder(type_) or pa.array)([row[name] for row in rows]) for name, type_ in columns})
 
 
@@ -44,11 +43,13 @@ def read_result(stream: bytes, columns: list[Column]) -> pa.Table:
 
 def _in_usual_type(values: pa.ChunkedArray[Any], sql_type: str) -> pa.Array[Any] | pa.ChunkedArray[Any]:
     """Casts a column to the type that `from_json` gives it, unless there is none or the cast would lose a digit."""
+    if pa.types.is_duration(values.type) and values.type.unit == "ns":
+        return _from_months_and_nanos([None if it is None else (0, it) for it in values.cast(pa.int64()).to_pylist()])
     if pa.types.is_interval(values.type):
         lengths = [it and (it.months, it.days * _NANOS["day"] + it.nanoseconds) for it in values.to_pylist()]
         return _from_months_and_nanos(lengths)
     with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
-        if decode := _decoder(sql_type):
+        if (decode := _decoder(sql_type)) and not re.search(r"\b(MAP|UNION)\b", sql_type):
             return values.cast(decode([]).type)
     return values
 
@@ -72,14 +73,46 @@ def with_intervals(table: pa.Table, answer: Answer, intervals: bool | None) -> p
             else:
                 ends = [row[name][end] if name in row else None for row in answer.intervals]
                 columns[label] = pa.array(ends, pa.float64())
-    return pa.table(columns, metadata={"exact": json.dumps(answer.exact), "coverage": str(answer.coverage)})
+    return pa.table(columns, metadata={name: json.dumps(it) for name, it in answer._caveats(len(table)).items()})
+
+
+def holds_nested_integers(type_: pa.DataType) -> bool:
+    """Whether a list, a struct or a map has integers inside, which pandas would turn into floats beside a null."""
+    inner = (type_.field(place).type for place in range(type_.num_fields))
+    return any(pa.types.is_integer(it) or holds_nested_integers(it) for it in inner)
 
 
 def from_frame(frame: Frame) -> pa.Table:
     if names := getattr(getattr(frame, "index", None), "names", None):
         # A pandas index is data only if someone has named it.
-        return pa.Table.from_pandas(frame, preserve_index=any(names))  # type: ignore[arg-type]
-    return pa.RecordBatchReader.from_stream(frame).read_all()
+        table = pa.Table.from_pandas(frame, preserve_index=any(names))  # type: ignore[arg-type]
+        _refuse_narrowed(frame, table)
+    else:
+        table = pa.RecordBatchReader.from_stream(frame).read_all()
+    return _with_periods_as_text(table)
+
+
+def _refuse_narrowed(frame: Any, table: pa.Table) -> None:
+    """Arrow infers a column of Python's objects from its first, and then drops what the others have beyond that."""
+    for field, (_, values) in zip(table.schema, frame.items(), strict=False):
+        if values.dtype != object:
+            continue
+        if pa.types.is_date(field.type) and any(isinstance(it, datetime) for it in values.dropna()):
+            raise TypeError(f"the column {field.name} mixes dates and datetimes: convert it with pd.to_datetime")
+        if pa.types.is_time(field.type) and any(getattr(it, "tzinfo", None) for it in values):
+            raise TypeError(f"the column {field.name} has times of day with a zone: give datetimes, or text")
+
+
+def _with_periods_as_text(table: pa.Table) -> pa.Table:
+    """Arrow holds a pandas period as its ordinal, which means nothing without pandas. `2026-01` is kept as text."""
+    for place, field in enumerate(table.schema):
+        if getattr(field.type, "extension_name", None) == "pandas.period":
+            periods = table.column(place).to_pandas()
+            text = pa.array(periods.astype(str).to_numpy(object), pa.string(), mask=periods.isna().to_numpy())
+            table = table.set_column(place, field.name, text).replace_schema_metadata()
+        elif "extension<pandas.period" in str(field.type):
+            raise TypeError(f"the column {field.name} has periods inside it: convert them with .astype(str)")
+    return table
 
 
 def write_parquet(frame: Frame, place: str) -> None:
@@ -183,6 +216,9 @@ _PLAIN: dict[str, Decoder] = {
     "REAL": _each(float, pa.float32()),
     "DOUBLE": _each(float, pa.float64()),
     "VARCHAR": _as_sent(pa.string()),
+    # These two are sent as text.
+    "MAP": _as_sent(pa.string()),
+    "UNION": _as_sent(pa.string()),
     "BLOB": _each(bytes.fromhex, pa.binary()),
     "DATE": lambda values: pa.array(values, pa.string()).cast(pa.date32()),
     "TIME": _each(time.fromisoformat, pa.time64("us")),

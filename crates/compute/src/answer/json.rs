@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::compute::{cast, max, min};
-use arrow::datatypes::{DataType, DurationMicrosecondType, Float64Type, Int64Type, Schema, TimeUnit, UInt64Type};
+use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema, TimeUnit, UInt64Type};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use firstlight_model::Failure;
@@ -123,13 +123,15 @@ pub fn values(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
             values(&cast(&cast(column, &DataType::Int64)?, &DataType::Timestamp(*unit, None))?)?
         }
         DataType::Date64 => values(&cast(column, &DataType::Date32)?)?,
-        DataType::Duration(_) => {
-            let lengths = cast(column, &DataType::Duration(TimeUnit::Microsecond))?;
-            lengths
-                .as_primitive::<DurationMicrosecondType>()
-                .iter()
-                .map(|length| length.map(length_of_time).into())
-                .collect()
+        DataType::Duration(unit) => {
+            let nanos_per_unit = match unit {
+                TimeUnit::Second => 1_000_000_000,
+                TimeUnit::Millisecond => 1_000_000,
+                TimeUnit::Microsecond => 1_000,
+                TimeUnit::Nanosecond => 1,
+            };
+            let text = |length: i64| length_of_time(i128::from(length) * nanos_per_unit);
+            cast(column, &DataType::Int64)?.as_primitive::<Int64Type>().iter().map(|it| it.map(text).into()).collect()
         }
         DataType::List(_) => {
             let list = |items: Option<ArrayRef>| Ok(items.as_ref().map(values).transpose()?.into());
@@ -164,12 +166,12 @@ fn float_value(value: f64) -> Value {
 }
 
 /// As PostgreSQL and DuckDB write an interval: `2 days 03:04:05.6`.
-fn length_of_time(micros: i64) -> String {
-    const DAY: u64 = 86_400_000_000;
-    let sign = if micros < 0 { "-" } else { "" };
-    let (days, rest) = (micros.unsigned_abs() / DAY, micros.unsigned_abs() % DAY);
-    let seconds = rest / 1_000_000;
-    let fraction = format!(".{:06}", rest % 1_000_000);
+fn length_of_time(nanos: i128) -> String {
+    const DAY: u128 = 86_400_000_000_000;
+    let sign = if nanos < 0 { "-" } else { "" };
+    let (days, rest) = (nanos.unsigned_abs() / DAY, nanos.unsigned_abs() % DAY);
+    let seconds = rest / 1_000_000_000;
+    let fraction = format!(".{:09}", rest % 1_000_000_000);
     let fraction = fraction.trim_end_matches('0').trim_end_matches('.');
     let clock = format!("{sign}{:02}:{:02}:{:02}{fraction}", seconds / 3600, seconds / 60 % 60, seconds % 60);
     let whole_days = format!("{sign}{days} day{}", if days == 1 { "" } else { "s" });
