@@ -20,7 +20,7 @@ from support.tables import Tables
 
 Maker = Callable[[Path], Tables]
 
-LONGEST_FILES = ("test_faults.py", "test_kafka.py", "test_ray.py")
+LONGEST_FILES = ("test_faults.py", "test_kafka.py", "test_ray.py", "test_ray_control.py")
 MEASURED_CORES = 4
 
 

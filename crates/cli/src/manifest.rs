@@ -23,7 +23,7 @@ pub const SECRETS: &str = "secrets";
 pub const FILE_NAME: &str = "cluster.json";
 
 /// One cluster, on this machine or on Ray.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct ClusterManifest {
     /// The administrator's token.
     pub token: String,
@@ -31,6 +31,9 @@ pub struct ClusterManifest {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ca: Option<PathBuf>,
     pub nodes: Vec<NodeEntry>,
+    /// On Ray, the latest nodes to have left both Ray and the cluster. One that was only cut off may come back.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub departed: Vec<NodeEntry>,
     pub settings: ClusterSettings,
 }
 
@@ -174,6 +177,17 @@ impl ClusterSettings {
 
     pub fn allows_plain_text(&self) -> bool {
         self.node_options.iter().any(|option| option == "--allow-plain-text")
+    }
+
+    /// The options that differ between these settings and `other`, as a user writes them.
+    pub fn differences_from(&self, other: &ClusterSettings) -> Result<Vec<String>> {
+        let (ours, theirs) = (serde_json::to_value(self)?, serde_json::to_value(other)?);
+        let differing = ours.as_object().into_iter().flatten().filter(|&(name, value)| theirs[name] != *value);
+        let option = |name: &String| match name.as_str() {
+            "node_options" => "the options after --".to_owned(),
+            name => format!("--{}", name.replace('_', "-")),
+        };
+        Ok(differing.map(|(name, _)| name).filter(|name| *name != "ray").map(option).collect())
     }
 
     /// Overrides these settings with those in `given`. Refuses changes that would strand the cluster's data or URLs.

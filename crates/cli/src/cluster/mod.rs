@@ -106,6 +106,13 @@ fn report(report: &up::UpReport, folder: &ClusterFolder) -> Result<()> {
     for id in &report.silent {
         output::note(format!("{id} is alive, but frozen or cut off. It was left as it is."));
     }
+    if !report.changed.is_empty() && report.started < report.manifest.nodes.len() {
+        output::note(format!(
+            "Stored {} for the nodes that start from now on. Those that were running keep what they had: to change \
+             that, drain each and run `cluster up` again, or run `cluster down` and `cluster up`.",
+            report.changed.join(", ")
+        ));
+    }
     let ready = counted((report.manifest.nodes.len() - report.silent.len()) as u64, "node");
     let dir = folder.path().display().to_string();
     output::print([

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
+use clap::Parser;
 use futures::future::join_all;
 
 use super::folder::ClusterFolder;
@@ -37,6 +38,8 @@ pub struct UpReport {
     pub started: usize,
     /// The nodes that are alive, but frozen or cut off.
     pub silent: Vec<String>,
+    /// The options that this run has changed. Nodes that were running do not have them.
+    pub changed: Vec<String>,
 }
 
 /// Makes the cluster in `folder` run, with `count` nodes or else as many as before. If that fails, the nodes that
@@ -44,30 +47,47 @@ pub struct UpReport {
 pub async fn up(folder: &ClusterFolder, count: Option<u32>, given: ClusterSettings) -> Result<UpReport> {
     let _lock = folder.lock()?;
     machine::raise_open_file_limit()?;
-    let is_new = !ClusterManifest::exists(folder.path());
-    let mut manifest = if is_new {
-        let ca = given.tls.then(|| firstlight_node::certify(&folder.secrets())).transpose()?;
-        ClusterManifest { token: super::new_token(), ca, nodes: Vec::new(), settings: given }
-    } else {
-        let old = ClusterManifest::read(folder.path())?;
+    let old = ClusterManifest::exists(folder.path()).then(|| ClusterManifest::read(folder.path())).transpose()?;
+    let mut manifest = if let Some(old) = old.clone() {
         ClusterManifest { settings: old.settings.updated(given)?, ..old }
+    } else {
+        let ca = given.tls.then(|| firstlight_node::certify(&folder.secrets())).transpose()?;
+        ClusterManifest { token: super::new_token(), ca, nodes: Vec::new(), departed: Vec::new(), settings: given }
     };
+    check_options(folder, &manifest)?;
+    let changed =
+        old.as_ref().map(|old| manifest.settings.differences_from(&old.settings)).transpose()?.unwrap_or_default();
     let established = manifest.nodes.len();
     resize(&mut manifest, folder, count)?;
 
     let options = node_options(folder, &manifest)?;
     let mut launch = Launch { folder, manifest, options, established, children: HashMap::new(), began: Instant::now() };
     match launch.run().await {
-        Ok(silent) => Ok(UpReport { started: launch.children.len(), manifest: launch.manifest, silent }),
+        Ok(silent) => {
+            launch.manifest.write(folder.path())?;
+            Ok(UpReport { started: launch.children.len(), manifest: launch.manifest, silent, changed })
+        }
         Err(error) => {
             folder.end(&launch.children.into_keys().collect::<Vec<_>>())?;
-            if is_new {
-                // Do not let settings that never worked constrain the next attempt.
-                ClusterManifest::remove(folder.path());
+            // Do not let settings that never worked constrain the next attempt.
+            match old {
+                Some(old) => old.write(folder.path())?,
+                None => ClusterManifest::remove(folder.path()),
             }
             Err(error)
         }
     }
+}
+
+/// Refuses options that a node would refuse. While every node runs, nothing else would try them before they are stored.
+pub(super) fn check_options(folder: &ClusterFolder, manifest: &ClusterManifest) -> Result<()> {
+    let words = ["firstlight", "node", "--name=node", "--dir=node"].map(String::from).into_iter();
+    let Err(error) = crate::Command::try_parse_from(words.chain(common_options(folder, manifest))) else {
+        return Ok(());
+    };
+    let error = error.to_string();
+    let why = error.lines().next().unwrap_or_default().trim_start_matches("error: ");
+    bail!("no node could start with these options, so nothing was changed: {why}. See `firstlight node --help`")
 }
 
 /// Adds or removes manifest entries until there are `count`. Refuses to remove a running node.

@@ -67,7 +67,8 @@ class NodeAgent:
         member["postgres"] = f"postgresql://admin@{self.choose_address('postgres-port', request, host)}/firstlight"
         return {"member": member, "log_tail": log_tail}
 
-    def stop(self) -> None:
+    def stop(self) -> str:
+        """Ends the node and its supervisor, and returns the node's name."""
         self.take_name()
         for how in (signal.SIGINT, signal.SIGKILL):
             if self.is_running():
@@ -79,6 +80,7 @@ class NodeAgent:
         is_launch_machine = (self.folder / "cluster.json").exists()
         for shipped in [*self.folder.glob("bin/*"), *([] if is_launch_machine else self.folder.glob("secrets/*"))]:
             shipped.unlink(missing_ok=True)
+        return self.name
 
     def take_name(self) -> None:
         """A node is named for its address, which outlives Ray's ids. Raylets that share an address are numbered."""
@@ -89,10 +91,21 @@ class NodeAgent:
             raise PermissionError(f"{self.folder} belongs to another user than Ray's; choose another --dir")
         for part in ("bin", "logs", "nodes", "run", "secrets"):
             (self.folder / part).mkdir(mode=0o700, exist_ok=True)
-        for name in itertools.chain([self.address], (f"{self.address}-{number}" for number in itertools.count(2))):
-            if claim := self.lock(self.folder / "run" / f"{name}.post"):
-                self.name, self.claim, self.log = name, claim, self.folder / "logs" / f"{name}.log"
-                return
+        with (self.folder / "run" / "names.lock").open("ab") as one_agent_at_a_time:
+            fcntl.flock(one_agent_at_a_time, fcntl.LOCK_EX)
+            for name in itertools.chain([self.address], (f"{self.address}-{number}" for number in itertools.count(2))):
+                if claim := self.claim_name(name):
+                    self.name, self.claim, self.log = name, claim, self.folder / "logs" / f"{name}.log"
+                    return
+
+    def claim_name(self, name: str):
+        """Locks a name, unless another agent of this Ray has it. One left from an earlier Ray does not count."""
+        post, session = self.folder / "run" / f"{name}.post", ray.get_runtime_context().get_session_name()
+        if post.exists() and post.read_text() not in ("", session):
+            post.unlink()
+        if claim := self.lock(post):
+            post.write_text(session)
+        return claim
 
     def install(self, request: dict, binary_ref: list) -> Path:
         """Always rewrites the secrets and the binary: after a power loss, a file may exist without its contents."""
@@ -231,12 +244,18 @@ def monitor(request: dict, report) -> None:
         time.sleep(PERIOD_S)
 
 
-def stop(request: dict) -> None:
+def stop(request: dict) -> list[str]:
     names = [name for name in ray.util.list_named_actors() if name.startswith(request["cluster"])]
     agents = [ray.get_actor(name) for name in names]
-    ray.wait([agent.stop.remote() for agent in agents], num_returns=len(agents), timeout=STOP_TIMEOUT_S + 2)
+    calls, _ = ray.wait([agent.stop.remote() for agent in agents], num_returns=len(agents), timeout=STOP_TIMEOUT_S + 2)
+    stopped = []
+    for call in calls:
+        with contextlib.suppress(ray.exceptions.RayError):
+            stopped.append(ray.get(call))
     for agent in agents:
         ray.kill(agent)
+    # An agent that an earlier version made does not say which node it ended.
+    return [name for name in stopped if name]
 
 
 def give_up(why: str | None) -> None:
@@ -262,9 +281,8 @@ def main() -> None:
 
     if request["task"] == "monitor":
         monitor(request, report)
-    elif request["task"] == "stop":
-        stop(request)
-    report({"spans_machines": any(map(is_elsewhere, machines().values()))})
+    stopped = stop(request) if request["task"] == "stop" else []
+    report({"spans_machines": any(map(is_elsewhere, machines().values())), "stopped": stopped})
 
 
 main()

@@ -15,9 +15,6 @@ use crate::cluster::folder::ClusterFolder;
 use crate::cluster::up::{PORTS, common_options};
 use crate::manifest::{self, ClusterManifest, NodeEntry};
 
-/// Environment variables with these prefixes are forwarded to the nodes, on top of each machine's own.
-const FORWARDED_VARIABLES: [&str; 3] = ["AWS_", "HADOOP_", "FIRSTLIGHT_LOG"];
-
 /// The name under which the `--kafka-properties` file is copied into each machine's secrets folder.
 const KAFKA_PROPERTIES: &str = "kafka-properties";
 
@@ -60,6 +57,8 @@ pub struct RayStatus {
     pub machines: BTreeMap<String, MachineState>,
     /// Machines that were taken out of Ray on purpose.
     pub removed: Vec<String>,
+    /// The nodes that a [`LauncherTask::Stop`] has ended, with their supervisors.
+    pub stopped: Vec<String>,
 }
 
 /// The state of the node on a machine that Ray considers alive.
@@ -119,7 +118,6 @@ impl LauncherRequest {
             secrets.insert(KAFKA_PROPERTIES.to_owned(), fs::read(path).with_context(|| format!("cannot read {path}"))?);
             options.push(format!("--kafka-properties={}", folder.secrets().join(KAFKA_PROPERTIES).display()));
         }
-        let variables = env::vars_os().filter_map(|(name, it)| name.into_string().ok().zip(it.into_string().ok()));
         Ok(LauncherRequest {
             task,
             address: settings.ray.clone(),
@@ -133,9 +131,7 @@ impl LauncherRequest {
             threads: settings.threads,
             memory: settings.memory,
             options,
-            variables: variables
-                .filter(|(name, _)| FORWARDED_VARIABLES.iter().any(|start| name.starts_with(start)))
-                .collect(),
+            variables: super::variables::stored(folder)?,
             secrets,
         })
     }

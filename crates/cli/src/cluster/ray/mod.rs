@@ -4,6 +4,7 @@
 
 mod launcher;
 mod monitor;
+mod variables;
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
@@ -11,6 +12,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use firstlight_model::api::NodeSummary;
 use futures::future::join_all;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -19,7 +21,7 @@ use self::launcher::{Launcher, LauncherTask, MachineState, RayStatus};
 use self::monitor::status_path;
 pub use self::monitor::{MONITOR, monitor};
 use super::folder::ClusterFolder;
-use super::up::{UpReport, is_seen_by_all, member_views};
+use super::up::{UpReport, check_options, is_seen_by_all, member_views};
 use crate::manifest::{ClusterManifest, ClusterSettings, NodeEntry};
 use crate::output;
 
@@ -29,6 +31,9 @@ const READY_TIMEOUT: Duration = Duration::from_secs(300);
 /// Once some nodes serve, a machine that is busy with other work or frozen is not waited for longer than this.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// Longer than a supervisor takes to bring a node back to its port.
+const RESTART_GAP: Duration = Duration::from_secs(5);
+
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(90);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);
@@ -37,33 +42,55 @@ const POLL: Duration = Duration::from_millis(100);
 /// Starts the monitor afresh, and waits until every machine's node is ready. Nodes that run are left as they are.
 pub async fn up(folder: &ClusterFolder, given: ClusterSettings) -> Result<UpReport> {
     let _lock = folder.lock()?;
-    let is_new = !ClusterManifest::exists(folder.path());
-    let manifest = if is_new {
-        new_manifest(folder, given).await?
-    } else {
-        let settings = ClusterManifest::read(folder.path())?.settings.updated(given)?;
-        folder.end(&[MONITOR.to_owned()])?;
-        ClusterManifest { settings, ..ClusterManifest::read(folder.path())? }
+    let old_settings = ClusterManifest::exists(folder.path())
+        .then(|| ClusterManifest::read(folder.path()))
+        .transpose()?
+        .map(|old| old.settings);
+    let manifest = match &old_settings {
+        Some(old) => ClusterManifest { settings: old.clone().updated(given)?, ..ClusterManifest::read(folder.path())? },
+        None => new_manifest(folder, given).await?,
     };
+    check_options(folder, &manifest)?;
+    variables::remember(folder)?;
+    let changed = manifest.settings.differences_from(old_settings.as_ref().unwrap_or(&manifest.settings))?;
+    let before = match old_settings {
+        Some(_) => restart_monitor(folder, manifest.settings)?,
+        None => start_monitor(folder, manifest)?,
+    };
+
+    let outcome = await_nodes(folder, &before).await;
+    // Do not let settings that never worked constrain the next attempt.
+    match old_settings {
+        Some(old) if outcome.is_err() && !changed.is_empty() => drop(restart_monitor(folder, old)?),
+        None if outcome.is_err() => {
+            down(folder).await?;
+            ClusterManifest::remove(folder.path());
+        }
+        _ => {}
+    }
+    outcome.map(|report| UpReport { changed, ..report })
+}
+
+/// Replaces the monitor with one that has these settings. Returns the nodes that it inherits.
+fn restart_monitor(folder: &ClusterFolder, settings: ClusterSettings) -> Result<Vec<NodeEntry>> {
+    // The manifest is read only once its last writer has ended.
+    folder.end(&[MONITOR.to_owned()])?;
+    start_monitor(folder, ClusterManifest { settings, ..ClusterManifest::read(folder.path())? })
+}
+
+fn start_monitor(folder: &ClusterFolder, manifest: ClusterManifest) -> Result<Vec<NodeEntry>> {
     manifest.write(folder.path())?;
     fs::write(status_path(folder), "")?;
     let mut monitor = Command::new(std::env::current_exe()?);
     monitor.args(["cluster", "monitor", "--dir"]).arg(folder.path());
     folder.detach(MONITOR, monitor)?;
-
-    let outcome = await_nodes(folder, &manifest.nodes).await;
-    if outcome.is_err() && is_new {
-        // Settings that never worked should not bind the next try.
-        down(folder).await?;
-        // Do not let settings that never worked constrain the next attempt.
-        ClusterManifest::remove(folder.path());
-    }
-    outcome
+    Ok(manifest.nodes)
 }
 
 /// The manifest of a new cluster. If Ray has other machines, the nodes listen beyond loopback, by default with TLS.
 async fn new_manifest(folder: &ClusterFolder, settings: ClusterSettings) -> Result<ClusterManifest> {
-    let mut manifest = ClusterManifest { token: super::new_token(), ca: None, nodes: Vec::new(), settings };
+    let mut manifest =
+        ClusterManifest { token: super::new_token(), ca: None, nodes: Vec::new(), departed: Vec::new(), settings };
     if Launcher::start(LauncherTask::Inspect, folder, &manifest).await?.next().await?.spans_machines {
         manifest.settings.tls |= !manifest.settings.allows_plain_text();
         ensure!(
@@ -110,6 +137,7 @@ async fn await_nodes(folder: &ClusterFolder, before: &[NodeEntry]) -> Result<UpR
             return Ok(UpReport {
                 started: manifest.nodes.iter().filter(is_started).count(),
                 silent: silent.collect(),
+                changed: Vec::new(),
                 manifest,
             });
         }
@@ -120,22 +148,45 @@ async fn await_nodes(folder: &ClusterFolder, before: &[NodeEntry]) -> Result<UpR
 /// Ends the monitor and the nodes, even if Ray's head is gone. Returns how many nodes there were.
 pub async fn down(folder: &ClusterFolder) -> Result<usize> {
     folder.end(&[MONITOR.to_owned()])?;
-    let manifest = ClusterManifest::read(folder.path())?;
+    let mut manifest = ClusterManifest::read(folder.path())?;
+    add_stray_nodes(folder, &mut manifest).await;
     let count = live_nodes(folder, &manifest).await.len();
     let through_ray = async { Launcher::start(LauncherTask::Stop, folder, &manifest).await?.next().await };
-    if !matches!(timeout(STOP_TIMEOUT, through_ray).await, Ok(Ok(_))) {
+    let stopped = timeout(STOP_TIMEOUT, through_ray).await.ok().and_then(Result::ok).map(|status| status.stopped);
+    if stopped.is_none() {
         output::note("Ray did not answer, so the nodes are asked themselves.");
     }
-    let began = Instant::now();
+    // A node that Ray did not stop still has its supervisor, so its port may be closed only between two starts.
+    let has_supervisor = |node: &NodeEntry| stopped.as_ref().is_none_or(|stopped| !stopped.contains(&node.id));
+    let quiet = if manifest.nodes.iter().any(has_supervisor) { RESTART_GAP } else { Duration::ZERO };
+    let (began, mut last_seen_alive) = (Instant::now(), Instant::now());
     loop {
         let left = live_nodes(folder, &manifest).await;
-        if left.is_empty() {
+        if !left.is_empty() {
+            ensure!(began.elapsed() < DRAIN_TIMEOUT, "could not end {}; kill them on their machines", left.join(", "));
+            let client = manifest.client()?;
+            join_all(left.iter().map(|node| timeout(REPLY_TIMEOUT, client.drain(node)))).await;
+            last_seen_alive = Instant::now();
+        } else if last_seen_alive.elapsed() >= quiet {
             return Ok(count);
         }
-        ensure!(began.elapsed() < DRAIN_TIMEOUT, "could not end {}; kill them on their machines", left.join(", "));
-        let client = manifest.client()?;
-        join_all(left.iter().map(|node| timeout(REPLY_TIMEOUT, client.drain(node)))).await;
         sleep(POLL).await;
+    }
+}
+
+/// Adds the nodes that run although the manifest does not list them: those that have come back since they departed, and
+/// any other member.
+async fn add_stray_nodes(folder: &ClusterFolder, manifest: &mut ClusterManifest) {
+    let departed = ClusterManifest { nodes: manifest.departed.clone(), ..manifest.clone() };
+    let returned = live_nodes(folder, &departed).await;
+    manifest.nodes.extend(departed.nodes.iter().filter(|node| returned.contains(&node.id.as_str())).cloned());
+    let Ok(client) = manifest.client() else { return };
+    let Ok(Ok(members)) = timeout(REPLY_TIMEOUT, client.nodes()).await else { return };
+    for NodeSummary { id, url, .. } in members {
+        if manifest.nodes.iter().all(|node| node.id != id) {
+            let dir = folder.node_dir(&id);
+            manifest.nodes.push(NodeEntry { id, pid: 0, dir, url, postgres: String::new(), machine: None });
+        }
     }
 }
 

@@ -23,6 +23,10 @@ pub const MONITOR: &str = "keeper";
 
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 
+/// How many departed nodes are remembered, and after how many of Ray's reports they are looked for again.
+const DEPARTED_MAX: usize = 500;
+const REPORTS_PER_LOOK: u64 = 5;
+
 /// The file in which the monitor publishes the latest [`RayStatus`], for `cluster up` to read.
 pub fn status_path(folder: &ClusterFolder) -> PathBuf {
     folder.path().join("run/status.json")
@@ -39,16 +43,19 @@ pub async fn monitor(folder: &ClusterFolder, mut manifest: ClusterManifest) -> R
 
 async fn follow(folder: &ClusterFolder, manifest: &mut ClusterManifest) -> Result<Infallible> {
     let mut launcher = Launcher::start(LauncherTask::Monitor, folder, manifest).await?;
+    let mut reports = 0;
     loop {
         let status = launcher.next().await?;
+        reports += 1;
         let before = manifest.nodes.clone();
         for (machine, state) in &status.machines {
             if let MachineState::Placed { member, .. } = state {
                 manifest.nodes.retain(|other| other.id != member.id);
+                manifest.departed.retain(|other| other.id != member.id);
                 manifest.nodes.push(NodeEntry { machine: Some(machine.clone()), ..member.clone() });
             }
         }
-        if let Err(error) = drain_removed(manifest, &status).await {
+        if let Err(error) = drain_removed(manifest, &status, reports % REPORTS_PER_LOOK == 0).await {
             output::note(format!("cannot drain the nodes of machines that have left: {error:#}"));
         }
         manifest.nodes.sort_by(|one, other| one.id.cmp(&other.id));
@@ -59,15 +66,19 @@ async fn follow(folder: &ClusterFolder, manifest: &mut ClusterManifest) -> Resul
     }
 }
 
-/// Drains the nodes of machines that were removed from Ray, and forgets nodes that have left both Ray and the cluster.
-async fn drain_removed(manifest: &mut ClusterManifest, status: &RayStatus) -> Result<()> {
+/// Drains the nodes of machines that were removed from Ray. A node that has left both Ray and the cluster is set aside,
+/// and listed again if it rejoins.
+async fn drain_removed(manifest: &mut ClusterManifest, status: &RayStatus, looks_for_departed: bool) -> Result<()> {
     let is_in_ray = |node: &NodeEntry| node.machine.as_ref().is_some_and(|it| status.machines.contains_key(it));
-    if manifest.nodes.iter().all(is_in_ray) {
+    if manifest.nodes.iter().all(is_in_ray) && (manifest.departed.is_empty() || !looks_for_departed) {
         return Ok(());
     }
     let client = manifest.client()?;
     let members = tokio::time::timeout(RETRY_PAUSE, client.nodes()).await??;
-    manifest.nodes.retain(|node| is_in_ray(node) || members.iter().any(|member| member.id == node.id));
+    let is_present = |node: &NodeEntry| is_in_ray(node) || members.iter().any(|member| member.id == node.id);
+    let all = std::mem::take(&mut manifest.departed).into_iter().chain(std::mem::take(&mut manifest.nodes));
+    (manifest.nodes, manifest.departed) = all.partition(is_present);
+    manifest.departed.drain(..manifest.departed.len().saturating_sub(DEPARTED_MAX));
     for node in manifest.nodes.iter().filter(|node| node.machine.as_ref().is_some_and(|it| status.removed.contains(it)))
     {
         tokio::time::timeout(RETRY_PAUSE, client.drain(&node.id)).await??;

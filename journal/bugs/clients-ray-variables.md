@@ -1,0 +1,15 @@
+# `cluster up` from another shell takes the store's keys from the nodes that start later on Ray
+
+- **Status:** fixed
+- **Class:** 3
+- **Reported as:** clients 5
+- **Tests:** `tests/external/test_ray_control.py::test_cluster_up_from_another_shell_does_not_silently_drop_the_stores_keys`
+
+**How it showed.** A node that was drained afterwards came back with no `AWS_*` variables.
+
+**Cause.** The variables came from the environment of the latest `up`.
+
+**Fix.** They are kept in the secrets folder, and a later `up` lays its own over them.
+
+**Cost.** The keys are now on the launching machine's disk, readable by their owner only, beside the administrator's
+token.
