@@ -58,7 +58,7 @@ pub async fn progress(job: &str, remote: &Remote) -> Result<()> {
     output::print(verdicts.iter().map(|VerdictSummary { node, reason, message, remedy, seq }| {
         format!("  At cut {seq}, {node}: {}, because {message} ({reason}).", remedy.replace('_', " "))
     }))?;
-    output::print(error.into_iter().chain([String::new()]))?;
+    output::print(error.map(output::escaped).into_iter().chain([String::new()]))?;
     let size = |bytes: Option<u64>| bytes.map_or("-".into(), |bytes| ByteSize(bytes).to_string());
     let row = |NodeProgress { node, chunks_left, shuffle_bytes, held }: &NodeProgress| {
         let figures = [
@@ -77,7 +77,8 @@ pub async fn progress(job: &str, remote: &Remote) -> Result<()> {
 
 /// Prints a job's log.
 pub async fn log(job: &str, remote: &Remote) -> Result<()> {
-    output::print(remote.client()?.log(job).await?.lines())
+    let log = remote.client()?.log(job).await?;
+    output::print(if console::user_attended() { output::escaped(log.replace("\r\n", "\n")) } else { log }.lines())
 }
 
 /// Stops a job if it is still running. The node replies once the job has ended.

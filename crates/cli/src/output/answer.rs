@@ -10,7 +10,7 @@ use firstlight_model::api::{self, Column, Started};
 use serde_json::value::RawValue;
 
 use super::table::Cell;
-use super::{counted, figures};
+use super::{counted, escaped, figures};
 
 /// One answer. Rows are parsed lazily, because a terminal shows only a few of an estimate's thousands.
 pub struct ParsedAnswer {
@@ -74,7 +74,16 @@ impl ParsedAnswer {
     }
 
     fn cell(&self, value: JsonValue, column: &Column, interval: Option<&RawValue>) -> Cell {
-        let JsonValue::Number(digits) = value else { return value.into() };
+        let JsonValue::Number(digits) = value else {
+            let is_so_far = !self.is_exact && self.event.so_far.contains(&column.name);
+            return match value {
+                JsonValue::Text(text) if is_so_far => Cell::text(text + " so far"),
+                JsonValue::Text(text) if !self.is_exact && self.event.no_interval.contains_key(&column.name) => {
+                    Cell::text(text + " ± ?")
+                }
+                other => other.into(),
+            };
+        };
         // Group keys are numbers too. Only a column with an interval, or a reason for having none, is an estimate.
         let is_estimated = !self.is_exact && (interval.is_some() || self.event.no_interval.contains_key(&column.name));
         let Some(value) = digits.parse::<f64>().ok().filter(|_| is_estimated) else { return Cell::Number(digits) };
@@ -111,7 +120,9 @@ impl ParsedAnswer {
         let rows = counted(self.event.row_count, "row");
         let written = self.event.output.iter().map(|folder| format!("Wrote {rows} to {folder}"));
         let unknowns = self.event.basis_note().into_iter().chain(self.event.undecided_note());
-        unknowns.chain(reasons).chain(skipped).chain(counters).chain(written).collect()
+        let warnings = self.event.warnings.iter().map(|warning| format!("Warning: {warning}"));
+        let notes = unknowns.chain(reasons).chain(skipped).chain(counters).chain(written).chain(warnings);
+        notes.map(escaped).collect()
     }
 }
 

@@ -82,12 +82,23 @@ pub fn print(lines: impl IntoIterator<Item = impl AsRef<str>>) -> Result<()> {
 /// Prints a message that is not part of the command's result to standard error.
 pub fn note(text: impl AsRef<str>) {
     // If standard error is closed, there is nowhere to report that.
-    writeln!(io::stderr(), "{}", text.as_ref()).ok();
+    writeln!(io::stderr(), "{}", escaped(text)).ok();
 }
 
 /// Prints an error, with its causes, to standard error.
 pub fn print_error(error: &anyhow::Error) {
-    note(format!("{} {error:#}", console::style("error:").for_stderr().red().bold()));
+    let label = console::style("error:").for_stderr().red().bold();
+    writeln!(io::stderr(), "{label} {}", escaped(format!("{error:#}"))).ok();
+}
+
+/// Escapes the control characters of a message that may quote data, so that the data cannot drive the terminal. Line
+/// breaks and tabs stay.
+pub fn escaped(text: impl AsRef<str>) -> String {
+    let mut safe = String::new();
+    for c in text.as_ref().chars() {
+        if c.is_control() && !matches!(c, '\n' | '\t') { safe.extend(c.escape_default()) } else { safe.push(c) }
+    }
+    safe
 }
 
 /// A count with its noun: "1 row", "12,000 rows".

@@ -111,7 +111,8 @@ impl View for WindowsView {
             }
             Kind::Status => {
                 if let Event::<()>::Status { state, message } = serde_json::from_str(line.json())? {
-                    self.status_note = (state != "running").then(|| format!("{state}: {}", message.replace('\n', " ")));
+                    self.status_note = (state != "running")
+                        .then(|| super::escaped(format!("{state}: {}", message.replace('\n', " "))));
                 }
             }
             Kind::Stopped => return self.leave(),

@@ -71,6 +71,7 @@ impl Shell {
 
     pub async fn run(&self) -> Result<ExitCode> {
         let run_interactive = async |client: &Client, signals: &Signals| {
+            client.follow_members();
             let session = ShellSession { client, signals, until_error: self.until_error, format: PrintFormat::Table };
             if io::stdin().is_terminal() { self.run_interactive(session).await } else { session.run_script().await }
         };
@@ -119,14 +120,18 @@ impl Shell {
 impl ShellSession<'_> {
     /// Executes the statements on standard input, stopping at the first error.
     async fn run_script(mut self) -> Result<ExitCode> {
-        let (mut entry, mut lines) = (String::new(), io::stdin().lines().peekable());
-        while let Some(line) = lines.next() {
-            entry = entry + &line? + "\n";
+        let mut entry = String::new();
+        loop {
+            // Unlike `lines`, this keeps a CR, which may be part of a string.
+            let has_ended = io::stdin().read_line(&mut entry)? == 0;
             if entry.trim() == r"\q" || self.signals.is_interrupted() {
                 break;
             }
-            if is_complete(&entry) || lines.peek().is_none() {
+            if has_ended || is_complete(&entry) {
                 self.execute(std::mem::take(&mut entry).trim()).await?;
+            }
+            if has_ended {
+                break;
             }
         }
         Ok(if self.signals.is_interrupted() { INTERRUPTED.into() } else { ExitCode::SUCCESS })

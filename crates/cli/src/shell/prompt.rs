@@ -9,7 +9,7 @@ use rustyline::hint::Hinter;
 use rustyline::validate::{ValidationContext, ValidationResult, Validator};
 use rustyline::{Context, Helper, Result};
 use sqlparser::dialect::DuckDbDialect;
-use sqlparser::tokenizer::{Token, Tokenizer};
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
 const KEYWORDS: &str = "AND AS ASC AVG BETWEEN BY CASE CAST COUNT CROSS DATE_TRUNC DESC DISTINCT ELSE END EXCEPT \
     EXISTS EXPLAIN FILTER FROM FULL GROUP HAVING HOP ILIKE IN INNER INTERSECT INTERVAL IS JOIN LEFT LIKE LIMIT MAX \
@@ -23,13 +23,28 @@ pub(super) struct Prompt {
 /// Splits an entry into statements, and says whether the last is terminated. Semicolons in strings and comments do not
 /// count.
 pub(super) fn statements(entry: &str) -> (Vec<String>, bool) {
-    let Ok(tokens) = Tokenizer::new(&DuckDbDialect, entry).with_unescape(false).tokenize() else {
+    let Ok(tokens) = Tokenizer::new(&DuckDbDialect, entry).with_unescape(false).tokenize_with_location() else {
         return (vec![entry.to_owned()], false);
     };
-    let is_word = |token: &Token| !matches!(token, Token::Whitespace(_));
-    let parts = tokens.split(|token| *token == Token::SemiColon).filter(|part| part.iter().any(is_word));
-    let parts = parts.map(|part| part.iter().map(Token::to_string).collect::<String>().trim().to_owned());
-    (parts.collect(), tokens.iter().rfind(|token| is_word(token)).is_none_or(|last| *last == Token::SemiColon))
+    // The text is cut rather than rebuilt from its tokens, which do not all print as they were written.
+    let (mut statements, mut start, mut has_words) = (Vec::new(), 0, false);
+    for TokenWithSpan { token, span } in tokens {
+        if token == Token::SemiColon {
+            let end = offset_of(span.start, entry);
+            statements.extend(has_words.then(|| entry[start..end].trim().to_owned()));
+            (start, has_words) = (end + 1, false);
+        } else {
+            has_words |= !matches!(token, Token::Whitespace(_));
+        }
+    }
+    statements.extend(has_words.then(|| entry[start..].trim().to_owned()));
+    (statements, !has_words)
+}
+
+/// The byte offset of a location, whose lines and characters count from one.
+fn offset_of(Location { line, column }: Location, text: &str) -> usize {
+    let line_start: usize = text.split_inclusive('\n').take(line as usize - 1).map(str::len).sum();
+    line_start + text[line_start..].chars().take(column as usize - 1).map(char::len_utf8).sum::<usize>()
 }
 
 /// Whether an entry is ready to run. A backslash command ends with its line, and a query with a semicolon.

@@ -1,0 +1,14 @@
+# The terminal shows an estimate's maximum of text or time as if it were final
+
+- **Status:** fixed
+- **Class:** 5
+- **Reported as:** clients 17
+- **Tests:** `tests/api/test_terminal.py::test_the_terminal_marks_a_maximum_of_text_or_time_as_so_far`
+
+**How it showed.** `max(timestamp)` was bare beside `9.999 so far`.
+
+**Cause.** Only numbers were marked.
+
+**Fix.** Text is marked too.
+
+**Cost.** None.
