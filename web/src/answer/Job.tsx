@@ -77,11 +77,16 @@ function headline(watch: Watch) {
     };
   }
   const took = watch.tookMs === undefined ? "" : ` in ${duration(watch.tookMs)}`;
-  if (answer?.type === "final")
-    return { kind: "exact", word: "Exact", figure: read + took, detail: "every record counted once" };
+  if (answer?.type === "final") {
+    const isWhole = !answer.skipped_records && !answer.warnings?.length;
+    const detail = isWhole ? "every record counted once" : "but some records are left out: see below";
+    return { kind: "exact", word: "Exact", figure: read + took, detail };
+  }
   if (!answer && watch.error.value) return { kind: "failed", word: "Failed", figure: "", detail: "" };
-  if (!watch.isRunning)
-    return { kind: "estimate", word: "Estimate", figure: read, detail: "stopped: this is not the exact answer" };
+  if (!watch.isRunning) {
+    const how = answer?.reason === "cancelled" && !watch.isStopping.value ? "stopped by a cancel" : "stopped";
+    return { kind: "estimate", word: "Estimate", figure: read, detail: `${how}: this is not the exact answer` };
+  }
   const left = watch.msLeft;
   return {
     kind: "estimate",

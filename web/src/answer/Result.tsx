@@ -24,13 +24,24 @@ export function Result({ watch, answer, columns }: { watch: Watch; answer: Answe
   );
 
   if (answer.output)
-    return <Empty title={`${counted(answer.row_count, "row")} written`}>They are in {answer.output}.</Empty>;
+    return (
+      <Empty title={`${counted(answer.row_count, "row")} written`}>
+        They are in {answer.output}. {omissions(answer).join(" ")}
+      </Empty>
+    );
   if (sheet.lines.length === 0) {
-    if (isExact) return <Empty title="No rows">The query ran to its end, and nothing matched.</Empty>;
+    if (isExact) {
+      const matched = omissions(answer).length > 0 ? "nothing that it read matched" : "nothing matched";
+      return (
+        <Empty title="No rows">
+          The query ran to its end, and {matched}. {omissions(answer).join(" ")}
+        </Empty>
+      );
+    }
     return (
       <Empty title="No rows so far">
         Nothing in the {percent(answer.coverage)} that was read has matched. The rest still might.{" "}
-        {[...basisNote(answer), ...undecidedNote(answer)].join(" ")}
+        {[...basisNote(answer), ...undecidedNote(answer), ...omissions(answer)].join(" ")}
       </Empty>
     );
   }
@@ -109,14 +120,19 @@ function undecidedNote({ undecided }: Answer) {
   return [`${groups} not shown could still be in the exact answer.`];
 }
 
+/** The records and the files that an answer leaves out. */
+function omissions({ skipped_records, warnings }: Answer) {
+  const skipped = skipped_records ? [`${counted(skipped_records, "bad record")} skipped.`] : [];
+  return [...skipped, ...(warnings ?? []).map((warning) => `Warning: ${warning}`)];
+}
+
 function notes(answer: Answer) {
-  const { type, rows, row_count, no_interval, so_far, skipped_records } = answer;
+  const { type, rows, row_count, no_interval, so_far } = answer;
   const count =
     rows.length < row_count
       ? `The first ${grouped(rows.length)} of ${counted(row_count, "row")}`
       : counted(row_count, "row");
-  const skipped = skipped_records ? [`${counted(skipped_records, "bad record")} skipped.`] : [];
-  if (type === "final") return [`${count}.`, ...skipped];
+  if (type === "final") return [`${count}.`, ...omissions(answer)];
   const mark = (column: string) => (so_far?.includes(column) ? "Only so far" : "± ?");
   const reasons = Object.entries(no_interval ?? {}).map(([column, why]) => `${mark(column)} in ${column}: ${why}`);
   const partial = rows.length < row_count ? "; only those are sorted and saved" : "";
@@ -125,6 +141,6 @@ function notes(answer: Answer) {
     ...basisNote(answer),
     ...undecidedNote(answer),
     ...reasons,
-    ...skipped,
+    ...omissions(answer),
   ];
 }

@@ -11,7 +11,7 @@ import { counted, duration, grouped } from "../figures";
 import { Empty, Measures, Stat } from "../parts";
 import type { Watch } from "../watch";
 import { Grid } from "./Grid";
-import { download, label, nameOf, roles, type Sort, sorted, toCsv } from "./sheet";
+import { download, isNumeric, label, nameOf, type Sort, sorted, toCsv } from "./sheet";
 
 const SERIES_MAX = 6;
 
@@ -21,10 +21,11 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
   const [start, setStart] = useState("");
   const [published, open] = [watch.windows.value, watch.isRunning ? watch.openWindows.value : []];
   const windows = [...published, ...open];
-  const { keys, measures } = roles(
-    columns.filter(({ name }) => !/^window_(start|end)$/.test(name)),
-    new Set(),
-  );
+  // A program's rows are a key and a value.
+  const keyNames = watch.started.value!.keys ?? ["key"];
+  const changing = columns.filter(({ name }) => !keyNames.includes(name));
+  const keys = columns.filter(({ name }) => keyNames.includes(name) && !/^window_(start|end)$/.test(name));
+  const measures = changing.filter(isNumeric);
   const measure = (measures.find(({ name }) => name === wanted) ?? measures[0])?.name;
   const shown = windows.find((window) => window.start === start) ?? published.at(-1) ?? open[0];
   const lines = useMemo(
@@ -36,7 +37,7 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
       ),
     [shown, sort],
   );
-  const inexact = new Set(shown?.seq ? [] : measures.map(({ name }) => name));
+  const inexact = new Set(shown?.seq ? [] : changing.map(({ name }) => name));
 
   function save() {
     const bounds = ["window_start", "window_end"].filter((name) => !columns.some((column) => column.name === name));

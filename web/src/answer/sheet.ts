@@ -3,6 +3,7 @@
 // Invariant: a value becomes a float only to be drawn or rounded. What is exact, sorted or saved keeps every digit.
 
 import type { Answer, Column, Intervals, Row, Value } from "../api/types";
+import { isNumericType, orderOf } from "./order";
 
 export type Line = { row: Row; intervals?: Intervals };
 export type Sort = { column: string; isDescending: boolean } | null;
@@ -17,11 +18,19 @@ export interface Sheet {
 }
 
 export const isInteger = (column: Column) => /^U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?( UNSIGNED)?$/i.test(column.type);
-export const isNumeric = (column: Column) =>
-  isInteger(column) || /^(DECIMAL|DOUBLE|FLOAT|REAL)[^[]*$/i.test(column.type);
+export const isNumeric = (column: Column) => isNumericType(column.type);
 
 export const text = (value: Value | undefined) =>
-  typeof value === "object" && value ? JSON.stringify(value) : String(value ?? "");
+  typeof value === "object" && value ? asJson(value) : String(value ?? "");
+
+/** Like `JSON.stringify`, which refuses a `bigint`. */
+function asJson(value: unknown): string {
+  if (typeof value === "bigint") return String(value);
+  if (typeof value !== "object" || !value) return JSON.stringify(value);
+  if (Array.isArray(value)) return `[${value.map(asJson).join(",")}]`;
+  const members = Object.entries(value).map(([name, member]) => `${JSON.stringify(name)}:${asJson(member)}`);
+  return `{${members.join(",")}}`;
+}
 
 /** A value as a label. Timestamps, which are all in UTC, are shown without their `T` and `Z`. */
 export const label = (value: Value | undefined) =>
@@ -48,24 +57,11 @@ export const nameOf = (row: Row, keys: Column[]) => keys.map(({ name }) => label
 export function sorted(lines: Line[], columns: Column[], sort: Sort) {
   const column = columns.find(({ name }) => name === sort?.column);
   if (!column) return lines;
-  const [compare, sign] = [isNumeric(column) ? compareNumbers : compareTexts, sort!.isDescending ? -1 : 1];
+  const [compare, sign] = [orderOf(column.type), sort!.isDescending ? -1 : 1];
   return lines.toSorted((one, other) => {
     const [a, b] = [one.row[column.name] ?? null, other.row[column.name] ?? null];
     return a === null || b === null ? Number(a === null) - Number(b === null) : sign * compare(a, b);
   });
-}
-
-function compareNumbers(a: Value, b: Value) {
-  const difference = Number(a) - Number(b);
-  if (Number.isNaN(difference)) return Number(a === "NaN") - Number(b === "NaN");
-  if (difference !== 0 || typeof a !== "string" || typeof b !== "string") return difference;
-  // These are equal as floats, so compare their digits. One column's decimals all have the same scale.
-  return Number(BigInt(a.replace(".", "")) - BigInt(b.replace(".", "")));
-}
-
-function compareTexts(a: Value, b: Value) {
-  const [one, other] = [label(a), label(b)];
-  return one < other ? -1 : Number(one > other);
 }
 
 /** An estimate says so in the file too: it gains the ends of each interval, and its `coverage` in every row. */

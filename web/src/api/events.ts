@@ -3,20 +3,29 @@
 // Invariant: what is passed on never goes backward, whichever nodes it comes from. `started` and each window pass once,
 // each estimate covers more than the last, and no number loses a digit.
 
-import { moveOnFrom, pause, Refusal, send } from "./cluster";
-import type { JobEvent, Submission } from "./types";
+import { get, moveOnFrom, pause, Refusal, send } from "./cluster";
+import { claimConnection, mayHoldConnection } from "./tabs";
+import type { JobEvent, Progress, Submission } from "./types";
 
 /** An idle stream carries a keepalive twice a second. After this much silence, its node is frozen or cut off. */
 const LONGEST_SILENCE_MS = 2_000;
 /** The longest event that is read. A longer one would exhaust the tab's memory. */
 const LINE_CHARACTERS_MAX = 100e6;
 
+/** A tab that may not hold a connection looks this often for news, and then reads events for this long. */
+const POLL_PERIOD_MS = 2_000;
+const TURN_MS = 700;
+
 export type Target = { submission: Submission } | { job: string; after: number };
 
 export async function* follow(target: Target, signal: AbortSignal): AsyncGenerator<JobEvent> {
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   let [seq, coverage, hasStarted] = ["job" in target ? target.after : 0, -1, false];
+  let polled: Progress | undefined;
+  claimConnection();
+  addEventListener("focus", claimConnection, { signal });
   for (let losses = 0; ; losses++) {
+    polled = "job" in target && hasStarted ? await awaitTurn(target.job, polled?.seq, signal) : undefined;
     const [path, request] =
       "job" in target
         ? [`jobs/${encodeURIComponent(target.job)}/events?after=${seq}`, {}]
@@ -25,7 +34,13 @@ export async function* follow(target: Target, signal: AbortSignal): AsyncGenerat
             { method: "POST", body: JSON.stringify(target.submission), headers: { "Idempotency-Key": key } },
           ];
     const response = await send(path, { ...request, signal }, async (response) => response);
-    for await (const line of lines(response)) {
+    const began = performance.now();
+    const isTurnOver = () =>
+      hasStarted &&
+      !mayHoldConnection() &&
+      performance.now() - began > TURN_MS &&
+      (!polled || (polled.state === "running" && seq >= (polled.windows ?? 0)));
+    for await (const line of lines(response, isTurnOver)) {
       const event = parse(line);
       if (event.type === "started") {
         target = { job: event.job, after: 0 };
@@ -45,13 +60,23 @@ export async function* follow(target: Target, signal: AbortSignal): AsyncGenerat
       }
     }
     signal.throwIfAborted();
+    if (isTurnOver()) continue;
     moveOnFrom(new URL(response.url).origin);
     if (losses > 0) await pause();
   }
 }
 
-/** Whole lines, until the connection ends, breaks or falls silent. */
-async function* lines(response: Response): AsyncGenerator<string> {
+/** Waits until this tab may hold a connection, or else polls until the job is past cut `seq`, and gives its progress. */
+async function awaitTurn(job: string, seq: number | undefined, signal: AbortSignal) {
+  while (!mayHoldConnection()) {
+    await pause(POLL_PERIOD_MS);
+    const progress = await get<Progress>(`jobs/${encodeURIComponent(job)}`, signal);
+    if (progress.state !== "running" || progress.seq !== seq) return progress;
+  }
+}
+
+/** Whole lines, until the connection ends, breaks or falls silent, or until `isTurnOver` between two lines. */
+async function* lines(response: Response, isTurnOver: () => boolean): AsyncGenerator<string> {
   const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
   const hangUp = () => reader.cancel().catch(() => {});
   try {
@@ -64,6 +89,7 @@ async function* lines(response: Response): AsyncGenerator<string> {
       pieces[0] = unfinished + pieces[0];
       unfinished = pieces.pop()!;
       yield* pieces.filter((line) => line.trim());
+      if (!unfinished.trim() && isTurnOver()) return;
     }
     throw new Refusal("This answer is too large for a browser. Add a LIMIT, or fetch it with `firstlight watch`.");
   } finally {
@@ -71,9 +97,18 @@ async function* lines(response: Response): AsyncGenerator<string> {
   }
 }
 
-/** `JSON.parse` would round an integer of 16 digits or more, so those are first put in quotes. */
+/** `JSON.parse` would round an integer of 16 digits or more, so those are first wrapped, and then kept whole. */
 function parse(line: string): JobEvent {
   if (!/[:,[]-?\d{16,}[,}\]]/.test(line)) return JSON.parse(line);
   const stringOrNumber = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
-  return JSON.parse(line.replace(stringOrNumber, (token) => (/^-?\d{16,}$/.test(token) ? `"${token}"` : token)));
+  // The mark is random, so that no string in the data can pass for a number.
+  const mark = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const marked = line.replace(stringOrNumber, (token) => (/^-?\d{16,}$/.test(token) ? `"${mark}${token}"` : token));
+  const event = JSON.parse(marked, (_, value) =>
+    typeof value === "string" && value.startsWith(mark) ? BigInt(value.slice(mark.length)) : value,
+  );
+  // A cell of its own is a string, like a decimal. Inside a list or a struct it stays a `bigint`.
+  for (const { rows = [] } of [event, ...(event.windows ?? [])])
+    for (const row of rows) for (const name in row) if (typeof row[name] === "bigint") row[name] = String(row[name]);
+  return event;
 }

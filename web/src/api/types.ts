@@ -19,12 +19,14 @@ export interface Answer {
   basis?: "rows" | "blocks";
   unseen?: number;
   skipped_records?: number;
+  reason?: "until_error" | "cancelled";
+  warnings?: string[];
   output?: string;
 }
 
 /** A window of a continuous job. It has no `seq` while it is still open. */
 export type TimeWindow = { seq?: number; start: string; end: string; row_count: number; rows: Row[] };
-export type Started = { type: "started"; job: string; columns: Column[]; stream?: string };
+export type Started = { type: "started"; job: string; columns: Column[]; stream?: string; keys?: string[] };
 
 export type JobEvent =
   | Started

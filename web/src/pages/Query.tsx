@@ -69,7 +69,8 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
     if (job && job !== startedJob && job !== current?.asked) watch(job);
   }, [job]);
   useEffect(() => {
-    if (!job && startedJob) location.replace(`#/jobs/${startedJob}`);
+    // An effect runs a frame late, by when another query may have replaced this one.
+    if (!job && startedJob && watched.peek() === current) location.replace(`#/jobs/${startedJob}`);
   }, [job, startedJob]);
   useEffect(() => {
     if (sql && typeof current?.asked === "string") write(sql);

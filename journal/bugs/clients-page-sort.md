@@ -1,0 +1,14 @@
+# The page sorts lengths of time, lists and structs as text
+
+- **Status:** fixed
+- **Class:** 2
+- **Reported as:** clients 11
+- **Tests:** `tests/api/test_web_answers.py::test_the_page_sorts_a_column_by_its_values`
+
+**How it showed.** `10 days` came before `2 days` and `3 hours`.
+
+**Cause.** All but numbers were compared as labels.
+
+**Fix.** Values are compared by their SQL type, at any depth.
+
+**Cost.** None.
