@@ -165,6 +165,8 @@ class Window(Answer):
     def __init__(self, columns: list[Column], event: Json) -> None:
         super().__init__(columns, event)
         self.start, self.end = datetime.fromisoformat(event["start"]), datetime.fromisoformat(event["end"])
+        #: How many records were found to be late, and so are in no window, since the window before this one.
+        self.late_records: int = event.get("late_records", 0)
 
 
 _NULLABLE = {"bool": "boolean"} | {

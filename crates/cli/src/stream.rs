@@ -41,7 +41,7 @@ pub enum StreamCommand {
         /// How far ahead of its arrival a record may be dated, and not be marked `future` [default: 1m]
         #[arg(long, value_name = "SPAN", value_parser = parse_duration)]
         ahead: Option<Duration>,
-        /// How long a sender of old records may pause before the watermark moves on to the present [default: 5s]
+        /// How long the whole stream must be silent before the watermark moves on to the present [default: 5s]
         #[arg(long, value_name = "SPAN", value_parser = parse_duration)]
         idle: Option<Duration>,
         /// How far back a new query can start [default: 7days]

@@ -89,9 +89,9 @@ impl<Rows> Event<Rows> {
             Event::Estimate(answer) => Event::Estimate(answer.try_map_rows(convert)?),
             Event::Final(answer) => Event::Final(answer.try_map_rows(convert)?),
             Event::Stopped(answer) => Event::Stopped(answer.try_map_rows(convert)?),
-            Event::Window(Window { job, seq, start, end, row_count, rows, counters }) => {
+            Event::Window(Window { job, seq, start, end, late_records, row_count, rows, counters }) => {
                 let rows = convert(rows, RowsKind::Values)?;
-                Event::Window(Window { job, seq, start, end, row_count, rows, counters })
+                Event::Window(Window { job, seq, start, end, late_records, row_count, rows, counters })
             }
             Event::Provisional(Provisional { job, published, offsets, records, watermark, windows }) => {
                 let windows = windows.into_iter().map(|OpenWindow { start, end, row_count, rows }| {
@@ -302,6 +302,9 @@ pub struct Window<Rows> {
     pub start: DateTime<Utc>,
     /// The first moment after it.
     pub end: DateTime<Utc>,
+    /// How many of the stream's records were found to be late, and so are in no window, since the window before it.
+    #[serde(default)]
+    pub late_records: u64,
     /// How many rows the window has.
     pub row_count: u64,
     /// All of the window's rows.

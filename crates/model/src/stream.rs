@@ -73,7 +73,7 @@ pub struct StreamDefinition {
     #[serde(with = "humantime_serde", default = "StreamDefinition::default_ahead")]
     #[schema(value_type = String)]
     pub ahead: Duration,
-    /// How long a sender of old records may pause before the watermark moves on to the present.
+    /// How long the whole stream must be silent before the watermark moves on to the present.
     #[serde(with = "humantime_serde", default = "StreamDefinition::default_idle")]
     #[schema(value_type = String)]
     pub idle: Duration,
@@ -193,43 +193,70 @@ impl Position {
         Position { seq: 0, offset, watermark: MIN_TIME, greatest: MIN_TIME, counts: RecordCounts::default() }
     }
 
-    /// Counts the records of one message, which have these event `times`, and shows `mark` the timing of each.
-    ///
-    /// All are compared with the watermark from before the message. The watermark never passes `arrival` less the
-    /// lateness, and a message is acknowledged only after all before it have arrived. So a record that is acknowledged
-    /// within the lateness of its own time is never late.
+    /// Counts the records of one message, which have these event `times`, and shows `mark` the timing of each. The
+    /// watermark does not move: only the sequencer moves it, between chunks.
     pub fn classify(&mut self, rules: Rules, arrival: Arrival, times: &[Micros], mut mark: impl FnMut(Timing)) {
-        let mut greatest = MIN_TIME;
         for &time in times {
             let (timing, count) = if time < self.watermark {
                 (Timing::Late, &mut self.counts.late)
             } else if time > arrival.latest.saturating_add(rules.ahead) {
                 (Timing::Future, &mut self.counts.future)
             } else {
-                greatest = greatest.max(time);
+                self.greatest = self.greatest.max(time);
                 (Timing::OnTime, &mut self.counts.on_time)
             };
             *count += 1;
             mark(timing);
         }
-        self.greatest = self.greatest.max(greatest);
-        self.watermark = self.watermark.max(self.greatest.min(arrival.earliest).saturating_sub(rules.lateness));
     }
 }
 
-/// The spans of a [`StreamDefinition`] that decide timings and watermarks.
+/// The event times of a chunk's records that are on time, by which its sequencer moves the watermark.
+#[derive(Clone, Debug, Default)]
+pub struct EventTimes {
+    /// The times, in the log's order.
+    pub times: Vec<Micros>,
+    /// The median of each message that has any.
+    pub medians: Vec<Micros>,
+    /// A time by which some message of the chunk had not yet been acknowledged, and so nor had any later one.
+    pub arrived: Option<Micros>,
+}
+
+impl EventTimes {
+    /// Adds the next message's times.
+    pub fn push(&mut self, arrival: Arrival, times: impl Iterator<Item = Micros>) {
+        let first = self.times.len();
+        self.times.extend(times);
+        self.medians.extend(match self.times[first..] {
+            [] => None,
+            [only] => Some(only),
+            ref several => Some(*several.to_vec().select_nth_unstable((several.len() - 1) / 2).1),
+        });
+        self.arrived = self.arrived.max(Some(arrival.earliest));
+    }
+
+    /// The least and the greatest of the times.
+    pub fn span(&self) -> Option<(Micros, Micros)> {
+        self.times.iter().copied().min().zip(self.times.iter().copied().max())
+    }
+}
+
+/// The parts of a [`StreamDefinition`] that decide timings and watermarks.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs, reason = "the definition explains them")]
 pub struct Rules {
     pub lateness: Micros,
     pub ahead: Micros,
     pub idle: Micros,
+    /// Whether the log is an existing topic, whose producers choose the partitions and record no times of arrival.
+    pub is_external: bool,
 }
 
 impl From<&StreamDefinition> for Rules {
     fn from(definition: &StreamDefinition) -> Rules {
         let StreamDefinition { lateness, ahead, idle, .. } = *definition;
-        Rules { lateness: micros(lateness), ahead: micros(ahead), idle: micros(idle) }
+        let is_external = definition.topic.is_some();
+        Rules { lateness: micros(lateness), ahead: micros(ahead), idle: micros(idle), is_external }
     }
 }
 
@@ -284,7 +311,7 @@ pub struct Head {
     pub page: Vec<Decision>,
     /// The first decision whose keys are still remembered.
     pub keys_from: u64,
-    /// When a record that was on time was last decided.
+    /// When the partition's silence began: when it last had a record of any kind, or came back from an outage.
     pub heard: Micros,
     /// The sequencer has read all that the log had acknowledged by this time. It is the sequencer's heartbeat: it
     /// moves even while there is nothing to decide, but only if the log can be read.

@@ -63,7 +63,10 @@ impl WindowsView {
             return print(window.rows.iter().map(record).collect::<Result<Vec<_>>>()?);
         }
         let (banner, rows) = (style(format!("Window {}", window.seq)).green().bold(), counted(window.row_count, "row"));
-        let heading = format!("{banner} · {} to {} · {rows}", rfc3339(window.start), rfc3339(window.end));
+        let mut heading = format!("{banner} · {} to {} · {rows}", rfc3339(window.start), rfc3339(window.end));
+        if window.late_records > 0 {
+            heading += &format!(" · {} left out", counted(window.late_records, "late record"));
+        }
         let table = self.table(&window.rows)?;
         print([heading].into_iter().chain(table.lines().filter(|_| window.row_count > 0)).chain([String::new()]))
     }

@@ -4,14 +4,18 @@
 //! node's wall clock and a few peers', carried forward by the monotonic clock. So one wrong clock, even this node's
 //! own, closes no window early and holds none open. A peer's reading is treated as taken at the moment it arrived, so
 //! a network delay can only make the time too early, which is safe.
+//!
+//! Invariant: in a cluster that has had several nodes, no clock is believed until another agrees with it. If no peer's
+//! does, the shared store's may. Otherwise the node keeps the time that it had, or has none.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use chrono::Utc;
+use chrono::{DateTime, Utc};
 use firstlight_model::stream::{Micros, micros};
 use firstlight_model::{Failure, JobId, NodeId};
 use firstlight_protocol::Time;
+use firstlight_storage::shared::SharedStore;
 use firstlight_transport::{Call, Exchange};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -24,6 +28,16 @@ use crate::cluster::wire::{PeerRequest, decode, encode};
 const PEERS_ASKED: usize = 4;
 const SYNC_PERIOD: Duration = Duration::from_secs(10);
 const REPLY_TIMEOUT: Duration = Duration::from_millis(300);
+const STORE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The least time between synchronisations, while there is no estimate, or a new member might confirm it.
+const RETRY_PERIOD: Duration = Duration::from_millis(200);
+
+/// Readings that are this close agree. A store's clock may count only whole seconds.
+const TOLERANCE: Duration = Duration::from_secs(2);
+
+/// A wall clock that has moved this far against the monotonic one has been set, or its machine has been suspended.
+const STEP_MIN: Duration = Duration::from_secs(1);
 
 /// The time since the node started, which is what the protocol's state machines are given. Setting the date does not
 /// move it.
@@ -41,55 +55,130 @@ impl MonotonicClock {
 }
 
 /// The time of day that the cluster agrees on. Clones share one estimate.
+///
+/// Every reading is kept as an *origin*: what its clock said when the monotonic clock read zero.
 #[derive(Clone)]
 pub(crate) struct ClusterClock {
     monotonic: MonotonicClock,
     membership: Membership,
     exchange: Exchange,
-    /// The cluster's time when the monotonic clock read zero.
-    origin: Arc<Mutex<Option<Micros>>>,
-    /// When the peers were last asked. The lock is held while they are, so that only one caller asks.
-    last_sync: Arc<tokio::sync::Mutex<Option<Time>>>,
+    store: SharedStore,
+    estimate: Arc<Mutex<Estimate>>,
+    /// Held while the peers are asked, so that only one caller asks.
+    synchronising: Arc<tokio::sync::Mutex<()>>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Estimate {
+    origin: Option<Micros>,
+    /// Whether two clocks have agreed on `origin`.
+    is_confirmed: bool,
+    /// How many other members there were at the last synchronisation.
+    peers: usize,
+    /// When the last synchronisation ended, and the origin of this node's own clock at its start.
+    last_sync: Option<(Time, Micros)>,
 }
 
 impl ClusterClock {
-    pub(crate) fn new(monotonic: MonotonicClock, membership: Membership, exchange: Exchange) -> ClusterClock {
-        ClusterClock { monotonic, membership, exchange, origin: Arc::default(), last_sync: Arc::default() }
+    pub(crate) fn new(
+        monotonic: MonotonicClock,
+        membership: Membership,
+        exchange: Exchange,
+        store: SharedStore,
+    ) -> ClusterClock {
+        let (estimate, synchronising) = Default::default();
+        ClusterClock { monotonic, membership, exchange, store, estimate, synchronising }
     }
 
-    /// The cluster's time. Fails only if this node has peers, and none has ever told it the time.
+    /// The cluster's time. Fails only if no other clock has agreed with this node's since it started.
     pub(crate) async fn now(&self) -> Result<Micros, Failure> {
-        // Once there is an estimate, no caller waits for a synchronisation that another has under way.
-        let has_estimate = self.origin.lock().is_some();
-        let last_sync = if has_estimate { self.last_sync.try_lock().ok() } else { Some(self.last_sync.lock().await) };
-        if let Some(mut last_sync) = last_sync
-            && (self.origin.lock().is_none() || last_sync.is_none_or(|at| self.monotonic.now() > at + SYNC_PERIOD))
-        {
-            *last_sync = Some(self.monotonic.now());
+        // While the estimate is sound, no caller waits for a synchronisation that another has under way.
+        let turn =
+            if self.is_sound() { self.synchronising.try_lock().ok() } else { Some(self.synchronising.lock().await) };
+        if turn.is_some() && self.is_sync_due() {
             self.synchronise().await;
         }
-        let origin = self.origin.lock().ok_or_else(|| {
-            let name = self.membership.name();
-            Failure::Transient(format!("{name} cannot check its clock, since no other node answers"))
+        let origin = self.estimate.lock().origin.ok_or_else(|| {
+            Failure::Transient(format!(
+                "{} cannot check its clock: no other node answers, and the shared store's clock does not confirm it. \
+                 Start another node, or set the time on this machine and the store's",
+                self.membership.name()
+            ))
         })?;
         Ok(origin + micros(self.monotonic.now()))
     }
 
+    /// [`ClusterClock::now`], as a date.
+    pub(crate) async fn date(&self) -> Result<DateTime<Utc>, Failure> {
+        Ok(DateTime::from_timestamp_micros(self.now().await?).unwrap_or_default())
+    }
+
+    fn is_sound(&self) -> bool {
+        self.estimate.lock().origin.is_some() && !self.has_stepped()
+    }
+
+    fn has_stepped(&self) -> bool {
+        let last_sync = self.estimate.lock().last_sync;
+        last_sync.is_none_or(|(_, own)| !are_within(STEP_MIN, own, self.own_origin()))
+    }
+
+    fn is_sync_due(&self) -> bool {
+        let Estimate { origin, is_confirmed, peers, last_sync } = *self.estimate.lock();
+        let is_settled = is_confirmed || (origin.is_some() && self.membership.members().iter().count() == peers + 1);
+        let period = if is_settled { SYNC_PERIOD } else { RETRY_PERIOD };
+        self.has_stepped() || last_sync.is_none_or(|(at, _)| self.monotonic.now() > at + period)
+    }
+
     async fn synchronise(&self) {
         // Each node asks the ones that follow it in a ring, so that every node is asked as often as any other.
-        let me = self.membership.id();
+        let (me, own) = (self.membership.id(), self.own_origin());
         let mut peers = self.membership.members().ids();
         peers.retain(|&peer| peer != me);
         peers.sort_by_key(|peer| peer.seat.wrapping_sub(me.seat));
         let asks = peers.iter().take(PEERS_ASKED).map(|&peer| timeout(REPLY_TIMEOUT, self.origin_according_to(peer)));
-        let mut origins: Vec<Micros> = join_all(asks).await.into_iter().flatten().flatten().collect();
-        // This node's own clock is trusted unchecked only when there is no other to check it against.
-        if origins.is_empty() && !peers.is_empty() {
-            return;
+        let mut origins: Vec<Micros> = join_all(asks).await.into_iter().flatten().flatten().chain([own]).collect();
+        origins.sort_unstable();
+
+        let before = *self.estimate.lock();
+        let (origin, is_confirmed) = if peers.is_empty() && self.is_only_node().await {
+            (Some(own), false)
+        } else if let Some(origin) = self.confirmed(&origins, before).await {
+            (Some(origin), true)
+        } else if origins.len() > 1 && !before.is_confirmed {
+            // Of two clocks that disagree, the earlier is the safe one: it closes no window too soon.
+            (Some(origins[(origins.len() - 1) / 2]), false)
+        } else {
+            (before.origin.filter(|_| before.is_confirmed || peers.is_empty()), before.is_confirmed)
+        };
+        let last_sync = Some((self.monotonic.now(), own));
+        *self.estimate.lock() = Estimate { origin, is_confirmed, peers: peers.len(), last_sync };
+    }
+
+    /// The median of the sorted `origins`, if another clock agrees with it: one of theirs, the last estimate that was
+    /// confirmed, or the store's. Of an even number, either of the two in the middle will do.
+    async fn confirmed(&self, origins: &[Micros], before: Estimate) -> Option<Micros> {
+        let middle = &origins[(origins.len() - 1) / 2..=origins.len() / 2];
+        let votes = |origin: Micros| origins.iter().filter(|&&other| are_within(TOLERANCE, origin, other)).count();
+        let near = |witness: Micros| middle.iter().copied().find(|&origin| are_within(TOLERANCE, origin, witness));
+        let by_majority = middle.iter().copied().find(|&origin| votes(origin) > (origins.len() / 2).max(1));
+        match by_majority.or_else(|| near(before.origin.filter(|_| before.is_confirmed)?)) {
+            Some(origin) => Some(origin),
+            None => near(timeout(STORE_TIMEOUT, self.origin_according_to_store()).await.ok()??),
         }
-        origins.push(Utc::now().timestamp_micros() - micros(self.monotonic.now()));
-        let mut origin = self.origin.lock();
-        *origin = Some(median(origins, *origin));
+    }
+
+    async fn is_only_node(&self) -> bool {
+        timeout(STORE_TIMEOUT, self.membership.has_had_peers()).await == Ok(Ok(false))
+    }
+
+    fn own_origin(&self) -> Micros {
+        Utc::now().timestamp_micros() - micros(self.monotonic.now())
+    }
+
+    async fn origin_according_to_store(&self) -> Option<Micros> {
+        let (asked, key) = (self.monotonic.now(), format!("clocks/{:08x}", self.membership.id().seat));
+        let written = self.store.time_of_write(&key).await.ok()?;
+        Some(written.timestamp_micros() - micros((asked + self.monotonic.now()) / 2))
     }
 
     async fn origin_according_to(&self, peer: NodeId) -> Option<Micros> {
@@ -105,11 +194,6 @@ pub(crate) async fn tell_time(mut call: Call) {
     }
 }
 
-/// The median reading. Of two in the middle, it takes the one nearer to the previous estimate, or else the earlier.
-fn median(mut readings: Vec<Micros>, previous: Option<Micros>) -> Micros {
-    readings.sort_unstable();
-    let earlier = readings[(readings.len() - 1) / 2];
-    let later = readings[readings.len() / 2];
-    let later_is_nearer = previous.is_some_and(|previous| later.abs_diff(previous) < earlier.abs_diff(previous));
-    if later_is_nearer { later } else { earlier }
+fn are_within(span: Duration, one: Micros, other: Micros) -> bool {
+    u128::from(one.abs_diff(other)) <= span.as_micros()
 }

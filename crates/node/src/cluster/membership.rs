@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use crate::cluster::wire::{decode, encode};
 
 const PREFIX: &str = "nodes/";
+const SEATS_PREFIX: &str = "seats/";
 
 /// A node's entry in the metadata store.
 #[derive(Clone, Serialize, Deserialize)]
@@ -168,6 +169,11 @@ impl Membership {
         self.members.clone()
     }
 
+    /// Whether the cluster has ever had a node of another name.
+    pub(crate) async fn has_had_peers(&self) -> Result<bool, Failure> {
+        Ok(self.meta.list(SEATS_PREFIX).await?.len() > 1)
+    }
+
     /// Whether `node` still holds its lease. This asks the store itself, for a decision that must not rest on a view
     /// that lags.
     pub(crate) async fn is_alive(&self, node: NodeId) -> Result<bool, Failure> {
@@ -181,7 +187,7 @@ impl Membership {
 /// write whose outcome is unknown at worst skips a number.
 pub(crate) async fn claim_id(meta: &MetaStore, name: &str) -> Result<NodeId, Failure> {
     let seat = xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32;
-    let key = format!("seats/{seat:08x}");
+    let key = format!("{SEATS_PREFIX}{seat:08x}");
     loop {
         let last = retry_transient(|| meta.get(&key)).await?;
         let incarnation = last.as_ref().map_or(Ok(0u32), |entry| decode(&entry.value))? + 1;

@@ -18,6 +18,7 @@
 mod driver;
 mod events;
 mod garbage;
+mod late_records;
 mod latency;
 mod registry;
 mod runner;

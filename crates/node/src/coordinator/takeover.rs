@@ -19,6 +19,7 @@ use tokio::time::sleep;
 
 use super::registry::{Claim, CoordinatorInput, CoordinatorRegistry};
 use super::runner::CoordinatorRunner;
+use crate::cluster::clock::ClusterClock;
 use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
@@ -48,6 +49,7 @@ pub(crate) struct Takeover {
     pub(crate) jobs: Arc<Jobs>,
     pub(crate) registry: Arc<CoordinatorRegistry>,
     pub(crate) runner: Arc<CoordinatorRunner>,
+    pub(crate) cluster_clock: ClusterClock,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) lifecycle: Lifecycle,
 }
@@ -231,7 +233,8 @@ impl Takeover {
                 return Err(failure);
             }
             continuous::release(&self.streams, job, &plan).await?;
-            records.store_ended(job, summary(job, &plan, ended, &membership.members())).await?;
+            let ended_at = self.cluster_clock.date().await.unwrap_or_else(|_| Utc::now());
+            records.store_ended(job, ended_at, summary(job, &plan, ended, &membership.members())).await?;
         }
         // The hint goes last, so that a clean-up that is interrupted is tried again.
         records.clean_up_ended(job, hint).await

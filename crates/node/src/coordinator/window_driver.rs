@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::late_records::LateRecords;
 use crate::cluster::records::JobRecords;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of};
@@ -59,6 +60,7 @@ pub(super) struct WindowDriver {
     continuous: Continuous,
     /// The stream, and a watch on each partition's progress. The node tracks a partition only while a watch is held.
     followed: OnceCell<(Arc<Stream>, Vec<watch::Receiver<SequencingProgress>>)>,
+    late_records: LateRecords,
     pinned_at: Mutex<Instant>,
     /// Set once this coordinator's epoch start is stored.
     epoch_start_saved: OnceCell<()>,
@@ -87,7 +89,7 @@ impl WindowDriver {
     /// A driver for `job`, or `None` if the job is not continuous.
     pub(super) fn new(
         streams: &Arc<Streams>,
-        records: &JobRecords,
+        records: &Arc<JobRecords>,
         loader: &ProgramLoader,
         job: &Arc<Job>,
     ) -> Option<Arc<WindowDriver>> {
@@ -98,6 +100,7 @@ impl WindowDriver {
             loader: loader.clone(),
             job: job.clone(),
             followed: OnceCell::new(),
+            late_records: LateRecords::new(records, job),
             pinned_at: Instant::now().into(),
             epoch_start_saved: OnceCell::new(),
         }))
@@ -155,6 +158,12 @@ impl WindowDriver {
             let save = || window_store::save_epoch_start(store, job, EpochStart { seq: first_seq, epoch });
             self.epoch_start_saved.get_or_try_init(|| self.retry_for_ever(save)).await?;
         }
+        let ends =
+            Vec::from_iter(answers.closed.iter().map(|&(window, _)| self.continuous.windowing.bounds(window).end));
+        let count_late = async || {
+            self.late_records.count((&self.followed().await?.0, &self.continuous), &commit.cut, first_seq, &ends).await
+        };
+        let late_records = self.retry_for_ever(count_late).await?;
         // Each event is encoded once, outside the retry loop. A write that seemed to fail but lands late therefore has
         // the same bytes as the one that succeeded.
         let save = async |((window, finished), seq): ((WindowId, ProgramAnswer), u64)| {
@@ -164,6 +173,7 @@ impl WindowDriver {
                 seq: self.continuous.windows_before + seq,
                 start,
                 end,
+                late_records: late_records[(seq - first_seq) as usize],
                 row_count,
                 rows,
                 counters,

@@ -34,7 +34,7 @@ use self::listeners::Listeners;
 use self::wiring::Wiring;
 use crate::api::{ClientListeners, NodeApi};
 use crate::cluster::catalog::Catalog;
-use crate::cluster::clock::MonotonicClock;
+use crate::cluster::clock::{ClusterClock, MonotonicClock};
 use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::{self, Member, Membership};
@@ -133,6 +133,7 @@ impl Node {
 
         // Nothing can fail from here on, so no background task outlives a start that failed.
         let wiring = Wiring {
+            cluster_clock: ClusterClock::new(clock, membership.clone(), exchange.clone(), store.clone()),
             loader: ProgramLoader {
                 catalog: catalog.clone(),
                 streams: streams.clone(),

@@ -46,6 +46,7 @@ use crate::worker::{WorkerServices, Workers};
 pub(super) struct Wiring {
     pub(super) lifecycle: Lifecycle,
     pub(super) clock: MonotonicClock,
+    pub(super) cluster_clock: ClusterClock,
     pub(super) metrics: Arc<Metrics>,
     pub(super) pool: Pool,
     pub(super) run_store: RunStore,
@@ -85,6 +86,7 @@ impl Wiring {
             catalog: self.catalog.clone(),
             membership: membership.clone(),
             metrics: self.metrics.clone(),
+            cluster_clock: self.cluster_clock.clone(),
             retention,
         };
         lifecycle.spawn(collector.run());
@@ -185,6 +187,7 @@ impl Wiring {
             streams: self.streams.clone(),
             jobs: self.jobs.clone(),
             registry: self.coordinators.clone(),
+            cluster_clock: self.cluster_clock.clone(),
             runner,
             metrics: self.metrics.clone(),
             lifecycle: self.lifecycle.clone(),
@@ -206,13 +209,12 @@ impl Wiring {
     }
 
     fn start_streams(&self, listings: watch::Receiver<Snapshot>, threads: usize) -> StreamsApi {
-        let cluster_clock = ClusterClock::new(self.clock, self.membership.clone(), self.exchange.clone());
         let sequencing = Arc::new(Sequencing {
             membership: self.membership.clone(),
             records: self.records.clone(),
             catalog: self.catalog.clone(),
             streams: self.streams.clone(),
-            cluster_clock: cluster_clock.clone(),
+            cluster_clock: self.cluster_clock.clone(),
             stall_timeout: self.health.current().timeouts().sequencer_stall,
             metrics: self.metrics.clone(),
             lifecycle: self.lifecycle.clone(),
@@ -224,7 +226,7 @@ impl Wiring {
             streams: self.streams.clone(),
             membership: self.membership.clone(),
             exchange: self.exchange.clone(),
-            cluster_clock,
+            cluster_clock: self.cluster_clock.clone(),
             metrics: self.metrics.clone(),
             parsers: Semaphore::new(threads),
         });

@@ -4,8 +4,8 @@
 //! between any two steps and carry on a day later, and two may run at once. A collected job leaves a tombstone that
 //! keeps its id from being taken, and every write of an index or a file has a key of its own (see [`blobs`]).
 //!
-//! A node's wall clock may be wrong, so nothing is deleted until this collector has also seen it as garbage for a grace
-//! period, by its own monotonic clock.
+//! Ages are by the cluster's clock. Even that may be wrong, so nothing is deleted until this collector has also seen it
+//! as garbage for a grace period, by its own monotonic clock.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::cluster::blobs;
 use crate::cluster::catalog::{self, Catalog, SampledTable};
+use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::{EndedJob, JobRecords, PlanRecord, Stored};
 use crate::jobs::{hosting, output};
@@ -42,6 +43,7 @@ pub(crate) struct GarbageCollector {
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) membership: Membership,
     pub(crate) metrics: Arc<Metrics>,
+    pub(crate) cluster_clock: ClusterClock,
     /// How long an ended job is kept.
     pub(crate) retention: Duration,
 }
@@ -97,7 +99,9 @@ struct Pass<'a> {
 
 impl Pass<'_> {
     async fn run(&mut self) -> Result<(), Failure> {
-        let GarbageCollector { records, catalog, membership, metrics, retention } = self.collector;
+        let GarbageCollector { records, catalog, membership, metrics, cluster_clock, retention } = self.collector;
+        let now = cluster_clock.date().await?;
+        let is_older = |moment: DateTime<Utc>, age| (now - moment).to_std().is_ok_and(|elapsed| elapsed > age);
         // Blobs are listed before what pins them, so one that is stored meanwhile is not taken to be unpinned.
         let mut stored = records.store().list(catalog::INDEXES).await?;
         stored.extend(records.store().list(hosting::FILES).await?);
@@ -196,10 +200,6 @@ impl Pass<'_> {
         self.candidates.insert(name, since);
         since.elapsed() >= self.collector.retention.min(GRACE_MAX)
     }
-}
-
-fn is_older(moment: DateTime<Utc>, age: Duration) -> bool {
-    (Utc::now() - moment).to_std().is_ok_and(|elapsed| elapsed > age)
 }
 
 /// The blobs that a plan keeps alive. An ended job pins them too, since its columns are worked out from them for

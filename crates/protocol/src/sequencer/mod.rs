@@ -4,21 +4,31 @@
 //! A decision is only a proposal until the [`Head`] that holds it has been stored in place of the last one. If that
 //! fails, the sequencer is thrown away. All that its successor needs is in the stored decisions.
 //!
-//! When a partition is silent, the clock may move its watermark: an *idle advance*. **That never makes a record late if
-//! the record was acknowledged in time.** The sequencer reads the clock, *then* asks the log for its end offset (a
-//! [`Probe`]), and moves the watermark only once it has read the log up to that end. Any record past that end, even one
-//! whose append was under way, was acknowledged after the clock was read. An unreachable log gives no end, and a
-//! backlogged one is not read to its end, so neither is mistaken for idle.
+//! The watermark is the lateness behind the partition's [`Front`], and never nearer than that to the arrival of its
+//! last message. So a record that is acknowledged within the lateness of its own time is never late.
+//!
+//! A silent partition follows the others' fronts, and the clock once all have been silent for the stream's `idle`: an
+//! *idle advance*. **That never makes a record late if the record was acknowledged in time.** The sequencer reads the
+//! clock, *then* asks the log for its end offset (a [`Probe`]), and moves the watermark only once it has read the log
+//! up to that end. Any record past that end, even one whose append was under way, was acknowledged after the clock was
+//! read. An unreachable log gives no end, and a backlogged one is not read to its end, so neither is mistaken for idle.
+//!
+//! **Time in which a partition could not hear is not silence**, of that partition or of the stream: a sender may have
+//! been waiting for it.
 //!
 //! If a log records no times of arrival, a probe bounds them: every record past the confirmed end arrived after the
 //! clock was read. A probe is also the sequencer's heartbeat: see [`Head::caught_up`].
 
+mod front;
 mod keys;
 #[cfg(test)]
 mod tests;
 
-use firstlight_model::stream::{Admission, BatchId, Decision, Head, MIN_TIME, Micros, PAGE_DECISIONS, Position, Rules};
+use firstlight_model::stream::{
+    Admission, BatchId, Decision, EventTimes, Head, MIN_TIME, Micros, PAGE_DECISIONS, Position, Rules,
+};
 
+use self::front::Front;
 use self::keys::Keys;
 
 /// How long a partition is silent before it is probed, and the least time between probes.
@@ -27,6 +37,15 @@ const PROBE_PERIOD: Micros = 500_000;
 /// How often the log is probed when nothing else shows that the sequencer is at work.
 const HEARTBEAT_PERIOD: Micros = 1_000_000;
 
+/// Each probe for silence reads every partition's head, so on a stream of many they are spaced by this much for each.
+const PROBE_PERIOD_PER_PARTITION: Micros = 15_000;
+
+/// A sequencer that has not shown for this long that it is at work is taken to have had an outage.
+const OUTAGE_MIN: Micros = 3_000_000;
+
+/// How long a sender may take to come back, between two batches or after an outage. A shorter `idle` overrides it.
+const SENDER_PAUSE: Micros = 5_000_000;
+
 /// A request for the log's current end, with what the sequencer knew when it asked.
 #[derive(Clone, Copy, Debug)]
 pub struct Probe {
@@ -34,8 +53,6 @@ pub struct Probe {
     asked: Micros,
     /// The event time that the partition is taken to have reached, if it is idle and silence may move it.
     reached: Option<Micros>,
-    /// How many records had been on time. If the count rises during the probe, the partition was not idle.
-    on_time: u64,
 }
 
 /// Decides one partition's chunks. Every `clock` is the cluster's time.
@@ -49,12 +66,14 @@ pub struct Sequencer {
     conflicts: Vec<u64>,
     /// A probe, and the end that the log gave.
     confirmed: Option<(Probe, u64)>,
-    /// When the partition was last probed for silence.
-    probed: Micros,
-    /// Since when this sequencer has known that the stream has records. Earlier silence shows nothing.
-    watching_since: Option<Micros>,
-    /// Whether the last thing to move the watermark was the clock.
-    follows_clock: bool,
+    /// When the partition may next be probed for silence.
+    next_probe: Micros,
+    front: Front,
+    /// When the partition last had a record that was on time or late, or came back from an outage. Other records say
+    /// nothing of its event time, so they do not keep it from following the other partitions.
+    active: Micros,
+    /// When the partition last came back from an outage.
+    recovered: Micros,
 }
 
 impl Sequencer {
@@ -64,15 +83,16 @@ impl Sequencer {
         earlier.for_each(|decision| keys.recall(decision, head.keys_from));
         head.page.iter().for_each(|decision| keys.recall(decision, head.keys_from));
         Sequencer {
+            front: Front::at(front_of(&head, rules)),
+            active: head.heard,
+            recovered: MIN_TIME,
             rules,
             head,
             keys,
             duplicates: Vec::new(),
             conflicts: Vec::new(),
             confirmed: None,
-            probed: MIN_TIME,
-            watching_since: None,
-            follows_clock: false,
+            next_probe: MIN_TIME,
         }
     }
 
@@ -94,36 +114,41 @@ impl Sequencer {
         self.keys.undecided() + self.duplicates.len() >= keys::PER_DECISION_MAX
     }
 
+    /// Whether the partition's event time has begun. Until it has, [`Sequencer::begin_with`] is due before each chunk.
+    pub fn has_begun(&self) -> bool {
+        self.front.time() > MIN_TIME
+    }
+
+    /// Starts this partition's event time no later than the other partitions', since its first record may be misdated.
+    pub fn begin_with(&mut self, chunk: &EventTimes, others: &[Head]) {
+        let first = chunk.medians.iter().copied().min();
+        self.front.raise(first.map_or(MIN_TIME, |first| first.min(self.greatest_front(others))));
+    }
+
     /// Ends the chunk at `offset`. `classified` is the head's position, moved on by the records that were admitted.
-    /// `times` spans the event times of those that were on time, if any were.
     ///
     /// Returns the decision, or `None` if neither the offset nor the watermark has moved. The caller must store the
     /// head if there is a decision, or if [`Head::caught_up`] has moved.
-    pub fn decide(
-        &mut self,
-        offset: u64,
-        classified: Position,
-        times: Option<(Micros, Micros)>,
-        clock: Micros,
-    ) -> Option<Decision> {
+    pub fn decide(&mut self, offset: u64, classified: Position, chunk: &EventTimes, clock: Micros) -> Option<Decision> {
         let from = self.head.position;
         let mut to = Position { seq: from.seq + 1, offset, ..classified };
-        if times.is_some() {
-            self.head.heard = clock;
-            self.follows_clock = false;
-        }
         // A probe takes effect only once the log has been read up to the end that it confirmed.
-        if let Some((probe, _)) = self.confirmed.take_if(|&mut (_, end)| offset >= end) {
-            self.head.caught_up = probe.asked;
-            let mut reached = to.greatest.min(probe.asked);
-            // Records that have come since the probe show that the partition was not idle.
-            if let Some(if_idle) = probe.reached.filter(|_| probe.on_time == to.counts.on_time) {
-                reached = reached.max(if_idle);
-                self.follows_clock = if_idle == probe.asked;
-                self.keys.note_drained(probe.asked);
-            }
-            to.watermark = to.watermark.max(reached.saturating_sub(self.rules.lateness));
+        let probe = self.confirmed.take_if(|&mut (_, end)| offset >= end).map(|(probe, _)| probe);
+        if !chunk.times.is_empty() {
+            self.front.follow(chunk, self.rules.lateness, clock.saturating_sub(self.active).clamp(0, SENDER_PAUSE));
         }
+        if offset > from.offset || probe.is_some() {
+            self.note_activity(&to, clock);
+        }
+        let mut bound = chunk.arrived.unwrap_or(MIN_TIME);
+        if let Some(probe) = probe {
+            self.head.caught_up = probe.asked;
+            self.keys.note_drained(probe.asked);
+            // Records that have come since the probe show that the partition was not idle.
+            self.front.raise(probe.reached.filter(|_| self.active < probe.asked).unwrap_or(MIN_TIME));
+            bound = bound.max(probe.asked);
+        }
+        to.watermark = to.watermark.max(self.front.time().min(bound).saturating_sub(self.rules.lateness));
         if (to.offset, to.watermark) == (from.offset, from.watermark) {
             return None;
         }
@@ -131,7 +156,7 @@ impl Sequencer {
         let duplicates = std::mem::take(&mut self.duplicates);
         let conflicts = std::mem::take(&mut self.conflicts);
         let keys = self.keys.decide(from.seq, clock);
-        let decision = Decision { from, to, times, clock, duplicates, conflicts, keys };
+        let decision = Decision { from, to, times: chunk.span(), clock, duplicates, conflicts, keys };
         // A full page is in the shared store by now, so the head starts the next.
         if self.head.page.len() as u64 == PAGE_DECISIONS {
             self.head.page.clear();
@@ -144,53 +169,40 @@ impl Sequencer {
 
     /// Whether it is time to call [`Sequencer::probe`].
     pub fn is_silent(&self, clock: Micros) -> bool {
-        self.confirmed.is_none() && clock.saturating_sub(self.head.heard.max(self.probed)) >= PROBE_PERIOD
-    }
-
-    /// Whether [`Sequencer::probe`] needs the other partitions' heads.
-    pub fn needs_others(&self) -> bool {
-        !self.follows_clock && !self.is_live(self.head.position.greatest, self.head.heard)
+        self.confirmed.is_none() && clock >= self.next_probe.max(self.active.saturating_add(PROBE_PERIOD))
     }
 
     /// What to ask the log, if its answer could move the watermark. The clock must be read before the log is asked.
-    ///
-    /// While records arrive on time, silence means that the partition is idle. During a backfill of old records, a
-    /// silent partition only keeps up with the others, or the rest of the backfill would be late. Once all partitions
-    /// have been silent for the stream's `idle`, the watermark moves on to the present.
+    /// `others` has a head for each other partition.
     pub fn probe(&mut self, clock: Micros, others: &[Head]) -> Option<Probe> {
-        self.probed = clock;
-        let heads = || others.iter().chain([&self.head]);
-        // A sequencer that follows the clock is given no other heads, and may have no records of its own.
-        let has_begun = |&greatest: &Micros| greatest > MIN_TIME || self.follows_clock;
-        let greatest = heads().map(|head| head.position.greatest).max().filter(has_begun)?;
-        let heard = heads().map(|head| head.heard).max()?;
-        let since = *self.watching_since.get_or_insert(clock);
-        let is_quiet = |heard: Micros| clock - heard.max(since) >= self.rules.idle;
-        let reached = if self.follows_clock || self.is_live(greatest, heard) || is_quiet(heard) {
-            clock
-        } else {
-            is_quiet(self.head.heard).then_some(greatest.min(clock))?
+        self.next_probe = clock + PROBE_PERIOD.max(PROBE_PERIOD_PER_PARTITION * others.len() as Micros);
+        let Rules { lateness, idle, is_external, .. } = self.rules;
+        let front = Some(self.greatest_front(others)).filter(|&front| front > MIN_TIME)?;
+        let heard = others.iter().map(|head| head.heard).fold(self.head.heard, Micros::max);
+        // The stream is known to have been silent only until the partition that is furthest behind last caught up.
+        let silent_until = others.iter().map(|head| head.caught_up).fold(clock, Micros::min);
+        let is_quiet = silent_until.saturating_sub(heard) >= idle && clock.saturating_sub(silent_until) <= OUTAGE_MIN;
+
+        let pause = idle.min(SENDER_PAUSE);
+        let is_live = heard.saturating_sub(front) <= lateness.saturating_add(HEARTBEAT_PERIOD);
+        let may_follow = match (is_live, is_external) {
+            (true, _) => clock.saturating_sub(self.recovered) >= pause,
+            (false, false) => clock.saturating_sub(self.active) >= pause,
+            // A producer of old records may fill one partition after another.
+            (false, true) => clock.saturating_sub(self.active) >= idle,
         };
-        let Position { watermark, counts, .. } = self.head.position;
-        (reached.saturating_sub(self.rules.lateness) > watermark).then_some(Probe {
-            asked: clock,
-            reached: Some(reached),
-            on_time: counts.on_time,
-        })
+        let reached = if is_quiet { clock } else { may_follow.then_some(front.min(clock))? };
+        let is_useful = reached.saturating_sub(lateness) > self.head.position.watermark;
+        is_useful.then_some(Probe { asked: clock, reached: Some(reached) })
     }
 
     /// A probe that only confirms the log's end, and makes no idle advance. One is due for each heartbeat. If the log
     /// records no arrival times, one is also due whenever the watermark waits for a bound on them.
-    pub fn probe_end(&self, clock: Micros, log_lacks_arrivals: bool) -> Option<Probe> {
-        let Head { position, page, caught_up, .. } = &self.head;
-        let last_stored = page.last().map_or(MIN_TIME, |decision| decision.clock).max(*caught_up);
-        let is_held_back = position.greatest.min(clock).saturating_sub(self.rules.lateness) > position.watermark;
-        let is_due = clock.saturating_sub(last_stored) >= HEARTBEAT_PERIOD || (log_lacks_arrivals && is_held_back);
-        (is_due && self.confirmed.is_none()).then_some(Probe {
-            asked: clock,
-            reached: None,
-            on_time: position.counts.on_time,
-        })
+    pub fn probe_end(&self, clock: Micros) -> Option<Probe> {
+        let is_held_back = self.front.time().min(clock) > front_of(&self.head, self.rules);
+        let is_heartbeat = clock.saturating_sub(self.last_at_work()) >= HEARTBEAT_PERIOD;
+        let is_due = is_heartbeat || (self.rules.is_external && is_held_back);
+        (is_due && self.confirmed.is_none()).then_some(Probe { asked: clock, reached: None })
     }
 
     /// The log has confirmed that all it had acknowledged when the probe was made is before `end`.
@@ -198,7 +210,35 @@ impl Sequencer {
         self.confirmed = Some((probe, end));
     }
 
-    fn is_live(&self, greatest: Micros, heard: Micros) -> bool {
-        greatest > MIN_TIME && greatest >= heard.saturating_sub(self.rules.lateness)
+    /// Ends the partition's silence if the chunk that ends at `to` has records, or is the first after an outage.
+    fn note_activity(&mut self, to: &Position, clock: Micros) {
+        let (before, after) = (self.head.position.counts, to.counts);
+        let was_out = self.last_at_work() > MIN_TIME && clock.saturating_sub(self.last_at_work()) > OUTAGE_MIN;
+        if was_out {
+            self.recovered = clock;
+        }
+        if was_out || after.on_time + after.late > before.on_time + before.late {
+            self.active = clock;
+        }
+        if was_out || after != before || !self.duplicates.is_empty() {
+            self.head.heard = clock;
+        }
+    }
+
+    /// The last time at which the stored head shows a sequencer reading the log.
+    fn last_at_work(&self) -> Micros {
+        self.head.page.last().map_or(MIN_TIME, |decision| decision.clock).max(self.head.caught_up)
+    }
+
+    fn greatest_front(&self, others: &[Head]) -> Micros {
+        others.iter().map(|head| front_of(head, self.rules)).fold(self.front.time(), Micros::max)
+    }
+}
+
+/// The front that a stored watermark vouches for.
+fn front_of(head: &Head, rules: Rules) -> Micros {
+    match head.position.watermark {
+        MIN_TIME => MIN_TIME,
+        watermark => watermark.saturating_add(rules.lateness),
     }
 }

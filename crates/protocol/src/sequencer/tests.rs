@@ -10,7 +10,7 @@ use super::*;
 const SECOND: Micros = 1_000_000;
 const HOUR: Micros = 3600 * SECOND;
 const START: Micros = 1000 * HOUR;
-const RULES: Rules = Rules { lateness: 2 * SECOND, ahead: 60 * SECOND, idle: 5 * SECOND };
+const RULES: Rules = Rules { lateness: 2 * SECOND, ahead: 60 * SECOND, idle: 5 * SECOND, is_external: false };
 const ME: NodeId = NodeId { seat: 0, incarnation: 0 };
 
 #[derive(Clone)]
@@ -74,7 +74,8 @@ impl World {
     fn take_over(&mut self) {
         let earlier = &self.decisions[..self.decisions.len() - self.head.page.len()];
         self.version += 1;
-        let sequencer = Sequencer::resume(RULES, self.head.clone(), earlier.iter());
+        let sequencer =
+            Sequencer::resume(Rules { is_external: self.seed % 2 == 1, ..RULES }, self.head.clone(), earlier.iter());
         self.lives.push(Life { sequencer, version: self.version, probing: None });
     }
 
@@ -82,11 +83,12 @@ impl World {
     fn turn(&mut self, at: usize, shown: usize, log_answers: bool) {
         let Life { sequencer, version, probing } = &mut self.lives[at];
         let mut position = sequencer.head().position;
-        let (mut offset, mut times) = (position.offset, None);
+        let (mut offset, mut times) = (position.offset, EventTimes::default());
         for batch in self.log.iter().skip(offset as usize).take(shown) {
             if sequencer.admit(offset, BatchId { key: batch.key, body: 0 }, batch.arrival) == Admission::First {
                 position.classify(RULES, Arrival::at(batch.arrival), &[batch.time], |timing| {
-                    times = times.or((timing == Timing::OnTime).then_some((batch.time, batch.time)));
+                    times
+                        .push(Arrival::at(batch.arrival), (timing == Timing::OnTime).then_some(batch.time).into_iter());
                 });
             }
             offset += 1;
@@ -99,7 +101,7 @@ impl World {
             }
             _ => {}
         }
-        if let Some(decision) = sequencer.decide(offset, position, times, self.now) {
+        if let Some(decision) = sequencer.decide(offset, position, &times, self.now) {
             if *version != self.version {
                 self.lives.swap_remove(at);
                 return;
@@ -112,7 +114,7 @@ impl World {
             *probing = sequencer.probe(self.now, &[]).map(|probe| (probe, None));
         }
         if probing.is_none() {
-            *probing = sequencer.probe_end(self.now, self.seed % 2 == 1).map(|probe| (probe, None));
+            *probing = sequencer.probe_end(self.now).map(|probe| (probe, None));
         }
     }
 
@@ -209,17 +211,64 @@ fn a_partition_that_is_unreachable_or_backlogged_is_not_idle() {
     }
 }
 
+/// Another partition's head, which last had a record at `heard`, with its front at `front`.
+fn other(heard: Micros, front: Micros, caught_up: Micros) -> Head {
+    let position = Position { watermark: front - RULES.lateness, ..Position::start(0) };
+    Head { heard, caught_up, position, ..Head::start(ME, 0) }
+}
+
+/// Lets an empty partition probe beside `other`, and returns its front.
+fn front_beside(empty: &mut Sequencer, other: Head, clock: Micros) -> Micros {
+    let probe = empty.probe(clock, &[other]).or_else(|| empty.probe_end(clock)).unwrap();
+    empty.on_confirmed(probe, 0);
+    empty.decide(0, empty.head().position, &EventTimes::default(), clock);
+    front_of(empty.head(), RULES)
+}
+
 #[test]
-fn a_partition_that_never_gets_a_record_keeps_following_the_clock() {
-    let mut busy = Head { heard: START, ..Head::start(ME, 0) };
-    busy.position.greatest = START;
+fn a_partition_that_never_gets_a_record_follows_the_others_and_then_the_clock() {
     let mut empty = Sequencer::resume(RULES, Head::start(ME, 0), [].iter());
-    for clock in (1..5).map(|seconds| START + seconds * SECOND) {
-        let others = Vec::from_iter(empty.needs_others().then(|| busy.clone()));
-        let probe = empty.probe(clock, &others).unwrap();
-        empty.on_confirmed(probe, 0);
-        empty.decide(0, empty.head().position, None, clock);
-        assert_eq!(empty.head().position.watermark, clock - RULES.lateness);
+    for clock in (1..20).map(|seconds| START + seconds * SECOND) {
+        let heard = clock.min(START + 5 * SECOND);
+        let expected = if clock - heard < RULES.idle { heard } else { clock };
+        assert_eq!(front_beside(&mut empty, other(heard, heard, clock), clock), expected);
+    }
+}
+
+#[test]
+fn a_stream_is_not_silent_while_one_of_its_partitions_cannot_hear() {
+    let mut empty = Sequencer::resume(RULES, Head::start(ME, 0), [].iter());
+    for clock in (1..60).map(|seconds| START + seconds * SECOND) {
+        assert_eq!(front_beside(&mut empty, other(START, HOUR, START + SECOND), clock), HOUR);
+    }
+}
+
+#[test]
+fn the_wait_for_silence_starts_again_after_an_outage() {
+    let mut world = World::new(0);
+    world.take_over();
+    world.send(HOUR);
+    world.run_healthy(SECOND);
+    world.now += 60 * SECOND;
+    world.run_healthy(RULES.idle - SECOND);
+    assert_eq!(front_of(&world.head, RULES), HOUR);
+    world.run_healthy(3 * SECOND);
+    assert!(front_of(&world.head, RULES) > START);
+}
+
+#[test]
+fn misdated_records_make_no_other_late_and_hold_no_window_open() {
+    for (step, misdated) in [(SECOND, 1), (SECOND, 2), (60 * SECOND, 2)] {
+        for ahead in [10 * SECOND + 3 * step, HOUR, 500 * HOUR] {
+            let mut world = World::new(0);
+            world.take_over();
+            for number in 0..50 {
+                world.send(HOUR + number * step + if number % 10 >= 10 - misdated { ahead } else { 0 });
+                world.run_healthy(SECOND / 5);
+            }
+            assert_eq!(world.head.position.counts.on_time, 50, "{step} {misdated} {ahead}");
+            assert!(front_of(&world.head, RULES) >= HOUR + 45 * step);
+        }
     }
 }
 

@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use chrono::{DateTime, Utc};
 use firstlight_model::Failure;
 use futures::{StreamExt, TryStreamExt};
 use object_store::local::LocalFileSystem;
@@ -114,6 +115,14 @@ impl SharedStore {
     /// Stores `bytes` without frames, for a format such as Parquet that is read from [`SharedStore::location_of`].
     pub async fn put_file(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
         self.objects.put(&path_of(key)?, bytes.into()).await.map(drop).map_err(|error| failed("write", key, error))
+    }
+
+    /// The time by the store's own clock, which it gives to an empty object written at `key`. It may be rounded down to
+    /// a second.
+    pub async fn time_of_write(&self, key: &str) -> Result<DateTime<Utc>, Failure> {
+        self.put_file(key, Bytes::new()).await?;
+        let written = self.objects.head(&path_of(key)?).await.map_err(|error| failed("read", key, error))?;
+        Ok(written.last_modified)
     }
 
     /// Where an object is, as a table's path would name it.

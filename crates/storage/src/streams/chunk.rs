@@ -12,7 +12,7 @@ use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit, TimestampMicrosecondType};
 use arrow::error::ArrowError;
 use firstlight_model::Failure;
-use firstlight_model::stream::{Arrival, MIN_TIME, Micros, Position, TIMING_COLUMN, Timing};
+use firstlight_model::stream::{Arrival, Decision, EventTimes, MIN_TIME, Micros, Position, TIMING_COLUMN, Timing};
 
 use super::batch::LoggedBatch;
 use super::log::Stamp;
@@ -40,8 +40,6 @@ pub struct ChunkRows {
     /// The records, in the stream's schema, with `_timing` dictionary-encoded.
     pub(super) batches: Vec<RecordBatch>,
     pub(super) rejected: RecordBatch,
-    /// The least and the greatest event time of the records that are on time.
-    pub times: Option<(Micros, Micros)>,
     /// The memory that the rows take.
     pub bytes: usize,
     /// Whether the chunk reached its size limit, which is a sign of a backlog.
@@ -53,6 +51,15 @@ impl ChunkRows {
         let projected = self.batches.iter().map(|batch| batch.project(columns)).collect::<Result<_, _>>();
         projected.map_err(|error| Failure::Permanent(format!("cannot read a stream's chunk: {error}")))
     }
+}
+
+/// What a chunk's records are compared with.
+#[derive(Clone, Copy, PartialEq)]
+enum Watermark {
+    /// The watermark at which the chunk starts.
+    Fixed,
+    /// One that follows each message's greatest event time, as in the decisions that format 4 stored.
+    Moving,
 }
 
 struct Rejected {
@@ -115,11 +122,39 @@ impl ChunkBuilder<'_> {
         })
     }
 
-    /// Returns the rows, and `position` advanced over them. Arrival times are capped at `clock`.
-    pub fn finish(mut self, mut position: Position, clock: Micros) -> Result<(ChunkRows, Position), Failure> {
-        let rows = self.end_batch().and_then(|()| self.classify(&mut position, clock));
-        let failure = |error| format!("cannot build a chunk of the stream {}: {error}", self.stream.name());
-        Ok((rows.map_err(|error| Failure::Permanent(failure(error)))?, position))
+    /// Whether any message has had a record.
+    pub fn has_rows(&self) -> bool {
+        self.rows > 0
+    }
+
+    /// Returns the rows, `position` advanced over them, and the times of those that are on time. Arrival times are
+    /// capped at `clock`.
+    pub fn finish(
+        mut self,
+        mut position: Position,
+        clock: Micros,
+    ) -> Result<(ChunkRows, Position, EventTimes), Failure> {
+        let classified = self.end_batch().and_then(|()| self.classify(&mut position, clock, Watermark::Fixed));
+        classified.map(|(rows, times)| (rows, position, times)).map_err(|error| self.failure(&error))
+    }
+
+    /// Returns the rows of a chunk that has been decided, or `None` if the messages no longer yield that decision.
+    pub(super) fn replay(mut self, decision: &Decision) -> Result<Option<ChunkRows>, Failure> {
+        self.end_batch().map_err(|error| self.failure(&error))?;
+        // A moving watermark makes late every record that a fixed one does. So if both yield the decision's counts,
+        // they yield the same rows.
+        for watermark in [Watermark::Fixed, Watermark::Moving] {
+            let mut to = decision.from;
+            let (rows, _) = self.classify(&mut to, decision.clock, watermark).map_err(|error| self.failure(&error))?;
+            if (to.counts, to.greatest) == (decision.to.counts, decision.to.greatest) {
+                return Ok(Some(rows));
+            }
+        }
+        Ok(None)
+    }
+
+    fn failure(&self, error: &ArrowError) -> Failure {
+        Failure::Permanent(format!("cannot build a chunk of the stream {}: {error}", self.stream.name()))
     }
 
     fn push_record(&mut self, &Message { offset, stamp, payload }: &Message) {
@@ -189,12 +224,16 @@ impl ChunkBuilder<'_> {
     }
 
     /// Classifies each record's timing, adds the `_timing` column, and advances `position`.
-    fn classify(&self, position: &mut Position, clock: Micros) -> Result<ChunkRows, ArrowError> {
+    fn classify(
+        &self,
+        position: &mut Position,
+        clock: Micros,
+        watermark: Watermark,
+    ) -> Result<(ChunkRows, EventTimes), ArrowError> {
         let (rules, mut messages) = (self.stream.rules(), self.messages.iter());
         let names: ArrayRef = Arc::new(StringArray::from(Timing::NAMES.to_vec()));
         let mut batches = Vec::new();
-        let mut least = Micros::MAX;
-        let mut greatest = Micros::MIN;
+        let mut on_time = EventTimes::default();
         for batch in &self.batches {
             let times = batch.column(self.stream.time_column()).as_primitive::<TimestampMicrosecondType>().values();
             let mut timings: Vec<i32> = Vec::with_capacity(times.len());
@@ -202,12 +241,18 @@ impl ChunkBuilder<'_> {
             while timings.len() < times.len()
                 && let Some(&(arrival, rows)) = messages.next()
             {
-                let times = &times[timings.len()..][..rows];
-                position.classify(rules, arrival.no_later_than(clock), times, |timing| timings.push(timing as i32));
-            }
-            for (&time, _) in times.iter().zip(&timings).filter(|&(_, &timing)| timing == Timing::OnTime as i32) {
-                least = least.min(time);
-                greatest = greatest.max(time);
+                let (first, arrival) = (timings.len(), arrival.no_later_than(clock));
+                let times = &times[first..][..rows];
+                position.classify(rules, arrival, times, |timing| timings.push(timing as i32));
+                let judged = times.iter().zip(&timings[first..]);
+                on_time.push(
+                    arrival,
+                    judged.filter(|(_, timing)| **timing == Timing::OnTime as i32).map(|(&time, _)| time),
+                );
+                if watermark == Watermark::Moving {
+                    let reached = position.greatest.min(arrival.earliest);
+                    position.watermark = position.watermark.max(reached.saturating_sub(rules.lateness));
+                }
             }
             let timings: ArrayRef = Arc::new(Int32DictionaryArray::try_new(timings.into(), names.clone())?);
             let timing = Arc::new(Field::new(TIMING_COLUMN, timings.data_type().clone(), true));
@@ -227,7 +272,6 @@ impl ChunkBuilder<'_> {
         ];
         let rejected = RecordBatch::try_new(REJECTED.clone(), columns)?;
         let bytes = batches.iter().chain([&rejected]).map(RecordBatch::get_array_memory_size).sum();
-        let times = (least <= greatest).then_some((least, greatest));
-        Ok(ChunkRows { batches, rejected, times, bytes, is_full: self.is_full() })
+        Ok((ChunkRows { batches, rejected, bytes, is_full: self.is_full() }, on_time))
     }
 }

@@ -9,14 +9,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use firstlight_model::Failure;
-use firstlight_model::stream::{Decision, Head, PAGE_DECISIONS, Position, StreamId};
+use firstlight_model::stream::{Decision, Head, Micros, PAGE_DECISIONS, Position, StreamId};
+use firstlight_model::{Cut, Failure};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::shared_read::SharedRead;
-use super::{ChunkRows, LEASE, Replay, Stream, decode, encode, fenced_put};
+use super::{ChunkRows, LEASE, ReaderBackoff, Replay, Stream, decode, encode, fenced_put};
 use crate::meta::Version;
+use crate::shared::is_damage;
 
 /// How often a node polls the head of a partition that it maps but does not sequence.
 const POLL_PERIOD: Duration = Duration::from_millis(200);
@@ -43,6 +45,7 @@ pub(super) struct PartitionView {
     halt_check: SharedRead<()>,
     /// The log reader for queries that map the partition on this node while another sequences it.
     pub(super) replay: Mutex<Replay>,
+    pub(super) replay_backoff: ReaderBackoff,
 }
 
 impl Default for PartitionView {
@@ -54,6 +57,7 @@ impl Default for PartitionView {
             is_polled: AtomicBool::new(false),
             halt_check: SharedRead::default(),
             replay: Mutex::default(),
+            replay_backoff: ReaderBackoff::default(),
         }
     }
 }
@@ -117,6 +121,29 @@ impl Stream {
             }
         }
         Ok(wanted(&self.page(partition, seqs.start / PAGE_DECISIONS).await?))
+    }
+
+    /// How many records the chunks of `cut` found late before their partitions' watermarks reached `time`. The count
+    /// starts where the stream's history does.
+    pub async fn late_until(&self, time: Micros, cut: &Cut) -> Result<u64, Failure> {
+        let counts = (0..).zip(cut.prefixes()).map(|(partition, &end)| self.late_in(partition, time, end.into()));
+        Ok(try_join_all(counts).await?.into_iter().sum())
+    }
+
+    /// An exponential search back from `end`, since the decision that passed `time` is nearly always a recent one.
+    async fn late_in(&self, partition: u32, time: Micros, end: u64) -> Result<u64, Failure> {
+        let (mut low, mut high, mut stride, mut late) = (0, end, 1u64, 0);
+        while low < high {
+            let seq = high.saturating_sub(stride).max(low.midpoint(high));
+            stride = stride.saturating_mul(2);
+            match self.decisions(partition, seq..seq + 1).await.map(|mut found| found.pop()) {
+                Ok(Some(Decision { from, .. })) if from.watermark >= time => (high, late) = (seq, from.counts.late),
+                Ok(Some(Decision { to, .. })) if to.seq == end => return Ok(to.counts.late),
+                Err(failure @ Failure::Transient(_)) if !is_damage(&failure) => return Err(failure),
+                _earlier_or_forgotten => low = seq + 1,
+            }
+        }
+        Ok(late)
     }
 
     /// Each partition's head, unless it has not had a sequencer yet.

@@ -54,7 +54,7 @@ use self::log::{Description, Topic};
 pub use self::log::{Log, Logs, Message, Reader, Stamp};
 pub use self::pins::Start;
 use self::shared_read::SharedRead;
-pub use self::stream::{Replay, Stream};
+pub use self::stream::{ReaderBackoff, Replay, Stream};
 pub use self::table::{StreamTable, TableSnapshot, TableWriter};
 use crate::meta::{self, Listing, MetaStore, Put, Snapshot, Version};
 use crate::shared::SharedStore;

@@ -1,6 +1,7 @@
 //! One stream's definition, and the reading of its chunks from memory, the table or the log.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
@@ -16,14 +17,37 @@ use super::{ChunkBuilder, ChunkRows, Log, Logs, Reader, Stores, StreamEntry};
 use crate::objects;
 use crate::tables::parse_schema;
 
-/// How long to wait for the log to return any of a decided chunk, before failing the read as transient.
-const REPLAY_TIMEOUT: Duration = Duration::from_secs(3);
+/// A reader that gets nothing for this long, though the log has more, is replaced: it may be asking a former leader.
+/// But it may also be fetching a large batch over a slow link, so the next one gets twice as long.
+const READER_TIMEOUT: Duration = Duration::from_secs(2);
+const READER_DOUBLINGS_MAX: u32 = 6;
 
 const INSPECTION_TIMEOUT: Duration = Duration::from_millis(700);
 
 /// An open log reader and its offset, reused from one chunk to the next.
 #[derive(Default)]
 pub struct Replay(Option<(Box<dyn Reader>, u64)>);
+
+/// How long a partition's reader may get nothing before it is replaced.
+#[derive(Default)]
+pub struct ReaderBackoff(AtomicU32);
+
+impl ReaderBackoff {
+    /// The present reader's time.
+    pub fn timeout(&self) -> Duration {
+        READER_TIMEOUT * (1 << self.0.load(Relaxed).min(READER_DOUBLINGS_MAX))
+    }
+
+    /// A reader has been replaced for getting nothing.
+    pub fn on_timeout(&self) {
+        self.0.fetch_add(1, Relaxed);
+    }
+
+    /// A reader has got something.
+    pub fn on_progress(&self) {
+        self.0.store(0, Relaxed);
+    }
+}
 
 /// An open stream. Methods that take a partition or a column panic if it is out of range.
 pub struct Stream {
@@ -187,43 +211,45 @@ impl Stream {
             return Ok(Arc::new(ChunkBuilder::new(self).finish(*from, *clock)?.0));
         }
         let mut reader = open.map_or_else(|| self.log(partition).reader(from.offset), Ok)?;
-        let rows = Arc::new(self.rebuild(&mut *reader, decision)?);
+        let rows = Arc::new(self.rebuild(partition, &mut *reader, decision)?);
         self.stores.cache.keep_chunk(self.id(), partition, from.seq, rows.clone());
         replay.0 = Some((reader, to.offset));
         Ok(rows)
     }
 
     /// Replays a decision's range of the log, and checks that it yields what the sequencer recorded.
-    fn rebuild(&self, reader: &mut dyn Reader, decision: &Decision) -> Result<ChunkRows, Failure> {
-        let Decision { from, to, clock, duplicates, .. } = decision;
+    fn rebuild(&self, partition: u32, reader: &mut dyn Reader, decision: &Decision) -> Result<ChunkRows, Failure> {
+        let Decision { from, to, duplicates, .. } = decision;
         let (mut builder, mut offset) = (ChunkBuilder::new(self), from.offset);
+        let backoff = &self.views[partition as usize].replay_backoff;
         while offset < to.offset {
-            let reached = reader.read(Instant::now() + REPLAY_TIMEOUT, to.offset, &mut |message| {
+            let deadline = Instant::now() + backoff.timeout();
+            let reached = reader.read(deadline, to.offset, &mut |message| {
                 if duplicates.binary_search(&message.offset).is_err() {
                     builder.push(&message)?;
                 }
                 Ok(true)
             })?;
             if std::mem::replace(&mut offset, reached) == reached {
+                backoff.on_timeout();
                 return Err(Failure::Transient(format!("the log of the stream {} does not answer", self.name())));
             }
         }
+        backoff.on_progress();
         // A recreated topic of the same name has the same offsets, so check that this is still the original.
         if self.definition().topic.is_some() {
             let (logs, topic) = (self.log_store.clone(), self.entry.topic().name);
             let now = objects::wait(async move { logs.backend().describe(&topic).await })?;
             self.replaced(now).map_or(Ok(()), |why| Err(Failure::Permanent(why)))?;
         }
-        let (rows, judged) = builder.finish(*from, *clock)?;
-        if (judged.counts, judged.greatest) != (to.counts, to.greatest) {
-            return Err(Failure::Permanent(format!(
+        builder.replay(decision)?.ok_or_else(|| {
+            Failure::Permanent(format!(
                 "offsets {} to {} in the log of the stream {} no longer hold what they did: check whether its topic \
                  is compacted, or has had an unclean election",
                 from.offset,
                 to.offset,
                 self.name()
-            )));
-        }
-        Ok(rows)
+            ))
+        })
     }
 }

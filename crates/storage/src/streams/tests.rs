@@ -62,12 +62,12 @@ impl StreamFixture {
             (ChunkBuilder::new(&self.stream), self.stream.log(0).reader(from.offset).unwrap());
         let deadline = Instant::now() + Duration::from_secs(60);
         let offset = reader.read(deadline, u64::MAX, &mut |message| builder.push(&message).map(|()| false)).unwrap();
-        let (rows, judged) = builder.finish(from, clock).unwrap();
-        let to = Position { seq: seq + 1, offset, ..judged };
+        let (rows, judged, times) = builder.finish(from, clock).unwrap();
+        let to = Position { seq: seq + 1, offset, watermark: judged.greatest - SECOND, ..judged };
         let decision = Decision {
             from,
             to,
-            times: rows.times,
+            times: times.span(),
             clock,
             duplicates: Vec::new(),
             conflicts: Vec::new(),

@@ -22,8 +22,8 @@ pub(crate) struct EndedJob {
 
 impl JobRecords {
     /// Stores that a job has ended. If that is stored already, the first time stands.
-    pub(crate) async fn store_ended(&self, job: JobId, summary: JobSummary) -> Result<(), Failure> {
-        self.meta.put_if(&format!("ended/{job}"), None, encode(&EndedJob { at: Utc::now(), summary })).await.map(drop)
+    pub(crate) async fn store_ended(&self, job: JobId, at: DateTime<Utc>, summary: JobSummary) -> Result<(), Failure> {
+        self.meta.put_if(&format!("ended/{job}"), None, encode(&EndedJob { at, summary })).await.map(drop)
     }
 
     pub(crate) async fn ended_jobs(&self) -> Result<BTreeMap<JobId, Stored<EndedJob>>, Failure> {

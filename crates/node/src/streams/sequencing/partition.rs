@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
-use firstlight_storage::streams::Stream;
+use firstlight_storage::streams::{ReaderBackoff, Stream};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -32,6 +32,8 @@ pub(super) struct OwnedPartition {
     pub(super) chunks_written: watch::Sender<u64>,
     /// Set by the table writer if the log has lost a decided chunk. The sequencer then halts the partition.
     pub(super) data_loss: Mutex<Option<String>>,
+    /// Outlasts the sequencer, which a standby may fence in the middle of a long fetch.
+    pub(super) reader_backoff: ReaderBackoff,
 }
 
 impl OwnedPartition {
@@ -51,6 +53,7 @@ impl OwnedPartition {
             is_standby,
             chunks_written: watch::Sender::new(0),
             data_loss: Mutex::default(),
+            reader_backoff: ReaderBackoff::default(),
         })
     }
 

@@ -27,9 +27,6 @@ const LEAD_CHUNKS: u64 = 2;
 /// The longest wait for the table writer, so that one that is stuck slows the sequencer but does not stop it.
 const LEAD_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A reader that gets nothing for this long, though the log has more, is reopened: it may be asking a former leader.
-const READER_TIMEOUT: Duration = Duration::from_secs(2);
-
 const PAGES_AT_ONCE: usize = 32;
 
 /// Takes the partition over, and decides its chunks until the partition is released or a step fails.
@@ -81,6 +78,13 @@ async fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), Failu
     Ok((Sequencer::resume(stream.rules(), head, pages.iter().flat_map(|page| page.iter())), version))
 }
 
+/// The heads of the stream's other partitions. One that has had no sequencer gets a head that has never caught up.
+fn other_heads(owned: &OwnedPartition) -> Result<Vec<Head>, Failure> {
+    let mut heads = if owned.stream.partitions() > 1 { owned.wait(owned.stream.heads())? } else { vec![None] };
+    heads.remove(owned.partition as usize);
+    Ok(heads.into_iter().map(|head| head.unwrap_or(Head::start(owned.node.membership.id(), 0))).collect())
+}
+
 /// A sequencer, with its reader of the log and the version of the head that it last stored.
 struct SequencerDriver<'a> {
     owned: &'a OwnedPartition,
@@ -100,6 +104,8 @@ impl SequencerDriver<'_> {
     fn decide_one(&mut self) -> Result<(), Failure> {
         let owned @ OwnedPartition { node, stream, partition, .. } = self.owned;
         let sequencer = &mut self.sequencer;
+        // The first batch is a chunk by itself, so that the next is compared with a watermark.
+        let ends_at_first_batch = !sequencer.has_begun() && !stream.rules().is_external;
         let mut builder = ChunkBuilder::new(stream);
         let read = self.reader.read(Instant::now() + CHUNK_PERIOD, u64::MAX, &mut |message| {
             let admit = |(batch, arrival)| sequencer.admit(message.offset, batch, arrival);
@@ -110,7 +116,7 @@ impl SequencerDriver<'_> {
             if admission.is_none_or(|admission| admission == Admission::First) {
                 builder.push(&message)?;
             }
-            Ok(!builder.is_full() && !sequencer.is_full())
+            Ok(!(builder.is_full() || sequencer.is_full() || (ends_at_first_batch && builder.has_rows())))
         });
         let offset = match (read, owned.data_loss.lock().take()) {
             (Err(Failure::Permanent(why)), _) | (_, Some(why)) => {
@@ -138,14 +144,18 @@ impl SequencerDriver<'_> {
         // A reader that makes no progress, although the log is known to hold more, is stuck: open a new one.
         if offset > position.offset || offset >= self.confirmed_end {
             self.last_progress = Instant::now();
-        } else if self.last_progress.elapsed() > READER_TIMEOUT {
+        } else if self.last_progress.elapsed() > owned.reader_backoff.timeout() {
+            owned.reader_backoff.on_timeout();
             self.reader = stream.log(*partition).reader(offset)?;
             self.last_progress = Instant::now();
         }
 
         let clock = owned.wait(node.cluster_clock.now())?;
-        let (rows, classified) = builder.finish(position, clock)?;
-        let Some(decision) = sequencer.decide(offset, classified, rows.times, clock) else {
+        let (rows, classified, times) = builder.finish(position, clock)?;
+        if !sequencer.has_begun() && !times.times.is_empty() {
+            sequencer.begin_with(&times, &other_heads(owned)?);
+        }
+        let Some(decision) = sequencer.decide(offset, classified, &times, clock) else {
             // There is no new chunk, but a heartbeat may be due, which shows the standby that this node is working.
             return if sequencer.head().caught_up == caught_up { Ok(()) } else { self.store(None) };
         };
@@ -156,6 +166,7 @@ impl SequencerDriver<'_> {
         }
         let is_backlogged = rows.is_full;
         self.store(Some(rows))?;
+        owned.reader_backoff.on_progress();
         node.metrics.streams.count(stream.name(), *partition, &decision);
         // Backpressure: in a backlog, let the table writer catch up before the cache evicts its chunks.
         if is_backlogged {
@@ -188,10 +199,9 @@ impl SequencerDriver<'_> {
         }
         let mut probe = None;
         if self.sequencer.is_silent(clock) {
-            let others = if self.sequencer.needs_others() { owned.wait(stream.heads())? } else { Vec::new() };
-            probe = self.sequencer.probe(clock, &Vec::from_iter(others.into_iter().flatten()));
+            probe = self.sequencer.probe(clock, &other_heads(owned)?);
         }
-        if let Some(probe) = probe.or_else(|| self.sequencer.probe_end(clock, stream.definition().topic.is_some())) {
+        if let Some(probe) = probe.or_else(|| self.sequencer.probe_end(clock)) {
             // The request runs in the background, so that a slow broker does not delay decisions.
             let (log, (answer, answered)) = (stream.log(*partition).clone(), oneshot::channel());
             node.lifecycle.spawn(async move { drop(answer.send(log.confirm_end().await)) });

@@ -13,15 +13,18 @@ use tokio_util::sync::DropGuard;
 
 use super::Sequencing;
 
+const STALL_TIMEOUT_MAX: Duration = Duration::from_secs(300);
+
 impl Sequencing {
     /// Watches a partition, and runs it whenever its sequencer stalls, until the guard is dropped.
     pub(super) fn stand_by(self: &Arc<Self>, stream: &Arc<Stream>, partition: u32) -> DropGuard {
         let (node, stream, released) = (self.clone(), stream.clone(), self.lifecycle.stopping.child_token());
         let guard = released.clone().drop_guard();
         self.lifecycle.spawn(async move {
-            while let Some(is_stalled) =
-                released.run_until_cancelled(is_stalled(&stream, partition, node.stall_timeout)).await
-            {
+            let mut timeout = node.stall_timeout;
+            while let Some(is_stalled) = released.run_until_cancelled(is_stalled(&stream, partition, timeout)).await {
+                // If one fetch takes longer than the timeout, the two sequencers must not fence each other for ever.
+                timeout = if is_stalled == Ok(true) { STALL_TIMEOUT_MAX.min(2 * timeout) } else { node.stall_timeout };
                 if is_stalled == Ok(true) {
                     tracing::info!(stream = stream.name(), partition, "standing in for a sequencer that has stalled");
                     let stand_in = released.child_token();

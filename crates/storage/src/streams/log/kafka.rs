@@ -24,8 +24,9 @@ use rdkafka::producer::{FutureProducer, FutureRecord};
 use rdkafka::{ClientConfig, Offset, TopicPartitionList};
 
 use super::kafka_describe::describe_topic;
+use super::kafka_leader::confirm_leader;
 use super::kafka_reader::KafkaReader;
-use super::{Description, Inspection, Log, LogBackend, MESSAGE_BYTES_MAX, Reader, Topic};
+use super::{Description, Inspection, Log, LogBackend, MESSAGE_BYTES_MAX, Reader, Topic, lost};
 use crate::objects;
 use crate::retry;
 
@@ -60,7 +61,7 @@ const DURABLE: [(&str, &str); 7] = [
     ("segment.ms", "3600000"),
 ];
 
-type Admin = AdminClient<DefaultClientContext>;
+pub(super) type Admin = AdminClient<DefaultClientContext>;
 type Clients = (FutureProducer, Arc<Admin>);
 
 /// A topic setting's name, a test for values that can lose records, and how they can.
@@ -232,7 +233,7 @@ impl LogBackend for Kafka {
 }
 
 #[derive(Clone)]
-struct Partition {
+pub(super) struct Partition {
     kafka: Kafka,
     topic: Topic,
     number: i32,
@@ -240,6 +241,20 @@ struct Partition {
 }
 
 impl Partition {
+    /// Fails permanently if the log has really lost `offset`. A deposed leader that does not know it also reports an
+    /// offset as out of range, so the end is confirmed. The start needs no confirming, since it only ever rises.
+    pub(super) async fn confirm_loss(self, place: String, offset: u64) -> Result<(), Failure> {
+        let (first, end) = self.bounds().await?;
+        if first > offset {
+            return Err(lost(&place, offset, "it has expired"));
+        }
+        // In our own topics, confirming the end adds a message to it.
+        if end < offset && self.confirm_end().await? < offset + u64::from(!self.topic.is_user_code) {
+            return Err(lost(&place, offset, "the log was cut short"));
+        }
+        Ok(())
+    }
+
     /// Appends a message once the gate admits it. librdkafka resends it if the leader moves, and nothing here does.
     async fn produce(&self, priority: Priority, payload: &[u8]) -> Result<u64, Failure> {
         let request = Request { urgency: priority.into(), bytes: payload.len() as u64, repeat: Repeat::Never };
@@ -274,9 +289,13 @@ impl Log for Partition {
     }
 
     /// A deposed leader that does not know it would report too early an end. But it cannot get an append acknowledged,
-    /// so in our own topics the end is found by appending an empty message.
+    /// so in our own topics the end is found by appending an empty message. In others, the replicas vouch for it.
     async fn confirm_end(&self) -> Result<u64, Failure> {
         if self.topic.is_user_code {
+            let number = self.number;
+            self.kafka
+                .ask(&self.topic.name, move |admin, topic| confirm_leader(admin, topic, number, DEADLINE))
+                .await?;
             Ok(self.bounds().await?.1)
         } else {
             Ok(self.produce(Priority::Vital, &[]).await? + 1)
@@ -295,8 +314,7 @@ impl Log for Partition {
     }
 
     fn reader(&self, offset: u64) -> Result<Box<dyn Reader>, Failure> {
-        let reader =
-            KafkaReader::open(self.kafka.config.clone(), &self.topic.name, self.number, offset, Arc::new(self.clone()));
+        let reader = KafkaReader::open(self.kafka.config.clone(), &self.topic.name, self.number, offset, self.clone());
         Ok(Box::new(reader.map_err(|error| self.kafka.failed("read", &self.topic.name, error))?))
     }
 }

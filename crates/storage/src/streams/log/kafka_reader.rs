@@ -1,7 +1,6 @@
 //! Reads one partition of a Kafka topic. It returns only committed transactions, and commits no offsets to Kafka: the
 //! decisions are the only record of how far a stream has been read.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
@@ -10,13 +9,14 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{BorrowedMessage, OwnedMessage};
 use rdkafka::{ClientConfig, Message as _, Offset, Timestamp, TopicPartitionList};
 
-use super::{Log, Message, Reader, Stamp, Visitor, lost};
+use super::kafka::Partition;
+use super::{Message, Reader, Stamp, Visitor, lost};
 use crate::objects;
 
 /// Reading the clock for every message would cost a twentieth of the time.
 const MESSAGES_PER_CLOCK_READ: u32 = 64;
 
-const SETTINGS: [(&str, &str); 12] = [
+const SETTINGS: [(&str, &str); 13] = [
     ("isolation.level", "read_committed"),
     ("auto.offset.reset", "error"),
     ("check.crcs", "true"),
@@ -30,11 +30,13 @@ const SETTINGS: [(&str, &str); 12] = [
     ("queued.max.messages.kbytes", "8192"),
     ("queued.min.messages", "20000"),
     ("socket.nagle.disable", "true"),
+    // One fetch may take minutes on a slow link. A reader that is stuck is replaced by its caller.
+    ("socket.timeout.ms", "300000"),
 ];
 
 pub(super) struct KafkaReader {
     consumer: BaseConsumer,
-    log: Arc<dyn Log>,
+    log: Partition,
     place: String,
     next: u64,
     /// A message that was polled beyond the requested end, kept for the next read.
@@ -47,7 +49,7 @@ impl KafkaReader {
         topic: &str,
         partition: i32,
         offset: u64,
-        log: Arc<dyn Log>,
+        log: Partition,
     ) -> Result<Self, KafkaError> {
         config.extend(SETTINGS.map(|(key, value)| (key.to_owned(), value.to_owned())));
         if config.get("group.id").is_none() {
@@ -116,7 +118,7 @@ fn to_message(message: &impl rdkafka::Message) -> Message<'_> {
 /// Classifies the result of a poll as a message, nothing yet, a transient error or lost data.
 fn classify_poll<'a>(
     polled: Option<Result<BorrowedMessage<'a>, KafkaError>>,
-    log: &Arc<dyn Log>,
+    log: &Partition,
     place: &str,
     next: u64,
 ) -> Result<Option<BorrowedMessage<'a>>, Failure> {
@@ -125,24 +127,11 @@ fn classify_poll<'a>(
         Ok(Some(message)) if (message.offset() as u64) < next => Err(lost(place, next, "the log was written anew")),
         Ok(message) => Ok(message),
         Err(KafkaError::MessageConsumption(AutoOffsetReset | OffsetOutOfRange)) => {
-            objects::wait(confirm_loss(log.clone(), place.to_owned(), next))
+            objects::wait(log.clone().confirm_loss(place.to_owned(), next))
                 .and(Err(Failure::Transient(format!("a broker that no longer leads {place} was asked for it"))))
         }
         // librdkafka reconnects by itself, and the partition may be on another broker anyway.
         Err(KafkaError::MessageConsumption(BrokerTransportFailure | OperationTimedOut)) => Ok(None),
         Err(error) => Err(Failure::Transient(format!("cannot read {place}: {error}"))),
     }
-}
-
-/// Fails permanently if the log has really lost `offset`. A deposed leader that does not know it also reports an offset
-/// as out of range, so the end is confirmed. The start needs no confirming, since it only ever rises.
-async fn confirm_loss(log: Arc<dyn Log>, place: String, offset: u64) -> Result<(), Failure> {
-    let (first, end) = log.bounds().await?;
-    if first > offset {
-        return Err(lost(&place, offset, "it has expired"));
-    }
-    if end < offset && log.confirm_end().await? <= offset {
-        return Err(lost(&place, offset, "the log was cut short"));
-    }
-    Ok(())
 }

@@ -7,6 +7,7 @@
 mod embedded;
 mod kafka;
 mod kafka_describe;
+mod kafka_leader;
 mod kafka_reader;
 
 use std::path::Path;

@@ -1,0 +1,141 @@
+"""Wrong clocks, and clocks that jump, beside a stream. A case named `control` leaves out the trigger."""
+
+import os
+import subprocess
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import pytest
+
+from faults.chaos.rigs import FAKETIME
+from support import streams
+from support.live_stream import (
+    eventually,
+    rows,
+    send_live,
+    stream,
+)
+from support.machines import Nodes, settable_clock, wrong_clock
+from support.processes import kill
+from support.scans import PER_SECOND, answer, create, deliver, tabled, windows, within
+from support.streams import scan
+
+
+@pytest.mark.parametrize("alone", ["first_up", "last_alive", "control"])
+def test_one_fast_clock_of_three_changes_nothing_when_its_node_is_alone_for_a_moment(tmp_path, alone):
+    """One node of three has a clock that is two hours fast, and is the only member for some seconds. Once all three
+    are back, records that are sent at once must be on time, and a batch that is sent again must count once."""
+    with Nodes(tmp_path) as nodes:
+        api, _, _ = nodes.start("a"), nodes.start("b"), nodes.start("c", wrong_clock("+2h"))
+        create(api, partitions=3)
+        first = [scan(0, time.time())]
+        deliver(api, first, "first")
+        streams.wait_for_watermark(api, "scans")
+
+        if alone == "last_alive":
+            nodes.stop("a", "b")
+            time.sleep(13)
+            api, _ = nodes.start("a"), nodes.start("b")
+        elif alone == "first_up":
+            nodes.stop("a", "b", "c")
+            nodes.start("c", wrong_clock("+2h"))
+            time.sleep(3)
+            api, _ = nodes.start("a"), nodes.start("b")
+        else:
+            nodes.stop("a", "b", "c")
+            api, _, _ = nodes.start("a"), nodes.start("b"), nodes.start("c", wrong_clock("+2h"))
+        # Even with that node gone for good, the harm stays.
+        time.sleep(1)
+        nodes.stop("c")
+
+        deliver(api, first, "first")
+        # Dated half a minute ahead, which is allowed, so that no delay of the test can make them late.
+        for number in range(1, 13):
+            deliver(api, [scan(number, time.time() + 30)], str(number))
+        within(20, lambda: tabled(api) >= 13)
+        found = answer(api, "SELECT id, _timing FROM scans ORDER BY id")
+        ahead_s = streams.watermark_s(api, "scans") - time.time()
+        assert found == [{"id": n, "_timing": "on_time"} for n in range(13)], f"the watermark is {ahead_s:.0f} s ahead"
+
+
+@pytest.mark.parametrize("slept_s", [600, pytest.param(0, id="control")])
+def test_records_that_are_sent_just_after_a_machine_wakes_are_on_time(tmp_path, slept_s):
+    """A machine sleeps for ten minutes, so its date moves on and its monotonic clock does not. A record that is dated
+    by the same clock, and sent at once, is not from the future."""
+    variables, set_offset = settable_clock(tmp_path / "clock")
+    with Nodes(tmp_path) as nodes:
+        api = nodes.start("a", variables)
+        create(api, partitions=1)
+        deliver(api, [scan(0, time.time())], "0")
+        set_offset(slept_s)
+        deliver(api, [scan(1, time.time() + slept_s + 10)], "1")
+        assert within(20, lambda: tabled(api) == 2)
+        assert answer(api, "SELECT _timing FROM scans WHERE id = 1") == [{"_timing": "on_time"}]
+
+
+@pytest.mark.parametrize("date", ["+2d", pytest.param("+0", id="control")])
+def test_one_wrong_date_does_not_cut_the_retention_of_windows_to_an_hour(tmp_path, date):
+    """The first node of three has a date that is two days ahead. A cancelled query's windows must still be there
+    some hours later. That node's clocks run 150 times too fast, so that the hours pass in a minute."""
+    with Nodes(tmp_path) as nodes:
+        api, _ = nodes.start("b"), nodes.start("c")
+        create(api, "1s", partitions=1)
+        job = api.submit(PER_SECOND, name="busy")
+        deliver(api, [scan(0, time.time() + 1)], "0")
+        assert len(windows(api, job, 1)[0]) == 1
+        api.cancel(job)
+        time.sleep(2)
+        nodes.start("a", {"LD_PRELOAD": str(FAKETIME), "FAKETIME": f"{date} x150"})
+        stored = lambda: list(tmp_path.glob(f"shared/store/*/windows/{job}/events/*"))  # noqa: E731
+        assert not within(60, lambda: not stored()), "the windows were deleted"
+
+
+@pytest.mark.parametrize("others_away", [False, True], ids=["control", "alone"])
+@pytest.mark.parametrize("seconds", [3600, -3600], ids=["fast", "slow"])
+def test_one_wrong_clock_changes_nothing_when_its_node_starts_first(tmp_path, seconds, others_away):
+    """After a power cut, the first of three machines to come back has a clock that is an hour out. Records that are
+    acknowledged at once must be on time, both while it is alone and after the others have joined it."""
+    (library,) = Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")
+    clock = {
+        "LD_PRELOAD": str(library),
+        "FAKETIME": f"{seconds:+}",
+        "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+        "NO_FAKE_STAT": "1",
+    }
+    with stream(tmp_path, lateness="30s", cluster_options={"nodes": 3}) as cluster:
+        total, first = send_live(cluster, 1), cluster.nodes[0]
+        command = Path(f"/proc/{first.pid}/cmdline").read_text().split("\0")[:-1]
+        for node in cluster.nodes if others_away else [first]:
+            kill(node.pid)
+        with (tmp_path / "log").open("w") as log:
+            wrong = subprocess.Popen(command, env=os.environ | clock, stdout=log, stderr=log)
+        try:
+            time.sleep(12)
+            with suppress(OSError, AssertionError):  # A node that is unsure of the time may well refuse.
+                send_live(cluster, 1 if seconds < 0 else 0, id=1)  # If refused, it may be stored or not.
+        finally:
+            wrong.kill()
+            wrong.wait()
+        cluster.up()
+        total += send_live(cluster, 3)
+        assert eventually(lambda: rows(cluster, "SELECT count(*) AS n FROM s WHERE id = 0") == [{"n": total}])
+        assert rows(cluster, "SELECT DISTINCT _timing FROM s") == [{"_timing": "on_time"}]
+
+
+@pytest.mark.parametrize("beside", [None, "-1h", "+1h"])
+def test_a_node_with_a_right_clock_needs_no_peer_to_agree_with_it(tmp_path, beside):
+    """The shared store's clock vouches for it, whether it is alone or its one peer is wrong."""
+    with Nodes(tmp_path) as nodes:
+        api, _ = nodes.start("a"), nodes.start("b")
+        create(api, partitions=2)
+        nodes.stop("a", "b")
+        if beside:
+            nodes.start("b", wrong_clock(beside))
+        api = nodes.start("a")
+        for number in range(10):
+            deliver(api, [scan(number, time.time() + 30)], str(number))
+        assert within(30, lambda: tabled(api) == 10)
+        assert answer(api, "SELECT DISTINCT _timing FROM scans") == [{"_timing": "on_time"}]
+        streams.wait_for_watermark(api, "scans")
+        assert streams.watermark_s(api, "scans") < time.time()

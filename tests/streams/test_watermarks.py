@@ -1,0 +1,90 @@
+"""What may move a watermark, and what may not: silence, senders that fall behind, and misdated records."""
+
+import time
+
+import pytest
+
+from support.live_stream import (
+    SECONDS,
+    eventually,
+    record,
+    restart_every_node,
+    send,
+    send_live,
+    starting_after,
+    stream,
+    timings,
+    windows,
+)
+
+
+@pytest.mark.parametrize("offline", [0, 10], ids=["control", "offline"])
+def test_a_backlog_is_on_time_within_the_idle_period(tmp_path, offline):
+    """The only sender is offline for ten seconds, and then sends what it has gathered, in order. `--idle 1h` says that
+    the watermark waits an hour for it."""
+    with stream(tmp_path, idle="1h") as cluster:
+        send(cluster, record(start := time.time()))
+        time.sleep(offline)
+        for second in range(1, 11):
+            send(cluster, record(start + second))
+        assert timings(cluster, 11) == {"on_time": 11}
+
+
+@pytest.mark.parametrize("was_live", [False, True], ids=["control", "fell_behind"])
+def test_an_upstream_that_has_fallen_behind_is_not_late_for_ever(tmp_path, was_live):
+    """The only sender stalls for six seconds, and then goes on in order, six seconds behind. While records come later
+    than the lateness allows, the watermark is to follow their times, so after twelve more seconds none may be late."""
+    with stream(tmp_path) as cluster:
+        total = send_live(cluster, 1 if was_live else 0)
+        time.sleep(6)
+        total += send_live(cluster, 12, behind=6)
+        total += (last := send_live(cluster, 3, behind=6, id=1))
+        assert timings(cluster, total, "id = 1") == {"on_time": last}
+
+
+@pytest.mark.parametrize("age", [7100, 0, 1800], ids=["control", "dated_now", "dated_later"])
+def test_one_misdated_record_does_not_make_a_backfill_late(tmp_path, age):
+    """A thousand records of two hours ago are loaded in order. One more among them has a wrong date, which is not in
+    the future. It must not take the others out of their windows."""
+    with stream(tmp_path, idle="1h") as cluster:
+        start = time.time() - 7200
+        for batch in range(100):
+            odd = [record(start + 7200 - age, id=1)] if batch == 10 else []
+            send(cluster, *(record(start + 10 * batch + it) for it in range(10)), *odd, key=f"batch-{batch}")
+        assert timings(cluster, 1001, "id = 0") == {"on_time": 1000}
+
+
+def test_a_window_says_how_many_records_came_late(tmp_path):
+    """Late records are left out of every window, so a reader of windows must be told of them, in `late_records`."""
+    with stream(tmp_path, lateness="1s") as cluster:
+        job = cluster.api.submit(f"SELECT count(*) AS n FROM {SECONDS}")
+        total = send_live(cluster, 3)
+        send(cluster, *[record(time.time() - 60)] * 7)
+        moment = time.time()
+        total += send_live(cluster, 3)
+        assert timings(cluster, total + 7).get("late") == 7
+        assert eventually(lambda: starting_after(windows(cluster, job), moment + 1))
+        assert sum(it.get("late_records", 0) for it in windows(cluster, job)) == 7
+
+
+@pytest.mark.parametrize("ahead_s", [30, 7000])
+def test_misdated_batches_make_no_record_late_and_hold_no_window_open(tmp_path, ahead_s):
+    with stream(tmp_path, idle="1h", partitions=1) as cluster:
+        job, start = cluster.api.submit(f"SELECT count(*) AS n FROM {SECONDS}"), time.time() // 1 - 7200
+        for second in range(20):
+            send(cluster, record(start + second))
+            if second % 5 == 1:
+                send(cluster, *[record(start + second + ahead_s, id=1)] * 50)
+        assert timings(cluster, 220) == {"on_time": 220}
+        assert eventually(lambda: starting_after(windows(cluster, job), start + 15))
+
+
+def test_late_records_are_reported_once_across_a_restart_and_windows_that_are_left_out(tmp_path):
+    with stream(tmp_path, lateness="1s", idle="1s") as cluster:
+        job = cluster.api.submit(f"SELECT count(*) AS n FROM {SECONDS}")
+        for late in (3, 5, 0):
+            send(cluster, record((moment := time.time()) + 5))
+            assert eventually(lambda moment=moment: starting_after(windows(cluster, job), moment + 3), 60)
+            send(cluster, *[record(moment - 60)] * late, record(moment + 3600))
+            restart_every_node(cluster)
+        assert [it["late_records"] for it in windows(cluster, job)] == [0, 3, 5]
