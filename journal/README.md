@@ -6,6 +6,8 @@ up to 69 use words that the code has since dropped: [the table below](#old-and-n
 
 Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and [the fault test](12-the-fault-test.md).
 
+[The bugs](bugs/README.md) have an index of their own, and [the audit](audit/runs.md) checks [the promises](audit/promises.md).
+
 ## The protocol
 
 - 00 [The baseline](00-baseline.md)
