@@ -12,6 +12,7 @@ from pathlib import Path
 
 from faults.chaos import checks, samples, sandbox
 from faults.chaos.faults import KINDS
+from faults.chaos.record import Record
 from faults.chaos.rigs import NO_REPLY
 from faults.chaos.run import MIXED_LOAD, RIGS, SMALL_MEMORY, Run
 from support.oracle import Oracle
@@ -76,6 +77,9 @@ def run_one(arguments: argparse.Namespace) -> int:
         run.record_tables()
     finally:
         run.record.save(folder / "record.json.gz")
+    if run.record.run_errors:
+        # After a failed wait, clients may still be adding to the record, so its saved copy is judged.
+        run.record = Record.load(folder / "record.json.gz")
 
     verdict = checks.judge(run.record, Oracle(run.tables, threads=len(os.sched_getaffinity(0))))
     if arguments.samples and (problems := list(samples.problems_of(run.record))):

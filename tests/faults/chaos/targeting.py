@@ -1,10 +1,13 @@
 """Picks the node that a fault targets by its role in a running job, as far as a client can observe that."""
 
+import fcntl
+import os
 import signal
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -91,15 +94,24 @@ class Strike:
     def frozen_at_final_commit(self) -> Iterator[Node]:
         """Freezes a coordinator that has begun to save its job's result, and has not yet committed it.
 
-        That lasts milliseconds. If the freeze comes too late, the node is woken and the next job is awaited.
+        That lasts milliseconds, so the kernel itself stops the coordinator, as it creates the result's file. If another
+        node has taken the job over meanwhile, the next job is awaited.
         """
         deadline = now() + TIMEOUT_S
         while True:
             jobs = {self.rig.store_folder / "results" / it.job: it for it in running(self.record)}
-            jobs = {result: (it.job, self._coordinator_of(it)) for result, it in jobs.items() if not result.exists()}
-            if found := _first_to_appear(list(jobs), within_s=0.3):
-                job, coordinator = jobs[found]
-                coordinator.signal(signal.SIGSTOP)
+            jobs = {result: (it.job, self._coordinator_of(it)) for result, it in jobs.items() if not _has_files(result)}
+            jobs = {result: (job, node) for result, (job, node) in jobs.items() if node.pid}
+            with ExitStack() as traps:
+                for result, (_, node) in jobs.items():
+                    traps.enter_context(_stopping_at_a_new_file(result, node))
+                wait_for_any = partial(_first_with_files, list(jobs))
+                wait_for_any(within_s=0.3)
+            # Looking again finds a trap that sprang just before it was removed.
+            job, coordinator = jobs.get(wait_for_any(within_s=0), (None, None))
+            for _, node in jobs.values():
+                node.signal(signal.SIGSTOP if node is coordinator else signal.SIGCONT)
+            if coordinator:
                 if self._is_coordinated_by(job, coordinator):
                     break
                 coordinator.signal(signal.SIGCONT)
@@ -139,13 +151,29 @@ def _is_recovering(request: Request, since: float) -> bool:
     return bool(later_events) and later_events[-1].get("state") == "recovering"
 
 
-def _first_to_appear(paths: list[Path], within_s: float) -> Path | None:
+@contextmanager
+def _stopping_at_a_new_file(folder: Path, node: Node) -> Iterator[None]:
+    """Has the kernel send `node` SIGSTOP within the very system call that creates a file in `folder` (dnotify)."""
+    folder.mkdir(parents=True, exist_ok=True)
+    watched = os.open(folder, os.O_RDONLY)
+    try:
+        fcntl.fcntl(watched, fcntl.F_SETOWN, node.pid)
+        fcntl.fcntl(watched, fcntl.F_SETSIG, signal.SIGSTOP)
+        fcntl.fcntl(watched, fcntl.F_NOTIFY, fcntl.DN_CREATE)
+        yield
+    finally:
+        os.close(watched)
+
+
+def _has_files(folder: Path) -> bool:
+    return any(folder.glob("*"))
+
+
+def _first_with_files(folders: list[Path], within_s: float) -> Path | None:
     deadline = now() + within_s
-    while now() < deadline:
-        if found := next((path for path in paths if path.exists()), None):
-            return found
-        time.sleep(0.0001)
-    return None
+    while not (found := next(filter(_has_files, folders), None)) and now() < deadline:
+        time.sleep(0.005)
+    return found
 
 
 def _as_in_proc(url: str) -> str:
