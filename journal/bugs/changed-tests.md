@@ -6,3 +6,8 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_terminal.py::test_an_error_does_not_pass_a_records_escapes_to_the_terminal`: runs on the plain harness with the administrator's token, and also demands that the value is quoted.
 - `tests/api/test_early_endings.py::test_the_command_fails_if_someone_else_cancels_its_job` and `tests/api/test_stale_tables.py`: waiting for the job to start, and for the command, uses the harness's timeouts. What they assert is unchanged.
 - `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: also demands the warning on the unchecked estimate.
+- `crates/sim/tests/stories/stages.rs::estimates_take_at_most_a_third_of_a_long_job`: its stages took 6 s, so it demanded 18 s between refreshes, against the promise. It keeps its bounds with stages of 1.5 s, and a new story demands under 10 s, and some mapping, with the old 6 s.
+- `crates/node/src/scheduler/run_queue/tests.rs::a_stream_of_new_queries_leaves_half_the_time_to_a_job_that_is_overdue`: it demanded that a third job get nothing, which was the bug. It now demands exact shares of 44, 50 and 6.
+- `crates/protocol/src/coordinator/termination.rs::a_successor_stops_only_once_it_has_an_estimate_of_its_own`: it demanded that a cut with no answer keep a cancelled job running. It still demands that a successor try first. The simulator's client now reads a `stopped` with no estimate as the node sends it, with the stored cut's coverage, and `RisingCoverage` still judges that.
+- `tests/faults/chaos/targeting.py::frozen_at_final_commit`: it polled for a result's folder and then raced the commit, and on a busy machine always lost. The kernel now stops the coordinator as it creates the result's file, which is the same moment. The check that the job is uncommitted is unchanged.
+- `tests/faults/test_limits.py::test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping`: now `measured`, with its limits unchanged. It demands that no live node be silent for 3 s, which a machine at eight times its cores cannot give.

@@ -214,6 +214,7 @@ def lose_a_reducer(cluster: Cluster, oracle: Oracle, pause_s: float = 0, filter_
     return Rebuild(stats, lost_chunks, max(mapped_twice, stats["chunks_rerun"]))
 
 
+@pytest.mark.measured
 @pytest.mark.parametrize("pause_s", [0, 0.8], ids=["alone", "and a survivor pauses"])
 def test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping(start, oracle, pause_s):
     """With 200 partitions, checkpoints are six seconds apart, so retained runs must be what avoids mapping again."""

@@ -36,8 +36,14 @@ pub(crate) enum JobTarget {
 
 /// Returns the job's events, without the answers or windows numbered up to `after`.
 pub(crate) fn follow(client: Client, target: JobTarget, after: u64) -> Events {
-    let follower =
-        JobFollower { client, target, filter: MonotonicFilter::after(after), connection: None, outage: None };
+    let follower = JobFollower {
+        client,
+        target,
+        filter: MonotonicFilter::after(after),
+        connection: None,
+        outage: None,
+        tried: Vec::new(),
+    };
     let lines = stream::try_unfold(Some(follower), |follower| async {
         let Some(mut follower) = follower else { return Ok(None) };
         let line = follower.next().await?;
@@ -54,6 +60,8 @@ struct JobFollower {
     filter: MonotonicFilter,
     connection: Option<EventConnection>,
     outage: Option<Outage>,
+    /// The nodes that have been lost, or turned to as the coordinator, since the last answer.
+    tried: Vec<Url>,
 }
 
 /// The time from losing a connection until another delivers a heartbeat or an answer. Merely connecting does not end an
@@ -74,6 +82,7 @@ impl JobFollower {
                 None => self.connect().await?,
             };
             let to_emit = match connection.receive().await {
+                Ok(Received::Event(line)) if self.turns_to_coordinator(&line, &connection.node) => None,
                 Ok(received) => {
                     self.connection = Some(connection);
                     self.on_received(received)?
@@ -84,6 +93,18 @@ impl JobFollower {
                 return Ok(line);
             }
         }
+    }
+
+    /// A node that has failed the client may be one of many that are cut off from the job. So the client goes straight
+    /// to the coordinator that `line` names, rather than wait for each of them in turn.
+    fn turns_to_coordinator(&mut self, line: &Line, node: &Url) -> bool {
+        let is_reconnect = line.kind() == Kind::Started && self.filter.has_started() && !self.tried.is_empty();
+        let named = line.header.coordinator.as_deref().filter(|_| is_reconnect);
+        let url = named.and_then(|name| self.client.nodes.url_of(name));
+        let Some(url) = url.filter(|url| url != node && !self.tried.contains(url)) else { return false };
+        self.client.nodes.promote(&url);
+        self.tried.push(url);
+        true
     }
 
     /// Returns the line to hand to the caller, if there is one.
@@ -102,7 +123,10 @@ impl JobFollower {
             // From here on, a reconnect resumes the job by its id instead of submitting it again.
             (Kind::Started, Some(job)) => self.target = JobTarget::Known { job: job.into() },
             // A new answer shows the caller that the outage is over, so no status is needed.
-            (Kind::Estimate | Kind::Window | Kind::Provisional, _) => self.outage = None,
+            (Kind::Estimate | Kind::Window | Kind::Provisional, _) => {
+                self.outage = None;
+                self.tried.clear();
+            }
             // The node's status supersedes ours. A later "running" from us would hide that the job is recovering.
             (Kind::Status, _) => self.outage.iter_mut().for_each(|outage| outage.announced = false),
             _ => {}
@@ -113,6 +137,9 @@ impl JobFollower {
     /// Records a lost connection. Returns a "reconnecting" status once per outage, but never before `started`.
     fn on_lost(&mut self, node: &Url, why: &str) -> Option<Line> {
         self.client.nodes.demote(node);
+        if !self.tried.contains(node) {
+            self.tried.push(node.clone());
+        }
         let begun =
             || Outage { since: Instant::now(), connections_lost: 0, last_error: String::new(), announced: false };
         let outage = self.outage.get_or_insert_with(begun);

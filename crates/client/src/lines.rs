@@ -44,6 +44,7 @@ pub(crate) struct EventHeader {
     pub(crate) kind: Kind,
     pub(crate) job: Option<String>,
     pub(crate) message: Option<String>,
+    pub(crate) coordinator: Option<String>,
     stream: Option<String>,
     reason: Option<StopReason>,
     #[serde(default)]

@@ -5,6 +5,7 @@
 //! Slow requests are hedged rather than abandoned: another node is asked as well, and the first reply wins. A frozen
 //! node therefore costs little, and a busy one does not have to start its work again.
 
+use std::collections::HashMap;
 use std::net::IpAddr;
 use std::path::Path;
 use std::time::Duration;
@@ -125,6 +126,8 @@ pub(crate) struct NodePool {
     given: Vec<Url>,
     /// The task of [`crate::Client::follow_members`].
     pub(crate) refresher: Mutex<Option<JoinHandle<()>>>,
+    /// The members' URLs by their names, as last learned.
+    named: Mutex<HashMap<String, Url>>,
 }
 
 impl NodePool {
@@ -159,12 +162,15 @@ impl NodePool {
             given: queue.clone(),
             queue: Mutex::new(queue),
             refresher: Mutex::default(),
+            named: Mutex::default(),
         })
     }
 
     /// Adds members to the queue, shuffled so that the clients of a dead node do not all turn to the same one.
     pub(crate) fn learn(&self, members: &[NodeSummary]) {
-        let mut urls: Vec<Url> = members.iter().filter_map(|member| parse_url(&member.url).ok()).collect();
+        let named = members.iter().filter_map(|member| Some((member.id.clone(), parse_url(&member.url).ok()?)));
+        *self.named.lock() = named.clone().collect();
+        let mut urls: Vec<Url> = named.map(|(_, url)| url).collect();
         urls.shuffle(&mut rand::rng());
         let mut queue = self.queue.lock();
         // Never downgrade: a token that was given for HTTPS must not be sent over plain HTTP.
@@ -172,6 +178,17 @@ impl NodePool {
         enqueue(&mut queue, urls.clone());
         // A node that has left may come back, but a long line of them must not hold up the members.
         queue.sort_by_cached_key(|url| !urls.contains(url) && !self.given.contains(url));
+    }
+
+    /// The URL of the member that has this name, if it is one that the client may use.
+    pub(crate) fn url_of(&self, name: &str) -> Option<Url> {
+        let url = self.named.lock().get(name).cloned();
+        url.filter(|url| self.queue.lock().contains(url))
+    }
+
+    /// Brings a node to the front of the queue.
+    pub(crate) fn promote(&self, node: &Url) {
+        self.queue.lock().sort_by_key(|queued| queued != node);
     }
 
     /// Sends a node to the back of the queue.

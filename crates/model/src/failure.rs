@@ -14,3 +14,35 @@ pub enum Failure {
     #[error("{0}")]
     Transient(String),
 }
+
+/// Marks an outage. It is in the message, because failures pass through other libraries' errors as text.
+const OUTAGE: &str = "(the store may be away)";
+
+/// Signs that a store is there, and will go on refusing until somebody mends something.
+const REFUSALS: [&str; 11] = [
+    "No space left",
+    "quota exceeded",
+    "QuotaExceeded",
+    "File too large",
+    "Permission denied",
+    "AccessControlException",
+    "NoSuchBucket",
+    "400 Bad Request",
+    "401 Unauthorized",
+    "403 Forbidden",
+    "507 Insufficient Storage",
+];
+
+impl Failure {
+    /// A transient failure of a store that all nodes use. It is an outage, unless `message` shows that the store is full
+    /// or denies this cluster access.
+    pub fn of_store(message: String) -> Failure {
+        let is_refusal = REFUSALS.iter().any(|sign| message.contains(sign));
+        Failure::Transient(if is_refusal || message.contains(OUTAGE) { message } else { format!("{message} {OUTAGE}") })
+    }
+
+    /// Whether a store is away, which says nothing against the job. Jobs wait for as long as that lasts.
+    pub fn is_outage(&self) -> bool {
+        matches!(self, Failure::Transient(message) if message.contains(OUTAGE))
+    }
+}

@@ -33,6 +33,7 @@ pub struct JobState {
     /// Where each partition is reduced. Empty until first placed.
     pub reduce_tasks: Vec<ReduceTask>,
     /// The unfinished map tasks, in the order of their ids.
+    #[serde(with = "crate::stored_map_tasks")]
     pub map_tasks: Vec<MapTask>,
     /// The id of the next map task.
     pub next_map_task: MapTaskId,

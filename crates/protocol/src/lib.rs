@@ -52,6 +52,7 @@ mod message;
 mod sequencer;
 mod spec;
 mod stage_output;
+mod stored_map_tasks;
 mod takeover;
 mod window_progress;
 mod worker;
@@ -67,11 +68,11 @@ pub use job_state::{
 };
 pub use message::{Assignment, MapTaskReport, Offer, RebuildReport, Report, Slice, Stall, Task, TaskFailure};
 pub use sequencer::{Probe, Sequencer};
-pub use spec::{JobSpec, Time};
+pub use spec::{JobSpec, REFRESH_MAX, Time};
 pub use stage_output::{Pull, StageOutputId, StageProgress, StageReport, StageRun, StageSlice};
 pub use takeover::{Shard, Succession, TakeoverStep};
 pub use window_progress::{Base, EmittedWindows, EpochStart, Published, WindowClose, WindowProgress};
 pub use worker::{
-    BlockedOn, ChunkOutcome, ChunkWork, Delivery, FetchSource, Gathered, MapPriority, Piece, Pulled, StageResult,
-    Worker, WorkerAction,
+    AwaitedMapping, BlockedOn, ChunkOutcome, ChunkWork, Delivery, FetchSource, Gathered, MapPriority, Piece, Pulled,
+    StageResult, Worker, WorkerAction,
 };

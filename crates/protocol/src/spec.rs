@@ -16,6 +16,9 @@ const RUN_AHEAD: u32 = 8;
 /// A reading of a clock that never goes back. Only differences between readings on one node are used.
 pub type Time = Duration;
 
+/// The longest that a client is to wait from one answer to the next.
+pub const REFRESH_MAX: Duration = Duration::from_secs(10);
+
 /// A worker reports this often, while it has anything new to say.
 pub(crate) const REPORT_PERIOD: Duration = Duration::from_millis(400);
 

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use firstlight_model::NodeId;
-use firstlight_protocol::{Ending, Failover, Floor, JobState, Published, Time};
+use firstlight_protocol::{Commit, Ending, Failover, Floor, JobState, Published, Time};
 
 use crate::Mark;
 use crate::checks::Answer;
@@ -119,7 +119,7 @@ impl World {
                 failover.on_update(now);
             }
             if is_admitted {
-                world.give_answer(stream.client, Some(&answer));
+                world.give_answer(stream.client, &answer.commit);
             } else if answer.commit.seq < seen.0 {
                 world.mark(Mark::StaleAnswerRefused);
             }
@@ -213,7 +213,11 @@ impl World {
                 None => then(world, &job_state, holds_lease),
                 Some(Ending::Failed(_)) => {}
                 Some(_) if job_state.window_progress.is_some() => {}
-                Some(_) => world.give_answer(stream.client, world.store.results[&job_state.epoch].clone().as_deref()),
+                // A job that stops with no estimate at hand has no rows, and the coverage of its stored cut.
+                Some(_) => {
+                    let result = world.store.results[&job_state.epoch].clone();
+                    world.give_answer(stream.client, result.as_ref().map_or(&job_state.commit, |answer| &answer.commit))
+                }
             }
         });
     }
@@ -305,8 +309,8 @@ impl World {
         }
     }
 
-    fn give_answer(&mut self, client: usize, answer: Option<&Answer>) {
-        let given = answer.map_or((0, 0), |answer| (answer.commit.seq, answer.commit.totals.weight));
+    fn give_answer(&mut self, client: usize, commit: &Commit) {
+        let given = (commit.seq, commit.totals.weight);
         let before = std::mem::replace(&mut self.clients[client].seen, given);
         self.check_coverage(client, before.1, given.1);
         if client == 0 && given.1 > before.1 {

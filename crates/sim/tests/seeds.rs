@@ -48,6 +48,13 @@ fn continuous_seeds_that_once_found_a_bug_pass() {
 }
 
 #[test]
+fn a_huge_block_that_must_be_mapped_again_is_not_taken_from_node_after_node() {
+    for seed in [3_007_097_781, 3_008_203_340, 3_008_231_404, 3_008_262_363, 3_008_998_102, 3_009_679_450] {
+        assert_eq!(Scenario::random(seed).run().violation, None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in [0, FIRST_STAGED_SEED, FIRST_CONTINUOUS_SEED, FIRST_SAMPLED_SEED]
         .into_iter()

@@ -29,6 +29,14 @@ where
     attempt.retry(policy).when(|failure| matches!(failure, Failure::Transient(_))).await
 }
 
+/// Repeats `attempt` for as long as it fails with an [outage](Failure::is_outage).
+pub async fn retry_outages<T, F>(attempt: impl FnMut() -> F) -> Result<T, Failure>
+where
+    F: Future<Output = Result<T, Failure>>,
+{
+    attempt.retry(ConstantBuilder::new().with_delay(USUAL_PAUSE).without_max_times()).when(Failure::is_outage).await
+}
+
 /// The policy of making at most `count` attempts in all, with no pause between them.
 pub fn attempts(count: usize) -> impl BackoffBuilder {
     ConstantBuilder::new().with_delay(Duration::ZERO).with_max_times(count.saturating_sub(1))

@@ -1,4 +1,4 @@
-//! Limits the processor time of a part of a task.
+//! Limits the processor time, and the memory, of a part of a task.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
 
-use super::task;
+use super::{heap, task};
 use crate::error::Result;
 
 /// Runs `work`, but gives `None` if it reaches a [check](super::check) after `limit` of processor time.
@@ -14,17 +14,23 @@ use crate::error::Result;
 /// Waiting does not count, whether for a thread or for a store, so a busy node gives up on no more than an idle one.
 /// Outside a task there is no limit.
 pub fn within<T>(limit: Duration, work: impl FnOnce() -> T) -> Result<Option<T>> {
+    within_time_and_memory(limit, isize::MAX, work)
+}
+
+/// Like [`within`], but also gives `None` once `work` holds over `limit_bytes`.
+pub fn within_time_and_memory<T>(limit: Duration, limit_bytes: isize, work: impl FnOnce() -> T) -> Result<Option<T>> {
     let Some((account, outer_pause)) = task::current() else { return Ok(Some(work())) };
     let began = Instant::now();
-    let used_before = thread_time();
+    let (used_before, held_before) = (thread_time(), heap::thread_bytes());
     let is_spent = Arc::new(AtomicBool::new(false));
     let mark_spent = is_spent.clone();
     let pause = move || {
         outer_pause()?;
         // Test the wall clock first: it is cheaper to read, and never shows less than the thread's processor time.
-        if began.elapsed() > limit && thread_time() - used_before > limit {
+        let is_out_of_time = began.elapsed() > limit && thread_time() - used_before > limit;
+        if is_out_of_time || heap::thread_bytes().wrapping_sub(held_before) > limit_bytes {
             mark_spent.store(true, Relaxed);
-            return Err(Failure::Transient(format!("this took over {limit:?}")));
+            return Err(Failure::Transient(format!("this took over {limit:?}, or too much memory")));
         }
         Ok(())
     };

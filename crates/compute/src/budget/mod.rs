@@ -20,6 +20,7 @@ mod heap;
 mod task;
 #[cfg(test)]
 mod tests;
+mod waiting;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, Weak};
@@ -30,10 +31,11 @@ use parking_lot::Mutex;
 
 use self::alarm::Alarms;
 pub use self::alarm::{Alarm, Cause, HOLD_MAX, Owner, on_fault};
-pub use self::cpu_limit::within;
+pub use self::cpu_limit::{within, within_time_and_memory};
 pub use self::heap::Counting;
 pub(crate) use self::heap::disown;
 pub use self::task::{Pause, check, check_or_unwind, handed_over, reserve, suspended};
+pub use self::waiting::{block_on, block_on_uncharged, check_while_waiting, is_waiting};
 
 /// The smallest budget. A node with less could not keep to it anyway, and should still run ordinary queries.
 const LEAST_LIMIT: ByteSize = ByteSize::mib(128);

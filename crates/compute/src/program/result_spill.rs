@@ -38,17 +38,17 @@ impl ResultSpill {
         // The store's threads free the frames that it is given, and a task is credited only with what its own thread
         // frees. So the store gets a copy that is not charged, or the task would seem to hold all that it ever wrote.
         produce(&mut |frame| {
-            budget::suspended(|| self.runtime.block_on(writer.write(Bytes::copy_from_slice(&frame))))
+            budget::block_on_uncharged(&self.runtime, async { writer.write(Bytes::copy_from_slice(&frame)).await })
         })?;
-        self.runtime.block_on(writer.finish())?;
+        budget::block_on(&self.runtime, writer.finish())?;
         Ok(key)
     }
 
     /// The frames that were stored under `key`.
     pub fn read(&self, key: &str) -> Result<impl Iterator<Item = Result<Bytes>> + Send + use<>> {
         let gone = || Failure::Transient(format!("{key} is gone from the shared store; run the query again"));
-        let mut reader = self.runtime.block_on(self.store.reader(key))?.ok_or_else(gone)?;
+        let mut reader = budget::block_on(&self.runtime, self.store.reader(key))?.ok_or_else(gone)?;
         let runtime = self.runtime.clone();
-        Ok(std::iter::from_fn(move || runtime.block_on(reader.next()).transpose()))
+        Ok(std::iter::from_fn(move || budget::block_on(&runtime, reader.next()).transpose()))
     }
 }

@@ -11,6 +11,7 @@ use firstlight_storage::streams::Stream;
 use tokio::runtime::Handle;
 
 use super::panes::failure;
+use crate::budget;
 use crate::error::Result;
 
 pub(super) struct OnTimeRecords {
@@ -22,7 +23,7 @@ impl OnTimeRecords {
     /// Reads `columns`, followed by the event time. It gives the same rows on every node, every time, or fails.
     pub(super) fn read(&self, ChunkId { map, seq }: ChunkId, columns: &[usize]) -> Result<Vec<RecordBatch>> {
         let OnTimeRecords { stream, runtime } = self;
-        let decision = runtime.block_on(stream.decisions(map, seq.into()..u64::from(seq) + 1))?.pop();
+        let decision = budget::block_on(runtime, stream.decisions(map, seq.into()..u64::from(seq) + 1))?.pop();
         let unseen = || Failure::Transient(format!("chunk {seq} of partition {map} cannot be seen from this node yet"));
         let decision = decision.ok_or_else(unseen)?;
         let (from, to) = (decision.from.counts, decision.to.counts);

@@ -18,9 +18,15 @@ pub(crate) async fn put(store: &SharedStore, name: &str, bytes: Bytes) -> Result
 
 /// Reads the newest copy of a blob. `None` if it has none.
 pub(crate) async fn get(store: &SharedStore, name: &str) -> Result<Option<Bytes>, Failure> {
-    let Some(newest) = store.list(name).await?.pop() else { return Ok(None) };
-    let replaced = || Failure::Transient(format!("{newest} was collected just as it was being read; try again"));
-    store.get(&newest).await?.ok_or_else(replaced).map(Some)
+    // A copy that is listed and then not found has just been collected, or is only the marker of an emptied folder.
+    let mut absent = HashSet::new();
+    while let Some(newest) = store.list(name).await?.into_iter().rfind(|copy| !absent.contains(copy)) {
+        match store.get(&newest).await? {
+            Some(bytes) => return Ok(Some(bytes)),
+            None => absent.insert(newest),
+        };
+    }
+    Ok(None)
 }
 
 /// The keys among the sorted `copies` that can be deleted: all but the newest copy of each blob that is `pinned`.

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use firstlight_model::api::Event;
 use firstlight_model::{Failure, TargetFrontier};
-use firstlight_protocol::{Coordinator, CoordinatorAction, CoordinatorStart, JobState, NodeVerdict, Reason, Time};
+use firstlight_protocol::{
+    Coordinator, CoordinatorAction, CoordinatorStart, JobState, NodeVerdict, REFRESH_MAX, Reason, Time,
+};
 use firstlight_storage::meta::Version;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -33,8 +35,8 @@ const PAUSE_PER_POLL: u32 = 20;
 const PAUSE_MIN: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(15);
 
-/// How long a cancelled job may take to stop before it fails instead. A successor must recompute the last estimate to
-/// stop with it, and the job may have been cancelled precisely because that computation never ends.
+/// How long a cancelled job waits for its last estimate, before it stops without one. A successor must compute that
+/// again, and the job may have been cancelled precisely because the computation never ends.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How often a coordinator looks for a stored cancel of which no message has told it.
@@ -42,6 +44,9 @@ const CANCEL_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// How long an exact answer waits for the check of its files before its clients are told why.
 const FILE_CHECK_NOTICE_AFTER: Duration = Duration::from_secs(2);
+
+/// Clients are told that a refresh will be late this long before it is.
+const LATE_NOTICE_MARGIN: Duration = Duration::from_secs(1);
 
 /// One coordinator, with the data that its state machine does not hold: answers, store versions and running actions.
 struct CoordinatorDriver {
@@ -59,6 +64,9 @@ struct CoordinatorDriver {
     /// The event that ends the job, once the job state that commits it is stored.
     last_event: Option<EncodedEvent>,
     latency: LatencyTimers,
+    /// When to tell clients that the next answer is late, unless one is shown first. `None` once they know.
+    late_notice_at: Option<Time>,
+    is_cancelled: bool,
     /// When the first job state was stored after a cancel. The stop timeout runs from then, so that an earlier outage
     /// of the store does not count against it.
     stopping_since: Option<Time>,
@@ -83,6 +91,8 @@ enum ActionOutcome {
     /// The conditional write of the job state failed, because another coordinator has taken the job over.
     Fenced,
     FilesChecked(Result<Vec<String>, Failure>),
+    /// The metadata store will never take the job state.
+    Refused(Failure),
     /// A cancel of the job is stored.
     Cancelled,
     /// The last cut was made a while ago, and the job has not ended.
@@ -154,6 +164,8 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
         last_event: None,
         latency,
         file_check,
+        late_notice_at: None,
+        is_cancelled: false,
         stopping_since: None,
         pending_actions,
     };
@@ -161,6 +173,7 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
     driver.on_halts();
     driver.await_stored_cancel();
     driver.expect_refresh();
+    driver.expect_answer_within(2 * REFRESH_MAX);
 
     loop {
         // Drain the queue first, so that one poll handles a whole batch of reports.
@@ -169,6 +182,7 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
         }
         driver.coordinator.on_health(runner.health.current());
         driver.count_followers();
+        driver.announce_if_late();
         let began = runner.clock.now();
         let actions = driver.coordinator.poll(began);
         let pause = if actions.is_empty() { (runner.clock.now() - began) * PAUSE_PER_POLL } else { Duration::ZERO };
@@ -233,18 +247,18 @@ impl CoordinatorDriver {
     /// Stops the job. Its workers are told at once, since the job's end may have to wait for a store.
     fn cancel(&mut self) {
         self.coordinator.cancel();
-        if self.stopping_since.is_none() {
-            self.stopping_since = Some(self.runner.clock.now());
+        if !std::mem::replace(&mut self.is_cancelled, true) {
             let message = encode(&Message::Cancel(self.job.id));
             self.coordinator.watched().for_each(|node| self.runner.exchange.send(node, message.clone()));
         }
     }
 
-    /// Fails a cancelled job that has not stopped in time. Called after each write of the job state, which happens at
+    /// Ends a cancelled job that has not stopped in time. Called after each write of the job state, which happens at
     /// least every few seconds.
     fn enforce_stop_timeout(&mut self) {
-        if self.stopping_since.is_some_and(|since| self.runner.clock.now() - since > STOP_TIMEOUT) {
-            self.coordinator.fail("the job was cancelled, and its last estimate was lost with its coordinator".into());
+        let now = self.runner.clock.now();
+        if self.is_cancelled && now - *self.stopping_since.get_or_insert(now) > STOP_TIMEOUT {
+            self.coordinator.stop_without_waiting();
         }
     }
 
@@ -257,6 +271,20 @@ impl CoordinatorDriver {
     fn expect_refresh(&self) {
         if !self.job.plan.options.blocking {
             self.claim.expect_refresh(self.job.plan.options.every);
+        }
+    }
+
+    /// A job that gives estimates promises the next within `wait`, unless its client has asked for fewer.
+    fn expect_answer_within(&mut self, wait: Duration) {
+        let plan = &self.job.plan;
+        let is_promised = !plan.options.blocking && plan.continuous.is_none();
+        let wait = if plan.options.every < REFRESH_MAX - LATE_NOTICE_MARGIN { wait } else { wait + plan.options.every };
+        self.late_notice_at = is_promised.then(|| self.runner.clock.now() + wait - LATE_NOTICE_MARGIN);
+    }
+
+    fn announce_if_late(&mut self) {
+        if self.late_notice_at.take_if(|at| *at <= self.runner.clock.now()).is_some() {
+            self.claim.publish(JobUpdate::Status(events::late_event()));
         }
     }
 
@@ -282,6 +310,10 @@ impl CoordinatorDriver {
                 tracing::info!(job = %self.job.id, "another node has taken the job over");
                 return false;
             }
+            ActionOutcome::Refused(failure) => self.coordinator.on_refused(format!(
+                "the job's state is too large to store: {failure}; run it with fewer reducers or maps, or raise etcd's \
+                 --max-request-bytes"
+            )),
             ActionOutcome::Stored(StoredJobState { version, last_event }) => {
                 self.version = Some(version);
                 self.last_event = last_event;
@@ -289,6 +321,7 @@ impl CoordinatorDriver {
                 self.enforce_stop_timeout();
             }
             ActionOutcome::ExactAnswerIsLate if self.file_check.peek().is_none() => {
+                self.late_notice_at = None;
                 self.claim.publish(JobUpdate::Status(events::unchecked_event()))
             }
             ActionOutcome::ExactAnswerIsLate | ActionOutcome::FilesChecked(Ok(_)) => {}
@@ -336,8 +369,11 @@ impl CoordinatorDriver {
                 let answer = answer.map(|answer| ArrowAnswer { warnings: warnings(), ..answer });
                 let rows = self.external_rows.clone();
                 let storing = runner.clone().store(job.clone(), self.version, *job_state, answer, rows);
-                self.pending_actions
-                    .push(storing.map(|stored| stored.map_or(ActionOutcome::Fenced, ActionOutcome::Stored)).boxed());
+                let outcome = storing.map(|outcome| match outcome {
+                    Ok(stored) => stored.map_or(ActionOutcome::Fenced, ActionOutcome::Stored),
+                    Err(failure) => ActionOutcome::Refused(failure),
+                });
+                self.pending_actions.push(outcome.boxed());
             }
             CoordinatorAction::Finish { commit, partial_results } => {
                 if commit.complete {
@@ -385,10 +421,12 @@ impl CoordinatorDriver {
                             ..answer.clone()
                         })),
                     });
+                    self.expect_answer_within(REFRESH_MAX);
                 }
             }
             CoordinatorAction::Recovering(recovering) => {
                 runner.metrics.recoveries.inc_by(recovering.into());
+                self.late_notice_at.take_if(|_| recovering);
                 self.claim.publish(JobUpdate::Status(events::recovery_event(recovering)))
             }
             CoordinatorAction::Record(NodeVerdict { node, reason, remedy, seq }) => {

@@ -112,10 +112,25 @@ pub(super) fn unchecked_event() -> EncodedEvent {
 pub(super) const UNCHECKED: &str = "The store has not confirmed that the tables' files are unchanged, so this estimate \
     may be of files that have since been replaced.";
 
-/// The empty answer that ends a job stopped before its first estimate, or a continuous job.
+/// The warning on a `stopped` that has lost its rows.
+const ROWS_LOST: &str =
+    "The job's last estimate was lost, so this answer has no rows. That does not mean that none match.";
+
+/// The status event for a job that is about to miss the deadline for its next estimate.
+pub(super) fn late_event() -> EncodedEvent {
+    let message = "the next answer is late: it takes long to compute, waits for a store, or cannot be made from the rows \
+        so far. The job goes on";
+    EncodedEvent::new(Event::Status { state: "waiting".to_owned(), message: message.to_owned() })
+}
+
+/// The empty answer that ends a continuous job, or one that is stopped with no estimate at hand. If clients may have seen
+/// an estimate that is now lost, it is for the stored cut, so that their coverage does not go backward.
 fn no_answer(job: &Job, job_state: &JobState) -> ArrowAnswer {
     let windows_before = job.plan.continuous.as_ref().map_or(0, |continuous| continuous.windows_before);
-    ArrowAnswer {
+    let Commit { seq, complete, .. } = job_state.commit;
+    let gives_estimates = job.plan.continuous.is_none() && !job.plan.options.blocking;
+    let is_lost = gives_estimates && seq > u64::from(complete) && (job_state.epoch > 1 || seq > 1);
+    let empty = ArrowAnswer {
         job: job.id.to_string(),
         seq: windows_before
             + job_state.window_progress.as_ref().map_or(0, |window_progress| window_progress.published.count()),
@@ -136,5 +151,7 @@ fn no_answer(job: &Job, job_state: &JobState) -> ArrowAnswer {
         output: None,
         counters: Default::default(),
         stats: Stats::default(),
-    }
+    };
+    let coverage = coverage(&job.plan, &job_state.commit);
+    if is_lost { ArrowAnswer { seq, coverage, warnings: vec![ROWS_LOST.to_owned()], ..empty } } else { empty }
 }

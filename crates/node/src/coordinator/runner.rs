@@ -13,11 +13,11 @@ use firstlight_protocol::{Commit, Ending, JobState, Verdict};
 use firstlight_storage::meta::Version;
 use firstlight_storage::objects::{outlasting_outages, unanswering_stores};
 use firstlight_storage::output::Part;
-use firstlight_storage::retry::retry_transient;
+use firstlight_storage::retry::{retry_outages, retry_transient};
 use firstlight_storage::streams::Streams;
 use firstlight_transport::Exchange;
 use futures::future::{BoxFuture, Shared};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::events::{self, ArrowAnswer};
 use crate::cluster::catalog::Catalog;
@@ -32,6 +32,12 @@ use crate::jobs::loader::ProgramLoader;
 use crate::jobs::{output, result};
 use crate::metrics::Metrics;
 use crate::scheduler::Priority;
+
+/// A cancelled job waits this long for a store to take its last answer, and then stops without it. A store that refuses
+/// the answer, as a full one does, has failed the job by then.
+const SAVE_GRACE: Duration = Duration::from_secs(25);
+
+const CANCEL_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// Starts coordinators on this node, and holds the services that carry out their actions.
 pub(crate) struct CoordinatorRunner {
@@ -92,22 +98,23 @@ impl FinishedCut {
 impl CoordinatorRunner {
     /// Stores a job state, on condition that the stored one is still at version `previous`. Returns `None` if it is
     /// not, which means that this coordinator has been fenced. If the job state ends the job, that commits its
-    /// result.
+    /// result. Fails if the metadata store will never take this job state.
     pub(super) async fn store(
         self: Arc<Self>,
         job: Arc<Job>,
         previous: Option<Version>,
         mut job_state: JobState,
-        answer: Option<ArrowAnswer>,
+        mut answer: Option<ArrowAnswer>,
         ExternalRows { parts, spilled }: ExternalRows,
-    ) -> Option<StoredJobState> {
+    ) -> Result<Option<StoredJobState>, Failure> {
         let map_tasks = job_state.map_tasks.len();
         tracing::debug!(job = %job.id, job_state.revision, job_state.commit.seq, map_tasks, "storing a job state");
         // If the output or the result cannot be saved, the job state that is stored says that the job failed instead.
-        if job_state.ending == Some(Ending::Finished)
-            && let Err(failure) = output::assemble(&job.plan, job_state.epoch, parts).await
-        {
-            job_state.ending = Some(Ending::Failed(failure.to_string()));
+        if job_state.ending == Some(Ending::Finished) {
+            let assemble = output::assemble(&job.plan, job_state.epoch, parts);
+            if let Err(ending) = self.save_unless_cancelled(&job, assemble).await {
+                (job_state.ending, answer) = (Some(ending), None);
+            }
         }
         let mut last_event = events::last_event(&job, &job_state, answer);
         let mut inline_result = None;
@@ -115,14 +122,17 @@ impl CoordinatorRunner {
             let save = || result::save(self.records.store(), &job, job_state.epoch, event, spilled.as_deref());
             if spilled.is_none() && event.size() as u64 <= self.inline_result_bytes {
                 inline_result = Some(event.to_bytes());
-            } else if let Err(failure) = self.with_shared_store(save).await {
-                last_event = Some(events::error_event(&failure));
-                job_state.ending = Some(Ending::Failed(failure.to_string()));
+            } else if let Err(ending) = self.save_unless_cancelled(&job, self.with_shared_store(save)).await {
+                let is_stopped = ending == Ending::Stopped;
+                job_state.ending = Some(ending);
+                last_event = events::last_event(&job, &job_state, None);
+                inline_result = last_event.as_ref().filter(|_| is_stopped).map(EncodedEvent::to_bytes);
             }
         }
         self.metrics.job_state_writes.inc();
         let began = self.clock.now();
-        let version = self.records.replace_job_state(job.id, previous, &job_state, inline_result).await?;
+        let stored = self.records.replace_job_state(job.id, previous, &job_state, inline_result).await?;
+        let Some(version) = stored else { return Ok(None) };
         self.metrics.job_state_write_seconds.observe((self.clock.now() - began).as_secs_f64());
         if let Some(ending) = &job_state.ending {
             let why = if let Ending::Failed(why) = ending { Some(why) } else { None };
@@ -134,7 +144,26 @@ impl CoordinatorRunner {
             // With no last event, each follower falls back to reading the job state and the result itself.
             last_event = None;
         }
-        Some(StoredJobState { version, last_event })
+        Ok(Some(StoredJobState { version, last_event }))
+    }
+
+    /// Waits for a store to take what a job has made, or else gives the ending that the job gets instead. A cancel ends
+    /// the wait, once the store has had ample time.
+    async fn save_unless_cancelled(
+        &self,
+        job: &Job,
+        saving: impl Future<Output = Result<(), Failure>>,
+    ) -> Result<(), Ending> {
+        let cancelled = async {
+            sleep(SAVE_GRACE).await;
+            while !self.records.is_cancelled(job.id).await.unwrap_or(false) {
+                sleep(CANCEL_CHECK_PERIOD).await;
+            }
+        };
+        tokio::select! {
+            saved = saving => saved.map_err(|failure| Ending::Failed(failure.to_string())),
+            () = cancelled => Err(Ending::Stopped),
+        }
     }
 
     /// Retries a step that a job's answer needs: for as long as the shared store is away, and otherwise for a while.
@@ -142,7 +171,7 @@ impl CoordinatorRunner {
         &self,
         attempt: impl Fn() -> Attempt,
     ) -> Result<T, Failure> {
-        outlasting_outages(self.records.store().address(), || retry_transient(&attempt)).await
+        retry_outages(|| outlasting_outages(self.records.store().address(), || retry_transient(&attempt))).await
     }
 
     /// Verifies that the job's tables still have the files that were indexed.
@@ -184,7 +213,7 @@ impl CoordinatorRunner {
         // Finishing may write the job's output, so retry it: a transient disk error must not fail the whole job.
         let attempt = || {
             let (program, partial_results, coverage) = (program.clone(), partial_results.clone(), coverage_of(&commit));
-            self.loader.pool_for(&job).run_task(Priority::Quick, self.loader.account(&job), move || {
+            self.loader.pool_for(&job).run_task(Priority::QuickOf(job.id), self.loader.account(&job), move || {
                 program.finish(&partial_results, &coverage)
             })
         };

@@ -147,7 +147,9 @@ impl WindowDriver {
                 (loader.program(job).await?, partial_results.clone(), coverage_of(&commit));
             loader
                 .pool_for(job)
-                .run_task(Priority::Quick, loader.account(job), move || program.finish(&partial_results, &coverage))
+                .run_task(Priority::QuickOf(job.id), loader.account(job), move || {
+                    program.finish(&partial_results, &coverage)
+                })
                 .await
         };
         let answers = self.retry_for_ever(finish).await?.windows;

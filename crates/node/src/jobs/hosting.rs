@@ -16,7 +16,7 @@ use base64::prelude::BASE64_STANDARD;
 use bytes::Bytes;
 use chrono::{SecondsFormat, Utc};
 use firstlight_compute::Program;
-use firstlight_compute::budget::Account;
+use firstlight_compute::budget::{self, Account};
 use firstlight_compute::runs::RunStore;
 use firstlight_compute::windows::PaneProgram;
 use firstlight_model::{Code, Commands, Failure, JobId, Plan, Source, UserProgram, Work};
@@ -248,7 +248,8 @@ impl Host for JobHost {
         // Keys sort by time, so listing them gives the log in order.
         let key = format!("{}/{:020}-{:08x}", log_prefix(self.job), now.timestamp_micros(), rand::random::<u32>());
         // A job is not worth failing for its log.
-        if let Err(failure) = self.runtime.block_on(self.store.put(&key, text.into())) {
+        if let Err(failure) = budget::block_on(&self.runtime, self.store.unless_away(self.store.put(&key, text.into())))
+        {
             tracing::warn!(job = %self.job, %failure, "cannot add to the job's log");
         }
     }

@@ -84,7 +84,9 @@ impl ProgramLoader {
     async fn schema_of_query(&self, job: &Job) -> Result<SchemaRef, Failure> {
         let plan = job.plan.clone();
         let tables = self.pinned_tables(job).await?;
-        self.pool.run_task(Priority::Quick, self.account(job), move || sql::schema_of_plan(&plan, &tables)).await
+        self.pool
+            .run_task(Priority::QuickOf(job.id), self.account(job), move || sql::schema_of_plan(&plan, &tables))
+            .await
     }
 
     async fn pinned_tables(&self, job: &Job) -> Result<Tables, Failure> {
@@ -102,7 +104,7 @@ impl ProgramLoader {
         // Loading reads the tables that are joined whole, and so may wait for an object store.
         let may_wait = plan.whole.iter().any(|pin| tables[&pin.name].is_remote());
         let load = move || sql::load(&plan, &tables, &result_spill);
-        self.pool.run_reading(Priority::Of(job.id), self.account(job), may_wait, load).await
+        self.pool.run_reading(Priority::Answer(job.id), self.account(job), may_wait, load).await
     }
 
     /// Wraps the code for one window in a program that runs it for every window. `tables` are those that it joins to.
@@ -119,7 +121,7 @@ impl ProgramLoader {
                 let (sql, plan) = (sql.clone(), job.plan.clone());
                 let may_wait = tables.values().any(|table| table.is_remote());
                 let load = move || sql::load_per_window(&sql, &plan, &tables, windowing);
-                self.pool.run_reading(Priority::Of(job.id), self.account(job), may_wait, load).await?
+                self.pool.run_reading(Priority::Answer(job.id), self.account(job), may_wait, load).await?
             }
             Work::Program(program) => {
                 let table = Arc::new(Table::without_rows((**stream.schema()).clone())?);

@@ -9,7 +9,7 @@ use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::{Ending, JobState};
 use firstlight_storage::objects::{Address, outlasting_outages};
 use firstlight_storage::output::{AllowedOutputs, Output, Part};
-use firstlight_storage::retry::retry_transient;
+use firstlight_storage::retry::{retry_outages, retry_transient};
 
 use crate::cluster::records::JobRecords;
 
@@ -98,7 +98,7 @@ pub(crate) async fn remove_drafts(plan: &Plan) -> Result<(), Failure> {
 pub(crate) async fn assemble(plan: &Plan, epoch: u32, parts: Vec<Part>) -> Result<(), Failure> {
     let target = plan.options.output.as_deref().map(Address::parse).transpose()?.flatten();
     let assemble = move |output: &Output| output.assemble(epoch, &parts);
-    outlasting_outages(target.as_ref(), || with_output(plan, assemble.clone())).await
+    retry_outages(|| outlasting_outages(target.as_ref(), || with_output(plan, assemble.clone()))).await
 }
 
 /// Makes the files agree with a stored `job_state` that ends the job: publishes them if it finished, and removes the

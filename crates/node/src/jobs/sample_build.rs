@@ -215,7 +215,9 @@ impl SampleBuild {
         let key = format!("{}/{:032x}.parquet", sample_folder(self.job), rand::random::<u128>());
         // The store's threads free what they are given, which would never be credited to this task. So they get a copy
         // that is not charged to it.
-        budget::suspended(|| self.runtime.block_on(self.store.put_file(&key, Bytes::copy_from_slice(bytes))))?;
+        budget::block_on_uncharged(&self.runtime, async {
+            self.store.put_file(&key, Bytes::copy_from_slice(bytes)).await
+        })?;
         Ok(self.store.location_of(&key))
     }
 }
@@ -303,7 +305,7 @@ impl Program for SampleBuild {
             ));
         }
         let files = Vec::from_iter(partitions.into_iter().flat_map(|(_, files)| files));
-        budget::suspended(|| self.runtime.block_on(self.store.put(&list_key(self.job), encode(&files))))?;
+        budget::block_on_uncharged(&self.runtime, async { self.store.put(&list_key(self.job), encode(&files)).await })?;
         let count = Arc::new(UInt64Array::from_value(files.len() as u64, 1));
         let answer = RecordBatch::try_new(answer_schema(), vec![count]).map_err(uncopyable)?;
         Ok(ProgramAnswer::plain(1, ArrowRows::encode(&answer)?))

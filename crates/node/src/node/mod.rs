@@ -95,7 +95,7 @@ impl Node {
         let allowed_outputs = AllowedOutputs::open(&settings.allow_output)?;
         let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache.as_u64());
         let budget = Budget::new(settings.memory.as_u64());
-        objects::set_cancel_check(budget::check);
+        objects::set_wait_check(budget::check_while_waiting);
         let lifecycle = Lifecycle::on_current_runtime();
         let program_pool =
             Pool::start(limits.threads, budget.clone()).context("cannot start the threads for programs")?;

@@ -104,12 +104,14 @@ impl Pass<'_> {
         let is_older = |moment: DateTime<Utc>, age| (now - moment).to_std().is_ok_and(|elapsed| elapsed > age);
         // Blobs are listed before what pins them, so one that is stored meanwhile is not taken to be unpinned.
         let mut stored = records.store().list(catalog::INDEXES).await?;
+        stored.extend(records.store().list(catalog::PINNED_INDEXES).await?);
         stored.extend(records.store().list(hosting::FILES).await?);
         let sample_folders = records.store().list_prefixes(catalog::SAMPLES).await?;
         let mut pinned: HashSet<String> = catalog.indexes_in_use().await?.into_iter().collect();
         let mut needed_builds = HashSet::new();
         for SampledTable { sample, .. } in catalog.sampled_tables().await? {
             pinned.extend(sample.segments().map(|segment| catalog::index_name(segment.index)));
+            pinned.extend(sample.segments().map(|segment| catalog::pinned_index_name(segment.index)));
             needed_builds.extend(sample.segments().map(|segment| segment.build).chain(sample.running_build()));
         }
 
@@ -206,6 +208,8 @@ impl Pass<'_> {
 /// whoever watches it.
 fn pins_of(plan: &Plan) -> impl Iterator<Item = String> {
     let tables = plan.sampled.iter().chain(&plan.whole);
+    let copies =
+        tables.clone().flat_map(|table| &table.sample).map(|segment| catalog::pinned_index_name(segment.index));
     let indexes = tables.flat_map(|table| table.sample.iter().map(|segment| segment.index).chain([table.version]));
-    indexes.map(catalog::index_name).chain(hosting::files_of(plan))
+    indexes.map(catalog::index_name).chain(copies).chain(hosting::files_of(plan))
 }

@@ -142,6 +142,7 @@ impl Submitter {
         }
 
         let plan = Arc::new(plan);
+        self.runner.catalog.copy_pinned_indexes(&plan).await;
         // Register as the job's coordinator before the hint is stored. Otherwise this node could see a hint that names
         // it for a job that it does not coordinate, and begin a takeover.
         let claim = Claim::new(&self.coordinators, id);

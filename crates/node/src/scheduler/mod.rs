@@ -13,4 +13,4 @@ mod thread_role;
 
 pub use self::pool::STACK_BYTES;
 pub(crate) use self::pool::{ChunkSource, Pool, failure_of_panic, yield_now};
-pub(crate) use self::run_queue::{Demand, Priority};
+pub(crate) use self::run_queue::{Demand, Priority, Refresh};

@@ -37,8 +37,9 @@ thread_local! {
 
 /// A job's supply of chunks on this node. The pool asks for one only while the job's [`Demand`] says that it has one.
 pub(crate) trait ChunkSource: Send + Sync {
-    /// Runs the next chunk on the calling thread, unless another thread has taken the last.
-    fn run_chunk(self: Arc<Self>);
+    /// Runs the next chunk on the calling thread, unless another thread has taken the last. If the thread was given
+    /// `by_deadline`, it runs only what the job's next answer waits for.
+    fn run_chunk(self: Arc<Self>, by_deadline: bool);
 }
 
 /// A handle on a fixed number of compute threads, and their run queue.
@@ -51,7 +52,7 @@ pub(super) struct PoolShared {
     pub(super) runtime: Handle,
     pub(super) state: Mutex<PoolState>,
     /// Wakes idle compute threads.
-    work_arrived: Condvar,
+    pub(super) work_arrived: Condvar,
     /// Wakes the shuffle thread.
     pub(super) task_arrived: Condvar,
 }
@@ -205,6 +206,8 @@ impl Pool {
                 }
             }
         }
+        // Dropping the old role may take the lock.
+        drop(state);
         THREAD_ROLE.set(ThreadRole::External);
     }
 }
@@ -221,7 +224,7 @@ pub(super) fn run_item(item: WorkItem<Runnable>, state: &mut MutexGuard<'_, Pool
             let yielded_before = YIELDED_TIME.get();
             MutexGuard::unlocked(state, || match task {
                 Some(step) => _ = step.run(),
-                None => chunk_source.expect("only a registered job has chunks").run_chunk(),
+                None => chunk_source.expect("only a registered job has chunks").run_chunk(share.is_by_deadline()),
             });
             // A preempted item's time is charged by the threads that were blocked for it.
             if !thread_role::is_preempted() {

@@ -5,6 +5,8 @@
 //! threads blocks for it, for one quantum at a time. To the run queue, granting a permit is a task of the same job, and
 //! is prioritised and charged as one.
 //!
+//! A task that waits for a service leaves the pool in the same way, but at once, and holds no permit until it goes on.
+//!
 //! Invariant: a node computes on no more threads than it was given, unless the pool has stalled. That exception
 //! resolves a priority inversion: the pool's threads may all be blocked on a lock that a preempted task holds, and then
 //! none would ever grant it a permit. So while no thread starts a work item, preempted tasks run without permits.
@@ -14,8 +16,8 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
-use firstlight_compute::budget::{Account, Pause};
-use firstlight_model::Failure;
+use firstlight_compute::budget::{self, Account, Pause};
+use firstlight_model::{Failure, JobId};
 use tokio_util::sync::CancellationToken;
 
 use super::pool::{Pool, STACK_BYTES, UNREGISTERED, failure_of_panic};
@@ -28,6 +30,17 @@ const QUANTUM: Duration = Duration::from_millis(20);
 /// The pool has stalled once none of its threads has started a work item for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 
+/// One of a job's work items that is waiting for a service.
+struct WaitingItem(Pool, JobId);
+
+impl Drop for WaitingItem {
+    fn drop(&mut self) {
+        let WaitingItem(Pool(shared), job) = self;
+        shared.state.lock().queue.set_waiting(*job, false);
+        shared.work_arrived.notify_all();
+    }
+}
+
 impl Pool {
     /// A new account on this node's memory budget.
     pub(crate) fn account(&self) -> Account {
@@ -39,7 +52,9 @@ impl Pool {
     pub(crate) fn pause(&self, priority: Priority, unwanted: CancellationToken) -> Pause {
         let pool = self.clone();
         Arc::new(move || {
-            if DEADLINE.get().is_some_and(|deadline| Instant::now() >= deadline) {
+            if budget::is_waiting() {
+                pool.release_thread(priority);
+            } else if DEADLINE.get().is_some_and(|deadline| Instant::now() >= deadline) {
                 pool.preempt(priority);
             }
             if unwanted.is_cancelled() { Err(Failure::Transient("the query was cancelled".to_owned())) } else { Ok(()) }
@@ -91,6 +106,24 @@ impl Pool {
         receiver.await.expect("the thread always answers").unwrap_or_else(|panic| Err(failure_of_panic(&*panic)))
     }
 
+    /// Gives the calling thread's place in the pool, or its permit, to other work. That is done however full the heap
+    /// is, since a task that waits is not about to free any of it.
+    fn release_thread(&self, priority: Priority) {
+        if THREAD_ROLE.with_borrow(|role| matches!(role, ThreadRole::External | ThreadRole::Waiting { .. })) {
+            return;
+        }
+        // The wait is counted before a thread comes free, or that thread could start more of the same job's work.
+        let counted = priority.job().map(|job| {
+            self.0.state.lock().queue.set_waiting(job, true);
+            WaitingItem(self.clone(), job)
+        });
+        if !is_preempted() && self.start_thread().is_err() {
+            return;
+        }
+        THREAD_ROLE.set(ThreadRole::Waiting { _counted: Box::new(counted) });
+        DEADLINE.set(Some(Instant::now()));
+    }
+
     /// Queues the calling thread behind whatever is more important, and returns once it may compute again.
     fn preempt(&self, priority: Priority) {
         DEADLINE.set(Some(Instant::now() + QUANTUM));
@@ -105,9 +138,10 @@ impl Pool {
         {
             return;
         }
-        let job = match priority {
-            Priority::Of(job) if self.0.state.lock().chunk_sources.contains_key(&job) => job,
-            _ => UNREGISTERED,
+        let priority = match priority.job().filter(|job| self.0.state.lock().chunk_sources.contains_key(job)) {
+            Some(job) if priority == Priority::QuickOf(job) => Priority::Answer(job),
+            Some(_) => priority,
+            None => Priority::Of(UNREGISTERED),
         };
         let (lender, permit) = channel();
         let lend = async move {
@@ -118,7 +152,7 @@ impl Pool {
         };
         // The request is queued before a thread comes free, or that thread would start another of the same job's
         // chunks.
-        let queued = self.spawn(Priority::Of(job), lend);
+        let queued = self.spawn(priority, lend);
         if is_pooled && self.start_thread().is_err() {
             return;
         }
@@ -149,7 +183,7 @@ impl Pool {
 mod tests {
     use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-    use firstlight_compute::budget::{self, Budget};
+    use firstlight_compute::budget::Budget;
     use parking_lot::Mutex;
 
     use super::*;

@@ -1,5 +1,6 @@
 //! What each thread knows of itself, for preemption: whether it is one of the pool's, and when its quantum ends.
 
+use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
@@ -19,6 +20,11 @@ pub(super) enum ThreadRole {
         /// Dropping this unblocks the pool's thread that granted it.
         permit: Option<Sender<()>>,
     },
+    /// Such a thread that waits for a service, and so needs no permit.
+    Waiting {
+        /// Dropping this tells the run queue that the wait is over.
+        _counted: Box<dyn Any>,
+    },
 }
 
 thread_local! {
@@ -33,5 +39,5 @@ pub(super) fn begin_quantum(now: Instant) {
 }
 
 pub(super) fn is_preempted() -> bool {
-    THREAD_ROLE.with_borrow(|role| matches!(role, ThreadRole::Preempted { .. }))
+    THREAD_ROLE.with_borrow(|role| matches!(role, ThreadRole::Preempted { .. } | ThreadRole::Waiting { .. }))
 }

@@ -28,7 +28,7 @@ pub(super) async fn evaluate(scope: &Arc<JobScope>, commit: Commit, pieces: Vec<
         return Ok((state, Bytes::new()));
     }
     // However small the state is, a user's code may take any time over it.
-    let priority = if scope.is_user_code() { Priority::Of(job.id) } else { scope.priority_for(state_bytes) };
+    let priority = if scope.is_user_code() { Priority::Answer(job.id) } else { scope.priority_for(state_bytes) };
     let program = YieldingProgram::load(scope).await?;
     let answers = job.answers_at(&commit);
     let run_store = scope.run_store.clone();

@@ -51,7 +51,7 @@ impl JobScope {
     /// The priority of a task that merges this much of the job's state. Only a short merge may go ahead of other jobs.
     pub(super) fn priority_for(&self, bytes: u64) -> Priority {
         let is_quick = bytes <= QUICK_BYTES && !self.job.plan.work.is_upkeep();
-        if is_quick { Priority::Quick } else { Priority::Of(self.job.id) }
+        if is_quick { Priority::QuickOf(self.job.id) } else { Priority::Answer(self.job.id) }
     }
 
     /// The key hashes that belong to `partition`.

@@ -15,7 +15,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 use firstlight_compute::Result;
-use firstlight_compute::budget::Pause;
+use firstlight_compute::budget::{self, Pause};
 use firstlight_model::{Failure, StageId};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -41,7 +41,8 @@ pub(super) struct Waiter(Sender<CpuPermit>);
 /// The right to compute in place of one of the pool's threads. Dropping it unblocks that thread.
 struct CpuPermit {
     granted_at: Instant,
-    _unblock_on_drop: Sender<()>,
+    /// `None` once the stage has let that thread go, to wait for a service.
+    unblock_on_drop: Option<Sender<()>>,
 }
 
 impl StageRunner {
@@ -99,7 +100,7 @@ impl StageRunner {
     pub(super) fn lend_thread(&self) {
         let Some(Waiter(stage)) = self.waiting.lock().pop_front() else { return };
         let (held, released) = channel();
-        if stage.send(CpuPermit { granted_at: Instant::now(), _unblock_on_drop: held }).is_ok() {
+        if stage.send(CpuPermit { granted_at: Instant::now(), unblock_on_drop: Some(held) }).is_ok() {
             _ = released.recv();
         }
     }
@@ -126,11 +127,16 @@ impl Coroutine {
 
     fn pause(&self) -> Result<()> {
         let mut permit = self.permit.lock();
-        if permit.as_ref().ok_or_else(unwanted)?.granted_at.elapsed() >= QUANTUM {
+        let CpuPermit { granted_at, unblock_on_drop } = permit.as_ref().ok_or_else(unwanted)?;
+        if granted_at.elapsed() >= QUANTUM || unblock_on_drop.is_none() {
             // The stage queues before it releases its permit, so that the pool's thread finds work and does not sleep.
             let next = self.request_permit();
             *permit = None;
             *permit = Some(next?.recv().map_err(|_| unwanted())?);
+        }
+        // A stage that waits still asks for permits, since that is how it learns that it is no longer wanted.
+        if let Some(permit) = permit.as_mut().filter(|_| budget::is_waiting()) {
+            permit.unblock_on_drop = None;
         }
         Ok(())
     }

@@ -100,7 +100,7 @@ impl PageTransfer {
         let merger = YieldingProgram::load(scope).await.map_err(TransferError::Local)?.into_merger(stage);
         let priority =
             if S::DELAYS_ANSWERS { scope.priority_for(snapshot.bytes()) } else { Priority::Of(scope.job.id) };
-        let group_bytes = self.group_bytes();
+        let (job, group_bytes) = (scope.job.id, self.group_bytes());
         // A channel of one group is the backpressure: the next is encoded while the last is being sent, and no more.
         let (groups, mut encoded) = mpsc::channel(1);
         let encode = async move {
@@ -120,7 +120,7 @@ impl PageTransfer {
                     copy.take_if(|copy| copy.push_encoded(page, &record).is_err());
                 }
                 slot.send(group);
-                if priority != Priority::Quick {
+                if priority != Priority::QuickOf(job) {
                     yield_now().await;
                 }
             }

@@ -117,11 +117,9 @@ impl CutAdvancer {
     ) {
         self.unrecorded = Some(verdict);
         self.last_answered = now;
-        self.refresh.on_answered(now, effort, after_recovery);
         // The first answer also waited for the constant stages, which are not run again.
-        if self.spec.runs_stages_at(commit) && commit.seq > 1 && !after_recovery {
-            self.refresh.pause_after_stages(now, effort);
-        }
+        let pauses = self.spec.runs_stages_at(commit) && commit.seq > 1;
+        self.refresh.on_answered(now, effort, after_recovery, pauses);
     }
 
     /// Whether the next answer has waited for its levels as long as it may.
@@ -260,7 +258,7 @@ impl CutAdvancer {
         commit.complete = commit.cut == self.end && commit.window_close.is_none();
 
         self.withdraw_spent_map_tasks(now, writer, peers);
-        self.refresh.on_cut();
+        self.refresh.on_cut(now);
         self.waiting = OfferWait::default();
         true
     }

@@ -1,6 +1,7 @@
 //! Retrying the tasks that workers report as failed, within a bound.
 //!
 //! A permanent failure ends the job. A transient one excludes its node for a while, and the task is given to another.
+//! A store's outage is retried without that bound.
 
 use std::time::Duration;
 
@@ -46,13 +47,16 @@ impl TaskFailures {
             if !is_current {
                 continue;
             }
-            if self.last_counted.is_none_or(|last| now - last >= TASK_FAILURE_SPACING) {
+            let is_outage = failure.is_outage();
+            if !is_outage && self.last_counted.is_none_or(|last| now - last >= TASK_FAILURE_SPACING) {
                 self.last_counted = Some(now);
                 state.task_failures += 1;
             }
             let is_out_of_tries = state.task_failures >= TASK_FAILURES_MAX && state.window_progress.is_none();
             match failure {
                 Failure::Permanent(why) => return Err(why),
+                // The node may be alone in not reaching the store, but if it is not, it must soon be trusted again.
+                Failure::Transient(_) if is_outage => peers.exclude_briefly(now, node, Reason::TaskFailed),
                 Failure::Transient(why) if is_out_of_tries => {
                     return Err(format!("gave up after {TASK_FAILURES_MAX} tries: {why}"));
                 }
@@ -101,5 +105,20 @@ mod tests {
         }
         assert_ne!(writer.state().reduce_tasks[1].node, node(1));
         assert_eq!(writer.state().task_failures, 1);
+    }
+
+    #[test]
+    fn an_outage_of_a_store_is_retried_for_as_long_as_it_lasts_and_a_full_store_is_not() {
+        for (why, fails) in [("503 Service Unavailable", false), ("No space left on device", true)] {
+            let (mut writer, mut peers) = (stored_writer(&batch_spec()), peers());
+            let (mut failures, mut recovery) = (TaskFailures::default(), Recovery::new(at(0), false));
+            let has_failed = (1..100).any(|number| {
+                let (now, task) = (at(number * 45_000), writer.state().reduce_tasks[1]);
+                let failed = TaskFailure { task: Task::ReduceTask(task), failure: Failure::of_store(why.to_owned()) };
+                peers.on_report(now, task.node, Report { number, task_failures: vec![failed], ..Report::default() });
+                failures.retry(now, &mut writer, &mut peers, &mut recovery).is_err()
+            });
+            assert_eq!(has_failed, fails, "{why}");
+        }
     }
 }

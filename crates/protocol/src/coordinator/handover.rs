@@ -1,6 +1,8 @@
-//! When a coordinator gives its job to another node: because it seems to be cut off, or because its node is draining.
+//! When a coordinator gives its job to another node: because it seems to be cut off, or its node is draining or starved.
 //!
 //! It names its successor in the job state, and retires once that is stored.
+
+use firstlight_model::NodeId;
 
 use super::placement::affinity;
 use super::writer::StateWriter;
@@ -20,7 +22,8 @@ pub(super) enum Handover {
     Done,
 }
 
-pub(super) fn hand_over_if_needed(now: Time, writer: &mut StateWriter, peers: &Peers) -> Handover {
+/// `is_starved` says that this node holds the job's answers up for lack of processor time.
+pub(super) fn hand_over_if_needed(now: Time, writer: &mut StateWriter, peers: &Peers, is_starved: bool) -> Handover {
     let revision = writer.state().revision;
     // The doubt starts with suspicion, because nodes that fell silent together do not time out together.
     if writer.state().resigned.len() < HANDOVERS_MAX
@@ -37,14 +40,24 @@ pub(super) fn hand_over_if_needed(now: Time, writer: &mut StateWriter, peers: &P
         writer.record_verdict(peers.me(), Reason::CutOff, Remedy::CoordinatorReplaced);
         return Handover::Done;
     }
-    if peers.is_leaving(peers.me()) {
-        let staying =
-            peers.trusted(now).into_iter().filter(|&node| !peers.is_leaving(node) && !peers.is_overdue(now, node));
-        if let Some(successor) = staying.max_by_key(|&node| affinity(revision, node)) {
-            writer.edit().coordinator = successor;
-            writer.record_verdict(peers.me(), Reason::Draining, Remedy::CoordinatorReplaced);
-            return Handover::Done;
-        }
+    let (me, health) = (peers.me(), peers.health());
+    let is_holding_up = is_starved && writer.state().resigned.len() < HANDOVERS_MAX;
+    let reason = match peers.is_leaving(me) {
+        true => Reason::Draining,
+        false if is_holding_up => Reason::Starved,
+        false => return Handover::Stay,
+    };
+    let is_fit = |node: NodeId| reason == Reason::Draining || !health.is_starved(node);
+    let staying = peers
+        .trusted(now)
+        .into_iter()
+        .filter(|&node| !peers.is_leaving(node) && !peers.is_overdue(now, node) && is_fit(node));
+    let Some(successor) = staying.max_by_key(|&node| affinity(revision, node)) else { return Handover::Stay };
+    let state = writer.edit();
+    state.coordinator = successor;
+    if reason == Reason::Starved {
+        state.resigned.push(me);
     }
-    Handover::Stay
+    writer.record_verdict(me, reason, Remedy::CoordinatorReplaced);
+    Handover::Done
 }

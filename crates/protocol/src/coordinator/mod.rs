@@ -200,6 +200,18 @@ impl Coordinator {
         self.writer.on_stored();
     }
 
+    /// The other reply to [`CoordinatorAction::Store`]: the store will never take that job state. The job fails instead.
+    pub fn on_refused(&mut self, why: String) {
+        self.writer.on_stored();
+        self.has_unshown_answer = false;
+        let state = self.writer.edit();
+        state.ending = None;
+        state.coordinator = self.peers.me();
+        state.reduce_tasks.clear();
+        state.costs.clear();
+        self.termination = Termination::failing(why);
+    }
+
     /// This many clients are following the job. A job counts as watched unless this says otherwise.
     pub fn on_followers(&mut self, now: Time, followers: usize) {
         self.audience.on_followers(now, followers);
@@ -213,6 +225,11 @@ impl Coordinator {
     /// Stops the job with its last estimate.
     pub fn cancel(&mut self) {
         self.termination.request_stop();
+    }
+
+    /// Stops the job at once, though its last estimate may have been lost with an earlier coordinator.
+    pub fn stop_without_waiting(&mut self) {
+        self.termination.end_with(Ending::Stopped);
     }
 
     /// Ends the job with an error.
@@ -348,9 +365,6 @@ impl Coordinator {
     /// same act: compare the job state with what should be, and fill the gaps.
     fn reconcile(&mut self, now: Time) {
         let Coordinator { spec, writer, peers, answer, recovery, .. } = self;
-        if handover::hand_over_if_needed(now, writer, peers) != Handover::Stay {
-            return;
-        }
         let rules = StragglerRules {
             now,
             spec,
@@ -360,7 +374,11 @@ impl Coordinator {
             last_rebuilding: recovery.last_rebuilding(),
             lateness: recovery.lateness(now, spec.every),
         };
-        for (node, reason) in rules.stragglers() {
+        let (stragglers, is_starved) = (rules.stragglers(), rules.coordinator_is_starved());
+        if handover::hand_over_if_needed(now, writer, peers, is_starved) != Handover::Stay {
+            return;
+        }
+        for (node, reason) in stragglers {
             peers.exclude_straggler(now, node, reason);
         }
 

@@ -11,7 +11,11 @@ use super::placement::assign_evenly;
 use super::recovery::Recovery;
 use super::writer::StateWriter;
 use crate::health::peers::Peers;
-use crate::{MapPurpose, MapTask, Reason, ReduceTask, Remedy, Time};
+use crate::{MapPurpose, MapTask, MapTaskId, Reason, ReduceTask, Remedy, Time};
+
+/// Further recomputes wait while those in the job state have this many [entries](stored_entries). Each takes about ten
+/// bytes, and etcd refuses a value of over 1.5 MiB.
+const STORED_ENTRIES_MAX: usize = 32_768;
 
 /// Gives out recomputes, and remembers which nodes were too slow with one since the last answer.
 #[derive(Default)]
@@ -22,6 +26,8 @@ pub(super) struct Recomputes {
     backoff_exponent: u32,
     /// How many nodes the latest recomputes were divided among.
     divided_among: usize,
+    /// Late recomputes of one chunk, which go on while another node runs that chunk speculatively.
+    speculated: BTreeSet<MapTaskId>,
 }
 
 impl Recomputes {
@@ -52,11 +58,13 @@ impl Recomputes {
             .filter_map(|rebuild| Some((rebuild.reduce_task, rebuild.lacking.as_ref()?.minus(&base))))
             .collect();
 
-        withdraw_unwanted(writer, peers, &mut lacking);
+        withdraw_unwanted(writer, peers, &self.speculated, &mut lacking);
         if is_anyone_searching {
             return;
         }
-        while let Some((chunks, targets)) = take_shared(&mut lacking) {
+        while stored_entries(&writer.state().map_tasks) < STORED_ENTRIES_MAX
+            && let Some((chunks, targets)) = take_shared(&mut lacking)
+        {
             let candidates = self.candidates(trusted);
             self.divided_among = candidates.len();
             for (node, todo) in assign_evenly(&chunks, &candidates) {
@@ -71,37 +79,65 @@ impl Recomputes {
         if others.is_empty() { trusted.to_vec() } else { others }
     }
 
-    /// Every answer waits for the slowest part of a recompute, and no node is idle to run it speculatively. So a late
-    /// part is withdrawn, to be spread over the other nodes.
+    /// Every answer waits for the slowest part of a recompute, so a late part is withdrawn, to be spread over the other
+    /// nodes. A part of one chunk is run speculatively instead: it may be a very large block, which would never be
+    /// finished if it were taken from node after node.
     fn withdraw_late(&mut self, now: Time, writer: &mut StateWriter, peers: &Peers, trusted: &[NodeId]) {
-        let recomputes = || writer.state().map_tasks.iter().filter(|task| task.is_recompute());
+        let is_awaited = |task: &&MapTask| task.is_recompute() && !self.speculated.contains(&task.id);
+        let recomputes = || writer.state().map_tasks.iter().filter(is_awaited);
         let chunks: u64 = recomputes().map(|task| task.todo.len()).sum();
         if chunks == 0 {
             return;
         }
         let Some(per_chunk) = peers.median_chunk_time(now) else { return };
-        let candidates = self.candidates(trusted).len();
-        let afresh = per_chunk * chunks.div_ceil(candidates as u64) as u32;
+        let candidates = self.candidates(trusted);
+        let afresh = per_chunk * chunks.div_ceil(candidates.len() as u64) as u32;
         let is_late = |task: &&MapTask| {
             let unmapped = peers.map_task_report(task).map_or(0, |report| report.unmapped);
             unmapped > 0 && peers.lags(now, task.node, unmapped, afresh, per_chunk, self.backoff_exponent)
         };
         let late: BTreeSet<NodeId> = recomputes().filter(is_late).map(|task| task.node).collect();
-        if late.is_empty() {
+        // With no other node to give it to, a part would only start again where it is.
+        if late.is_empty() || trusted.iter().all(|node| late.contains(node)) {
             return;
         }
-        writer.edit().map_tasks.retain(|task| !(task.is_recompute() && late.contains(&task.node)));
+        let (single, divisible): (Vec<_>, Vec<_>) =
+            recomputes().filter(|task| late.contains(&task.node)).partition(|task| task.todo.len() == 1);
+        let [single, divisible] =
+            [single, divisible].map(|tasks| BTreeSet::from_iter(tasks.iter().map(|task| task.id)));
+        writer.edit().map_tasks.retain(|task| !divisible.contains(&task.id));
+        self.speculated.extend(single);
         // A node that is late only because more nodes could now share its part is not to blame.
-        if candidates <= self.divided_among {
+        if candidates.len() <= self.divided_among || divisible.is_empty() {
             late.iter().for_each(|&node| writer.record_verdict(node, Reason::SlowMapping, Remedy::MapsMoved));
+            if trusted.iter().all(|node| self.stragglers.contains(node) || late.contains(node)) {
+                self.stragglers.clear();
+            }
             self.stragglers.extend(late);
             self.backoff_exponent += 1;
         }
     }
 }
 
-/// Withdraws the recomputes that no reducer can use, and takes the chunks of the others out of `lacking`.
-fn withdraw_unwanted(writer: &mut StateWriter, peers: &Peers, lacking: &mut BTreeMap<ReduceTask, Label>) {
+/// How many spans, targets and other fields the recomputes among `map_tasks` are stored as.
+fn stored_entries(map_tasks: &[MapTask]) -> usize {
+    let entries = |parts: &[MapTask]| match &parts[0].purpose {
+        MapPurpose::Recompute(targets) => {
+            targets.len() + parts.iter().map(|it| 2 + it.todo.spans().len()).sum::<usize>()
+        }
+        MapPurpose::Advance { .. } => 0,
+    };
+    map_tasks.chunk_by(|one, next| one.purpose == next.purpose).map(entries).sum()
+}
+
+/// Withdraws the recomputes that no reducer can use, and takes the chunks of the others out of `lacking`, unless they
+/// are `speculated`.
+fn withdraw_unwanted(
+    writer: &mut StateWriter,
+    peers: &Peers,
+    speculated: &BTreeSet<MapTaskId>,
+    lacking: &mut BTreeMap<ReduceTask, Label>,
+) {
     let state = writer.edit_deferred();
     let unwanted = state.map_tasks.extract_if(.., |task| {
         let MapPurpose::Recompute(targets) = &task.purpose else { return false };
@@ -109,7 +145,9 @@ fn withdraw_unwanted(writer: &mut StateWriter, peers: &Peers, lacking: &mut BTre
         for target in targets.iter().filter(|&target| state.reduce_tasks[target.partition as usize] == *target) {
             match lacking.get_mut(target) {
                 Some(lacks) if lacks.covers(&task.todo) => {
-                    *lacks = lacks.minus(&task.todo);
+                    if !speculated.contains(&task.id) {
+                        *lacks = lacks.minus(&task.todo);
+                    }
                     is_wanted = true;
                 }
                 // After a takeover, a reducer that has yet to report may still be waiting for it.

@@ -1,14 +1,14 @@
 //! How and when a job ends.
 //!
-//! Invariant: a job stops only with an answer that is no older than any that a client has seen, so that a cancel
-//! cannot make coverage go backward.
+//! Invariant: a job never stops with an answer that is older than one that a client has seen, so a cancel cannot make
+//! coverage go backward. A successor first answers the stored cut. If that has no answer, the job stops without rows.
 
 use super::action::Verdict;
 use crate::{Ending, JobSpec, JobState};
 
 /// The requests to end a job that are not yet in its job state.
 pub(super) struct Termination {
-    /// Whether this coordinator has a fresh enough answer to stop with, or needs none.
+    /// Whether this coordinator has tried for an answer to stop with, or needs none.
     can_stop: bool,
     is_stop_requested: bool,
     ending: Option<Ending>,
@@ -24,8 +24,13 @@ impl Termination {
         Termination { can_stop, is_stop_requested: false, ending: None }
     }
 
+    /// The job is to fail, whatever was requested before.
+    pub(super) fn failing(why: String) -> Termination {
+        Termination { can_stop: true, is_stop_requested: false, ending: Some(Ending::Failed(why)) }
+    }
+
     pub(super) fn on_answered(&mut self, verdict: Verdict) {
-        self.can_stop |= verdict != Verdict::NoAnswer;
+        self.can_stop = true;
         self.is_stop_requested |= verdict == Verdict::Sufficient;
     }
 
@@ -50,14 +55,13 @@ mod tests {
     use crate::coordinator::fixtures::{batch_spec, node};
 
     #[test]
-    fn a_successor_stops_only_once_it_has_an_estimate_of_its_own() {
+    fn a_successor_stops_only_once_it_has_tried_to_answer_the_stored_cut() {
         let mut state = JobState::blank(&batch_spec(), node(0));
         state.commit.seq = 3;
         let mut termination = Termination::new(&batch_spec(), &state);
         termination.request_stop();
-        termination.on_answered(Verdict::NoAnswer);
         assert_eq!(termination.take_ending(), None);
-        termination.on_answered(Verdict::Imprecise { doublings: 1 });
+        termination.on_answered(Verdict::NoAnswer);
         assert_eq!(termination.take_ending(), Some(Ending::Stopped));
     }
 }

@@ -167,7 +167,8 @@ impl Detector {
         let mut findings = Findings::default();
         for (&node, probe) in &mut self.probes {
             let step = gap.min(GAP_MAX) / if is_member(node) { health.stretch(node) } else { 1 };
-            if probe.is_starved_after(step, &health) {
+            // A starved node has few ticks, and to discount them for being late would keep it from ever finding out.
+            if probe.is_starved_after(if node == self.me { gap.min(GAP_MAX) } else { step }, &health) {
                 health.starved.insert(node);
             }
             if node == self.me {

@@ -328,6 +328,13 @@ impl Peers {
         }
     }
 
+    /// Like [`Peers::exclude`], for a cause that is probably not the node's. It does not lengthen the next exclusion.
+    pub(crate) fn exclude_briefly(&mut self, now: Time, node: NodeId, reason: Reason) {
+        let exclusions = self.peers.get(&node).map_or(0, |peer| peer.exclusions);
+        self.exclude(now, node, reason);
+        self.peers.entry(node).and_modify(|peer| peer.exclusions = exclusions);
+    }
+
     /// The nodes that hold leases and yet are doubted as `is_silent` says, if they are most of those in the job.
     pub(crate) fn silent_majority(&self, now: Time, is_silent: impl Fn(Liveness) -> bool) -> Option<Vec<NodeId>> {
         // A machine that refuses a connection has been reached, so it is no sign that this node is cut off.

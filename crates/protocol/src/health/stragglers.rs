@@ -51,6 +51,13 @@ impl StragglerRules<'_> {
         stragglers
     }
 
+    /// Whether a late answer waits for the coordinator's own node. Every step of an answer passes through that, so moving
+    /// only its tasks would not be enough.
+    pub(crate) fn coordinator_is_starved(&self) -> bool {
+        let (me, health) = (self.peers.me(), self.peers.health());
+        health.is_starved(me) && self.lateness > health.timeouts().for_starved_node(0) && self.is_worth_relieving(me)
+    }
+
     /// For each node that reports being stuck on some reducers: either those reducers' nodes, or the node itself.
     fn blocking_the_shuffle(&self) -> BTreeMap<NodeId, Reason> {
         let StragglerRules { now, spec, state, peers, .. } = *self;

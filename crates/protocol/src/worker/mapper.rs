@@ -13,7 +13,7 @@ use firstlight_model::{Chunk, Label};
 
 use super::parcel::Parcel;
 use super::rounds::{SendPolicy, round_of};
-use super::{BlockedOn, ChunkOutcome, ChunkWork, MapPriority, Piece, WorkerAction};
+use super::{AwaitedMapping, BlockedOn, ChunkOutcome, ChunkWork, MapPriority, Piece, WorkerAction};
 use crate::message::placement;
 use crate::{
     Assignment, JobSpec, MapPurpose, MapTask, MapTaskId, MapTaskReport, Offer, ParcelId, ReduceTask, Stall, Time,
@@ -126,6 +126,30 @@ impl<D: Clone> Mapper<D> {
                 MapPriority::Imprecise { round: round_of(self.spec.scan.len(), horizon.unwrap_or(rank)) }
             }
         })
+    }
+
+    /// An answer needs all of a recompute, of a target frontier and of a sample's lowest level. Otherwise one new
+    /// parcel is enough.
+    pub(super) fn awaited_mapping(&self, assignment: &Assignment) -> AwaitedMapping {
+        let lowest_level = self.spec.scan.levels().first().filter(|_| assignment.horizon.is_some());
+        let is_needed_whole = |cursor: &MapCursor<D>, rank: u32| {
+            cursor.recompute.is_some()
+                || self.spec.continuous.is_some()
+                || lowest_level.is_some_and(|level| rank < level.ranks.end)
+        };
+        let needs_next =
+            |cursor: &MapCursor<D>| cursor.unstarted.front().is_some_and(|it| is_needed_whole(cursor, it.rank));
+        let needs_running = |cursor: &MapCursor<D>| {
+            is_needed_whole(cursor, cursor.last_rank) && cursor.parcels.iter().any(|parcel| parcel.running() > 0)
+        };
+        // A straggler's parcels are committed only if it finishes first.
+        let advancing = || self.cursors.values().filter(|cursor| !cursor.speculated && cursor.recompute.is_none());
+        match advancing().filter_map(|cursor| cursor.parcels.front()).map(Parcel::running).min() {
+            _ if self.cursors.values().any(needs_next) => AwaitedMapping::Next,
+            None if advancing().next().is_some() => AwaitedMapping::Next,
+            None | Some(0) if !self.cursors.values().any(needs_running) => AwaitedMapping::Nothing,
+            _ => AwaitedMapping::Running,
+        }
     }
 
     pub(super) fn upcoming(&self, assignment: &Assignment, count: usize) -> impl Iterator<Item = Chunk> {

@@ -193,6 +193,17 @@ pub enum MapPriority {
     Usable,
 }
 
+/// What a job's next answer needs of one node's mapping.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AwaitedMapping {
+    /// The node has something to offer already.
+    Nothing,
+    /// Only that the chunks which have started are finished.
+    Running,
+    /// The next chunk too.
+    Next,
+}
+
 /// One node's part in one job.
 pub struct Worker<D> {
     me: NodeId,
@@ -290,6 +301,11 @@ impl<D: Clone> Worker<D> {
     /// The priority of the worker's next chunk, if it has one.
     pub fn map_priority(&self) -> Option<MapPriority> {
         self.mapper.map_priority(&self.assignment)
+    }
+
+    /// What the job's next answer needs of the worker's mapping.
+    pub fn awaited_mapping(&self) -> AwaitedMapping {
+        self.mapper.awaited_mapping(&self.assignment)
     }
 
     /// How many chunks the worker has mapped in all.

@@ -75,8 +75,20 @@ fn two_reduce_tasks_that_cannot_reach_each_other_are_worked_around() {
 }
 
 #[test]
-fn estimates_take_at_most_a_third_of_a_long_job() {
-    let stage_time = seconds(2);
+fn a_job_whose_stages_take_six_seconds_is_refreshed_in_time_and_maps_between_them() {
+    let stage_time = seconds(6) / STAGES_AT_A_CUT;
+    let outcomes = run_story(|calm| Scenario { map_time: seconds(2), ..staged(calm, stage_time) });
+    for outcome in &outcomes {
+        let estimates = &outcome.refreshed_at[..outcome.refreshed_at.len() - 1];
+        let gaps = Vec::from_iter(estimates.windows(2).map(|pair| pair[1] - pair[0]));
+        assert!(gaps.iter().all(|&gap| gap < seconds(10)), "{gaps:?}");
+        assert!(gaps.iter().sum::<std::time::Duration>() > seconds(6) * gaps.len() as u32 * 9 / 8, "{gaps:?}");
+    }
+}
+
+#[test]
+fn estimates_take_at_most_a_third_of_a_long_job_if_the_deadline_allows() {
+    let stage_time = seconds(3) / 2 / STAGES_AT_A_CUT;
     let outcomes = run_story(|calm| Scenario { map_time: seconds(2), ..staged(calm, stage_time) });
     for outcome in &outcomes {
         // The first is not rested after, and the last is the exact answer.

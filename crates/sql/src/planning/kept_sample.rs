@@ -46,7 +46,8 @@ impl<'a> NeededSample<'a> {
     /// It is also `None` if the query needs many rows of the files that the sample lacks, and more than of the sample.
     /// Reading those first would then put estimates off for longer than sampling by block is likely to.
     pub(super) fn of(path: &'a ScanPath, plan: &Plan, share: f64) -> Option<NeededSample<'a>> {
-        let design = path.table.sample().filter(|sample| !sample.is_damaged())?.design();
+        let design =
+            path.table.sample().filter(|sample| !sample.is_damaged() && !sample.is_out_of_reach(&path.table))?.design();
         // Levels double, so this picks the one that is nearest.
         let is_affordable = |level: &Level| design.share_through(*level) < share * SQRT_2;
         let sample =

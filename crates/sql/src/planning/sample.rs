@@ -25,10 +25,13 @@ const MAX_ROWS_SEARCHED_WHILE_MATCHING: u64 = 1 << 26;
 /// The processor time allowed for one use of the sample.
 const TIME_MAX: Duration = Duration::from_secs(1);
 
-/// Runs `look`, or returns `None` if it exceeds [`TIME_MAX`]. Sampling runs the user's joins and functions, which may
+/// The memory allowed for it. A join can fill a node in less than that time, which would refuse the query.
+const BYTES_MAX: isize = 256 << 20;
+
+/// Runs `look`, or returns `None` if it exceeds those limits. Sampling runs the user's joins and functions, which may
 /// take any time. Such work belongs in the job, where it is visible, distributed and can be cancelled.
 pub(crate) fn within_time_limit<T>(look: impl FnOnce() -> Result<T>) -> Result<Option<T>> {
-    budget::within(TIME_MAX, look)?.transpose()
+    budget::within_time_and_memory(TIME_MAX, BYTES_MAX, look)?.transpose()
 }
 
 /// Reads single blocks through a query's row-wise operators.

@@ -29,9 +29,10 @@ pub use self::cache::DiskCache;
 use self::clients::StoreClient;
 pub use self::clients::{gate_statistics, is_backed_up, probe, unanswering_stores};
 use self::tasks::{RUNTIME, urgency};
-pub(crate) use self::tasks::{blocking, detach, start, wait};
-pub use self::tasks::{set_cancel_check, with_urgency};
+pub(crate) use self::tasks::{WAIT_CHECK_PERIOD, blocking, check_wait, detach, start, wait, wait_on};
+pub use self::tasks::{set_wait_check, with_urgency};
 pub use self::upload::Upload;
+pub(crate) use self::version::without_waiting_for_outages;
 pub(crate) use self::version::{ObjectVersion, fingerprint_of};
 
 /// A whole object is read in pieces of this size, each of which can be retried by itself.
@@ -67,6 +68,12 @@ impl Address {
         Arc::ptr_eq(&self.client, &other.client) && self.key != other.key && self.key.prefix_matches(&other.key)
     }
 
+    /// Whether both addresses are behind one gate, so that an outage strikes both.
+    pub(crate) fn is_in_store_of(&self, other: &Address) -> bool {
+        // All of S3's buckets share one.
+        Arc::ptr_eq(&self.client, &other.client) || !self.has_folders() && !other.has_folders()
+    }
+
     /// The folders that hold this address, from the store's root down.
     pub(crate) fn folders_above(&self) -> impl Iterator<Item = Address> {
         (0..self.key.parts().count()).map(|depth| self.at(self.key.parts().take(depth).collect()))
@@ -92,6 +99,19 @@ impl Address {
     /// Whether the store has lately answered none of this process's requests.
     pub(crate) fn is_away(&self) -> bool {
         self.client.gate.is_away()
+    }
+
+    /// Runs `work` that only saves time, and abandons it if the store turns out to be away.
+    pub(crate) async fn unless_away<T>(&self, work: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+        const CHECK_PERIOD: Duration = Duration::from_millis(250);
+        let mut work = std::pin::pin!(work);
+        loop {
+            match tokio::time::timeout(CHECK_PERIOD, &mut work).await {
+                Ok(outcome) => return outcome,
+                Err(_) if self.is_away() => return Err(Failure::Transient(format!("{self} does not answer"))),
+                Err(_) => {}
+            }
+        }
     }
 
     /// The object's metadata, or `None` if it does not exist.
@@ -169,11 +189,26 @@ impl Address {
             ))
         } else if matches!(error, Error::NotFound { .. } | Error::InvalidPath { .. }) || says(&["NoSuchBucket"]) {
             Failure::Permanent(format!("{message}; check the path"))
-        } else {
+        } else if verb == "read" {
+            // A store may be unable to serve just this object. Only a probe can tell that from an outage.
             Failure::Transient(message)
+        } else {
+            Failure::of_store(message)
+        }
+    }
+
+    /// Marks a `failure` to read as an outage, if the store answers nothing else either.
+    pub(crate) async fn diagnose(&self, failure: Failure) -> Failure {
+        match failure {
+            Failure::Transient(why) if self.is_away() && !probe(&self.client.url, PROBE_TIMEOUT).await => {
+                Failure::of_store(why)
+            }
+            failure => failure,
         }
     }
 }
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl fmt::Display for Address {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -202,7 +237,6 @@ pub async fn outlasting_outages<T, Attempt: Future<Output = Result<T, Failure>>>
     attempt: impl Fn() -> Attempt,
 ) -> Result<T, Failure> {
     const PAUSE: Duration = Duration::from_millis(100);
-    const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
     let mut has_answered_probe = false;
     loop {
         let outcome = attempt().await;

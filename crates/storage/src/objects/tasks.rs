@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use firstlight_gate::Urgency;
 use firstlight_model::Failure;
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio_util::task::AbortOnDropHandle;
 
 /// The runtime for all requests. It needs few threads: signing, decrypting and copying cost far less than decoding.
@@ -19,8 +19,8 @@ pub(super) static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     builder.build().expect("the process can start threads")
 });
 
-static CANCEL_CHECK: OnceLock<fn() -> Result<(), Failure>> = OnceLock::new();
-const CANCEL_CHECK_PERIOD: Duration = Duration::from_millis(50);
+static WAIT_CHECK: OnceLock<fn() -> Result<(), Failure>> = OnceLock::new();
+pub(crate) const WAIT_CHECK_PERIOD: Duration = Duration::from_millis(50);
 
 tokio::task_local! {
     /// A task-local, because it must pass through `object_store`, whose calls have no such argument.
@@ -36,10 +36,10 @@ pub(super) fn urgency() -> Option<Urgency> {
     URGENCY.try_with(|urgency| *urgency).ok().flatten()
 }
 
-/// Sets the function that a thread calls now and then while it waits for a table's bytes. If that fails, as it should
-/// once the thread's query is cancelled, the read is abandoned.
-pub fn set_cancel_check(check: fn() -> Result<(), Failure>) {
-    CANCEL_CHECK.get_or_init(|| check);
+/// Sets the function that a thread calls now and then while it waits for a store, which lets other work use its
+/// processor. If that fails, as it should once the thread's query is cancelled, the request is abandoned.
+pub fn set_wait_check(check: fn() -> Result<(), Failure>) {
+    WAIT_CHECK.get_or_init(|| check);
 }
 
 /// Starts `work` on the stores' runtime, with the caller's urgency. Dropping the returned future stops it.
@@ -55,33 +55,36 @@ pub(crate) fn detach(work: impl Future<Output = ()> + Send + 'static) {
     RUNTIME.spawn(work);
 }
 
-/// Runs `work` on the stores' runtime, and blocks until it ends. Do not call this from an async task.
+/// Runs `work` on the stores' runtime, and blocks until it ends or the [wait check](set_wait_check) fails. Do not call
+/// this from an async task.
 pub(crate) fn wait<T: Send + 'static>(
     work: impl Future<Output = Result<T, Failure>> + Send + 'static,
-) -> Result<T, Failure> {
-    wait_checking(work, || Ok(()))
-}
-
-/// Like [`wait`], but gives up if the [cancel check](set_cancel_check) fails.
-pub(super) fn wait_unless_cancelled<T: Send + 'static>(
-    work: impl Future<Output = Result<T, Failure>> + Send + 'static,
-) -> Result<T, Failure> {
-    wait_checking(work, || CANCEL_CHECK.get().map_or(Ok(()), |check| check()))
-}
-
-fn wait_checking<T: Send + 'static>(
-    work: impl Future<Output = Result<T, Failure>> + Send + 'static,
-    check: fn() -> Result<(), Failure>,
 ) -> Result<T, Failure> {
     let (sender, receiver) = mpsc::sync_channel(1);
     let _task = AbortOnDropHandle::new(RUNTIME.spawn(async move { sender.send(work.await) }));
     loop {
-        match receiver.recv_timeout(CANCEL_CHECK_PERIOD) {
+        match receiver.recv_timeout(WAIT_CHECK_PERIOD) {
             Ok(outcome) => return outcome,
-            Err(RecvTimeoutError::Timeout) => check()?,
+            Err(RecvTimeoutError::Timeout) => check_wait()?,
             Err(RecvTimeoutError::Disconnected) => return Err(crashed()),
         }
     }
+}
+
+/// Like [`wait`], for `work` that borrows from the caller, or belongs to another `runtime`.
+pub(crate) fn wait_on<T>(runtime: &Handle, work: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+    let mut work = std::pin::pin!(work);
+    loop {
+        match runtime.block_on(async { tokio::time::timeout(WAIT_CHECK_PERIOD, &mut work).await }) {
+            Ok(outcome) => return outcome,
+            Err(_) => check_wait()?,
+        }
+    }
+}
+
+/// Makes the [wait check](set_wait_check), for a thread that waits by other means.
+pub(crate) fn check_wait() -> Result<(), Failure> {
+    WAIT_CHECK.get().map_or(Ok(()), |check| check())
 }
 
 /// Runs `work`, which may block, on the runtime's blocking pool. Once it has begun, it runs to its end.

@@ -13,7 +13,7 @@ use object_store::{GetOptions, ObjectMeta};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::cache::{DiskCache, RangeKey};
-use super::tasks::wait_unless_cancelled;
+use super::tasks::wait;
 use super::{Address, Priority, with_urgency};
 
 /// Ranges that are this close are coalesced, because the gap costs less than a second request.
@@ -36,6 +36,23 @@ pub(crate) struct ObjectVersion {
 pub(crate) fn fingerprint_of(object: &ObjectMeta) -> i128 {
     let by_tag = object.e_tag.as_ref().map(|tag| xxh3_64(tag.trim_matches('"').as_bytes()).into());
     by_tag.unwrap_or(object.last_modified.timestamp().into())
+}
+
+thread_local! {
+    /// A thread-local, because it must pass through the Parquet decoder.
+    static IS_OPTIONAL: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
+/// Runs `read`, whose requests fail as soon as their store is known to be away, since its caller has another way.
+pub(crate) fn without_waiting_for_outages<T>(read: impl FnOnce() -> T) -> T {
+    struct Restore(bool);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            IS_OPTIONAL.set(self.0);
+        }
+    }
+    let _restore = Restore(IS_OPTIONAL.replace(true));
+    read()
 }
 
 impl ObjectVersion {
@@ -62,13 +79,19 @@ impl ObjectVersion {
         ranges.iter().zip(found).map(get).collect()
     }
 
-    /// Blocks on a read. A query's thread is stuck meanwhile. Only indexing, which reads every file, has no cache.
+    /// Blocks on a read. Only indexing, which reads every file, has no cache.
     fn wait<T: Send + 'static>(
         &self,
         read: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> Result<T, Failure> {
         let priority = if self.cache.is_some() { Priority::FirstBlocks } else { Priority::Bulk };
-        wait_unless_cancelled(with_urgency(priority, read))
+        let (address, is_optional) = (self.address.clone(), IS_OPTIONAL.get());
+        wait(with_urgency(priority, async move {
+            match if is_optional { address.unless_away(read).await } else { read.await } {
+                Err(failure) if !is_optional => Err(address.diagnose(failure).await),
+                outcome => outcome,
+            }
+        }))
     }
 
     pub fn address(&self) -> &Address {

@@ -176,7 +176,7 @@ async fn move_into_place(draft: &Address, part: &Address) -> Result<(), Failure>
             while let Some(piece) = pieces.try_next().await.map_err(failure)? {
                 sink.put(piece).await.map_err(failure)?;
             }
-            sink.shutdown().await.map_err(|error| Failure::Transient(format!("cannot write {part}: {error}")))
+            sink.shutdown().await.map_err(|error| Failure::of_store(format!("cannot write {part}: {error}")))
         }
         _ => store.copy(draft.key(), part.key()).await.map_err(failure),
     };

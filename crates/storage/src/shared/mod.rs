@@ -13,7 +13,6 @@ mod tests;
 
 use std::fmt::Display;
 use std::path::PathBuf;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -82,15 +81,9 @@ impl SharedStore {
 
     /// Runs `work` that only saves time, and abandons it if the store turns out to be away.
     pub async fn unless_away<T>(&self, work: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
-        const CHECK_PERIOD: Duration = Duration::from_millis(250);
-        let Some(address) = self.address() else { return work.await };
-        let mut work = pin!(work);
-        loop {
-            match tokio::time::timeout(CHECK_PERIOD, &mut work).await {
-                Ok(outcome) => return outcome,
-                Err(_) if address.is_away() => return Err(Failure::Transient(format!("{address} does not answer"))),
-                Err(_) => {}
-            }
+        match self.address() {
+            Some(address) => address.unless_away(work).await,
+            None => work.await,
         }
     }
 
@@ -155,7 +148,10 @@ impl SharedStore {
         let path = path_of(key)?;
         let object = match &self.root {
             Location::Folder(_) => found(self.objects.get(&path).await).map_err(|error| failed("read", key, error)),
-            Location::Store(address) => address.join(key)?.read_whole().await.map_err(|it| failed("read", key, it)),
+            Location::Store(address) => match address.join(key)?.read_whole().await {
+                Err(failure) => Err(address.diagnose(failed("read", key, failure)).await),
+                opened => opened,
+            },
         };
         Ok(object?.map(FrameReader::new))
     }
@@ -215,7 +211,9 @@ fn path_of(key: &str) -> Result<Path, Failure> {
 }
 
 fn failed(verb: &str, key: impl Display, error: impl Display) -> Failure {
-    Failure::Transient(format!(
+    let message = format!(
         "cannot {verb} {key} in the shared store: {error}; check that it is up, has room, and lets this node in"
-    ))
+    );
+    // A read may fail for ever because of that one object, which is then made again.
+    if verb == "read" { Failure::Transient(message) } else { Failure::of_store(message) }
 }

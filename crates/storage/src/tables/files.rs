@@ -66,6 +66,11 @@ impl Folder {
         self.path.is_relative() && self.path.to_string_lossy().contains("://")
     }
 
+    /// Where the folder is, if that is in an object store.
+    pub(super) fn address(&self) -> Option<Address> {
+        self.is_remote().then(|| Address::parse(&self.path.to_string_lossy()).ok()?)?
+    }
+
     /// Opens a file, or fails if it has changed since it was listed. An object store is not contacted until the first
     /// read.
     pub fn open(&self, entry: &FileEntry) -> Result<OpenFile, Failure> {

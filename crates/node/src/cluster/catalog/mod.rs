@@ -5,6 +5,7 @@
 //! Invariant: an index is immutable, and is stored before the catalog points at it. So a job that has pinned a version
 //! can always load it, and a node's cached copy never goes stale.
 
+mod pinned_indexes;
 mod preload;
 mod sample_record;
 mod samples;
@@ -28,6 +29,7 @@ use quick_cache::sync::Cache;
 use quick_cache::{Options, OptionsBuilder, Weighter};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::pinned_indexes::{PINNED_INDEXES, pinned_index_name};
 pub(crate) use self::sample_record::BuildStatus;
 use self::sample_record::SampleRecord;
 pub(crate) use self::samples::{BuildInput, SAMPLES, SampleChange, SampledTable, sample_folder};
@@ -79,6 +81,8 @@ pub(crate) struct Catalog {
     segments: Cache<SegmentId, Arc<Segment>>,
     /// The segments whose indexes this node has found to be lost.
     lost_segments: Mutex<HashSet<SegmentId>>,
+    /// The segments whose indexes this node has copied for jobs, or found copied.
+    copied_segments: Cache<SegmentId, ()>,
     decoded: Arc<DecodedColumns>,
     /// This node's copies of what it has read from object stores.
     pub(crate) cache: Arc<DiskCache>,
@@ -99,6 +103,7 @@ impl Catalog {
             indexes: Cache::with_options(cache_options(), IndexSize, Default::default(), Default::default()),
             segments: Cache::new(CACHED_SEGMENTS),
             lost_segments: Mutex::default(),
+            copied_segments: Cache::new(CACHED_SEGMENTS),
             decoded: Arc::new(DecodedColumns::new(decoded_bytes)),
             cache,
         }
@@ -259,7 +264,9 @@ impl Catalog {
             let Some(pin) = pin else { return Ok(None) };
             // A sample that cannot be loaded costs a new job only time.
             let files = self.files_of(&pin.name, pin.version).await?;
-            let table = self.table(&pin).await.unwrap_or(files);
+            let table = self.store.unless_away(self.table(&pin)).await.unwrap_or(files.clone());
+            let is_lost = pin.sample.iter().any(|id| self.lost_segments.lock().contains(id));
+            let table = if is_lost { files } else { table };
             Ok::<_, Failure>(Some((pin.name, table)))
         };
         let tables = try_join_all(names.into_iter().filter(|name| is_plain(name)).map(load)).await?;

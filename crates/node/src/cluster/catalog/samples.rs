@@ -20,7 +20,7 @@ use futures::future::join_all;
 use tokio::sync::watch;
 
 use super::sample_record::{BuildStatus, SampleRecord};
-use super::{Catalog, CatalogEntry, PREFIX, index_name, run_blocking};
+use super::{Catalog, CatalogEntry, PREFIX, index_name, pinned_index_name, run_blocking};
 use crate::cluster::blobs;
 use crate::cluster::wire::{decode, encode};
 
@@ -285,9 +285,17 @@ impl Catalog {
     pub(super) async fn segment(&self, id: SegmentId) -> Result<Arc<Segment>, Failure> {
         let load = async {
             let lost = || Failure::Permanent("the index of a table's sample is lost; run the job again".to_owned());
-            let bytes = blobs::get(&self.store, &index_name(id.index)).await;
-            let bytes =
-                bytes.map_err(|failure| if is_damage(&failure) { lost() } else { failure })?.ok_or_else(lost)?;
+            let read = async |name: String| match blobs::get(&self.store, &name).await {
+                Err(failure) if is_damage(&failure) => Ok(None),
+                outcome => outcome,
+            };
+            let mut bytes = read(index_name(id.index)).await?;
+            if bytes.is_none() {
+                // Jobs that have pinned the segment go on with their own copy, while the sample is built again.
+                self.lost_segments.lock().insert(id);
+                bytes = read(pinned_index_name(id.index)).await?;
+            }
+            let bytes = bytes.ok_or_else(lost)?;
             run_blocking(move || Segment::from_bytes(id, &bytes).map(Arc::new)).await
         };
         let outcome = self.segments.get_or_insert_async(&id, load).await;
@@ -301,7 +309,11 @@ impl Catalog {
     async fn sound_segments(&self, sample: &SampleRecord) -> Result<Vec<Arc<Segment>>, Failure> {
         let damaged = self.damaged_segments();
         let loaded = join_all(sample.segments().filter(|id| !damaged.contains(id)).map(|id| self.segment(id))).await;
-        loaded.into_iter().filter(|outcome| !matches!(outcome, Err(Failure::Permanent(_)))).collect()
+        let is_sound = |outcome: &Result<Arc<Segment>, Failure>| match outcome {
+            Ok(segment) => !self.lost_segments.lock().contains(&segment.id()),
+            Err(failure) => !matches!(failure, Failure::Permanent(_)),
+        };
+        loaded.into_iter().filter(is_sound).collect()
     }
 
     /// The table as it is now, with no sample. `entry` is its entry, if it is an added table.

@@ -174,13 +174,14 @@ impl JobRecords {
     /// another coordinator has the job. An `inline_result` is committed by the same write.
     ///
     /// This waits out any outage, because a write that seemed to fail may have happened, and only the store can say.
+    /// It fails only if the job state is too large for the store.
     pub(crate) async fn replace_job_state(
         &self,
         job: JobId,
         previous: Option<Version>,
         job_state: &JobState,
         inline_result: Option<Bytes>,
-    ) -> Option<Version> {
+    ) -> Result<Option<Version>, Failure> {
         let inline_result = inline_result.map(|event| InlineResult { checksum: xxh3_64(&event), event });
         let (key, bytes) = (format!("job_states/{job}"), encode(&(job_state, inline_result)));
         let attempt = async || match self.meta.put_if(&key, previous, bytes.clone()).await? {
@@ -192,7 +193,12 @@ impl JobRecords {
         };
         loop {
             match attempt().await {
-                Ok(version) => return version,
+                Ok(version) => return Ok(version),
+                Err(failure) if is_too_large(&failure) => {
+                    // The job's failure is stored next, and might be refused too.
+                    sleep(RETRY_PAUSE).await;
+                    return Err(failure);
+                }
                 Err(failure) => tracing::warn!(%job, %failure, "cannot store the job state; the job waits"),
             }
             sleep(RETRY_PAUSE).await;
@@ -219,6 +225,11 @@ impl JobRecords {
         let entry = self.meta.get(key).await?;
         entry.map(|entry| Ok(Stored { value: decode(&entry.value)?, version: entry.version })).transpose()
     }
+}
+
+/// etcd has one limit on a request, and its gRPC server has another, a little higher.
+fn is_too_large(failure: &Failure) -> bool {
+    ["request is too large", "larger than max"].iter().any(|sign| failure.to_string().contains(sign))
 }
 
 /// Where a job's checkpoints and result spills are in the shared store.

@@ -1,6 +1,9 @@
 //! The order of the jobs that are not in the foreground.
 //!
-//! Jobs whose refresh is overdue go first. Otherwise users get equal time, however many jobs each runs. Within a user's
+//! Work that a job's next answer waits for goes first, by earliest deadline (EDF), but leaves a quarter of the time to
+//! the rest. Being late gives a job no claim to anything else, such as further mapping.
+//!
+//! In the remaining time users get equal shares, however many jobs each runs. Within a user's
 //! time, the job with the least work left goes first (SRPT), which minimises the mean wait for an exact answer. That
 //! alone would starve long jobs, and stop their refreshes. So a part of the time is for *ageing*: it goes to the job
 //! that has waited longest.
@@ -10,7 +13,7 @@ use std::time::Duration;
 
 use firstlight_model::JobId;
 
-use super::demand::{BackgroundPlace, Tenant};
+use super::demand::{BackgroundPlace, Due, Tenant};
 use super::shares::{Credit, FairQueue};
 
 /// Upkeep gets one part of the time for this many of each user's, and so do all the unwatched jobs together.
@@ -19,17 +22,23 @@ const USER_WEIGHT: u32 = 15;
 /// Ageing gets one part of a user's time for this many that go to the least work left.
 const LEAST_LEFT_WEIGHT: u32 = 3;
 
+/// The fair shares get one part of the time for this many that go by deadline.
+const DEADLINE_WEIGHT: u32 = 3;
+
 /// Why a background job was chosen.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::scheduler) enum Choice {
     LeastLeft,
     Ageing,
-    /// The job needs a work item for its next refresh.
-    Refresh,
+    /// The background has so little time that its jobs take turns.
+    InTurn,
+    /// The job's next answer is the first that is due. Only work that this answer needs may run.
+    Deadline,
 }
 
 pub(super) struct Background {
-    overdue: FairQueue<JobId>,
+    due: BTreeSet<(Due, JobId)>,
+    owed_to_tenants: Credit,
     tenants: FairQueue<Tenant>,
     jobs_of: BTreeMap<Tenant, TenantJobs>,
 }
@@ -44,15 +53,20 @@ struct TenantJobs {
 
 impl Background {
     pub(super) fn new() -> Background {
-        Background { overdue: FairQueue::new(), tenants: FairQueue::new(), jobs_of: BTreeMap::new() }
+        Background {
+            due: BTreeSet::new(),
+            owed_to_tenants: Credit::default(),
+            tenants: FairQueue::new(),
+            jobs_of: BTreeMap::new(),
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {
         self.tenants.is_empty()
     }
 
-    pub(super) fn has_overdue(&self) -> bool {
-        !self.overdue.is_empty()
+    pub(super) fn has_pressing_answer(&self) -> bool {
+        self.due.iter().any(|(due, _)| due.is_pressing)
     }
 
     pub(super) fn insert(&mut self, job: JobId, place: &BackgroundPlace) {
@@ -60,9 +74,7 @@ impl Background {
         jobs.by_work_left.insert((place.work_left, job));
         jobs.by_last_dispatch.insert((place.last_dispatch, job));
         self.tenants.join(&place.tenant);
-        if place.is_overdue {
-            self.overdue.join(&job);
-        }
+        self.due.extend(place.due.map(|due| (due, job)));
     }
 
     pub(super) fn remove(&mut self, job: JobId, place: &BackgroundPlace) {
@@ -72,24 +84,21 @@ impl Background {
         if jobs.by_work_left.is_empty() {
             self.tenants.leave(&place.tenant);
         }
-        self.overdue.leave(&job);
-    }
-
-    /// Drops what is remembered of a job that has ended.
-    pub(super) fn forget(&mut self, job: JobId) {
-        self.overdue.forget(&job);
+        if let Some(due) = place.due {
+            self.due.remove(&(due, job));
+        }
     }
 
     /// The job to run. While the background `is_squeezed` into its least share, that is all needed for refreshes.
     pub(super) fn next(&mut self, is_squeezed: bool) -> Option<(JobId, Choice)> {
-        if let Some(job) = self.overdue.next() {
-            return Some((job, Choice::Refresh));
+        if let Some(&(_, job)) = self.due.first().filter(|_| !self.owed_to_tenants.is_positive()) {
+            return Some((job, Choice::Deadline));
         }
         let jobs = self.jobs_of.get(&self.tenants.next()?)?;
         let &(_, longest_waiting) = jobs.by_last_dispatch.first()?;
         let &(_, least_left) = jobs.by_work_left.first()?;
         Some(if is_squeezed {
-            (longest_waiting, Choice::Refresh)
+            (longest_waiting, Choice::InTurn)
         } else if jobs.owed_to_ageing.is_positive() {
             (longest_waiting, Choice::Ageing)
         } else {
@@ -97,14 +106,19 @@ impl Background {
         })
     }
 
-    pub(super) fn charge(&mut self, job: JobId, tenant: &Tenant, choice: Choice, took: Duration) {
-        self.overdue.charge(&job, took);
+    pub(super) fn charge(&mut self, tenant: &Tenant, choice: Choice, took: Duration) {
+        if choice == Choice::Deadline {
+            return self.owed_to_tenants.earn(took / DEADLINE_WEIGHT);
+        }
+        if self.owed_to_tenants.is_positive() {
+            self.owed_to_tenants.spend(took);
+        }
         self.tenants.charge(tenant, if matches!(tenant, Tenant::User(_)) { took } else { took * USER_WEIGHT });
         let Some(jobs) = self.jobs_of.get_mut(tenant) else { return };
         match choice {
             Choice::LeastLeft => jobs.owed_to_ageing.earn(took / LEAST_LEFT_WEIGHT),
             Choice::Ageing => jobs.owed_to_ageing.spend(took),
-            Choice::Refresh => {}
+            Choice::InTurn | Choice::Deadline => {}
         }
     }
 }

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
-use firstlight_protocol::MapPriority;
+use firstlight_protocol::{MapPriority, Time};
+
+use super::Share;
 
 // These are times on every thread of the node, so they say how long the job would take if it were alone.
 
@@ -21,6 +23,13 @@ const SHORT_MAX: Duration = Duration::from_secs(1);
 /// That forecast is ignored for this long, since a job's first work items load code and find cold caches.
 const SHORT_TRIAL: Duration = Duration::from_millis(50);
 
+/// An answer that has had this much time by its deadline is *costly*, and goes behind those that have not. So any number
+/// of long stages leave the other jobs' refreshes alone.
+const CHEAP_ANSWER_MAX: Duration = Duration::from_secs(1);
+
+/// An answer that has had this much cannot be on time. Until its job's next cut, it gets only its user's fair share.
+const ANSWER_ALLOWANCE: Duration = Duration::from_secs(8);
+
 /// Reruns are in the foreground as if in this round, which puts them behind new queries only.
 const RERUN_ROUND: u32 = 8;
 
@@ -30,8 +39,8 @@ pub(crate) struct Demand {
     pub(crate) priority: MapPriority,
     /// Whether the job could start a chunk at once.
     pub(crate) has_chunk: bool,
-    /// Whether the job's clients have waited too long for a refresh.
-    pub(crate) is_overdue: bool,
+    /// What the job's next answer needs, and by when. `None` if the job promises no refreshes.
+    pub(crate) refresh: Option<Refresh>,
     /// Whether the job's state is small and no usable estimate is in prospect. Its cost then decides if it is short.
     pub(crate) may_be_short: bool,
     /// Whether the job's clients have gone.
@@ -42,12 +51,25 @@ pub(crate) struct Demand {
     pub(crate) chunks_left: u64,
 }
 
+/// A job's claim to the work that its next answer needs. That always includes its [`Answer`](super::Priority) tasks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Refresh {
+    /// When the answer is due. It moves with each cut.
+    pub(crate) deadline: Time,
+    /// Whether the deadline is so near that the answer cannot wait for a rush of new queries to pass.
+    pub(crate) is_pressing: bool,
+    /// Whether the answer waits for the chunks that are being mapped.
+    pub(crate) awaits_running_chunks: bool,
+    /// Whether it waits for a chunk that has not started, or for a stage.
+    pub(crate) awaits_next_chunk: bool,
+}
+
 impl Demand {
     /// The demand of a job that has only just been registered.
     pub(crate) const NOTHING_YET: Demand = Demand {
         priority: MapPriority::Imprecise { round: 0 },
         has_chunk: false,
-        is_overdue: false,
+        refresh: None,
         may_be_short: false,
         is_unwatched: false,
         chunks_mapped: 0,
@@ -82,6 +104,15 @@ pub(super) struct Service {
     in_foreground: Duration,
     /// The part since the job's last chunk here was started: final merges and stages.
     after_chunks: Duration,
+    /// The part that was given by deadline, since the deadline last moved.
+    by_deadline: Duration,
+}
+
+/// Which of a job's queues of tasks have any.
+#[derive(Clone, Copy)]
+pub(super) struct Queued {
+    pub(super) answer_tasks: bool,
+    pub(super) other_tasks: bool,
 }
 
 /// A job's sort keys in the queues that it waits in, lowest first. It may be in several, or in none.
@@ -98,14 +129,30 @@ pub(super) struct BackgroundPlace {
     pub(super) tenant: Tenant,
     pub(super) work_left: Duration,
     pub(super) last_dispatch: u64,
-    pub(super) is_overdue: bool,
+    pub(super) due: Option<Due>,
+}
+
+/// A job's place among those whose next answer has work waiting. The fields are in the order of their importance.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Due {
+    is_costly: bool,
+    deadline: Time,
+    pub(super) is_pressing: bool,
 }
 
 impl JobRecord {
-    pub(super) fn charge(&mut self, time: Duration, in_foreground: bool) {
+    pub(super) fn set_demand(&mut self, demand: Demand) {
+        if demand.refresh.map(|it| it.deadline) != self.demand.refresh.map(|it| it.deadline) {
+            self.service.by_deadline = Duration::ZERO;
+        }
+        self.demand = demand;
+    }
+
+    pub(super) fn charge(&mut self, time: Duration, share: Share) {
         let service = &mut self.service;
         service.total += time;
-        service.in_foreground += if in_foreground { time } else { Duration::ZERO };
+        service.in_foreground += if share == Share::Foreground { time } else { Duration::ZERO };
+        service.by_deadline += if share.is_by_deadline() { time } else { Duration::ZERO };
         service.after_chunks = if self.demand.chunks_left == 0 { service.after_chunks + time } else { Duration::ZERO };
     }
 
@@ -113,23 +160,35 @@ impl JobRecord {
         if self.demand.is_unwatched { Tenant::Unwatched } else { self.owner.clone() }
     }
 
-    pub(super) fn places(&self, has_tasks: bool) -> Places {
-        let Demand { priority, has_chunk, is_overdue, is_unwatched, .. } = self.demand;
+    pub(super) fn places(&self, queued: Queued) -> Places {
+        let Demand { priority, has_chunk, is_unwatched, .. } = self.demand;
+        let has_tasks = queued.answer_tasks || queued.other_tasks;
         if !has_chunk && !has_tasks {
             return Places::default();
         }
         let is_running_ahead = priority == MapPriority::Ahead && !has_tasks;
         let is_urgent = !is_unwatched && !is_running_ahead;
-        let (work_left, is_overdue) = (self.work_left(), is_overdue && !is_unwatched);
+        let (work_left, due) = (self.work_left(), self.due(queued));
         let foreground = self.round().filter(|_| is_urgent).map(|round| (round, self.submitted));
-        // An overdue job competes for the background's share even if it is also in the foreground.
-        let background = (foreground.is_none() || is_overdue).then(|| BackgroundPlace {
+        // A pressing answer competes for the background's share even if it is also in the foreground.
+        let background = (foreground.is_none() || due.is_some_and(|due| due.is_pressing)).then(|| BackgroundPlace {
             tenant: self.tenant(),
             work_left,
             last_dispatch: self.last_dispatch,
-            is_overdue,
+            due,
         });
         Places { foreground, short: (is_urgent && self.is_short(work_left)).then_some(work_left), background }
+    }
+
+    /// The job's place by deadline, if its next answer waits for something that could run now.
+    fn due(&self, queued: Queued) -> Option<Due> {
+        let Refresh { deadline, is_pressing, awaits_running_chunks, awaits_next_chunk } = self.demand.refresh?;
+        let has_work = queued.answer_tasks
+            || queued.other_tasks && awaits_running_chunks
+            || self.demand.has_chunk && awaits_next_chunk;
+        let spent = self.service.by_deadline;
+        let due = Due { is_costly: spent > CHEAP_ANSWER_MAX, deadline, is_pressing };
+        (has_work && spent < ANSWER_ALLOWANCE && !self.demand.is_unwatched).then_some(due)
     }
 
     /// The job's round in the foreground, or `None` if it belongs in the background.

@@ -6,7 +6,8 @@
 //!    within one chunk, however busy the node is, and one that is hard to estimate delays only others like it. Every
 //!    node sees the same order, so they all finish a job's round at about the same time without coordinating.
 //! 3. The [background]: all other jobs, and chunks that lie past a job's horizon. It always gets a small share, so
-//!    nothing starves. While a job's refresh is overdue, as in a recovery, the share is half.
+//!    nothing starves. While a job's next answer is pressing, as in a recovery, the share is half. Within it, the
+//!    work that answers wait for goes by earliest deadline.
 //!
 //! A *short* job, such as a lookup, has small state, little work and no usable estimate in prospect. Besides their
 //! places above, short jobs get a fixed share of the node, the least work left first. A share, unlike a priority,
@@ -29,9 +30,9 @@ use chrono::{DateTime, Utc};
 use firstlight_model::JobId;
 
 use self::background::{Background, Choice};
-pub(crate) use self::demand::Demand;
 pub(super) use self::demand::Tenant;
-use self::demand::{JobRecord, Places, Service};
+pub(crate) use self::demand::{Demand, Refresh};
+use self::demand::{JobRecord, Places, Queued, Service};
 use self::shares::Credit;
 
 /// While both have work, the background gets one part of the time for this many of the foreground's.
@@ -49,8 +50,22 @@ const BACKGROUND_QUANTUM: Duration = Duration::from_millis(5);
 pub(crate) enum Priority {
     /// For a task that takes no longer than a chunk. It goes ahead of every job.
     Quick,
-    /// For a task that may take seconds. It is scheduled as part of this job, and must yield now and then.
+    /// The same, for a task that this job's next answer waits for. If it does take longer, it goes on as an `Answer`.
+    QuickOf(JobId),
+    /// For a task that this job's next answer waits for, and that may take seconds. It must yield now and then.
+    Answer(JobId),
+    /// For any other long task of this job, such as a checkpoint or the rest of a preempted chunk.
     Of(JobId),
+}
+
+impl Priority {
+    /// The job whose task it is, if any.
+    pub(super) fn job(self) -> Option<JobId> {
+        match self {
+            Priority::QuickOf(job) | Priority::Answer(job) | Priority::Of(job) => Some(job),
+            Priority::Quick => None,
+        }
+    }
 }
 
 /// One thing for a thread to run. `E` is a step of a task.
@@ -73,6 +88,12 @@ pub(super) enum Share {
     Background(Choice),
 }
 
+impl Share {
+    pub(super) fn is_by_deadline(self) -> bool {
+        self == Share::Background(Choice::Deadline)
+    }
+}
+
 /// All the work that is waiting for a compute thread.
 pub(super) struct RunQueue<E> {
     threads: u32,
@@ -90,7 +111,10 @@ pub(super) struct RunQueue<E> {
 
 struct JobEntry<E> {
     record: JobRecord,
-    tasks: VecDeque<E>,
+    answer_tasks: VecDeque<E>,
+    other_tasks: VecDeque<E>,
+    /// How many of the job's work items have given up their threads to wait for a service.
+    waiting_items: u32,
     /// Where the job is now listed. Only [`RunQueue::update`] changes an entry, and keeps this true.
     places: Places,
 }
@@ -113,8 +137,11 @@ impl<E> RunQueue<E> {
     /// Queues a step of a task. A task of a job that is not registered joins the quick ones.
     pub(super) fn push(&mut self, priority: Priority, task: E) {
         match priority {
+            Priority::Answer(job) if self.jobs.contains_key(&job) => {
+                self.update(job, |entry| entry.answer_tasks.push_back(task));
+            }
             Priority::Of(job) if self.jobs.contains_key(&job) => {
-                self.update(job, |entry| entry.tasks.push_back(task));
+                self.update(job, |entry| entry.other_tasks.push_back(task));
             }
             _ => self.quick.push_back(task),
         }
@@ -123,20 +150,28 @@ impl<E> RunQueue<E> {
     pub(super) fn register(&mut self, job: JobId, owner: Tenant, submitted: DateTime<Utc>) {
         let (demand, service) = (Demand::NOTHING_YET, Service::default());
         let record = JobRecord { owner, submitted, demand, service, last_dispatch: 0 };
-        self.jobs.entry(job).or_insert(JobEntry { record, tasks: VecDeque::new(), places: Places::default() });
+        let (answer_tasks, other_tasks, places) = Default::default();
+        self.jobs.entry(job).or_insert(JobEntry { record, answer_tasks, other_tasks, waiting_items: 0, places });
     }
 
     /// Removes a job. Its queued tasks still run, if only to find that they have been cancelled.
     pub(super) fn unregister(&mut self, job: JobId) {
         self.set_demand(job, Demand::NOTHING_YET);
-        let tasks = self.update(job, |entry| std::mem::take(&mut entry.tasks));
+        let tasks =
+            self.update(job, |entry| Vec::from_iter(entry.answer_tasks.drain(..).chain(entry.other_tasks.drain(..))));
         self.quick.extend(tasks.into_iter().flatten());
         self.jobs.remove(&job);
-        self.background.forget(job);
     }
 
     pub(super) fn set_demand(&mut self, job: JobId, demand: Demand) {
-        self.update(job, |entry| entry.record.demand = demand);
+        self.update(job, |entry| entry.record.set_demand(demand));
+    }
+
+    /// Counts a work item of `job` that has begun to wait for a service, or has ceased to. A job that has as many of
+    /// those as there are threads starts nothing more, which bounds the threads and the memory that an outage can take.
+    pub(super) fn set_waiting(&mut self, job: JobId, is_waiting: bool) {
+        let change = if is_waiting { 1 } else { -1 };
+        self.update(job, |entry| entry.waiting_items = entry.waiting_items.saturating_add_signed(change));
     }
 
     /// How many of the registered jobs nobody is watching.
@@ -175,10 +210,12 @@ impl<E> RunQueue<E> {
             return Some(WorkItem::Quick(task));
         }
         let order = |JobEntry { record, places, .. }: &JobEntry<E>| {
-            let Demand { is_unwatched, is_overdue, .. } = record.demand;
-            (places.foreground.is_none(), places.foreground, is_unwatched, !is_overdue, record.last_dispatch)
+            let due = places.background.as_ref().and_then(|place| place.due);
+            let is_unwatched = record.demand.is_unwatched;
+            (places.foreground.is_none(), places.foreground, is_unwatched, due.is_none(), due, record.last_dispatch)
         };
-        let waiting = self.jobs.iter().filter(|(_, entry)| !entry.tasks.is_empty());
+        let has_tasks = |entry: &JobEntry<E>| !entry.answer_tasks.is_empty() || !entry.other_tasks.is_empty();
+        let waiting = self.jobs.iter().filter(|(_, entry)| has_tasks(entry) && entry.waiting_items < self.threads);
         let (_, job) = waiting.map(|(&job, entry)| (order(entry), job)).min()?;
         self.dispatch(job, Share::Foreground)
     }
@@ -193,15 +230,15 @@ impl<E> RunQueue<E> {
         }
         if share == Share::Foreground && !self.background.is_empty() {
             self.owed_to_background +=
-                if self.background.has_overdue() { took } else { took / FOREGROUND_PER_BACKGROUND };
+                if self.background.has_pressing_answer() { took } else { took / FOREGROUND_PER_BACKGROUND };
         }
         let time = took / self.threads;
         let tenant = self.update(job, |entry| {
-            entry.record.charge(time, share == Share::Foreground);
+            entry.record.charge(time, share);
             entry.record.tenant()
         });
         if let (Share::Background(choice), Some(tenant)) = (share, tenant) {
-            self.background.charge(job, &tenant, choice, took);
+            self.background.charge(&tenant, choice, took);
         }
     }
 
@@ -210,7 +247,10 @@ impl<E> RunQueue<E> {
         let number = self.dispatches;
         self.update(job, |entry| {
             entry.record.last_dispatch = number;
-            WorkItem::Job { job, task: entry.tasks.pop_front(), share }
+            let may_be_other =
+                !share.is_by_deadline() || entry.record.demand.refresh.is_some_and(|it| it.awaits_running_chunks);
+            let task = entry.answer_tasks.pop_front().or_else(|| entry.other_tasks.pop_front_if(|_| may_be_other));
+            WorkItem::Job { job, task, share }
         })
     }
 
@@ -218,7 +258,9 @@ impl<E> RunQueue<E> {
     fn update<T>(&mut self, job: JobId, change: impl FnOnce(&mut JobEntry<E>) -> T) -> Option<T> {
         let entry = self.jobs.get_mut(&job)?;
         let outcome = change(entry);
-        let places = entry.record.places(!entry.tasks.is_empty());
+        let queued =
+            Queued { answer_tasks: !entry.answer_tasks.is_empty(), other_tasks: !entry.other_tasks.is_empty() };
+        let places = if entry.waiting_items < self.threads { entry.record.places(queued) } else { Places::default() };
         let former = std::mem::replace(&mut entry.places, places);
 
         if let Some(key) = former.foreground {

@@ -34,11 +34,6 @@ impl<K: Ord + Clone> FairQueue<K> {
         self.charged.get(party).is_some_and(|&charged| self.waiting.remove(&(charged, party.clone())))
     }
 
-    pub(super) fn forget(&mut self, party: &K) {
-        self.leave(party);
-        self.charged.remove(party);
-    }
-
     /// The party to serve. It goes on waiting until it leaves.
     pub(super) fn next(&mut self) -> Option<K> {
         let (charged, party) = self.waiting.first()?;

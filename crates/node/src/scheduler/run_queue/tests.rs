@@ -6,10 +6,14 @@ use super::*;
 
 const CHUNK: Duration = BACKGROUND_QUANTUM;
 
+/// An answer that is nearly late, and waits for a stage or for chunks that never end.
+const PRESSING: Refresh =
+    Refresh { deadline: Duration::ZERO, is_pressing: true, awaits_running_chunks: true, awaits_next_chunk: true };
+
 const IMPRECISE: Demand = Demand { has_chunk: true, chunks_left: 1_000_000, ..Demand::NOTHING_YET };
 const USABLE: Demand = Demand { priority: MapPriority::Usable, ..IMPRECISE };
 const AHEAD: Demand = Demand { priority: MapPriority::Ahead, ..IMPRECISE };
-const UNWATCHED: Demand = Demand { is_unwatched: true, is_overdue: true, may_be_short: true, ..IMPRECISE };
+const UNWATCHED: Demand = Demand { is_unwatched: true, refresh: Some(PRESSING), may_be_short: true, ..IMPRECISE };
 /// Alone, this takes half a second.
 const LOOKUP: Demand = Demand { may_be_short: true, chunks_left: 800, ..USABLE };
 
@@ -89,12 +93,49 @@ fn a_job_that_becomes_imprecise_again_goes_first_at_once_however_long_it_has_run
 }
 
 #[test]
-fn a_stream_of_new_queries_leaves_half_the_time_to_a_job_that_is_overdue() {
+fn a_stream_of_new_queries_leaves_half_the_time_to_the_background_while_an_answer_is_pressing() {
     for priority in [MapPriority::Usable, MapPriority::Rerun] {
-        let overdue = Demand { priority, is_overdue: true, ..USABLE };
+        let overdue = Demand { priority, refresh: Some(PRESSING), ..USABLE };
         let order = run(&mut busy_with(&[("ann", overdue), ("bob", IMPRECISE), ("cy", USABLE)]), 100);
-        assert_eq!([0, 1, 2].map(|job| count_of(&order, job)), [50, 50, 0]);
+        assert_eq!([0, 1, 2].map(|job| count_of(&order, job)), [44, 50, 6]);
     }
+}
+
+#[test]
+fn being_late_gives_no_claim_to_mapping_that_no_answer_waits_for() {
+    let refresh = Some(Refresh { awaits_running_chunks: false, awaits_next_chunk: false, ..PRESSING });
+    let mut queue = busy_with(&[("ann", Demand { refresh, ..USABLE }), ("bob", USABLE)]);
+    assert_shares(&mut queue, &[50, 50]);
+}
+
+#[test]
+fn answers_go_by_deadline_and_leave_a_quarter_to_the_rest() {
+    let due_at =
+        |seconds| Demand { refresh: Some(Refresh { deadline: Duration::from_secs(seconds), ..PRESSING }), ..USABLE };
+    let jobs = [("ann", due_at(9)), ("bob", due_at(8)), ("cy", USABLE), ("di", USABLE)];
+    assert_shares(&mut busy_with(&jobs), &[10, 130, 10, 10]);
+}
+
+#[test]
+fn an_answer_that_takes_minutes_yields_to_cheap_ones_and_then_gets_only_its_fair_share() {
+    let endless = Demand { refresh: Some(PRESSING), ..USABLE };
+    let mut queue = busy_with(&[("ann", endless), ("bob", USABLE)]);
+    run(&mut queue, 4000);
+    let later = Some(Refresh { deadline: Duration::from_secs(60), ..PRESSING });
+    queue.set_demand(JobId(1), Demand { refresh: later, ..USABLE });
+    assert_shares(&mut queue, &[10, 70]);
+    queue.set_demand(JobId(1), USABLE);
+    run(&mut queue, 16_000);
+    assert_shares(&mut queue, &[50, 50]);
+}
+
+#[test]
+fn a_job_with_as_many_items_waiting_for_a_service_as_there_are_threads_starts_no_more() {
+    let mut queue = busy_with(&[("ann", IMPRECISE), ("bob", USABLE)]);
+    (0..8).for_each(|_| queue.set_waiting(JobId(0), true));
+    assert_eq!(run(&mut queue, 10), [1; 10]);
+    queue.set_waiting(JobId(0), false);
+    assert_eq!(run(&mut queue, 10), [0; 10]);
 }
 
 #[test]
@@ -144,13 +185,13 @@ fn each_of_many_long_jobs_keeps_getting_chunks_beside_a_shorter_one() {
 fn work_that_goes_on_after_the_last_chunk_stops_counting_as_nearly_done() {
     let merging = Demand { chunks_left: 0, chunks_mapped: 10, ..USABLE };
     let mut queue = busy_with(&[("ann", merging), ("ann", Demand { chunks_left: 100, ..USABLE })]);
-    queue.charge(JobId(0), Share::Background(Choice::Refresh), CHUNK * 1000);
+    queue.charge(JobId(0), Share::Background(Choice::InTurn), CHUNK * 1000);
     assert_eq!(count_of(&run(&mut queue, 40), 1), 30);
 }
 
 #[test]
 fn a_lookup_takes_about_four_times_as_long_in_a_rush_of_its_own_user() {
-    let overdue = Demand { is_overdue: true, ..USABLE };
+    let overdue = Demand { refresh: Some(PRESSING), ..USABLE };
     for heavy in [USABLE, overdue] {
         let jobs = [[("ann", LOOKUP)].as_slice(), &[("ann", IMPRECISE); 80], &[("ann", heavy); 4]].concat();
         let order = run(&mut busy_with(&jobs), 4 * 800);
@@ -186,12 +227,12 @@ fn unwatched_jobs_together_get_a_small_share_until_they_are_watched_again() {
 
 #[test]
 fn a_job_that_has_ended_is_in_no_queue_and_its_tasks_still_run() {
-    let mut queue = busy_with(&[("ann", Demand { may_be_short: true, is_overdue: true, ..IMPRECISE })]);
+    let mut queue = busy_with(&[("ann", Demand { may_be_short: true, refresh: Some(PRESSING), ..IMPRECISE })]);
     queue.push(Priority::Of(JobId(0)), "a merge");
     queue.unregister(JobId(0));
     assert!(matches!(queue.next(), Some(WorkItem::Quick("a merge"))));
     assert!(queue.foreground.is_empty() && queue.short.is_empty() && queue.background.is_empty());
-    assert!(!queue.background.has_overdue());
+    assert!(!queue.background.has_pressing_answer());
 }
 
 #[test]

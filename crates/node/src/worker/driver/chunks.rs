@@ -10,16 +10,19 @@ use std::time::{Duration, Instant};
 use firstlight_compute::Program;
 use firstlight_compute::runs::{Purpose, RunSet};
 use firstlight_model::Plan;
-use firstlight_protocol::{Assignment, ChunkWork, JobSpec, MapPriority, Worker};
+use firstlight_protocol::{Assignment, AwaitedMapping, ChunkWork, MapPriority, REFRESH_MAX, Time, Worker};
 use firstlight_storage::objects::Priority;
 
 use super::WorkerDriver;
-use crate::scheduler::{ChunkSource, Demand};
+use crate::scheduler::{ChunkSource, Demand, Refresh};
 use crate::worker::data::Data;
 use crate::worker::mapper::map_chunk;
 
-/// A refresh is overdue once it is this much later than the job asked for.
-const OVERDUE_AFTER: Duration = Duration::from_secs(2);
+/// A job's fair share usually gives it something new to offer. Only this long after a cut is that mapped by deadline.
+const MAPPING_DUE_AFTER: Duration = Duration::from_secs(3);
+
+/// An answer is pressing once its deadline is this near.
+const PRESSING_WITHIN: Duration = Duration::from_secs(5);
 
 /// A job that holds less than this is not why the node is short of space, so it is exempt from backpressure.
 const BACKPRESSURE_MIN_BYTES: u64 = 1 << 20;
@@ -28,15 +31,16 @@ const BACKPRESSURE_MIN_BYTES: u64 = 1 << 20;
 const FEW_CHUNKS: u32 = 32;
 
 impl ChunkSource for WorkerDriver {
-    fn run_chunk(self: Arc<Self>) {
+    fn run_chunk(self: Arc<Self>, by_deadline: bool) {
         let Some(program) = self.scope.job.loaded_program().cloned() else { return };
         let choose = |worker: &mut Worker<Data>, _| {
             // A user's chunk may take a hundred times a stage's quantum, so alternating would starve the stage.
-            let stage_goes_first = match self.scope.is_user_code() {
+            let stage_goes_first = match self.scope.is_user_code() || by_deadline {
                 true => self.stage_runner.has_waiting(),
                 false => self.stage_runner.claim_precedence(),
             };
-            let maps = !stage_goes_first && worker.map_priority().is_some_and(|next| self.may_map(worker, next));
+            let is_wanted = !stage_goes_first && (!by_deadline || worker.awaited_mapping() == AwaitedMapping::Next);
+            let maps = is_wanted && worker.map_priority().is_some_and(|next| self.may_map(worker, next));
             maps.then(|| self.next_chunk(worker)).flatten()
         };
         let Some(work) = self.step(choose).flatten() else { return self.stage_runner.lend_thread() };
@@ -51,8 +55,8 @@ impl ChunkSource for WorkerDriver {
 }
 
 impl WorkerDriver {
-    /// What the job now wants of the scheduler.
-    pub(super) fn demand(self: &Arc<Self>, worker: &mut Worker<Data>, since_cut: Duration) -> Demand {
+    /// What the job now wants of the scheduler. `cuts_at` is when this node heard of its last two cuts.
+    pub(super) fn demand(self: &Arc<Self>, worker: &mut Worker<Data>, now: Time, cuts_at: [Time; 2]) -> Demand {
         let next = worker.map_priority();
         let has_chunk = next.is_some_and(|next| self.may_map(worker, next)) || self.stage_runner.has_waiting();
         // With no chunk to map, the job's tasks still need a place in the queue.
@@ -63,23 +67,38 @@ impl WorkerDriver {
         // A stage is offered as a chunk, and the next answer waits for it.
         let next = next.filter(|&next| next != MapPriority::Ahead || !self.stage_runner.has_waiting());
         let priority = if is_background { MapPriority::Usable } else { next.unwrap_or(when_idle) };
-        let JobSpec { blocking, every, .. } = *self.scope.job.spec;
-        // A continuous job that keeps up has little to do, and its windows cannot wait, so it always counts as overdue.
-        // With a backlog it is scheduled like any other job.
-        let is_overdue = worker.assignment().is_live || !blocking && since_cut > every + OVERDUE_AFTER;
         // Most of what large state costs comes after its chunks, where no forecast from them can see it.
         let may_be_short =
             !is_background && !worker.has_large_output() && self.awaits_exact_answer(worker.assignment());
         Demand {
             priority,
             has_chunk,
-            is_overdue,
+            refresh: self.refresh(worker, now, cuts_at),
             may_be_short,
             // Whoever cancels a job is waiting for it to stop.
             is_unwatched: worker.assignment().is_unwatched && !self.is_cancelled.load(Relaxed),
             chunks_mapped: worker.chunks_mapped(),
             chunks_left: self.chunks_left(worker),
         }
+    }
+
+    /// What the job's next answer needs of this node. Only the coordinator knows whether the latest cut has been
+    /// answered, so the deadline runs from the cut before it.
+    fn refresh(&self, worker: &Worker<Data>, now: Time, [earlier_cut_at, cut_at]: [Time; 2]) -> Option<Refresh> {
+        // A continuous job that keeps up has little to do, and its windows cannot wait.
+        let is_live = worker.assignment().is_live;
+        if self.scope.job.spec.blocking && !is_live {
+            return None;
+        }
+        let is_mapping_due = is_live || now - cut_at > MAPPING_DUE_AFTER;
+        let awaited = if is_mapping_due { worker.awaited_mapping() } else { AwaitedMapping::Nothing };
+        let deadline = earlier_cut_at + REFRESH_MAX;
+        Some(Refresh {
+            deadline,
+            is_pressing: is_mapping_due || now + PRESSING_WITHIN > deadline,
+            awaits_running_chunks: awaited != AwaitedMapping::Nothing,
+            awaits_next_chunk: awaited == AwaitedMapping::Next || self.stage_runner.has_waiting(),
+        })
     }
 
     /// Whether the job's first useful answer will probably be its last.

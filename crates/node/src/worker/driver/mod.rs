@@ -70,6 +70,8 @@ struct DriverState {
     /// The number of the latest cut, and when this node heard of it.
     cut_seq: u64,
     cut_at: Time,
+    /// When this node heard of the cut before that, whose answer may be the last that clients have had.
+    earlier_cut_at: Time,
     /// The revision of the assignment at the last tick.
     revision: u64,
     /// When the job was last known to be running, from a new revision or from the store.
@@ -101,6 +103,7 @@ impl WorkerDriver {
                 demand: Demand::NOTHING_YET,
                 cut_seq: 0,
                 cut_at: now,
+                earlier_cut_at: now,
                 revision: 0,
                 end_checked_at: now,
             }),
@@ -132,10 +135,10 @@ impl WorkerDriver {
             let outcome = event(worker, now);
             if state.cut_seq != worker.assignment().seq {
                 state.cut_seq = worker.assignment().seq;
-                state.cut_at = now;
+                state.earlier_cut_at = std::mem::replace(&mut state.cut_at, now);
             }
             // The scheduler is told under the lock, so that an older demand never overwrites a newer one.
-            let demand = self.demand(worker, now - state.cut_at);
+            let demand = self.demand(worker, now, [state.earlier_cut_at, state.cut_at]);
             if state.demand != demand {
                 state.demand = demand;
                 self.scope.pool().set_demand(self.scope.job.id, demand);

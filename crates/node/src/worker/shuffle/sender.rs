@@ -136,8 +136,8 @@ impl ShuffleSender {
         let fraction = (selection.range.end - selection.range.start) as f64 / HashRange::ALL.end as f64;
         let bytes = (snapshot.bytes() as f64 * fraction) as u64;
         let (_node_permit, permits) = match self.scope.priority_for(snapshot.bytes()) {
-            Priority::Quick => (None, None),
-            Priority::Of(_) => limits.acquire(to, bytes).await,
+            Priority::QuickOf(_) => (None, None),
+            _ => limits.acquire(to, bytes).await,
         };
         let is_large = permits.is_some() && bytes >= run_store.page_bytes();
         let is_copied = wants_copy && is_large && snapshot.is_parcel() && !snapshot.is_spilled();

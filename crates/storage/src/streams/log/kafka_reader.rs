@@ -89,7 +89,11 @@ impl Reader for KafkaReader {
         while !left.is_zero() && self.next < end && self.ahead.is_none() {
             left = deadline.saturating_duration_since(Instant::now());
             for turn in 0..MESSAGES_PER_CLOCK_READ {
-                let polled = self.consumer.poll(if turn == 0 { left } else { Duration::ZERO });
+                let polled =
+                    self.consumer.poll(if turn == 0 { left.min(objects::WAIT_CHECK_PERIOD) } else { Duration::ZERO });
+                if polled.is_none() && turn == 0 && left > objects::WAIT_CHECK_PERIOD {
+                    objects::check_wait()?;
+                }
                 let Some(message) = classify_poll(polled, &self.log, &self.place, self.next)? else { break };
                 if message.offset() as u64 >= end {
                     self.ahead = Some(message.detach());

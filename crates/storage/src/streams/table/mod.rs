@@ -160,7 +160,9 @@ impl Stream {
         columns: &[usize],
     ) -> Result<Option<Vec<RecordBatch>>, Failure> {
         let Stores { meta, runtime, cache, .. } = &*self.stores;
-        let Some(stored) = runtime.block_on(meta.get(&self.manifest_key(partition)))? else { return Ok(None) };
+        let Some(stored) = crate::objects::wait_on(runtime, meta.get(&self.manifest_key(partition)))? else {
+            return Ok(None);
+        };
         let manifest: Manifest = decode(&stored.value)?;
         if manifest.position.counts.rows() < rows.end {
             return Ok(None);
@@ -173,7 +175,8 @@ impl Stream {
             // so the failure is transient.
             let passing = |failure: Failure| Failure::Transient(failure.to_string());
             let table =
-                runtime.block_on(self.stores.part(StreamTable::Records.key(self.id(), &part.name))).map_err(passing)?;
+                crate::objects::wait_on(runtime, self.stores.part(StreamTable::Records.key(self.id(), &part.name)))
+                    .map_err(passing)?;
             for (block, rows) in overlapping(0..table.block_count(), rows, |&block| table.weight(block)) {
                 let read = || table.read(block, columns).map(|block| block.batches).map_err(passing);
                 let batches = cache.block((&table, block, columns), read)?;

@@ -2,6 +2,7 @@
 //!
 //! Invariant: both ways give the same rows in the same order, and neither gives a row of a file that the table lacks.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -15,6 +16,7 @@ use futures::FutureExt;
 
 use super::writer::ROW_COLUMN;
 use super::{Sample, SampledRow};
+use crate::objects::{Address, without_waiting_for_outages};
 use crate::tables::batches::{BlockBatches, Form};
 use crate::tables::{Fetch, Table};
 
@@ -22,7 +24,7 @@ impl Sample {
     /// These columns of a block, as [`Table::dictionary_batches`] gives them. `table` is the one that was sampled. The
     /// last of the columns may be [`Sample::position_column`].
     ///
-    /// If the block is lost or damaged, its rows are read from the table instead, which may take long. `check` is then
+    /// If the block is lost, damaged or out of reach, its rows are read from the table instead, which may take long. `check` is then
     /// called between the table's blocks, and may stop the read.
     pub fn read(
         &self,
@@ -31,17 +33,47 @@ impl Sample {
         columns: &[usize],
         check: &dyn Fn() -> Result<(), Failure>,
     ) -> Result<Vec<RecordBatch>, Failure> {
-        let batches = BlockBatches::open_verified(&self.files, block, columns, Form::Dictionary, |file, columns| {
-            self.group(block).checksums.verify(file, columns)
-        });
-        match batches.and_then(Iterator::collect) {
-            Ok(batches) => self.without_gone_rows(block, batches).map_err(unpickable),
-            Err(Failure::Permanent(why)) => {
-                self.index.segments[self.index.blocks[block as usize].segment].note_damage(&why);
-                self.read_from_table(table, block, columns, check)
+        let read_file = || {
+            let batches =
+                BlockBatches::open_verified(&self.files, block, columns, Form::Dictionary, |file, columns| {
+                    self.group(block).checksums.verify(file, columns)
+                });
+            batches.and_then(Iterator::collect)
+        };
+        let is_apart = self.store_apart_from(table).is_some();
+        loop {
+            match if is_apart { without_waiting_for_outages(read_file) } else { read_file() } {
+                Ok(batches) => return self.without_gone_rows(block, batches).map_err(unpickable),
+                Err(Failure::Permanent(why)) => {
+                    self.index.segments[self.index.blocks[block as usize].segment].note_damage(&why);
+                    return self.read_from_table(table, block, columns, check);
+                }
+                Err(_) if self.is_out_of_reach(table) => {}
+                Err(failure) => return Err(failure),
             }
-            Err(failure) => Err(failure),
+            // Drawing the rows again may take far longer than the outage, so it is given up when the store is back.
+            let is_back = Cell::new(false);
+            let check_store = || {
+                check()?;
+                is_back.set(!self.is_out_of_reach(table));
+                if is_back.get() { Err(Failure::Transient("the sample's store is back".to_owned())) } else { Ok(()) }
+            };
+            match self.read_from_table(table, block, columns, &check_store) {
+                Err(_) if is_back.get() => {}
+                outcome => return outcome,
+            }
         }
+    }
+
+    /// Whether the sample's store is away, while `table`, which was sampled, is somewhere else.
+    pub fn is_out_of_reach(&self, table: &Table) -> bool {
+        self.store_apart_from(table).is_some_and(|store| store.is_away())
+    }
+
+    /// The object store that has the sample, unless `table` is there too, or in another that is away.
+    fn store_apart_from(&self, table: &Table) -> Option<Address> {
+        let (own, tables) = (self.files.index.layout.folder.address()?, table.index.layout.folder.address());
+        tables.is_none_or(|other| !other.is_in_store_of(&own) && !other.is_away()).then_some(own)
     }
 
     /// The prefetch of any block of a scan that starts with this sample of `table`, numbered as it is in that scan.
@@ -49,7 +81,12 @@ impl Sample {
         let fetch = match block.checked_sub(table.block_count()) {
             None => table.fetch(block, columns),
             // A failure here must not fail the chunk, since `read` draws a lost block from the table again.
-            Some(sample_block) => self.files.fetch(sample_block, columns).map(|fetch| fetch.map(|_| Ok(())).boxed()),
+            Some(sample_block) => {
+                self.files.fetch(sample_block, columns).map(|fetch| match self.store_apart_from(table) {
+                    Some(store) => async move { store.unless_away(fetch).await.or(Ok(())) }.boxed(),
+                    None => fetch.map(|_| Ok(())).boxed(),
+                })
+            }
         };
         // The table and its sample may be in different stores, and a job must prefetch all its chunks or none.
         let is_any_remote = table.is_remote() || self.files.is_remote();

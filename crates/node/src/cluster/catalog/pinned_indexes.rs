@@ -1,0 +1,56 @@
+//! Keeps, for the jobs that pin a segment of a sample, a copy of its index that is apart from the sample.
+//!
+//! A sample is derived data, and a job can draw any of its blocks from the table again. But only the index says which
+//! rows each of the job's chunks has, so it is part of the plan, though too large to store with each.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use firstlight_model::{Failure, Plan, SegmentId, TableVersion};
+use firstlight_storage::shared::SharedStore;
+
+use super::{Catalog, index_name};
+use crate::cluster::blobs;
+
+/// Where the copies are in the shared store.
+pub(crate) const PINNED_INDEXES: &str = "pinned-indexes";
+
+/// A submit waits this long for a copy, which is then finished in the background.
+const COPY_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// The blob name of the jobs' copy of a segment's index.
+pub(crate) fn pinned_index_name(index: TableVersion) -> String {
+    format!("{PINNED_INDEXES}/{index}")
+}
+
+impl Catalog {
+    /// Sees that each segment which `plan` pins has its copy. A node looks only once for each, and no job fails for it.
+    pub(crate) async fn copy_pinned_indexes(self: &Arc<Self>, plan: &Plan) {
+        let pinned = plan.sampled.iter().chain(&plan.whole).flat_map(|table| &table.sample).copied();
+        let unseen = Vec::from_iter(pinned.filter(|id| self.copied_segments.get(id).is_none()));
+        if unseen.is_empty() {
+            return;
+        }
+        unseen.iter().for_each(|&id| self.copied_segments.insert(id, ()));
+        let this = self.clone();
+        let copying = tokio::spawn(async move {
+            for id in unseen {
+                if let Err(failure) = copy_index(&this.store, id).await {
+                    tracing::warn!(%failure, "cannot copy the index of a table's sample");
+                    this.copied_segments.remove(&id);
+                }
+            }
+        });
+        _ = self.store.unless_away(async { Ok(tokio::time::timeout(COPY_WAIT_MAX, copying).await) }).await;
+    }
+}
+
+async fn copy_index(store: &SharedStore, id: SegmentId) -> Result<(), Failure> {
+    let name = pinned_index_name(id.index);
+    if store.list(&name).await?.is_empty()
+        && let Some(bytes) = blobs::get(store, &index_name(id.index)).await?
+    {
+        blobs::put(store, &name, bytes).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,16 @@
+# A coordinator whose node is slow, but not dead, holds refreshes for 10 to 21 s
+
+- **Status:** fixed
+- **Class:** 5
+- **Reported as:** batch 10
+- **Tests:** `tests/faults/test_waits_around_faults.py::test_a_join_is_refreshed_in_time_while_its_coordinator_is_slow`
+
+**How it showed.** With its coordinator running for 50 ms in each second, a join was refreshed up to 16.7 s apart.
+
+**Cause.** A starved node discounted its own few ticks for being late, and so took 13 s to find itself starved. It then
+moved its reducers, but stayed the coordinator.
+
+**Fix.** A node's own ticks count in full, and a starved coordinator whose answer is late hands the job over, unless its
+state would take longer to rebuild.
+
+**Cost.** None.

@@ -1,0 +1,121 @@
+"""A job that can do without a slow or cut-off node is refreshed within 10 s all the same.
+
+A case whose id starts with `control` takes the same steps without the trigger.
+"""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from support.binary import Firstlight
+from support.cluster import running_cluster
+from support.etcd import running_etcd
+from support.processes import wait_until
+from support.slow_jobs import slow, write_lines, write_table
+from support.timed_clients import REFRESH_S, CommandClient
+
+pytestmark = pytest.mark.measured
+
+
+@contextmanager
+def slowed(pid: int, pause_s: float):
+    """Stops a process for `pause_s` at a time, and lets it run for 50 ms between."""
+    is_over = threading.Event()
+
+    def stutter() -> None:
+        while pause_s and not is_over.wait(0.05):
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(pause_s)
+            os.kill(pid, signal.SIGCONT)
+
+    (thread := threading.Thread(target=stutter)).start()
+    try:
+        yield
+    finally:
+        is_over.set()
+        thread.join()
+
+
+@pytest.mark.parametrize("pause_s", [0.95, pytest.param(0, id="control")])
+def test_a_join_is_refreshed_in_time_while_its_coordinator_is_slow(tmp_path, pause_s):
+    """One node of five runs for a twentieth of the time. The job can do without it, so a refresh is due in 10 s."""
+    table, other = write_table(tmp_path / "t", 12, 350_000), write_table(tmp_path / "other", 1, 120_000)
+    sql = f"SELECT o.depot, count(*) AS n FROM (SELECT id FROM t WHERE {slow(60)}) AS t JOIN other AS o"
+    sql += " ON t.id % 150000 = o.id GROUP BY o.depot"
+    with running_cluster(Firstlight(), tmp_path, "etcd", nodes=5, threads=1, memory="768MiB") as cluster:
+        for name, path in (("t", table), ("other", other)):
+            cluster.add_table(name, path, sample=None)
+            cluster.run("table", "wait", name)
+        for _ in range(3):  # an answer sometimes slips through in time
+            with CommandClient(cluster.firstlight, "sql", sql, small_rows=20_000, cluster=cluster.urls) as client:
+                started = client.next(60, ["started"])
+                client.waits(1)
+                with slowed(next(node.pid for node in cluster.nodes if node.id == started["coordinator"]), pause_s):
+                    waits = client.waits(2)
+            assert max(waits) <= REFRESH_S, waits
+            cluster.firstlight.attempt("cancel", started["job"], cluster=cluster.urls)
+
+
+@pytest.mark.parametrize("cut_off", [4, pytest.param(0, id="control")])
+def test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time(tmp_path, cut_off):
+    """Four of nine nodes, with the job's coordinator, lose the other five. The client can reach them all, so it must
+    get a refresh within 10 s. This needs root or user namespaces."""
+    user = [] if os.geteuid() == 0 else ["--user", "--map-root-user"]
+    private = ["unshare", *user, "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    command = [*private, sys.executable, __file__, tmp_path, str(cut_off)]
+    waits = json.loads(subprocess.run(command, env=environment, stdout=subprocess.PIPE, check=True, timeout=300).stdout)
+    assert max(waits) <= REFRESH_S, waits
+
+
+def waits_around_a_partition(folder: Path, cut_off: int) -> list[float]:
+    """Runs in namespaces of its own, so its rules touch nothing else, and its processes end with it."""
+
+    def sh(command: str) -> None:
+        subprocess.run(command, shell=True, check=True)
+
+    hub, hosts = "10.7.0.1", [f"10.7.0.{10 + n}" for n in range(9)]
+    sh("mount -t tmpfs none /run; ip link set lo up; ip link add hub address 02:00:00:00:00:01 type bridge")
+    sh(f"ip addr add {hub}/24 dev hub; ip link set hub up")
+    firstlight, urls = Firstlight().with_variables(FIRSTLIGHT_TOKEN="0" * 32), [f"http://{h}:7401" for h in hosts]
+    with running_etcd(folder / "etcd", host=hub) as etcd:
+        for n, host in enumerate(hosts):
+            sh(f"ip netns add n{n}; ip link add v{n} master hub up type veth peer name eth0 netns n{n}")
+            sh(f"ip -n n{n} addr add {host}/24 dev eth0; ip -n n{n} link set eth0 up; ip -n n{n} link set lo up")
+            options = {"name": f"n{n}", "dir": folder / f"n{n}", "etcd": etcd.endpoints, "store": folder / "store"}
+            options |= {"listen": f"{host}:7401", "exchange_listen": f"{host}:7402", "allow_plain_text": True}
+            node = firstlight.command("node", allow_output=folder / "outputs", threads=1, memory="768MiB", **options)
+            with (folder / f"n{n}.log").open("w") as log:
+                inside = ["nsenter", f"--net=/run/netns/n{n}", *node]
+                subprocess.Popen(inside, env=firstlight.environment(), stdout=log, stderr=log)
+        for url in urls:
+            wait_until(
+                lambda url=url: firstlight.attempt("nodes", cluster=url).stdout.count("http:") == 9, "all are up"
+            )
+        job = {
+            "input": write_lines(folder / "lines", 1000),
+            "mapper": "sleep 0.4; cat",
+            "reducer": "cat",
+            "reducers": 1,
+        }
+        with CommandClient(
+            firstlight, "mapreduce", output=folder / "outputs" / "o", cluster=",".join(urls), **job
+        ) as client:
+            client.waits(1)
+            for n in range(9) if cut_off else ():
+                others = ", ".join(hosts[cut_off:] if n < cut_off else hosts[:cut_off])
+                chain = f"chain input {{ type filter hook input priority 0; ip saddr {{ {others} }} drop; }};"
+                sh(f"nsenter --net=/run/netns/n{n} nft 'table ip cut {{ {chain} }}'")
+            return client.waits(4)
+
+
+if __name__ == "__main__":
+    print(json.dumps(waits_around_a_partition(Path(sys.argv[1]), int(sys.argv[2]))))
