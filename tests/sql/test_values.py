@@ -1,0 +1,128 @@
+"""Conversions, functions, parameters and arithmetic give the values that DuckDB and PostgreSQL agree on."""
+
+from contextlib import suppress
+from datetime import datetime, timedelta
+
+import psycopg
+import pytest
+
+from support.bugs import known_bug
+from support.judge import cases
+
+
+@known_bug("sql-silent-conversions")
+@cases(
+    unquoted_date="SELECT id FROM t WHERE dt > 2024-01-01",
+    number_as_date="SELECT id FROM t WHERE dt > 20240101",
+    number_as_time="SELECT 1700000000::TIMESTAMP",
+    case_as_text="SELECT max(CASE WHEN x > 5 THEN x ELSE '5' END) FROM t",
+    values_as_decimal="SELECT * FROM (VALUES (0.1), (1e-20)) v",
+    list_cast="SELECT [1.5, 2.6]::INT[]",
+    too_large_for_float="SELECT 1e300::FLOAT",
+    offset_in_date="SELECT '2024-01-01 23:00:00-05'::DATE",
+    offset_in_timestamp="SELECT id FROM t WHERE ts = '2025-12-31 12:00:00+02'",
+)
+def test_conversions_do_not_change_a_value_silently(judge, sql):
+    """On each of these PostgreSQL and DuckDB agree with each other, on an answer or on an error."""
+    judge.check(sql, may_refuse=True)
+
+
+@known_bug("sql-function-values")
+@cases(
+    minute="SELECT extract(minute FROM TIMESTAMP '2026-01-03 05:30:10' - TIMESTAMP '2026-01-01')",
+    long_difference="SELECT extract(second FROM TIMESTAMP '2126-01-01' - TIMESTAMP '2026-01-01') IS NULL",
+    dollar="SELECT regexp_replace('price', 'price', '$5')",
+    dollar_and_group=r"SELECT regexp_replace('cost 5', '(\d)', 'US$\1')",
+    isnull="SELECT x ISNULL FROM t",
+    null_offset="SELECT id, lag(x, NULL) OVER (ORDER BY id) FROM t",
+    year_in_seconds="SELECT epoch(INTERVAL '1 year')",
+    part_of_a_month="SELECT epoch(INTERVAL '0.05 month')",
+    last_microsecond="SELECT date_diff('day', TIMESTAMP '9999-12-31', TIMESTAMP '9999-12-31 23:59:59.999999')",
+    far_series="SELECT generate_series(TIMESTAMP '2260-01-01', TIMESTAMP '2264-01-01', INTERVAL '1 year')",
+    far_summer="SELECT TIMESTAMP '2124-07-01 02:30:00' AT TIME ZONE 'Europe/Berlin'",
+    bucket_by_alias="SELECT INTERVAL '1 month' AS width, time_bucket(width, ts) FROM t WHERE id = 1",
+    null_in_lists="SELECT list_has_any([1, NULL], [2, NULL])",
+)
+def test_functions_give_their_usual_values(judge, sql):
+    """Each of these gives a wrong value, or NULL, with no error."""
+    judge.check(sql, may_refuse=True)
+
+
+@known_bug("sql-overflow-wraps")
+@cases(
+    subquery="SELECT x * 2 FROM (SELECT 9223372036854775807 x)",
+    coalesce="SELECT coalesce(9223372036854775807, id) + 1 FROM t",
+    window="SELECT sum(repeat('9', 38)::DECIMAL(38, 0)) OVER () FROM t WHERE id < 3",
+)
+def test_overflow_is_an_error(judge, sql):
+    """The guide promises that integer overflow is an error. These wrap around to negative numbers. The true sum of
+    the decimals, which has 39 digits, is right too."""
+    if "OVER" not in sql or judge.ask(sql) != [(2 * int("9" * 38),)] * 2:
+        judge.check(sql)
+
+
+@known_bug("sql-casts-in-filters")
+@cases(
+    pruned="SELECT count(*) FROM signs WHERE i::BOOLEAN IS FALSE",
+    try_cast="SELECT count(*) FROM signs WHERE TRY_CAST(i AS DECIMAL(3, 1)) > 2",
+)
+def test_a_cast_in_a_filter_is_honoured(judge, sql):
+    """A block from -170 to 170 is skipped though it holds zeros, and a TRY_CAST that gives NULL is optimised away."""
+    judge.check(sql)
+
+
+@known_bug("sql-zeros-and-nans")
+@cases(
+    list_key="SELECT count(*) FROM (SELECT [f] FROM zeros GROUP BY 1)",
+    row_key="SELECT count(DISTINCT (f, 1)) FROM zeros",
+    nan_in_list="SELECT ['nan'::DOUBLE] = [0e0 / 0e0]",
+    lost_sign="SELECT 1 / f FROM (SELECT f, row_number() OVER (ORDER BY id) n FROM zeros) WHERE n = 1",
+)
+def test_zeros_and_nans_keep_their_meaning(judge, sql):
+    """Inside a list or a row, -0.0 and 0.0 are two groups and NaN is not NaN. And a stored -0.0 becomes 0.0 on its way
+    to a window, so that dividing by it gives the other infinity."""
+    judge.check(sql, may_refuse=True)
+
+
+@known_bug("sql-postgres-parameters")
+@pytest.mark.parametrize(
+    ("sql", "parameter", "wanted"),
+    [
+        ("SELECT id FROM t WHERE x > ANY(%s) ORDER BY id", "{8,100}", [(1,), (2,)]),
+        ("SELECT id FROM t WHERE x > ALL(%s) ORDER BY id", "{8,10}", [(2,)]),
+        ("SELECT max(CASE WHEN x > 5 THEN x ELSE %s END) FROM t", "5", [(20,)]),
+        ("SELECT %s::numeric > 0", "0.0000000000004", [(True,)]),
+        ("SELECT id FROM t WHERE s LIKE %s", r"a\_b", [(1,)]),
+    ],
+    ids=["any", "all", "case", "numeric", "like"],
+)
+def test_postgres_parameter_keeps_its_meaning(judge, sql, parameter, wanted):
+    """A parameter of no stated type is ranked as text among numbers, a `numeric` is cut to 12 places, and the backslash
+    with which drivers escape a LIKE pattern is taken for a letter. `wanted` is PostgreSQL's answer."""
+    with (
+        judge.postgres() as connection,
+        suppress(psycopg.ProgrammingError, psycopg.NotSupportedError, psycopg.DataError),
+    ):
+        assert connection.execute(sql, [parameter]).fetchall() == wanted
+
+
+@known_bug("sql-time-bucket-origin")
+def test_time_bucket_of_a_parameter_starts_weeks_on_monday(judge):
+    """The origin is chosen by looking for "mon" in the width's text, and every interval parameter is spelt "0 months
+    ...". So weekly buckets start on Saturday."""
+    with judge.postgres() as connection:
+        sql = "SELECT time_bucket(%s, ts), time_bucket(INTERVAL '7 days', ts) FROM t WHERE id = 1"
+        monday = datetime(2024, 2, 26)
+        assert connection.execute(sql, [timedelta(days=7)]).fetchall() == [(monday, monday)]
+
+
+@cases(
+    quoted_date="SELECT id FROM t WHERE dt > '2024-01-01' ORDER BY id",
+    plain_overflow="SELECT 9223372036854775807 * 2",
+    equals_false="SELECT count(*) FROM signs WHERE i::BOOLEAN = false",
+    plain_zeros="SELECT count(DISTINCT f) FROM zeros",
+)
+def test_control(judge, sql):
+    """The same checks pass on the nearest queries that lack the trigger."""
+    for _ in range(5):
+        judge.check(sql, ordered="ORDER BY" in sql, reducers=3)
