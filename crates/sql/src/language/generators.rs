@@ -8,7 +8,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::compute::kernels::length::length;
-use arrow::datatypes::{DataType, FieldRef, Float64Type, IntervalMonthDayNanoType, TimeUnit};
+use arrow::datatypes::{DataType, FieldRef, Float64Type, Int64Type, IntervalMonthDayNanoType, TimeUnit};
 use arrow::temporal_conversions::MILLISECONDS_IN_DAY;
 use bytesize::ByteSize;
 use datafusion::common::{Result, ScalarValue, exec_err};
@@ -86,8 +86,14 @@ impl ScalarUDFImpl for SizeChecked {
         self.estimate_bytes(&arguments).is_ok_and(|bytes| ByteSize(bytes as u64) <= CONSTANT_MAX)
     }
 
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let (name, rows) = (self.name(), call.number_rows);
+        // A negative length means none, but DataFusion would take it for a huge one when it allocates the result.
+        if let ("lpad" | "rpad", [_, ColumnarValue::Array(lengths), ..]) = (name, &mut call.args[..])
+            && let Some(signed) = lengths.as_primitive_opt::<Int64Type>()
+        {
+            *lengths = Arc::new(signed.unary::<_, Int64Type>(|length| length.max(0)));
+        }
         let size = ByteSize((self.estimate_bytes(&call.args)? * rows.max(1) as f64) as u64);
         if size > RESULT_MAX {
             let whose = if rows > 1 { format!(" for a batch of {rows} rows") } else { String::new() };

@@ -30,20 +30,25 @@ pub(super) fn embed_expressions(mut node: LogicalPlan) -> Result<LogicalPlan> {
         join.filter.get_or_insert_with(|| lit(true).is_true());
     }
     let (schema, names) = (merge_schema(&node.inputs()), NamePreserver::new(&node));
-    let embed = |expr: Expr| match expr {
+    let mut numbers = 0..;
+    let mut embed = |expr: Expr| match expr {
         Expr::Alias(_) | Expr::Column(_) | Expr::Literal(..) => Ok(Transformed::no(expr)),
         _ if expr.exists(|part| Ok(matches!(part, Expr::WindowFunction(_))))? => Ok(Transformed::no(expr)),
-        _ => Ok(Transformed::new(call_of(expr, &schema)?, true, TreeNodeRecursion::Jump)),
+        _ => Ok(Transformed::new(
+            call_of(expr, &schema, numbers.next().unwrap_or_default())?,
+            true,
+            TreeNodeRecursion::Jump,
+        )),
     };
     let rewritten = node.map_expressions(|expr| {
         let name = names.save(&expr);
-        Ok(Transformed::yes(name.restore(expr.transform_down(embed)?.data)))
+        Ok(Transformed::yes(name.restore(expr.transform_down(&mut embed)?.data)))
     });
     Ok(rewritten?.data)
 }
 
 /// Wraps `expr` in a function whose arguments are the columns that it reads.
-fn call_of(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+fn call_of(expr: Expr, schema: &DFSchema, number: usize) -> Result<Expr> {
     let mut columns = Vec::from_iter(expr.column_refs().into_iter().cloned());
     columns.sort();
     let fields = columns.iter().map(|column| Expr::Column(column.clone()).to_field(schema));
@@ -54,12 +59,14 @@ fn call_of(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     };
     let (compiled, field) = (Expression::compile(&expr, &read)?, expr.to_field(schema)?.1);
     let field = Arc::new(field.as_ref().clone().with_nullable(true));
-    let function = ScalarUDF::from(Embedded { expr, compiled, field, signature });
+    let function = ScalarUDF::from(Embedded { name: format!("expression{number}"), expr, compiled, field, signature });
     Ok(function.call(columns.into_iter().map(Expr::Column).collect()))
 }
 
 #[derive(Debug)]
 struct Embedded {
+    /// Unique within a node, since DataFusion tells the keys of a join apart by their names.
+    name: String,
     expr: Expr,
     compiled: Expression,
     field: FieldRef,
@@ -68,7 +75,7 @@ struct Embedded {
 
 impl ScalarUDFImpl for Embedded {
     fn name(&self) -> &str {
-        "expression"
+        &self.name
     }
 
     fn signature(&self) -> &Signature {
