@@ -16,6 +16,7 @@ def main() -> int:
     parser.add_argument("--first", type=int, default=100, help="the first seed")
     parser.add_argument("--seeds", type=int, default=20, help="how many seeds")
     parser.add_argument("--queries", type=int, default=200, help="how many queries for each")
+    parser.add_argument("--nested", action="store_true", help="try the planner, with subqueries and reused names")
     parser.add_argument("--show", nargs="+", default=["wrong"], choices=["wrong", "refused", "unjudged", "agreed"])
     parser.add_argument("--binary", type=Path, default=RELEASE_BUILD)
     parser.add_argument("--keep", type=Path, help="a new folder in which to leave each seed's tables")
@@ -27,7 +28,8 @@ def main() -> int:
         running_cluster(Firstlight(arguments.binary), Path(scratch), nodes=3, threads=2, memory="1GiB") as cluster,
     ):
         for seed in range(arguments.first, arguments.first + arguments.seeds):
-            for outcome in run_seed(cluster, Path(arguments.keep or scratch, str(seed)), seed, arguments.queries):
+            folder = Path(arguments.keep or scratch, str(seed))
+            for outcome in run_seed(cluster, folder, seed, arguments.queries, arguments.nested):
                 verdicts[outcome.verdict] += 1
                 if outcome.verdict in arguments.show:
                     print(f"seed {seed}, {outcome}", flush=True)

@@ -7,6 +7,8 @@ or on a library's last digit, is compared, grouped by or rounded. What `docs/sql
 import re
 from random import Random
 
+from sql.fuzz.nesting import NESTING
+
 DEEPEST = 3
 
 
@@ -213,7 +215,7 @@ QUERIES = {
 
 
 def _rules() -> dict[str, list[str]]:
-    rules = {name: forms(text) for name, text in (WORDS | AGGREGATES | QUERIES | EXPRESSIONS).items()}
+    rules = {name: forms(text) for name, text in (WORDS | AGGREGATES | QUERIES | NESTING | EXPRESSIONS).items()}
     for name, (columns, constants) in LEAVES.items():
         rules[f"{name} column"], rules[f"{name} constant"] = forms(columns), forms(constants)
         rules[name] += forms(OF_ANY_TYPE.replace("<T", f"<{name}"))

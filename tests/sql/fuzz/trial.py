@@ -10,7 +10,7 @@ import duckdb
 
 from sql.fuzz.grammar import expand
 from sql.fuzz.tables import write_tables
-from support.api import RefusedError
+from support.api import Api, RefusedError
 from support.cluster import Cluster
 from support.compare import Result
 from support.events import Event
@@ -23,6 +23,7 @@ BUGS = re.compile("panic|internal error|bug in", re.IGNORECASE)
 EXACT_NUMBER = re.compile(r"DECIMAL.*\)$|INTEGER$|.*INT$")
 # A covariance that is exactly zero is only nearly so to DuckDB.
 ROUNDING_AT_ZERO = 1e-12
+VERDICTS = ("agreed", "unjudged", "refused", "wrong")
 SHARES = ("1/2", "1/3", "1/8", "off")
 
 
@@ -54,7 +55,8 @@ class ValueOracle(Oracle):
         return Result(types, result.rows, ROUNDING_AT_ZERO)
 
 
-def run_seed(cluster: Cluster, folder: Path, seed: int, queries: int) -> Iterator[Outcome]:
+def run_seed(cluster: Cluster, folder: Path, seed: int, queries: int, nested: bool = False) -> Iterator[Outcome]:
+    """`nested` picks the queries that test the planner. Each of those is sent to two nodes, which plan it afresh."""
     tables = write_tables(folder, seed)
     # Tables this small need a dense sample for it to matter. One seed in four leaves them with none.
     cluster.add_sampled_tables(tables, SHARES[seed % len(SHARES)], seed)
@@ -64,23 +66,32 @@ def run_seed(cluster: Cluster, folder: Path, seed: int, queries: int) -> Iterato
         options = {"seed": number, "maps": rng.choice([1, 3, 16]), "reducers": rng.choice([1, 2, 7])}
         # So that tables this small are joined, sorted and ranked in stages too.
         options["small_rows"] = rng.choice([None, None, 1, 20, 200])
+        if nested:
+            sql = expand(rng, "nested")
+            verdicts = [_judge(node.api, oracle, sql, options) for node in rng.sample(cluster.nodes, 2)]
+            yield Outcome(sql=sql, options=options, **max(verdicts, key=lambda it: VERDICTS.index(it["verdict"])))
+            continue
         if rng.random() < 0.3:
             sql, options = expand(rng, "estimated"), options | {"receipt": True, "every": "10ms"}
         else:
             sql, options = expand(rng), options | {"blocking": rng.random() < 0.2}
-        yield Outcome(sql=sql, options=options, **_judge(cluster, oracle, sql, options))
+        yield Outcome(sql=sql, options=options, **_judge(cluster.api, oracle, sql, options))
 
 
 def events_of(cluster: Cluster, sql: str, **options) -> list[Event]:
+    return _events(cluster.api, sql, options)
+
+
+def _events(api: Api, sql: str, options: dict) -> list[Event]:
     """A query that is refused outright ends with an error too."""
     try:
-        return cluster.api.run(sql, **options)
+        return api.run(sql, **options)
     except RefusedError as refusal:
         return [{"type": "error", "message": refusal.body}]
 
 
-def _judge(cluster: Cluster, oracle: Oracle, sql: str, options: dict) -> dict[str, str]:
-    events = events_of(cluster, sql, **options)
+def _judge(api: Api, oracle: Oracle, sql: str, options: dict) -> dict[str, str]:
+    events = _events(api, sql, options)
     failure = events[-1]["message"] if events[-1]["type"] == "error" else None
     if failure and BUGS.search(failure):
         return {"verdict": "wrong", "detail": failure}
