@@ -22,6 +22,8 @@ pub struct Plan {
     pub submitted: DateTime<Utc>,
     /// The query or the program to run.
     pub work: Work,
+    /// A digest of a query's logical plan, which every node derives again from its text. It is 0 for other work.
+    pub digest: u64,
     /// What the user asked of the answers.
     pub options: Options,
     /// The table that the scan samples, unless the job reads none that way.

@@ -60,6 +60,7 @@ impl Registry {
         let wanted = table.summary("").bytes.div_ceil(INPUT_BYTES_FOR_A_REDUCER).min(u64::from(REDUCERS_MAX)) as u32;
         Ok(Plan {
             nonce: rand::random(),
+            digest: 0,
             user: request.user.clone(),
             submitted: request.submitted,
             options: options.clone(),

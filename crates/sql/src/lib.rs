@@ -4,7 +4,7 @@
 //! every node that works on the job, and compiles the query's text again into a program.
 //!
 //! Invariant: [`load`] depends only on the plan and the table versions that it pins, so every node derives the same
-//! program. Every call here blocks, needs no async runtime, and starts no thread.
+//! program. The plan holds a digest by which each node checks that. Every call here blocks, needs no async runtime, and starts no thread.
 //!
 //! # How a query runs
 //!
@@ -156,15 +156,14 @@ pub fn start_with_sample(plan: Plan, request: &Request, table: &Arc<Table>) -> P
 pub fn load(plan: &Plan, tables: &Tables, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
     let load = if plan.stage_graph.is_empty() { program::load } else { staged::load };
-    Query::new(sql, tables, plan.submitted)
+    Query::of_job(sql, tables, plan)
         .and_then(|query| load(as_planned(query, plan)?, plan, result_spill))
         .map_err(|error| error.pointing_into(sql))
 }
 
 /// Compiles a continuous query into its program. `tables` must also hold the [`WINDOWED`] table.
 pub fn load_per_window(sql: &str, plan: &Plan, tables: &Tables, windowing: Windowing) -> Result<Arc<dyn PaneProgram>> {
-    let program =
-        Query::new(sql, tables, plan.submitted).and_then(|it| continuous::WindowProgram::new(&it, plan, windowing));
+    let program = Query::of_job(sql, tables, plan).and_then(|it| continuous::WindowProgram::new(&it, plan, windowing));
     Ok(Arc::new(program.map_err(|error| error.pointing_into(sql))?))
 }
 

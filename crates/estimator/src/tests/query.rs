@@ -181,6 +181,7 @@ impl TestQuery {
 pub fn plan(job: Job, scan: Scan, weight: u64, observed_ranks: u32) -> Plan {
     Plan {
         nonce: 0,
+        digest: 0,
         continuous: None,
         user: String::new(),
         submitted: Default::default(),

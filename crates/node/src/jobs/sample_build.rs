@@ -73,6 +73,7 @@ pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, screen: 
     let wanted_reducers = source_bytes as u64 / u64::from(one_in) / SAMPLE_BYTES_FOR_A_REDUCER;
     Plan {
         nonce: rand::random(),
+        digest: 0,
         user: USER.to_owned(),
         submitted: Utc::now(),
         work: Work::Sample { table: name.to_owned(), seed, one_in, levels, key, screen: encode(screen).into() },

@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer;
 
 use super::catalog::Catalog;
-use super::{aggregates, ambiguity, macros, replace, text_limits, using};
+use super::{aggregates, ambiguity, group_by, macros, ordering, replace, scopes, text_limits, using};
 use crate::error::Error;
 
 /// The most alias uses in a query. Each costs one more attempt at planning.
@@ -29,12 +29,16 @@ const MAX_ADDED_TERMS: usize = 5_000;
 /// tries again.
 pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<LogicalPlan> {
     let (mut uses, mut first_terms) = (0, None);
+    scopes::add_probes(&mut statement);
     loop {
         let outcome = SqlToRel::new(catalog).sql_statement_to_plan(statement.clone());
+        if outcome.as_ref().is_err_and(|error| scopes::resolve_probe(&mut statement, error)) {
+            continue;
+        }
         let unknown = outcome.as_ref().err().and_then(unknown_name).filter(|_| uses < MAX_USES);
         let found = unknown.and_then(|(place, _)| Visit::visit(&statement, &mut FindAlias(place)).break_value());
         let Some(alias_use) = found else {
-            let plan = outcome?;
+            let plan = ordering::fix_hidden_columns(outcome?)?;
             replace::check(&statement, &plan, catalog)?;
             return ambiguity::check(&statement, plan);
         };
@@ -92,6 +96,8 @@ impl AliasUse {
             }
             ControlFlow::Continue(())
         });
+        // What looked like a column may have turned out to be a constant.
+        scopes::for_each_select(statement, |select, _| group_by::drop_constant_keys(select));
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use datafusion::sql::sqlparser::ast::{self, Query, Select, Statement, TableFactor, Visit, Visitor, visit_expressions};
+use datafusion::sql::sqlparser::ast::{self, Query, Select, Statement, TableFactor, Visit, Visitor};
 use datafusion::sql::sqlparser::tokenizer::Span;
 
 use crate::error::Error;
@@ -45,6 +45,8 @@ struct BareNames {
     places: HashMap<String, Span>,
     /// How many queries enclose the visit.
     depth: usize,
+    /// For each `SELECT` around the visit, whether it is such a subquery.
+    joins: Vec<bool>,
 }
 
 impl Visitor for BareNames {
@@ -65,14 +67,19 @@ impl Visitor for BareNames {
             .from
             .iter()
             .any(|from| !from.joins.is_empty() || matches!(from.relation, TableFactor::NestedJoin { .. }));
-        if self.depth == 1 || !(has_join || select.from.len() > 1) {
-            return ControlFlow::Continue(());
+        self.joins.push(self.depth > 1 && (has_join || select.from.len() > 1));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, _select: &Select) -> ControlFlow<()> {
+        self.joins.pop();
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<()> {
+        if let (ast::Expr::Identifier(name), Some(true)) = (expr, self.joins.last()) {
+            self.places.insert(name.value.clone(), name.span);
         }
-        visit_expressions(select, |expr| {
-            if let ast::Expr::Identifier(name) = expr {
-                self.places.insert(name.value.clone(), name.span);
-            }
-            ControlFlow::Continue(())
-        })
+        ControlFlow::Continue(())
     }
 }

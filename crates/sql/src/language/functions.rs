@@ -39,11 +39,6 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         {
             return plan_err!("{} cannot rank lists or structs; compare them with < or > in a CASE", call.name());
         }
-        Expr::SetComparison(test)
-            if !matches!(test.op, Operator::Eq | Operator::NotEq) && type_of(&test.expr).is_nested() =>
-        {
-            return plan_err!("ANY and ALL cannot rank lists or structs; compare them with < or > in an EXISTS");
-        }
         // A backslash is an ordinary character, unless ESCAPE names it.
         Expr::Like(mut like) if like.escape_char.is_none() => {
             *like.pattern = replace(std::mem::take(&mut like.pattern), lit(r"\"), lit(r"\\"));

@@ -11,10 +11,7 @@ use crate::error::{Error, Result};
 
 /// Rewrites those keys of `select` as plain ones. Names must be in lower case by now.
 pub(super) fn spell_out(select: &mut Select) -> Result<()> {
-    if matches!(select.group_by, GroupByExpr::All(_)) && has_only_aggregates_and_constants(&select.projection) {
-        // DataFusion would group by the constants, and so give no row at all for an empty input.
-        select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
-    }
+    drop_constant_keys(select);
     let GroupByExpr::Expressions(keys, _) = &mut select.group_by else { return Ok(()) };
     *keys = std::mem::take(keys).into_iter().flat_map(flatten).collect();
     for key in keys {
@@ -30,6 +27,13 @@ pub(super) fn spell_out(select: &mut Select) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// DataFusion's `ALL` would group by the constants, and so give no row at all for an empty input.
+pub(super) fn drop_constant_keys(select: &mut Select) {
+    if matches!(select.group_by, GroupByExpr::All(_)) && has_only_aggregates_and_constants(&select.projection) {
+        select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
+    }
 }
 
 fn flatten(key: Expr) -> Vec<Expr> {

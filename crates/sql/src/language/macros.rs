@@ -17,7 +17,7 @@ pub(super) const AGGREGATES: [&str; 2] = ["count_if", "countif"];
 /// The SQL text that a call expands to, with `$1`, `$2` and so on for its arguments.
 fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
     let text = match (name, arguments) {
-        (_, [_]) if AGGREGATES.contains(&name) => "sum(CAST($1 AS TINYINT))",
+        (_, [_]) if AGGREGATES.contains(&name) => "sum(CAST(CAST($1 AS BOOLEAN) AS TINYINT))",
         ("if", [_, _, _]) => "CASE WHEN $1 THEN $2 ELSE $3 END",
         ("year" | "quarter" | "month" | "week" | "day" | "hour" | "minute" | "second" | "epoch" | "isodow", [_]) => {
             return Some(format!("date_part('{name}', $1)"));

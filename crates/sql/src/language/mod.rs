@@ -12,12 +12,14 @@ mod aliases;
 mod allowed;
 mod ambiguity;
 mod arithmetic;
+mod build;
 pub(crate) mod by_value;
 mod casts;
 mod catalog;
 mod checks;
 mod correlation;
 pub(crate) mod count_distinct;
+mod digest;
 mod error_location;
 mod formats;
 mod functions;
@@ -26,44 +28,42 @@ mod group_by;
 mod intervals;
 mod macros;
 mod nested;
+mod optimizer;
+mod ordering;
 mod plan_limits;
 mod replace;
 mod rows;
+mod scopes;
 mod set_operations;
+mod shadowing;
 mod syntax;
 mod text_limits;
 mod using;
 mod windows;
 
 use std::collections::HashMap;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use chrono::{DateTime, SubsecRound, Utc};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::execution::context::SQLOptions;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::optimizer::{Analyzer, Optimizer, OptimizerContext};
+use datafusion::optimizer::{Analyzer, OptimizerContext};
 use firstlight_compute::budget::check_or_unwind;
+use firstlight_model::Plan;
 use firstlight_model::api::Column;
 use firstlight_storage::tables::sql_type_name;
 
+use self::build::Names;
 use self::catalog::Catalog;
 pub use self::catalog::Tables;
+use self::optimizer::OPTIMIZER;
 pub use self::plan_limits::{check_inlining, type_limiter};
 pub(super) use self::syntax::{Syntax, parse_query};
 pub use self::windows::{WINDOWED, WindowCall};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::semantics::{CONFIG, distinct_names, floats};
-
-/// DataFusion's optimiser, without the rules that only suit its own executor.
-static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
-    let unwanted =
-        ["single_distinct_aggregation_to_group_by", "extract_leaf_expressions", "push_down_leaf_projections"];
-    let mut optimizer = Optimizer::new();
-    optimizer.rules.retain(|rule| !unwanted.contains(&rule.name()));
-    optimizer
-});
 
 /// A query that has been parsed, checked and optimised.
 #[derive(Clone)]
@@ -75,6 +75,8 @@ pub(super) struct Query {
     pub mentioned: Vec<String>,
     /// The query's `TUMBLE` or `HOP` call, if it is continuous.
     pub window_call: Option<WindowCall>,
+    /// Identifies the plan as it was derived from the text.
+    pub digest: u64,
 }
 
 impl Query {
@@ -87,8 +89,20 @@ impl Query {
         })
     }
 
+    /// Plans a job's text again. Nodes exchange rows by position, so one that derived another plan must not take part.
+    pub(super) fn of_job(sql: &str, tables: &Tables, job: &Plan) -> Result<Query> {
+        let query = Query::new(sql, tables, job.submitted)?;
+        if query.digest != job.digest {
+            return Err(Error::refusal(
+                "A node planned this query differently from the node that accepted it, so the job was stopped rather \
+                 than risk a wrong answer. Run it again, and please report this bug in the planner",
+            ));
+        }
+        Ok(query)
+    }
+
     fn of(
-        Syntax { statement, mentioned, mut spellings, window_call }: Syntax,
+        Syntax { statement, mentioned, mut spellings, folded_fields, window_call }: Syntax,
         tables: &Tables,
         now: DateTime<Utc>,
     ) -> Result<Query> {
@@ -98,18 +112,20 @@ impl Query {
         }
 
         let plan = aliases::plan(statement, &catalog)?;
+        let names = Names::default();
         let plan = set_operations::number(plan)?;
-        let plan = correlation::into_joins(plan)?;
+        let plan = correlation::quantifiers_into_exists(plan, &names)?;
         // The parser admits only queries, so this is a second line of defence.
         SQLOptions::new()
             .with_allow_ddl(false)
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
-        let plan = Analyzer::new()
-            .execute_and_check(arithmetic::coerce_like_duckdb(plan)?, &CONFIG, |_, _| check_or_unwind())?;
+        let plan = ordering::settle_repeated(arithmetic::coerce_like_duckdb(plan)?)?;
+        let plan = correlation::simplify(ordering::keep_visible_sorts(plan, true, &names)?, &names)?;
+        let plan = Analyzer::new().execute_and_check(plan, &CONFIG, |_, _| check_or_unwind())?;
         plan_limits::check_inlining(&plan)?;
-        checks::check_types(&plan)?;
+        checks::check_types(&plan, &folded_fields)?;
         arithmetic::check_constant_arithmetic(&plan)?;
         // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
         let context = OptimizerContext::new_with_config_options(CONFIG.clone())
@@ -122,7 +138,8 @@ impl Query {
         let names = fields.iter().map(|field| spellings.get(field.name()).unwrap_or(field.name()).clone());
         let columns = distinct_names(names).into_iter().zip(fields);
         let columns = columns.map(|(name, field)| Column { name, sql_type: sql_type_name(field.data_type()) });
-        Ok(Query { columns: columns.collect(), plan, mentioned: mentioned.into_keys().collect(), window_call })
+        let (columns, digest) = (columns.collect(), digest::digest(&plan)?);
+        Ok(Query { columns, plan, mentioned: mentioned.into_keys().collect(), window_call, digest })
     }
 
     /// The answer's columns, with their Arrow types.

@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_compute::budget::check_or_unwind;
 
 use super::catalog::Catalog;
+use super::ordering::fix_hidden_columns;
 use crate::error::Error;
 
 /// Checks each replacement by planning again with its column renamed: if the plan is unchanged, it had no effect. This
@@ -27,7 +28,8 @@ pub(super) fn check(statement: &Statement, plan: &LogicalPlan, catalog: &Catalog
                 other.value = "UNKNOWN".to_owned();
             }
         }));
-        if SqlToRel::new(catalog).sql_statement_to_plan(probe).is_ok_and(|without| without == *plan) {
+        let without = SqlToRel::new(catalog).sql_statement_to_plan(probe).and_then(fix_hidden_columns);
+        if without.is_ok_and(|without| without == *plan) {
             let why = format!("This REPLACE of {} has no effect; name a column of the *, and only once", name.value);
             return Err(Error::refusal_at(name.span, why).into());
         }

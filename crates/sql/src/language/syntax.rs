@@ -2,7 +2,7 @@
 //!
 //! Invariant: every name in the statement ends up in lower case, quoted or not, because names are case-insensitive.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::ControlFlow;
 
 use datafusion::sql::parser;
@@ -28,6 +28,8 @@ pub(crate) struct Syntax {
     pub mentioned: BTreeMap<String, Span>,
     /// The original spelling of each column alias, by its lower-case form.
     pub spellings: HashMap<String, String>,
+    /// The names after a dot that were not written in lower case, in lower case.
+    pub folded_fields: HashSet<String>,
     /// The query's `TUMBLE` or `HOP` call, which has been replaced by a table in the statement.
     pub window_call: Option<WindowCall>,
 }
@@ -97,6 +99,7 @@ impl Syntax {
             mentioned: mentioned.collect(),
             statement,
             spellings: normalizer.spellings,
+            folded_fields: normalizer.folded_fields,
             window_call: normalizer.window_call,
         })
     }
@@ -107,6 +110,7 @@ impl Syntax {
 struct Normalizer {
     places: HashMap<String, Span>,
     spellings: HashMap<String, String>,
+    folded_fields: HashSet<String>,
     window_call: Option<WindowCall>,
 }
 
@@ -155,6 +159,22 @@ impl VisitorMut for Normalizer {
         if let TableFactor::Table { name, .. } = factor {
             self.places.entry(macros::last_part(name).to_lowercase()).or_insert(name.span());
         }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        let fields = match &*expr {
+            Expr::CompoundIdentifier(path) => Vec::from_iter(path.iter().skip(1)),
+            Expr::CompoundFieldAccess { access_chain, .. } => {
+                Vec::from_iter(access_chain.iter().filter_map(|step| match step {
+                    ast::AccessExpr::Dot(Expr::Identifier(field)) => Some(field),
+                    _ => None,
+                }))
+            }
+            _ => Vec::new(),
+        };
+        let folded = fields.into_iter().filter(|field| field.value != field.value.to_lowercase());
+        self.folded_fields.extend(folded.map(|field| field.value.to_lowercase()));
         ControlFlow::Continue(())
     }
 

@@ -1,14 +1,16 @@
 //! Gives a column that `USING` merges its standard value: that of whichever side has a row.
 //!
-//! Left to itself, DataFusion takes a bare name from the left table, and `*` from the table that is first in the
-//! alphabet. Either may be the NULL side of an outer join.
+//! Left to itself, DataFusion takes a bare name from the left table, which may be the NULL side of an outer join. And
+//! `*` takes both the value and the place of the column from the table that is first in the alphabet.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
+use datafusion::common::Column;
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, JoinConstraint, JoinOperator, OrderBy, Query, ReplaceSelectElement, ReplaceSelectItem, Select,
-    SelectItem, SetExpr, Spanned, TableFactor, TableWithJoins, VisitMut, VisitorMut,
+    ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, OrderBy, Query, ReplaceSelectElement,
+    ReplaceSelectItem, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, Spanned, TableFactor,
+    TableWithJoins, VisitMut, VisitorMut, WildcardAdditionalOptions,
 };
 
 use super::macros;
@@ -113,13 +115,114 @@ impl Shared {
         for item in &mut select.projection {
             let SelectItem::Wildcard(star) = item else { continue };
             let replaced = &mut star.opt_replace.get_or_insert(ReplaceSelectItem { items: Vec::new() }).items;
-            for (name, expr) in &self.columns {
+            // `*` shows the left table's copy, which is right unless the join keeps the right table's rows.
+            for (name, expr) in self.columns.iter().filter(|(_, expr)| matches!(expr, Expr::Function(_))) {
                 if replaced.iter().all(|element| element.column_name.value != *name) {
                     let column_name = Ident::with_quote('"', name);
                     replaced.push(Box::new(ReplaceSelectElement { expr: expr.clone(), column_name, as_keyword: true }));
                 }
             }
         }
+    }
+}
+
+/// Whether a `SELECT` has a `*` over a join that merges columns.
+pub(super) fn has_star_to_expand(select: &Select) -> bool {
+    select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)))
+        && select.from.iter().flat_map(merging_joins).next().is_some()
+}
+
+/// Replaces each such `*` by one for each table, without the right-hand copies of the merged columns. `columns` are those
+/// of the `FROM`.
+pub(super) fn expand_stars(select: &mut Select, columns: &[Column]) {
+    if !has_star_to_expand(select) {
+        return;
+    }
+    let table_of = |column: &Column| column.relation.as_ref().map(|table| table.table().to_owned()).unwrap_or_default();
+    let joins = Vec::from_iter(select.from.iter().flat_map(merging_joins));
+    let is_copy = |column: &Column| {
+        joins.iter().filter(|join| join.right.contains(&table_of(column))).any(|join| match &join.using {
+            Some(names) => names.contains(&column.name),
+            None => columns.iter().any(|it| it.name == column.name && join.left.contains(&table_of(it))),
+        })
+    };
+    let quoted = |name: &str| ObjectName::from(Ident::with_quote('"', name));
+    let expand = |item| {
+        let SelectItem::Wildcard(mut star) = item else { return vec![item] };
+        let mut excluded = match star.opt_exclude.take() {
+            Some(ExcludeSelectItem::Single(name)) => vec![name],
+            Some(ExcludeSelectItem::Multiple(names)) => names,
+            None => Vec::new(),
+        };
+        if let Some(except) = star.opt_except.take() {
+            excluded.extend([except.first_element].into_iter().chain(except.additional_elements).map(ObjectName::from));
+        }
+        let is_excluded = |column: &Column| excluded.iter().any(|name| macros::last_part(name) == column.name);
+        // A name that no table has is left in, for the planner to report.
+        let unknown = excluded.iter().filter(|name| columns.iter().all(|it| it.name != macros::last_part(name)));
+        let stars = columns.chunk_by(|a, b| a.relation == b.relation).map(|own| {
+            let hidden = own.iter().filter(|it| is_copy(it) || is_excluded(it)).map(|it| quoted(&it.name));
+            let hidden = Vec::from_iter(hidden.chain(unknown.clone().cloned()));
+            let options =
+                WildcardAdditionalOptions { opt_exclude: Some(ExcludeSelectItem::Multiple(hidden)), ..star.clone() };
+            // The merged value replaces only the first column of its name.
+            if let Some(replace) = &mut star.opt_replace {
+                replace.items.retain(|element| own.iter().all(|it| it.name != element.column_name.value));
+            }
+            SelectItem::QualifiedWildcard(
+                SelectItemQualifiedWildcardKind::ObjectName(quoted(&table_of(&own[0]))),
+                options,
+            )
+        });
+        stars.collect()
+    };
+    select.projection = std::mem::take(&mut select.projection).into_iter().flat_map(expand).collect();
+}
+
+/// A `USING` or `NATURAL` join, with the names of the tables on each side.
+struct MergingJoin {
+    left: Vec<String>,
+    right: Vec<String>,
+    /// The merged columns, unless the join is natural.
+    using: Option<Vec<String>>,
+}
+
+fn merging_joins(tables: &TableWithJoins) -> Vec<MergingJoin> {
+    let (mut found, mut left) = (Vec::new(), Vec::new());
+    let joined = tables.joins.iter().map(|join| (&join.relation, constraint_of(&join.join_operator)));
+    for (factor, constraint) in [(&tables.relation, None)].into_iter().chain(joined) {
+        if let TableFactor::NestedJoin { table_with_joins, alias: None } = factor {
+            found.extend(merging_joins(table_with_joins));
+        }
+        let right = tables_in(factor);
+        let using = match constraint {
+            Some(JoinConstraint::Using(names)) => Some(Some(names.iter().map(macros::last_part).collect())),
+            Some(JoinConstraint::Natural) => Some(None),
+            _ => None,
+        };
+        found.extend(using.map(|using| MergingJoin { left: left.clone(), right: right.clone(), using }));
+        left.extend(right);
+    }
+    found
+}
+
+/// The constraint of a join that outputs the columns of both its sides.
+fn constraint_of(operator: &JoinOperator) -> Option<&JoinConstraint> {
+    use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+    match operator {
+        Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on) | FullOuter(on) => Some(on),
+        _ => None,
+    }
+}
+
+fn tables_in(factor: &TableFactor) -> Vec<String> {
+    match factor {
+        TableFactor::NestedJoin { table_with_joins: tables, alias: None } => [&tables.relation]
+            .into_iter()
+            .chain(tables.joins.iter().map(|it| &it.relation))
+            .flat_map(tables_in)
+            .collect(),
+        _ => Vec::from_iter(name_of(factor).map(|name| name.value.clone())),
     }
 }
 

@@ -129,6 +129,7 @@ pub(crate) fn base_plan(
         user: request.user.clone(),
         submitted: request.submitted,
         work: Work::Sql(request.sql.clone()),
+        digest: query.digest,
         options: options.clone(),
         sampled: sampled.map(pin),
         whole: query.mentioned.iter().filter(is_broadcast).map(pin).collect(),

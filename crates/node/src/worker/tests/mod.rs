@@ -92,6 +92,7 @@ impl TestCluster {
 fn plan() -> Plan {
     Plan {
         nonce: 0,
+        digest: 0,
         continuous: None,
         user: "analyst".to_owned(),
         submitted: Utc::now(),

@@ -1,0 +1,57 @@
+//! DataFusion's optimiser, without the rules that only suit its own executor, and with some kept from the nodes at which
+//! they would change the answer.
+
+use std::sync::{Arc, LazyLock};
+
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{NullEquality, Result};
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
+
+const UNWANTED: [&str; 3] =
+    ["single_distinct_aggregation_to_group_by", "extract_leaf_expressions", "push_down_leaf_projections"];
+
+pub(super) static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
+    let rules = Optimizer::new().rules.into_iter().filter(|rule| !UNWANTED.contains(&rule.name()));
+    let guarded = rules.map(|rule| match rule.name() {
+        "push_down_filter" => Arc::new(Except { rule, at: filters_a_total }),
+        "extract_equijoin_predicate" => Arc::new(Except { rule, at: matches_nulls }),
+        _ => rule,
+    });
+    Optimizer::with_rules(guarded.collect())
+});
+
+/// A condition that reads no column would be pushed below the total, which has a row even when it has no input.
+fn filters_a_total(node: &LogicalPlan) -> bool {
+    let LogicalPlan::Filter(filter) = node else { return false };
+    match &*filter.input {
+        LogicalPlan::Aggregate(aggregate) => matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]),
+        input => filters_a_total(input),
+    }
+}
+
+/// An `=` would be added to the keys of the join, and so be true of two NULLs.
+fn matches_nulls(node: &LogicalPlan) -> bool {
+    matches!(node, LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull)
+}
+
+/// A rule that leaves some nodes alone.
+#[derive(Debug)]
+struct Except {
+    rule: Arc<dyn OptimizerRule + Send + Sync>,
+    at: fn(&LogicalPlan) -> bool,
+}
+
+impl OptimizerRule for Except {
+    fn name(&self) -> &str {
+        self.rule.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.rule.apply_order()
+    }
+
+    fn rewrite(&self, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        if (self.at)(&node) { Ok(Transformed::no(node)) } else { self.rule.rewrite(node, config) }
+    }
+}

@@ -1,0 +1,102 @@
+//! Rewrites the syntax that can only be spelled out once the columns of its `FROM` are known.
+//!
+//! Such a `SELECT` is given a first column that no table has. Planning fails on that *probe* with a list of the columns
+//! in scope, which saves resolving `WITH`, `*` and joins a second time. The probe is then removed, and planning retried.
+
+use std::ops::ControlFlow;
+
+use datafusion::common::{Column, DataFusionError, SchemaError};
+use datafusion::sql::sqlparser::ast::{
+    Expr, Ident, OrderBy, Query, Select, SelectItem, SetExpr, Statement, TableAlias, TableFactor, VisitMut, VisitorMut,
+};
+
+use super::{shadowing, using};
+
+/// The query's own names are in lower case, so none begins with this.
+const PROBE: &str = "PROBE";
+
+/// Gives a probe to each `SELECT` that needs one.
+pub(super) fn add_probes(statement: &mut Statement) {
+    let mut probes = 0..;
+    for_each_select(statement, |select, order| {
+        if using::has_star_to_expand(select) || shadowing::may_apply(select, order.as_deref()) {
+            let probe = format!("{PROBE}{}", probes.next().unwrap_or_default());
+            name_subqueries(select, &probe);
+            select.projection.insert(0, SelectItem::UnnamedExpr(Expr::Identifier(Ident::with_quote('"', probe))));
+        }
+    });
+}
+
+/// If planning failed on a probe, rewrites its `SELECT` and returns true.
+pub(super) fn resolve_probe(statement: &mut Statement, error: &DataFusionError) -> bool {
+    let Some((probe, columns)) = failed_probe(error) else { return false };
+    let mut is_resolved = false;
+    for_each_select(statement, |select, order| {
+        if probe_of(select) == Some(probe) {
+            select.projection.remove(0);
+            shadowing::prefer_columns(select, order, columns);
+            using::expand_stars(select, columns);
+            is_resolved = true;
+        }
+    });
+    is_resolved
+}
+
+fn probe_of(select: &Select) -> Option<&str> {
+    match select.projection.first()? {
+        SelectItem::UnnamedExpr(Expr::Identifier(name)) if name.value.starts_with(PROBE) => Some(&name.value),
+        _ => None,
+    }
+}
+
+fn failed_probe(error: &DataFusionError) -> Option<(&str, &[Column])> {
+    let DataFusionError::SchemaError(cause, _) = error.iter().next()?.find_root() else { return None };
+    let SchemaError::FieldNotFound { field, valid_fields } = &**cause else { return None };
+    field.name.starts_with(PROBE).then_some((&field.name, valid_fields))
+}
+
+/// Names the subqueries in `FROM` that have no alias, so that every column can be qualified.
+fn name_subqueries(select: &mut Select, prefix: &str) {
+    let factors = select.from.iter_mut().flat_map(|from| {
+        std::iter::once(&mut from.relation).chain(from.joins.iter_mut().map(|join| &mut join.relation))
+    });
+    for (place, factor) in factors.enumerate() {
+        if let TableFactor::Derived { alias: alias @ None, .. } = factor {
+            let name = Ident::with_quote('"', format!("{}_{place}", prefix.replace(PROBE, "SUBQUERY")));
+            *alias = Some(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+        }
+    }
+}
+
+/// Calls a function with each `SELECT`, and with the `ORDER BY` that is its own.
+pub(super) fn for_each_select(statement: &mut Statement, visit: impl FnMut(&mut Select, Option<&mut OrderBy>)) {
+    let _ = statement.visit(&mut Selects(visit));
+}
+
+struct Selects<F>(F);
+
+impl<F: FnMut(&mut Select, Option<&mut OrderBy>)> Selects<F> {
+    fn visit_body(&mut self, body: &mut SetExpr, order: Option<&mut OrderBy>) {
+        match body {
+            SetExpr::Select(select) => self.0(select, order),
+            SetExpr::SetOperation { left, right, .. } => {
+                [left, right].into_iter().for_each(|it| self.visit_body(it, None))
+            }
+            _ => {}
+        }
+    }
+}
+
+impl<F: FnMut(&mut Select, Option<&mut OrderBy>)> VisitorMut for Selects<F> {
+    type Break = ();
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        let has_probe = |query: &Query| query.body.as_select().is_some_and(|select| probe_of(select).is_some());
+        let had_probe = has_probe(query);
+        self.visit_body(&mut query.body, query.order_by.as_mut());
+        if had_probe && !has_probe(query) {
+            shadowing::hide_keys(query);
+        }
+        ControlFlow::Continue(())
+    }
+}

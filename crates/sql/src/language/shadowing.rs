@@ -1,0 +1,182 @@
+//! Decides what a name in `ORDER BY` means when it is both an alias of the `SELECT` and a column of its `FROM`.
+//!
+//! Invariant: a name on its own is the alias. In an expression the column wins wherever it may be read, as in DuckDB and
+//! PostgreSQL; after grouping, that is in an aggregate or as a key. DataFusion would always take the alias.
+
+use std::ops::ControlFlow;
+
+use datafusion::common::Column;
+use datafusion::sql::sqlparser::ast::{
+    Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, Value,
+    Visit, VisitMut, VisitorMut, visit_expressions,
+};
+use datafusion::sql::sqlparser::dialect::DuckDbDialect;
+
+use super::{aggregates, macros, syntax};
+
+/// The prefix of the columns that only hold a sort's keys. The query's own names are in lower case.
+const SORT_KEY: &str = "SORT_KEY";
+
+/// Whether an expression in `ORDER BY` uses an alias at all.
+pub(super) fn may_apply(select: &Select, order: Option<&OrderBy>) -> bool {
+    !changed_keys(select, order, &mut |_| Some(Expr::value(Value::Null))).is_empty()
+}
+
+/// Qualifies the names that are to mean one of `columns`, which are those of the `FROM`. DataFusion cannot sort by a
+/// column beside an alias of the same name, so each such key becomes a column of the `SELECT`, for [`hide_keys`] to hide.
+pub(super) fn prefer_columns(select: &mut Select, order: Option<&mut OrderBy>, columns: &[Column]) {
+    let changed = changed_keys(select, order.as_deref(), &mut |name| {
+        let [column] = Vec::from_iter(columns.iter().filter(|column| column.name == name.value))[..] else {
+            return None;
+        };
+        let table = Ident::with_quote_and_span('"', name.span, column.relation.as_ref()?.table());
+        Some(Expr::CompoundIdentifier(vec![table, name.clone()]))
+    });
+    let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = order else { return };
+    for (place, expr) in changed {
+        let alias = Ident::with_quote('"', format!("{SORT_KEY}{place}"));
+        keys[place].expr = Expr::Identifier(alias.clone());
+        select.projection.push(SelectItem::ExprWithAlias { expr, alias });
+    }
+}
+
+/// Wraps a query in one that leaves out the columns that it gained from [`prefer_columns`].
+pub(super) fn hide_keys(query: &mut Query) {
+    let SetExpr::Select(select) = &*query.body else { return };
+    let keys = Vec::from_iter(aliases_of(select).filter(|it| it.starts_with(SORT_KEY)).map(|it| format!("\"{it}\"")));
+    if keys.is_empty() {
+        return;
+    }
+    let text = format!("SELECT * EXCLUDE ({}) FROM (SELECT 1) AS \"SORTED\"", keys.join(", "));
+    if let Ok(mut outer) = syntax::parse_query(&DuckDbDialect, &text)
+        && let SetExpr::Select(select) = &mut *outer.body
+        && let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation
+    {
+        std::mem::swap(&mut **subquery, query);
+        *query = *outer;
+    }
+}
+
+/// Offers `replace` each use of an alias at which a column of that name could be read. Returns the keys that it changed,
+/// each with its place.
+fn changed_keys(
+    select: &Select,
+    order: Option<&OrderBy>,
+    replace: &mut dyn FnMut(&Ident) -> Option<Expr>,
+) -> Vec<(usize, Expr)> {
+    let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = order else { return Vec::new() };
+    let aliases = aliases_of(select).cloned().collect();
+    let mut uses = Uses { aliases, keys: keys_of(select, order), replace, subqueries: 0, readable: Vec::new() };
+    // Only what is selected can order the rows of a `DISTINCT`.
+    let is_distinct = matches!(select.distinct, Some(Distinct::Distinct));
+    let is_shown = |key: &Expr| select.projection.iter().any(|item| expr_of(item).is_some_and(|it| alike(it, key)));
+    let mut changed = Vec::new();
+    for (place, key) in keys.iter().map(|key| &key.expr).enumerate() {
+        let mut rewritten = key.clone();
+        if !matches!(bare(key), Expr::Identifier(_)) && (!is_distinct || is_shown(key)) {
+            let _ = VisitMut::visit(&mut rewritten, &mut uses);
+        }
+        changed.extend((rewritten != *key).then_some((place, rewritten)));
+    }
+    changed
+}
+
+fn aliases_of(select: &Select) -> impl Iterator<Item = &String> {
+    select.projection.iter().filter_map(|item| match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(&alias.value),
+        _ => None,
+    })
+}
+
+/// The expressions that a `SELECT` groups by, or `None` if it does not aggregate.
+fn keys_of(select: &Select, order: Option<&OrderBy>) -> Option<Vec<Expr>> {
+    let shown = || select.projection.iter().filter_map(expr_of);
+    let GroupByExpr::Expressions(keys, _) = &select.group_by else {
+        return Some(shown().filter(|expr| !has_aggregate(*expr)).cloned().collect());
+    };
+    let sorts_by_aggregate = order.is_some_and(has_aggregate);
+    if keys.is_empty() && select.having.is_none() && !shown().any(has_aggregate) && !sorts_by_aggregate {
+        return None;
+    }
+    let spelled_out = keys.iter().flat_map(|key| match key {
+        Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets) => sets.concat(),
+        Expr::Value(literal) if let Value::Number(ordinal, _) = &literal.value => {
+            Vec::from_iter(ordinal.parse::<usize>().ok().and_then(|it| shown().nth(it.checked_sub(1)?)).cloned())
+        }
+        other => vec![other.clone()],
+    });
+    Some(spelled_out.collect())
+}
+
+struct Uses<'a> {
+    aliases: Vec<String>,
+    keys: Option<Vec<Expr>>,
+    replace: &'a mut dyn FnMut(&Ident) -> Option<Expr>,
+    /// How many subqueries down the visit is. They have their own scopes, and are left alone.
+    subqueries: usize,
+    /// For each expression around the visit, whether the columns of `FROM` may be read in it.
+    readable: Vec<bool>,
+}
+
+impl VisitorMut for Uses<'_> {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _query: &mut Query) -> ControlFlow<()> {
+        self.subqueries += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _query: &mut Query) -> ControlFlow<()> {
+        self.subqueries -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        let is_key = self.keys.as_ref().is_none_or(|keys| keys.iter().any(|key| alike(key, expr)));
+        self.readable.push(self.readable.last() == Some(&true) || is_key || is_aggregate(expr));
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if let (Some(true), 0, Expr::Identifier(name)) = (self.readable.pop(), self.subqueries, &*expr)
+            && self.aliases.contains(&name.value)
+            && let Some(column) = (self.replace)(name)
+        {
+            *expr = column;
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn expr_of(item: &SelectItem) -> Option<&Expr> {
+    match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
+    }
+}
+
+fn bare(expr: &Expr) -> &Expr {
+    if let Expr::Nested(inner) = expr { bare(inner) } else { expr }
+}
+
+/// Whether two expressions are the same, or name one column with and without its table.
+fn alike(left: &Expr, right: &Expr) -> bool {
+    match (bare(left), bare(right)) {
+        (Expr::CompoundIdentifier(path), Expr::Identifier(name)) => {
+            path.last().is_some_and(|it| it.value == name.value)
+        }
+        (left, right) => left == right,
+    }
+}
+
+fn is_aggregate(expr: &Expr) -> bool {
+    matches!(expr, Expr::Function(call) if call.over.is_none() && aggregates::is_aggregate(&macros::last_part(&call.name)))
+}
+
+fn has_aggregate(syntax: &impl Visit) -> bool {
+    visit_expressions(
+        syntax,
+        |expr| if is_aggregate(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) },
+    )
+    .is_break()
+}

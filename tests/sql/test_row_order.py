@@ -1,0 +1,104 @@
+"""Which rows a sort or a limit gives, and in what order, when it is nested or reads columns that are not shown."""
+
+import pytest
+
+from support.judge import cases
+
+
+@cases(
+    rows="SELECT id FROM scans ORDER BY arrived - due DESC LIMIT 3",
+    groups="SELECT depot FROM scans GROUP BY depot ORDER BY sum(late) / count(*) DESC LIMIT 3",
+    unlike_types="SELECT s FROM t ORDER BY x - id, s",
+)
+def test_order_by_an_expression_of_two_hidden_columns(judge, sql):
+    """Each node puts the columns that only ORDER BY reads in an order of its own, so one node's rows are read by
+    another with those columns swapped. That made about half the runs wrong, so all of 25 must be right."""
+    # Six groups would get a single reducer, on the coordinator's node. A large GROUP BY gets several by itself.
+    options = {"reducers": 3} if "GROUP BY" in sql else {}
+    for _ in range(25):
+        judge.check(sql, ordered=True, **options)
+
+
+@cases(
+    limit="SELECT * FROM (SELECT id FROM t ORDER BY id DESC) q LIMIT 3",
+    with_limit="WITH ranked AS (SELECT id FROM t ORDER BY id DESC) SELECT * FROM ranked LIMIT 3",
+    row_number="SELECT id, row_number() OVER () n FROM (SELECT id FROM t ORDER BY id DESC) q ORDER BY id",
+    no_limit="SELECT id + 1 FROM (SELECT id FROM t ORDER BY id DESC) q WHERE id <> 3",
+    hidden_key="SELECT s FROM (SELECT s FROM t ORDER BY x - id DESC, id) LIMIT 3 OFFSET 1",
+    twice_wrapped="""SELECT * FROM (SELECT * FROM (SELECT depot FROM scans GROUP BY 1 ORDER BY sum(late) DESC) a) b
+        LIMIT 2""",
+    lag="SELECT id, lag(id) OVER () FROM (SELECT id FROM t ORDER BY id DESC) q",
+    total="SELECT id, count(*) OVER () FROM (SELECT id FROM t ORDER BY id DESC) q LIMIT 3",
+    inner_limit="SELECT sum(id) FROM (SELECT * FROM (SELECT id FROM t ORDER BY id DESC) a LIMIT 3) b",
+)
+def test_order_by_in_a_subquery_is_not_dropped(judge, sql):
+    """Tools wrap a user's query in `SELECT * FROM (...) LIMIT n`. Its ORDER BY is then ignored, and the top three are
+    the bottom three."""
+    judge.check(sql, ordered=True)
+    judge.check(sql, ordered=True, small_rows=1)
+
+
+@pytest.mark.parametrize("small_rows", [None, 1], ids=["whole", "in stages"])
+def test_order_of_a_subquery_outlasts_the_joins_that_other_subqueries_become(judge, small_rows):
+    """PostgreSQL runs these subqueries row by row, and so keeps the order."""
+    ranked = "(SELECT id, k FROM t ORDER BY id DESC) q"
+    sql = f"SELECT id FROM {ranked} WHERE EXISTS (SELECT 1 FROM u WHERE u.k = q.k) LIMIT 3"
+    assert judge.ask(sql, small_rows=small_rows) == [(4,), (3,), (2,)]
+    sql = f"SELECT id, (SELECT count(*) FROM u WHERE u.id > q.id) FROM {ranked} LIMIT 2 OFFSET 2"
+    assert judge.ask(sql, small_rows=small_rows) == [(6, 0), (5, 1)]
+
+
+def test_order_that_nothing_can_see_is_not_sorted(judge):
+    """A sort would end the estimates."""
+    assert "Sort" not in judge.cluster.run("explain", "SELECT sum(due) FROM (SELECT * FROM scans ORDER BY id) q")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        """WITH top AS (SELECT depot, id FROM scans ORDER BY late DESC LIMIT 3)
+           SELECT count(*) FROM top a JOIN top b ON a.depot = b.depot AND a.id = b.id""",
+        """SELECT count(n) FROM (SELECT (SELECT count(*) FROM u WHERE u.id < q.x) n
+           FROM (SELECT x, id FROM t LIMIT 3) q)""",
+        """WITH few AS (SELECT depot, id FROM scans LIMIT 3)
+           SELECT count(*) FROM few a WHERE id IN (SELECT id FROM few)""",
+        """WITH top AS (SELECT depot, id FROM scans QUALIFY row_number() OVER (ORDER BY late DESC) <= 3)
+           SELECT count(*) FROM top a JOIN top b ON a.depot = b.depot AND a.id = b.id""",
+    ],
+    ids=["tied", "correlated", "unordered", "numbered"],
+)
+def test_a_limited_subquery_is_one_set_of_rows(judge, sql):
+    """A LIMIT may pick any three rows, but each use of one WITH query picks three of its own, so that it does not match
+    itself. The same happens unseen for a correlated count, which then is NULL."""
+    got = judge.ask(sql)
+    assert got == [(3,)]
+
+
+@cases(
+    expression="SELECT id % 3 AS id FROM t ORDER BY abs(id) DESC LIMIT 2",
+    negated="SELECT -id AS id FROM t ORDER BY id + 0",
+    grouped="SELECT -k AS k, count(*) FROM t GROUP BY t.k ORDER BY k + 0",
+    aggregate="SELECT k, -sum(x) AS x FROM t GROUP BY k ORDER BY sum(x), t.k + 0",
+    having="SELECT -k AS k, count(*) FROM t GROUP BY t.k HAVING k > 1 ORDER BY k",
+    having_aggregate="SELECT k, -sum(x) AS x FROM t GROUP BY k HAVING sum(x) > 0 ORDER BY k",
+    qualify="SELECT -id AS id FROM t QUALIFY row_number() OVER (ORDER BY id) = 1",
+    group_by="SELECT id % 2 AS id, count(*) FROM t GROUP BY id ORDER BY 1",
+    unnamed_subquery="SELECT -id AS id FROM (SELECT id + 1 AS id FROM t) ORDER BY id + 0",
+    bare_alias="SELECT -id AS id FROM t ORDER BY (id)",
+)
+def test_a_column_wins_over_an_alias_inside_an_order_by_expression(judge, sql):
+    """PostgreSQL and DuckDB both read the table's column here."""
+    judge.check(sql, ordered=True)
+
+
+@cases(
+    shown_columns="SELECT id, arrived, due FROM scans ORDER BY arrived - due DESC LIMIT 3",
+    shown_rate="SELECT depot, sum(late) / count(*) rate FROM scans GROUP BY depot ORDER BY rate DESC LIMIT 3",
+    inner_limit="SELECT * FROM (SELECT id FROM t ORDER BY id DESC LIMIT 3) q",
+    untied="""WITH c AS (SELECT depot, id FROM scans ORDER BY id DESC LIMIT 5) SELECT count(*) FROM c JOIN c b USING
+        (id)""",
+)
+def test_control(judge, sql):
+    """The same checks pass on the nearest queries that lack the trigger."""
+    for _ in range(5):
+        judge.check(sql, ordered="ORDER BY" in sql, reducers=3)

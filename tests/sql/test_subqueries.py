@@ -1,0 +1,139 @@
+"""Subqueries, joins and totals keep their meaning when the planner rearranges them."""
+
+from support.judge import cases
+
+
+@cases(
+    exists="SELECT id FROM t WHERE EXISTS (SELECT * FROM u JOIN t v ON v.id = u.id + 2 WHERE v.id = t.id)",
+    not_exists="""SELECT id FROM t WHERE NOT EXISTS (SELECT 1 FROM u JOIN t v ON v.k = u.k WHERE u.id = t.id AND v.id =
+        t.k)""",
+    is_in="SELECT id FROM t WHERE k IN (SELECT v.id FROM u JOIN t v ON v.k = u.k WHERE u.id = t.id)",
+    value="SELECT id, (SELECT count(*) FROM u JOIN t v ON v.k = u.k WHERE u.id = t.id AND v.id = t.k) FROM t",
+    lateral="SELECT t.id, q.id FROM t, LATERAL (SELECT v.id FROM u JOIN t v ON v.id = u.id + 1 WHERE u.id = t.id) q",
+    any="SELECT id FROM t WHERE k > ANY (SELECT v.id FROM u JOIN t v ON v.k = u.k WHERE u.id = t.id)",
+    not_in="SELECT id FROM t WHERE k NOT IN (SELECT v.id FROM u JOIN t v ON v.k = u.k WHERE u.id = t.id)",
+    alias="SELECT id FROM t WHERE k IN (SELECT k AS id FROM u WHERE u.id = t.id)",
+    same_table="SELECT id FROM t WHERE x > ALL (SELECT x FROM t WHERE id > 4 AND id < 8)",
+)
+def test_correlated_subquery_over_a_join_keeps_its_tables_apart(judge, sql):
+    """When two tables in a correlated subquery both have a column called `id`, one is taken for the other."""
+    judge.check(sql)
+    judge.check(sql, small_rows=1)
+
+
+@cases(
+    all_max="SELECT id FROM t WHERE x > ALL (SELECT max(y) FROM u WHERE u.k = t.k)",
+    any_count="SELECT id FROM t WHERE x > ANY (SELECT count(*) FROM u WHERE u.k = t.k)",
+    having="SELECT id, (SELECT max(y) FROM u WHERE u.k = t.k HAVING count(*) < 2) FROM t",
+    distinct="SELECT t.id, q.y FROM t, LATERAL (SELECT DISTINCT y FROM u WHERE u.id > t.id) q",
+    cast_key="SELECT id, (SELECT count(*) FROM (SELECT '7' s UNION ALL SELECT '07') b WHERE b.s = t.x) FROM t",
+    in_count="SELECT id, id - 3 IN (SELECT count(*) FROM u WHERE u.k = t.k) FROM t",
+    exists_total="SELECT id FROM t WHERE EXISTS (SELECT max(y) FROM u WHERE u.k = t.k HAVING count(*) = 0)",
+    exists_groups="SELECT id FROM t WHERE EXISTS (SELECT y FROM u WHERE u.k = t.id GROUP BY y HAVING count(*) > 1)",
+    exists_limit="SELECT id FROM t WHERE EXISTS (SELECT DISTINCT y FROM u WHERE u.id > t.id ORDER BY y LIMIT 1)",
+    grouped_value="SELECT id, (SELECT count(*) FROM u WHERE u.k = t.k GROUP BY u.k) FROM t",
+    union="SELECT id FROM t WHERE x IN (SELECT y FROM u WHERE u.id < t.id UNION SELECT t.id * 10)",
+    window="SELECT t.id, q.* FROM t, LATERAL (SELECT y, rank() OVER (ORDER BY y) FROM u WHERE u.id > t.id) q",
+    left_lateral="SELECT * FROM t LEFT JOIN LATERAL (SELECT count(*) n FROM u WHERE u.k = t.k) q ON n < t.id",
+    grouped_lateral="""SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u, LATERAL (SELECT k, count(*) n FROM t v
+        WHERE v.k = u.k GROUP BY k) q WHERE n = t.id)""",
+    two_levels="""SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.k = t.k AND NOT EXISTS (SELECT 1 FROM t v
+        WHERE v.id = u.id + t.id AND v.x > 0))""",
+    full_join="""SELECT id, (SELECT count(*) FROM (SELECT * FROM u WHERE u.id < t.id) a FULL JOIN u b ON a.id = b.k)
+        FROM t""",
+)
+def test_other_correlated_subqueries(judge, sql):
+    """Turning these subqueries into joins loses the row of an empty aggregate, a HAVING or a DISTINCT, or repeats
+    rows."""
+    judge.check(sql)
+    judge.check(sql, small_rows=1)
+
+
+@cases(
+    label="SELECT * FROM (SELECT 't' tag, count(*) n FROM t UNION ALL SELECT 'u', count(*) FROM u) WHERE tag = 'u'",
+    having="SELECT count(*) FROM t HAVING (SELECT max(y) FROM u) > 1000",
+    rollup="SELECT * FROM (SELECT 't' tag, k, count(*) n FROM t GROUP BY ROLLUP (k)) WHERE tag = 'u'",
+    join="SELECT u.id, q.n FROM u LEFT JOIN (SELECT count(*) n FROM t) q ON u.k = NULL",
+    two_filters="SELECT * FROM (SELECT 't' tag, count(*) n FROM t HAVING count(*) < 9) WHERE tag = 'u'",
+    exists="SELECT count(*) FROM t HAVING EXISTS (SELECT 1 FROM u WHERE y > 1000)",
+    empty_rollup="SELECT k, count(*) FROM t WHERE false GROUP BY ROLLUP (k)",
+    constant_key="SELECT 1 a, count(*) FROM t WHERE id > 99 GROUP BY 1",
+)
+def test_filter_above_a_total_stays_above_it(judge, sql):
+    """A condition that reads none of a total's columns is moved below the total, which then comes back as 0 or NULL
+    when it should be gone."""
+    judge.check(sql)
+    judge.check(sql, small_rows=1)
+
+
+@cases(
+    subquery="SELECT id FROM t WHERE x = (SELECT max(y) FROM u WHERE u.id > t.id)",
+    outer_join="SELECT t.id, v.id FROM t LEFT JOIN t v ON t.k IS NOT DISTINCT FROM v.k WHERE t.x = v.x",
+)
+def test_null_does_not_equal_null(judge, sql):
+    """An `=` in WHERE is merged into a join whose NULLs match, and so lets rows through that are NULL on both sides."""
+    judge.check(sql)
+    judge.check(sql, small_rows=1)
+
+
+@cases(
+    union="SELECT * FROM (SELECT k, id FROM u) z JOIN (SELECT k, x FROM t) a USING (k) UNION ALL SELECT 1, 2, 3",
+    named="SELECT a1 FROM (SELECT * FROM (SELECT k, id FROM u) z JOIN (SELECT k, x FROM t) a USING (k)) q(a1, a2, a3)",
+    three="SELECT * FROM u z JOIN (SELECT k, x FROM t) a USING (k) JOIN (SELECT s, k FROM t) m USING (k)",
+    natural="SELECT * FROM u z NATURAL JOIN t a",
+    right="SELECT * FROM (SELECT id, k, y FROM u) z RIGHT JOIN (SELECT x, k FROM t) a USING (k)",
+    full="SELECT * FROM (SELECT id, k, y FROM u) FULL JOIN (SELECT x, k FROM t) a USING (k)",
+    excluded="SELECT * EXCLUDE (id, ts) REPLACE (y + 1 AS y) FROM u z JOIN t a USING (k)",
+)
+def test_star_keeps_a_using_column_in_its_place(judge, sql):
+    """The shared column moves to the right when the right table's name is first in the alphabet, so whatever goes by
+    position gets another column's values. PostgreSQL and DuckDB both put `k` first here."""
+    judge.check(sql)
+    judge.check(sql, small_rows=1)
+
+
+@cases(
+    negative_padding="SELECT lpad(s, x, '0') FROM t",
+    two_keys_of_one_column="SELECT t.id, u.id FROM t FULL JOIN u ON month(t.ts) = u.k AND day(t.ts) = u.y",
+)
+def test_valid_query_does_not_fail_inside_the_engine(judge, sql):
+    """The first panics on a negative length. The second fails because two internal names clash."""
+    judge.check(sql)
+    judge.check(sql, small_rows=1)
+
+
+@cases(
+    constant_alias="SELECT 1 a, a + 1, count(*) FROM t WHERE id > 99 GROUP BY ALL",
+    huge_frame="""SELECT count(*) OVER (ORDER BY id GROUPS BETWEEN 9223372036854775807 FOLLOWING
+        AND 18446744073709551615 FOLLOWING) FROM t""",
+    large_frame="""SELECT count(*) OVER (ORDER BY id GROUPS BETWEEN 1 FOLLOWING AND 9223372036854775807 FOLLOWING) FROM
+        t""",
+)
+def test_edge_of_the_syntax_is_answered_or_refused_as_in_duckdb(judge, sql):
+    judge.check(sql)
+
+
+def test_count_if_counts_the_numbers_that_are_not_zero(judge):
+    assert judge.ask("SELECT count_if(x) FROM t") == [(5,)]
+
+
+def test_key_of_a_map_is_not_folded_to_lower_case(judge):
+    maps = "(SELECT map(['Key', 'key'], [1, 2]) AS m)"
+    assert "m['Key']" in judge.ask(f'SELECT m."Key" FROM {maps}')
+    assert judge.ask(f"SELECT m['Key'], m.key FROM {maps}") == [(1, 2)]
+
+
+@cases(
+    other_names="""SELECT id FROM t WHERE EXISTS (SELECT * FROM u JOIN (SELECT id i FROM t) v ON i = u.id + 2 WHERE i =
+        t.id)""",
+    filter_on_total="""SELECT * FROM (SELECT 't' tag, count(*) n FROM t UNION ALL SELECT 'u', count(*) FROM u) WHERE n =
+        6""",
+    greater="SELECT id FROM t WHERE x > (SELECT max(y) FROM u WHERE u.id > t.id) ORDER BY id",
+    inner_join="SELECT t.id, v.id FROM t JOIN t v ON t.k IS NOT DISTINCT FROM v.k WHERE t.x = v.x ORDER BY 1, 2",
+    having_more="SELECT id, (SELECT max(y) FROM u WHERE u.k = t.k HAVING count(*) > 1) FROM t ORDER BY id",
+    alphabetical="SELECT * FROM (SELECT k, id FROM u) a JOIN (SELECT k, x FROM t) z USING (k) ORDER BY 1, 2, 3",
+)
+def test_control(judge, sql):
+    """The same checks pass on the nearest queries that lack the trigger."""
+    for _ in range(5):
+        judge.check(sql, ordered="ORDER BY" in sql, reducers=3)
