@@ -11,3 +11,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/protocol/src/coordinator/termination.rs::a_successor_stops_only_once_it_has_an_estimate_of_its_own`: it demanded that a cut with no answer keep a cancelled job running. It still demands that a successor try first. The simulator's client now reads a `stopped` with no estimate as the node sends it, with the stored cut's coverage, and `RisingCoverage` still judges that.
 - `tests/faults/chaos/targeting.py::frozen_at_final_commit`: it polled for a result's folder and then raced the commit, and on a busy machine always lost. The kernel now stops the coordinator as it creates the result's file, which is the same moment. The check that the job is uncommitted is unchanged.
 - `tests/faults/test_limits.py::test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping`: now `measured`, with its limits unchanged. It demands that no live node be silent for 3 s, which a machine at eight times its cores cannot give.
+- `tests/sql/slt/unlike_duckdb.slt`: two records are gone, which required that an alias hide a column in `ORDER BY id + 0`, and that `*` move a `USING` column. Both were wrong answers. `joins.slt` and `test_row_order.py` require DuckDB's answers to the same queries.
+- `tests/sql/test_row_order.py`, `test_subqueries.py`, `test_values.py`: the audit's cases run on the suite's four nodes, not on three of their own. In the first two, a refusal no longer passes, and most cases also run in stages.

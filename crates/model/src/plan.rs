@@ -22,8 +22,6 @@ pub struct Plan {
     pub submitted: DateTime<Utc>,
     /// The query or the program to run.
     pub work: Work,
-    /// A digest of a query's logical plan, which every node derives again from its text. It is 0 for other work.
-    pub digest: u64,
     /// What the user asked of the answers.
     pub options: Options,
     /// The table that the scan samples, unless the job reads none that way.
@@ -46,6 +44,14 @@ pub struct Plan {
     pub observed_ranks: u32,
     /// The stream and the windows, if the job never ends. Its scan then has the stream's maps, and no chunks.
     pub continuous: Option<Continuous>,
+    /// A digest of a query's logical plan, which every node derives again from its text. It is 0 if there is none.
+    #[serde(deserialize_with = "zero_if_absent")]
+    pub digest: u64,
+}
+
+/// Reads the last field of a record, which ends before that field if an older build stored it.
+fn zero_if_absent<'de, D: serde::Deserializer<'de>>(field: D) -> Result<u64, D::Error> {
+    Ok(u64::deserialize(field).unwrap_or(0))
 }
 
 /// What a job computes.

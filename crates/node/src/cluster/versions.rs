@@ -22,7 +22,7 @@ pub const BUILD: &str = env!("FIRSTLIGHT_BUILD");
 
 /// Raise this in any release that changes the shape of a stored record, such as a plan, a job state or a catalog's
 /// entry.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 4;
 const FORMAT_KEY: &str = "format";
 
 const POLL_PERIOD: Duration = Duration::from_millis(200);

@@ -2,7 +2,7 @@
 
 use arrow::ipc::writer::StreamWriter;
 use firstlight_compute::Page;
-use firstlight_model::Options;
+use firstlight_model::{Options, Plan};
 
 use super::Warehouse;
 
@@ -47,4 +47,25 @@ fn an_answer_has_the_same_bytes_under_any_partitioning() {
         });
         assert!(answers[0].len() > 100 && answers.iter().all(|answer| *answer == answers[0]), "{sql}: {answers:#?}");
     }
+}
+
+#[test]
+fn hidden_sort_columns_are_planned_alike_every_time() {
+    let warehouse = Warehouse::new();
+    for sql in [
+        "SELECT depot FROM scans ORDER BY id * kg - charge LIMIT 3",
+        "SELECT depot FROM scans GROUP BY depot ORDER BY sum(kg) / count(*) + max(id)",
+    ] {
+        let digests = [(); 20].map(|()| warehouse.plan(sql, Options::default()).unwrap().digest);
+        assert_eq!(digests, [digests[0]; 20], "{sql}");
+    }
+}
+
+#[test]
+fn a_node_that_derives_another_plan_does_no_work() {
+    let warehouse = Warehouse::new();
+    let [plan, swapped] = ["SELECT id, kg FROM scans", "SELECT kg, id FROM scans"]
+        .map(|sql| warehouse.plan(sql, Options::default()).unwrap());
+    let failure = warehouse.load(&Plan { work: swapped.work, ..plan }).err().unwrap();
+    assert!(failure.to_string().contains("planned this query differently"), "{failure}");
 }

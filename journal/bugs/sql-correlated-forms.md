@@ -1,0 +1,20 @@
+# Some correlated subqueries lose a `HAVING`, a `DISTINCT` or the row of an empty total, or repeat outer rows
+
+- **Status:** fixed
+- **Class:** 2
+- **Reported as:** sql 8
+- **Tests:** `tests/sql/test_subqueries.py::test_other_correlated_subqueries`, `tests/sql/test_fuzz.py::test_nested_queries_agree_with_duckdb_from_any_node`
+
+**How it showed.** `x > ALL (SELECT max(y) FROM u WHERE u.k = t.k)` was true where nothing matched, a scalar subquery's
+`HAVING` was ignored, and a correlation through a cast repeated outer rows. An `EXISTS` over a grouped `LATERAL`
+panicked.
+
+**Cause.** DataFusion pulls a correlated condition up through operators that it does not commute with.
+
+**Fix.** DataFusion now gets only the plain forms: a filter under a projection, or under one total that is correlated by
+equalities with no lossy cast. Every other is unnested by pushing the distinct outer values down through it
+(`language/correlation/domain.rs`), which replaces our rewrite of one special case.
+
+**Cost.** Unless equalities give all the outer values, and also for a total with `HAVING` or in `LATERAL`, the outer
+table is read a second time for its distinct values. A continuous query cannot read its windows twice, so it is refused
+in those forms.
