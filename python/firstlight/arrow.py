@@ -117,8 +117,26 @@ def _with_periods_as_text(table: pa.Table) -> pa.Table:
 
 def write_parquet(frame: Frame, place: str) -> None:
     table = from_frame(frame)
+    table = pa.table([_without_views(column) for column in table.columns], table.column_names)
     block_rows = min(max(len(table) // BLOCKS, BLOCK_ROWS_MIN), BLOCK_ROWS_MAX)
     pq.write_table(table, place, row_group_size=block_rows, compression="zstd")
+
+
+def _without_views(column: pa.ChunkedArray[Any]) -> pa.ChunkedArray[Any]:
+    """Polars exports a Categorical as a dictionary of string views, which pyarrow cannot write as Parquet."""
+
+    def plain(type_: pa.DataType) -> pa.DataType:
+        if isinstance(type_, pa.DictionaryType) and pa.types.is_string_view(type_.value_type):
+            return pa.dictionary(type_.index_type, pa.large_string())
+        if isinstance(type_, pa.LargeListType):
+            return pa.large_list(type_.value_field.with_type(plain(type_.value_type)))
+        if isinstance(type_, pa.FixedSizeListType):
+            return pa.list_(type_.value_field.with_type(plain(type_.value_type)), type_.list_size)
+        if isinstance(type_, pa.StructType):
+            return pa.struct([field.with_type(plain(field.type)) for field in type_])
+        return type_
+
+    return column.cast(plain(column.type))
 
 
 def _decoder(sql_type: str) -> Decoder | None:

@@ -117,6 +117,9 @@ class Cluster:
         *,
         schema: str | None = None,
         skip_bad_records: bool = False,
+        header: str | None = None,
+        delimiter: str | None = None,
+        quoting: str | None = None,
         folder: Location | None = None,
         sample: str | None = None,
         sample_seed: int | None = None,
@@ -127,12 +130,16 @@ class Cluster:
         `schema` and `skip_bad_records` are for text. A frame is written as a new Parquet file in `folder`, which every
         node must be able to read. A local engine has a folder of its own.
 
+        For CSV that is refused as ambiguous, give the `header` ("all", "first" or "none"), the `delimiter`, or the
+        `quoting` ("doubled", "backslash" or "none").
+
         The table can be queried at once, while a job builds its sample of rows. `sample` is the share of the rows to
         keep, such as "1/32", or "off". `sample_seed` decides which rows those are. With `sample_by`, a column of ids,
         the sample holds all the rows of an id or none, so its distinct counts and aggregates by it have intervals.
         """
         path = absolute(source) if isinstance(source, str | os.PathLike) else self._store(source, folder)
-        definition = {"path": path, "schema": schema, "skip_bad_records": skip_bad_records}
+        csv = {"header": header, "delimiter": delimiter, "quoting": quoting}
+        definition = {"path": path, "schema": schema, "skip_bad_records": skip_bad_records, "csv": csv}
         sampling = {"sample": sample, "sample_seed": sample_seed, "sample_by": sample_by}
         body = json.dumps(definition | sampling).encode()
         # Indexing is slow and is not hedged, so it would hang on a frozen node. First find one that responds.

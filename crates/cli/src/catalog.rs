@@ -6,7 +6,8 @@ use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use firstlight_client::Client;
 use firstlight_model::api::{
-    NewTable, SampleOptions, SampleShare, SampleState, SampleSummary, TableDefinition, TableSummary,
+    CsvHeader, CsvOptions, CsvQuoting, NewTable, SampleOptions, SampleShare, SampleState, SampleSummary,
+    TableDefinition, TableSummary,
 };
 
 use crate::connect::Remote;
@@ -38,6 +39,8 @@ pub enum TableCommand {
         /// Count and skip text records that cannot be parsed, instead of failing the job
         #[arg(long)]
         skip_bad_records: bool,
+        #[command(flatten)]
+        csv: CsvFlags,
         /// The share of the rows to keep as a sample, from which estimates start [default: 1/9, or less if large]
         #[arg(long, value_name = "1/N|off")]
         sample: Option<SampleShare>,
@@ -69,11 +72,33 @@ pub enum TableCommand {
     },
 }
 
+/// How CSV files are written, for when that cannot be detected.
+#[derive(Clone, Copy, Default, clap::Args)]
+pub struct CsvFlags {
+    /// Which CSV files start with a header [default: detected]
+    #[arg(long, value_name = "all|first|none", value_parser = parse_word::<CsvHeader>)]
+    header: Option<CsvHeader>,
+    /// The character between CSV fields, or \t for a tab [default: detected]
+    #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
+    delimiter: Option<char>,
+    /// Whether CSV has "" or \" for a quote inside quotes, or quotes no field [default: detected]
+    #[arg(long, value_name = "doubled|backslash|none", value_parser = parse_word::<CsvQuoting>)]
+    quoting: Option<CsvQuoting>,
+}
+
+fn parse_word<Word: serde::de::DeserializeOwned>(text: &str) -> Result<Word, serde_json::Error> {
+    serde_json::from_value(text.into())
+}
+
+fn parse_delimiter(text: &str) -> Result<char, std::char::ParseCharError> {
+    if text == "\\t" { Ok('\t') } else { text.parse() }
+}
+
 impl TableCommand {
     pub async fn run(self) -> Result<()> {
         match self {
-            TableCommand::Add { name, path, remote, schema, skip_bad_records, sample, sample_seed, sample_by } => {
-                let definition = definition(&path, schema, skip_bad_records)?;
+            TableCommand::Add { name, path, remote, schema, skip_bad_records, csv, sample, sample_seed, sample_by } => {
+                let definition = definition(&path, schema, skip_bad_records, csv)?;
                 let sampling = SampleOptions { sample, sample_seed, sample_by };
                 let table = remote.client()?.add_table(&name, &NewTable { definition, sampling }).await?;
                 output::print([format!("Added {}: {}.", table.name, size(&table))])?;
@@ -128,8 +153,14 @@ pub fn print_columns(table: &TableSummary) -> Result<()> {
 }
 
 /// Builds a table's definition. A relative path is resolved here, because nodes have other working directories.
-pub fn definition(path: &str, schema: Option<String>, skip_bad_records: bool) -> Result<TableDefinition> {
-    Ok(TableDefinition { path: absolute(path)?, schema, skip_bad_records })
+pub fn definition(
+    path: &str,
+    schema: Option<String>,
+    skip_bad_records: bool,
+    csv: CsvFlags,
+) -> Result<TableDefinition> {
+    let csv = CsvOptions { header: csv.header, delimiter: csv.delimiter, quoting: csv.quoting };
+    Ok(TableDefinition { path: absolute(path)?, schema, skip_bad_records, csv })
 }
 
 fn is_building(table: &TableSummary) -> bool {

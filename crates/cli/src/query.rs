@@ -55,6 +55,7 @@ pub struct QueryArguments {
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "With no cluster")]
+#[command(group = clap::ArgGroup::new("csv").args(["header", "delimiter", "quoting"]).multiple(true).requires("table"))]
 pub struct LocalTables {
     /// A table: a file, or a folder that is read at any depth. Parquet, CSV or JSON lines. May be repeated
     #[arg(long, value_name = "NAME=PATH", value_parser = parse_named_value, conflicts_with = "cluster")]
@@ -65,6 +66,8 @@ pub struct LocalTables {
     /// Count and skip text records that cannot be parsed, instead of failing
     #[arg(long, requires = "table")]
     skip_bad_records: bool,
+    #[command(flatten)]
+    csv: catalog::CsvFlags,
 }
 
 /// The options of a continuous job.
@@ -212,7 +215,7 @@ impl LocalTables {
         }
         let additions = self.table.iter().map(async |(name, path)| {
             let schema = self.schema.iter().find(|(table, _)| table == name).map(|(_, schema)| schema.clone());
-            let definition = catalog::definition(path, schema, self.skip_bad_records)?;
+            let definition = catalog::definition(path, schema, self.skip_bad_records, self.csv)?;
             // Building a sample would cost more than the one query that could use it.
             let sampling = SampleOptions { sample: Some(SampleShare::Off), ..SampleOptions::default() };
             anyhow::Ok(client.add_table(name, &NewTable { definition, sampling }).await?)

@@ -448,6 +448,45 @@ pub struct TableDefinition {
     /// Count and skip text records that cannot be parsed, instead of failing the job.
     #[serde(default)]
     pub skip_bad_records: bool,
+    /// For CSV, what cannot be told from the files.
+    #[serde(default)]
+    pub csv: CsvOptions,
+}
+
+/// How a table's CSV files are written. What is left out is detected, or else the table is refused.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct CsvOptions {
+    /// Which files start with a header.
+    pub header: Option<CsvHeader>,
+    /// The ASCII character between fields.
+    pub delimiter: Option<char>,
+    /// How quotes are written.
+    pub quoting: Option<CsvQuoting>,
+}
+
+/// Which of a table's CSV files start with a header.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum CsvHeader {
+    /// Every file.
+    All,
+    /// The first file, and any other that starts with the same names.
+    First,
+    /// No file.
+    None,
+}
+
+/// How quotes are written in CSV.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum CsvQuoting {
+    /// A quote inside quotes is doubled, as in RFC 4180.
+    Doubled,
+    /// A quote or a backslash inside quotes follows a backslash, as Spark writes it.
+    Backslash,
+    /// No field is quoted, and a quote is plain text.
+    None,
 }
 
 /// The reply to `PUT /v1/tables/NAME`, and one of the list that `GET /v1/tables` returns.

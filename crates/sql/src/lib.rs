@@ -37,9 +37,11 @@
 //! | `planning` | The single-stage planner: blocks, maps and reducers |
 //! | `staged` | The multi-stage planner and its stages |
 //! | `continuous` | Queries over `TUMBLE` and `HOP` |
+//! | `bad_records` | The count of the records that were skipped in tables that are read whole |
 //! | `explain` | A plan, described for people |
 
 mod analysis;
+mod bad_records;
 mod continuous;
 mod error;
 mod execution;
@@ -67,6 +69,7 @@ use firstlight_model::{BlockId, Failure, Plan, Windowing, Work};
 use firstlight_storage::tables::Table;
 
 use self::analysis::sample_key::grouped_by_key_first;
+pub use self::bad_records::skipped_in_whole_tables;
 pub use self::continuous::table_of_a_window;
 use self::execution::program;
 use self::execution::sampled_scan::SampledScan;

@@ -90,7 +90,8 @@ async fn prepare(rows: Option<u64>, signals: &Signals) -> Result<ClusterManifest
     let manifest = cluster::up(&folder, Some(NODES), settings).await?.manifest;
     let client = manifest.client()?;
     for name in ["scans", "depots"] {
-        let definition = catalog::definition(&dataset.out.join(name).to_string_lossy(), None, false)?;
+        let definition =
+            catalog::definition(&dataset.out.join(name).to_string_lossy(), None, false, Default::default())?;
         client.add_table(name, &NewTable { definition, sampling: SampleOptions::default() }).await?;
     }
     catalog::wait_for_sample(&client, "scans").await?;

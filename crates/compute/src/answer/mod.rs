@@ -7,10 +7,13 @@ pub mod json;
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, FixedSizeListArray, Float64Array, RecordBatch, RecordBatchOptions};
+use arrow::array::{
+    Array, ArrayRef, AsArray, FixedSizeListArray, Float64Array, RecordBatch, RecordBatchOptions,
+    TimestampMicrosecondArray,
+};
 use arrow::buffer::NullBuffer;
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Date32Type, Field, Schema, SchemaRef, TimeUnit, TimestampMicrosecondType};
 use arrow::error::ArrowError;
 use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::StreamReader;
@@ -36,9 +39,10 @@ impl ArrowRows {
     /// Fails if a value could not be written for clients. So the job fails, and not each reply halfway through.
     pub fn encode(batch: &RecordBatch) -> Result<ArrowRows> {
         let encode = || {
-            batch.columns().iter().try_for_each(json::check_writable)?;
+            let columns = Vec::from_iter(batch.columns().iter().map(within_the_calendar));
+            columns.iter().try_for_each(json::check_writable)?;
             // A slice of views or of a dictionary would otherwise bring along all the values of its original.
-            let columns = batch.columns().iter().map(runs::copy).collect::<Result<_, _>>()?;
+            let columns = columns.iter().map(runs::copy).collect::<Result<_, _>>()?;
             let options = IpcWriteOptions::try_new(ALIGNMENT_BYTES, false, MetadataVersion::V5)?;
             let mut writer = StreamWriter::try_new_with_options(Vec::new(), batch.schema_ref(), options)?;
             writer.write(&batch_of(batch.schema(), columns, batch.num_rows())?)?;
@@ -106,6 +110,30 @@ fn batch_of(schema: SchemaRef, columns: Vec<ArrayRef>, count: usize) -> Result<R
 
 fn unreadable(why: impl std::fmt::Display) -> Failure {
     Failure::Permanent(format!("cannot read an answer's rows: {why}; check that all nodes run the same build"))
+}
+
+/// Replaces the numbers that DuckDB stores for infinite dates and timestamps by the ends of the years 1 to 9999, as
+/// DuckDB's own Python client does. No client could be sent them as they are.
+fn within_the_calendar(column: &ArrayRef) -> ArrayRef {
+    const FIRST_DAY: i32 = -719_162;
+    const LAST_DAY: i32 = 2_932_896;
+    const DAY_MICROS: i64 = 86_400_000_000;
+    match column.data_type() {
+        DataType::Date32 => Arc::new(column.as_primitive::<Date32Type>().unary::<_, Date32Type>(|day| match day {
+            i32::MAX => LAST_DAY,
+            _ if day == -i32::MAX => FIRST_DAY,
+            _ => day,
+        })),
+        DataType::Timestamp(TimeUnit::Microsecond, zone) => {
+            let finite = column.as_primitive::<TimestampMicrosecondType>().unary(|micros| match micros {
+                i64::MAX => i64::from(LAST_DAY + 1) * DAY_MICROS - 1,
+                _ if micros == -i64::MAX => i64::from(FIRST_DAY) * DAY_MICROS,
+                _ => micros,
+            });
+            Arc::new(TimestampMicrosecondArray::with_timezone_opt(finite, zone.clone()))
+        }
+        _ => column.clone(),
+    }
 }
 
 #[cfg(test)]

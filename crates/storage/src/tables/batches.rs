@@ -1,11 +1,11 @@
 //! Reads one block as Arrow batches of the requested columns: in the requested order, cast to the table's types, and
-//! with the columns that the file lacks filled in from its partition folders or with nulls.
+//! with constants for the columns that its partition folders set, and nulls for those that the file lacks.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, DictionaryArray, Int32Array, RecordBatch, RecordBatchOptions, new_null_array};
 use arrow::compute::{CastOptions, cast_with_options, concat, take};
-use arrow::datatypes::{DataType, Field, FieldRef, Int32Type, Schema, UInt16Type};
+use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Int32Type, Schema, UInt16Type};
 use arrow::error::ArrowError;
 use firstlight_model::{BlockId, Failure};
 
@@ -96,11 +96,14 @@ impl BlockBatches {
         let uncached = columns.iter().zip(&wanted).filter(|(_, (_, whole))| whole.is_none());
         verify(&file, &Vec::from_iter(uncached.map(|(&column, _)| column)))?;
 
+        let is_in_folder =
+            |field: &Field| layout.format != Format::Lines && partitions::sets(&entry.path, field.name());
         let mut batch_rows = BATCH_ROWS;
         let decoder = match layout.format {
             Format::Parquet => {
                 // The dictionary reader is the fast path. The library decodes whatever that declines.
-                for (field, whole) in wanted.iter_mut().filter(|(_, whole)| whole.is_none()) {
+                for (field, whole) in wanted.iter_mut().filter(|(field, whole)| whole.is_none() && !is_in_folder(field))
+                {
                     *whole = parquet::read_dictionary(&file, block, field)?;
                 }
                 if form == Form::Dictionary && wanted.iter().all(|(field, whole)| is_narrow(field, whole.as_ref())) {
@@ -112,7 +115,7 @@ impl BlockBatches {
             Format::Lines => text::lines::open(&file, block)?,
         };
         let with_source = |(field, whole): (FieldRef, Option<ArrayRef>)| {
-            let source = match (whole, decoder.position(field.name())) {
+            let source = match (whole, decoder.position(field.name()).filter(|_| !is_in_folder(&field))) {
                 (Some(whole), _) => ColumnSource::Whole(whole),
                 (None, Some(position)) => ColumnSource::Decoded(position),
                 (None, None) => {
@@ -190,7 +193,7 @@ impl BlockBatches {
         {
             return Ok(array.clone());
         }
-        cast_with_options(array, wanted, &CastOptions { safe: false, ..CastOptions::default() }).map_err(|error| {
+        cast_strictly(array, wanted).map_err(|error| {
             Failure::Permanent(format!(
                 "a value in {} does not fit the column {} ({error}): \
                  run `firstlight table add` again, and give the column another type with --schema",
@@ -212,6 +215,21 @@ impl Iterator for BlockBatches {
         self.has_ended = !matches!(next, Some(Ok(_)));
         next
     }
+}
+
+/// Like a cast that fails on overflow, but it also fails rather than drop the fraction of a number.
+fn cast_strictly(array: &ArrayRef, wanted: &DataType) -> Result<ArrayRef, ArrowError> {
+    let strictly = CastOptions { safe: false, ..CastOptions::default() };
+    let (cast, stored) = (cast_with_options(array, wanted, &strictly)?, array.data_type());
+    let has_fraction = match stored {
+        _ if !wanted.is_integer() => false,
+        _ if stored.is_floating() => {
+            let floats = cast_with_options(array, &DataType::Float64, &strictly)?;
+            floats.as_primitive::<Float64Type>().iter().flatten().any(|value| value.fract() != 0.0)
+        }
+        _ => stored.is_decimal() && &cast_with_options(&cast, stored, &strictly)? != array,
+    };
+    if has_fraction { Err(ArrowError::CastError("it is not a whole number".to_owned())) } else { Ok(cast) }
 }
 
 /// The requested columns that still have to be decoded.

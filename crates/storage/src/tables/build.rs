@@ -4,11 +4,12 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 use firstlight_model::api::TableDefinition;
 use firstlight_model::{BlockId, Failure};
 
+use super::column_names::same_name;
 use super::files::{FileEntry, Folder};
 use super::index::{Block, Index, Layout, RefreshInfo};
 use super::inspection::{BlockSizes, InspectedFile, InspectedTable, TableFiles, in_parallel};
@@ -39,6 +40,7 @@ pub fn index(
         folder: &folder,
         files: &files,
         declared: declared.as_ref(),
+        csv: &definition.csv,
         partitions: &partitions,
         sizes,
         previous: previous.as_ref(),
@@ -50,8 +52,10 @@ pub fn index(
     };
     // Partition columns come last, unless a file or the declared schema has already placed them.
     for partition in partitions {
-        if !fields.iter().any(|field| field.name() == partition.name()) {
-            fields.push(partition);
+        match fields.iter_mut().find(|field| same_name(field.name(), partition.name())) {
+            Some(field) if field.data_type() == &DataType::Null => field.set_data_type(partition.data_type().clone()),
+            Some(_) => {}
+            None => fields.push(partition),
         }
     }
     if fields.is_empty() {
@@ -70,7 +74,8 @@ pub fn index(
     let statistics = in_parallel(&fields, |field| gather_statistics(field, format, &files, &inspected_files))?;
     let refresh_info =
         RefreshInfo { schema_ids, first_number: previous.map_or(0, |previous| previous.first_number(&files, &blocks)) };
-    let layout = Layout { definition: definition.clone(), format, folder, files, dialects, blocks, refresh_info };
+    let definition = definition.clone();
+    let layout = Layout { definition, format, folder, files, dialects, blocks, refresh_info, is_outdated: false };
     Ok(Index { layout, schema: Arc::new(Schema::new(fields)), statistics })
 }
 
@@ -85,6 +90,7 @@ pub fn without_rows(schema: Schema) -> Index {
         dialects: Default::default(),
         blocks: Vec::new(),
         refresh_info: RefreshInfo::default(),
+        is_outdated: false,
     };
     Index { layout, schema: Arc::new(schema), statistics }
 }
@@ -110,7 +116,9 @@ fn choose_files(
             file.path
         )));
     }
-    let Some((first, format)) = listed.iter().zip(&formats).find_map(|(file, format)| Some((file, (*format)?))) else {
+    // An empty file has no format but by its name, so any other file overrules it.
+    let known = listed.iter().zip(&formats).filter_map(|(file, format)| Some((file, (*format)?)));
+    let Some((first, format)) = known.min_by_key(|(file, _)| file.size_bytes == 0) else {
         return Ok((Format::Parquet, Vec::new()));
     };
     let mut files = Vec::new();
@@ -118,6 +126,7 @@ fn choose_files(
         match its_format {
             None => {}
             Some(same) if same == format => files.push(file.clone()),
+            Some(_) if file.size_bytes == 0 => {}
             Some(other) => {
                 return Err(Failure::Permanent(format!(
                     "{path} mixes formats: {} is {format} and {} is {other}. Give each format a folder of its own",
@@ -135,6 +144,7 @@ fn format_of(folder: &Folder, file: &FileEntry) -> Result<Option<Format>, Failur
     match (suffix.format(), suffix.compression) {
         // Writers name Parquet files for the compression inside them, as in `.parquet.snappy`.
         (Some(Format::Parquet), _) => Ok(Some(Format::Parquet)),
+        (Some(_), Some(Compression::Other)) if file.size_bytes == 0 => Ok(None),
         (Some(_), Some(Compression::Other)) => Err(Failure::Permanent(format!(
             "cannot read the compression of {}: store it plain, or with gzip or zstd",
             file.path
@@ -154,16 +164,19 @@ fn gather_statistics(
     inspected_files: &[InspectedFile],
 ) -> Result<ColumnStatistics, Failure> {
     let failure = |error: ArrowError| Failure::Permanent(format!("cannot index the column {}: {error}", field.name()));
-    let (mut parts, mut files) = (Vec::new(), files.iter());
+    let is_in_folder = |file: &FileEntry| format != Format::Lines && partitions::sets(&file.path, field.name());
+    let files = files.iter().zip(inspected_files).map(|(file, inspected)| (file, inspected, is_in_folder(file)));
+    let (files, mut parts) = (Vec::from_iter(files), Vec::new());
     // Files that share their arrays are sliced and cast together.
-    for run in inspected_files.chunk_by(InspectedFile::is_followed_by) {
-        let held = run[0].columns.get(field.name());
-        if let Some(statistics) = held {
-            let blocks = run.iter().map(|inspected| inspected.blocks.len()).sum();
-            parts.push(statistics.slice(run[0].first_block, blocks).cast(field.data_type()).map_err(failure)?);
+    for run in files.chunk_by(|a, b| a.1.is_followed_by(b.1) && a.2 == b.2) {
+        let (_, first, is_in_folder) = run[0];
+        if let Some(statistics) = first.statistics_of(field.name()).filter(|_| !is_in_folder) {
+            let blocks = run.iter().map(|(_, inspected, _)| inspected.blocks.len()).sum();
+            parts.push(statistics.slice(first.first_block, blocks).cast(field.data_type()).map_err(failure)?);
+            continue;
         }
-        // In a file that lacks the column, it is constant: a partition value, or null.
-        for (inspected, file) in run.iter().zip(&mut files).filter(|_| held.is_none()) {
+        // Here the column is constant: a partition value, or null.
+        for (file, inspected, _) in run {
             let rows =
                 inspected.blocks.iter().map(|block| (format == Format::Parquet).then_some(block.end - block.start));
             parts.push(ColumnStatistics::constant(&partitions::constant(&file.path, field)?, rows).map_err(failure)?);

@@ -1,18 +1,26 @@
-//! The dialects of a table's text files, as its index stores them. `text/header.rs` detects them.
+//! The dialects of a table's text files, as its index stores them. `text/syntax.rs` and `text/header.rs` detect them.
 
 use std::collections::HashMap;
 
+use firstlight_model::api::CsvQuoting;
 use serde::{Deserialize, Serialize};
 
 /// How one file's records are split into columns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Dialect {
-    /// The CSV delimiter, or `None` for JSON.
-    pub delimiter: Option<u8>,
+    /// `None` for JSON.
+    pub csv: Option<CsvSyntax>,
     /// The length of the header, in decompressed bytes. Zero if there is none.
     pub header_bytes: u64,
     /// For CSV, the column of each field. For JSON, the columns that keys may set.
     pub columns: Vec<String>,
+}
+
+/// How CSV is split into records and fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CsvSyntax {
+    pub delimiter: u8,
+    pub quoting: CsvQuoting,
 }
 
 /// The dialect of each of a table's files, deduplicated because most files share one.
@@ -23,6 +31,10 @@ pub struct Dialects {
 }
 
 impl Dialects {
+    pub fn has_quoting(&self, quoting: CsvQuoting) -> bool {
+        self.distinct.iter().any(|dialect| dialect.csv.is_some_and(|csv| csv.quoting == quoting))
+    }
+
     pub fn of(&self, file: u32) -> &Dialect {
         &self.distinct[self.by_file[file as usize] as usize]
     }

@@ -232,7 +232,9 @@ pub(super) fn changed(path: &Path) -> Failure {
 /// a bad disk, are local to this node.
 fn would_recur(error: &io::Error) -> bool {
     use ErrorKind::*;
-    error.raw_os_error().is_none()
+    /// Links that loop. Its `ErrorKind` is not stable yet.
+    const ELOOP: i32 = 40;
+    matches!(error.raw_os_error(), None | Some(ELOOP))
         || matches!(error.kind(), NotFound | NotADirectory | IsADirectory | PermissionDenied | InvalidFilename)
 }
 
@@ -265,7 +267,10 @@ mod tests {
         const ENOMEM: i32 = 12;
         const EACCES: i32 = 13;
         const EMFILE: i32 = 24;
-        for (code, permanent) in [(ENOENT, true), (EACCES, true), (EIO, false), (ENOMEM, false), (EMFILE, false)] {
+        const ELOOP: i32 = 40;
+        for (code, permanent) in
+            [(ENOENT, true), (ELOOP, true), (EACCES, true), (EIO, false), (ENOMEM, false), (EMFILE, false)]
+        {
             let failure = unreadable(Path::new("/t/a.csv"), &io::Error::from_raw_os_error(code));
             assert_eq!(matches!(failure, Failure::Permanent(_)), permanent, "{failure}");
         }

@@ -14,15 +14,17 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use firstlight_model::Failure;
-use firstlight_model::api::TableDefinition;
+use firstlight_model::api::{CsvQuoting, TableDefinition};
 use serde::{Deserialize, Serialize};
 
-use super::dialect::Dialects;
+use super::dialect::{CsvSyntax, Dialect, Dialects};
 use super::files::{FileEntry, Folder};
 use super::{ColumnStatistics, Format};
 
 const MAGIC: &[u8] = b"FLTABLE";
-const ENCODING_VERSION: u8 = 4;
+const ENCODING_VERSION: u8 = 5;
+/// Streams' tables cannot be added again, so the previous version is still read.
+const PREVIOUS_VERSION: u8 = 4;
 
 /// Everything that is known about a table without reading its files.
 pub struct Index {
@@ -43,6 +45,37 @@ pub struct Layout {
     pub dialects: Dialects,
     pub blocks: Vec<Block>,
     pub refresh_info: RefreshInfo,
+    /// Whether the index is of the previous version, whose guesses about the files a refresh must not reuse.
+    #[serde(skip)]
+    pub is_outdated: bool,
+}
+
+/// A [`Layout`] as the previous version stored it, with no options for CSV.
+#[derive(Deserialize)]
+struct PreviousLayout {
+    definition: (String, Option<String>, bool),
+    format: Format,
+    folder: Folder,
+    files: Vec<FileEntry>,
+    distinct_dialects: Vec<(Option<u8>, u64, Vec<String>)>,
+    dialects_by_file: Vec<u32>,
+    blocks: Vec<Block>,
+    refresh_info: RefreshInfo,
+}
+
+impl From<PreviousLayout> for Layout {
+    fn from(previous: PreviousLayout) -> Layout {
+        let PreviousLayout { format, folder, files, blocks, refresh_info, .. } = previous;
+        let (path, schema, skip_bad_records) = previous.definition;
+        let definition = TableDefinition { path, schema, skip_bad_records, ..TableDefinition::default() };
+        let dialects = previous.dialects_by_file.iter().map(|&position| {
+            let (delimiter, header_bytes, columns) = previous.distinct_dialects[position as usize].clone();
+            let csv = delimiter.map(|delimiter| CsvSyntax { delimiter, quoting: CsvQuoting::Doubled });
+            Dialect { csv, header_bytes, columns }
+        });
+        let dialects = dialects.collect();
+        Layout { definition, format, folder, files, dialects, blocks, refresh_info, is_outdated: true }
+    }
 }
 
 /// The parts of an index that serve only the next refresh and the placement of blocks.
@@ -79,7 +112,9 @@ impl Index {
     pub fn decode(bytes: &[u8]) -> Result<Index, Failure> {
         let damaged = |why| Failure::Transient(format!("a table's index is damaged ({why}): add the table again"));
         match bytes.strip_prefix(MAGIC) {
-            Some([ENCODING_VERSION, frame @ ..]) => Index::read(frame).map_err(|error| damaged(error.to_string())),
+            Some([version @ (ENCODING_VERSION | PREVIOUS_VERSION), frame @ ..]) => {
+                Index::read(*version, frame).map_err(|error| damaged(error.to_string()))
+            }
             Some([version, ..]) => Err(Failure::Permanent(format!(
                 "a table's index has version {version}, and this release reads version {ENCODING_VERSION}: \
                  run `firstlight table add` again"
@@ -107,9 +142,14 @@ impl Index {
         Ok(stream.into_inner()?.finish()?)
     }
 
-    fn read(frame: &[u8]) -> Result<Index, Box<dyn Error>> {
+    fn read(version: u8, frame: &[u8]) -> Result<Index, Box<dyn Error>> {
         let bytes = zstd::decode_all(frame)?;
-        let (layout, stream) = postcard::take_from_bytes(&bytes)?;
+        let (layout, stream) = match version {
+            PREVIOUS_VERSION => {
+                postcard::take_from_bytes::<PreviousLayout>(&bytes).map(|(it, rest)| (it.into(), rest))?
+            }
+            _ => postcard::take_from_bytes(&bytes)?,
+        };
         let batch = StreamReader::try_new(stream, None)?.next().ok_or("it has no statistics")??;
         let schema = Schema::new(batch.schema().fields().iter().step_by(4).cloned().collect::<Vec<_>>());
         let statistics = batch.columns().as_chunks().0.iter().map(|[min, max, nulls, may_hide_values]| {

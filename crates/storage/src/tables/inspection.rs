@@ -6,8 +6,10 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
 use firstlight_model::Failure;
+use firstlight_model::api::CsvOptions;
 use rayon::prelude::*;
 
+use super::column_names::same_name;
 use super::dialect::Dialects;
 use super::files::{FileEntry, Folder};
 use super::refresh::{PreviousIndex, UnchangedFile};
@@ -31,6 +33,7 @@ pub struct TableFiles<'a> {
     pub files: &'a [FileEntry],
     /// The columns that the user gave, if any.
     pub declared: Option<&'a Schema>,
+    pub csv: &'a CsvOptions,
     /// The columns that Hive-style partition folders define.
     pub partitions: &'a [Field],
     pub sizes: BlockSizes,
@@ -71,6 +74,12 @@ pub struct InspectedFile {
 impl InspectedFile {
     pub fn new(blocks: Vec<Range<u64>>, columns: HashMap<String, ColumnStatistics>) -> InspectedFile {
         InspectedFile { blocks, columns: Arc::new(columns), first_block: 0 }
+    }
+
+    /// The statistics of a stored column, however the file spells its name.
+    pub fn statistics_of(&self, name: &str) -> Option<&ColumnStatistics> {
+        let in_any_case = || self.columns.iter().find(|(stored, _)| same_name(stored, name));
+        self.columns.get(name).or_else(|| in_any_case().map(|(_, statistics)| statistics))
     }
 
     /// Whether the statistics of `next` directly follow this file's in the same shared arrays.

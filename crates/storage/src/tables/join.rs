@@ -60,6 +60,7 @@ impl Table {
             dialects: Default::default(),
             blocks,
             refresh_info: Default::default(),
+            is_outdated: false,
         };
         let index = Index { layout, schema: first.schema.clone(), statistics };
         let encoded = snapshot.map_or_else(|| index.encode().map(Bytes::from), Ok)?;
@@ -73,6 +74,7 @@ impl Table {
             encoded,
             row_counts,
             total_weight: Default::default(),
+            bad_records: Arc::default(),
             decoded: None,
             is_read_once: false,
             cache: None,

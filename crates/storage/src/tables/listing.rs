@@ -1,6 +1,6 @@
 //! Lists a table's files, on disk or in an object store, and later checks that they have not changed.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use walkdir::WalkDir;
 
 use super::files::{FileEntry, Folder, changed, unlistable, unreadable};
+use super::inspection::in_parallel;
 use super::names::{is_hidden, natural_order};
 use super::transactional;
 use crate::objects::{self, Address, ObjectVersion, fingerprint_of};
@@ -63,6 +64,12 @@ impl Folder {
 
     fn entry(&self, path: &Path) -> Result<FileEntry, Failure> {
         let metadata = fs::metadata(path).map_err(|error| unlistable(path, &error))?;
+        if !metadata.is_file() {
+            return Err(Failure::Permanent(format!(
+                "{} is a pipe or a device, and input must be read more than once: save it as a file first",
+                path.display()
+            )));
+        }
         let Some(below) = path.strip_prefix(&self.path).ok().and_then(Path::to_str) else {
             return Err(Failure::Permanent(format!("the name of {} is not UTF-8: rename it", path.display())));
         };
@@ -147,7 +154,7 @@ pub(super) fn walk(root: &Path) -> Result<Vec<PathBuf>, Failure> {
     root.canonicalize().and_then(|root| crate::secrets::check(&root)).map_err(|error| unlistable(root, &error))?;
     transactional::check_above(root)?;
     let mut walk = WalkDir::new(root).min_depth(1).follow_links(true).into_iter();
-    let mut paths = Vec::new();
+    let (mut paths, mut has_links) = (Vec::new(), false);
     while let Some(found) = walk.next() {
         let found = found.map_err(|error| {
             let path = error.path().unwrap_or(root).to_owned();
@@ -155,12 +162,40 @@ pub(super) fn walk(root: &Path) -> Result<Vec<PathBuf>, Failure> {
         })?;
         let below = found.path().strip_prefix(root).unwrap_or(found.path());
         transactional::check_path(&root.to_string_lossy(), &below.to_string_lossy())?;
+        has_links |= found.path_is_symlink();
         match (is_hidden(&found.file_name().to_string_lossy()), found.file_type()) {
             (true, kind) if kind.is_dir() => walk.skip_current_dir(),
             (false, kind) if kind.is_dir() && found.path_is_symlink() => transactional::check_above(found.path())?,
-            (false, kind) if kind.is_file() => paths.push(found.into_path()),
+            (false, kind) if !kind.is_dir() => paths.push(found.into_path()),
             _ => {}
         }
     }
-    Ok(paths)
+    if has_links { without_duplicates(root, paths) } else { Ok(paths) }
+}
+
+/// Leaves out the paths that lead through a link to a file which is also listed under its own name.
+fn without_duplicates(root: &Path, mut paths: Vec<PathBuf>) -> Result<Vec<PathBuf>, Failure> {
+    let resolve = |path: &Path| path.canonicalize().map_err(|error| unlistable(path, &error));
+    paths.sort_unstable();
+    let (true_root, targets) = (resolve(root)?, in_parallel(&paths, |path| resolve(path))?);
+    let is_direct = |path: &Path, target: &Path| path.strip_prefix(root).ok() == target.strip_prefix(&true_root).ok();
+    let direct = paths.iter().zip(&targets).filter(|(path, target)| is_direct(path, target));
+    let direct: HashSet<_> = direct.map(|(_, target)| target).collect();
+    let (mut kept, mut linked) = (Vec::new(), HashMap::new());
+    for (path, target) in paths.iter().zip(&targets) {
+        if direct.contains(target) {
+            kept.extend(is_direct(path, target).then(|| path.clone()));
+        } else if let Some(other) = linked.insert(target, path) {
+            // Their folders may set different partition values, so neither link can be preferred.
+            return Err(Failure::Permanent(format!(
+                "{} and {} lead to the same file, whose records would count twice: remove one link, or start its name \
+                 with an underscore",
+                other.display(),
+                path.display()
+            )));
+        } else {
+            kept.push(path.clone());
+        }
+    }
+    Ok(kept)
 }

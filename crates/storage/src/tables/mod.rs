@@ -12,6 +12,7 @@
 
 mod batches;
 mod build;
+mod column_names;
 mod decoded;
 mod decoder;
 mod dialect;
@@ -35,6 +36,7 @@ mod text;
 mod transactional;
 mod types;
 
+use std::collections::HashMap;
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
@@ -44,6 +46,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use firstlight_model::api::{BlockReceipt, Column, TableDefinition, TableSummary};
 use firstlight_model::{BlockId, Failure, TableVersion};
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::batches::BlockBatches;
@@ -88,6 +91,8 @@ pub struct Table {
     sample: Option<Sample>,
     row_counts: UInt64Array,
     total_weight: OnceLock<u64>,
+    /// See [`Table::known_bad_records`].
+    bad_records: Arc<Mutex<HashMap<BlockId, u64>>>,
     decoded: Option<Arc<DecodedColumns>>,
     /// See [`Table::for_one_pass`].
     is_read_once: bool,
@@ -113,7 +118,7 @@ impl Table {
 
     /// Like [`Table::index`], but inspects only new and changed files if the definition is the same as before.
     pub fn refresh(&self, definition: &TableDefinition) -> Result<Table, Failure> {
-        let previous = (self.definition() == definition).then_some(&*self.index);
+        let previous = (self.definition() == definition && !self.index.layout.is_outdated).then_some(&*self.index);
         Table::index_after(previous, definition, None, BlockSizes::USUAL)
     }
 
@@ -165,6 +170,7 @@ impl Table {
             sample: None,
             row_counts,
             total_weight: OnceLock::new(),
+            bad_records: Arc::default(),
             decoded: None,
             is_read_once: false,
             cache: None,
@@ -303,7 +309,16 @@ impl Table {
     pub fn read(&self, block: BlockId, columns: &[usize]) -> Result<BlockRows, Failure> {
         let mut reader = self.batches(block, columns)?;
         let batches = reader.by_ref().collect::<Result<_, _>>()?;
+        if self.definition().skip_bad_records {
+            self.bad_records.lock().insert(block, reader.skipped_records());
+        }
         Ok(BlockRows { batches, skipped_records: reader.skipped_records() })
+    }
+
+    /// How many records the block skips, if that is known without reading it again: [`Table::read`] remembers.
+    pub fn known_bad_records(&self, block: BlockId) -> Option<u64> {
+        let may_skip = self.definition().skip_bad_records && self.format() != Format::Parquet;
+        if may_skip { self.bad_records.lock().get(&block).copied() } else { Some(0) }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Hive-style partitions: a folder called `day=2026-12-01` gives the files below it a column `day`.
 //!
-//! If a Parquet or CSV file stores a column of the same name, the stored one wins. A file with neither has nulls there.
+//! If a file stores a column of the same name, the folder wins, as in Hive. A file with neither has nulls there.
 
 use std::borrow::Cow;
 
@@ -10,6 +10,7 @@ use arrow::datatypes::{DataType, Field};
 use firstlight_model::Failure;
 use percent_encoding::percent_decode_str;
 
+use super::column_names::same_name;
 use super::files::FileEntry;
 use super::text::InferredColumns;
 use super::types::sql_type_name;
@@ -20,7 +21,7 @@ pub fn columns(files: &[FileEntry]) -> Vec<Field> {
     for (name, value) in files.iter().flat_map(|file| assignments(&file.path)) {
         guesses.column(&name).observe(value.as_deref());
     }
-    let mut fields = guesses.into_fields();
+    let mut fields = guesses.fields();
     // A value like `version=1.10` is more often an identifier than a measurement, and as a float it would become 1.1.
     for field in fields.iter_mut().filter(|field| field.data_type().is_floating()) {
         field.set_data_type(DataType::Utf8);
@@ -28,11 +29,14 @@ pub fn columns(files: &[FileEntry]) -> Vec<Field> {
     fields
 }
 
-/// The constant value, possibly null, of a column that the file at `path` does not store. The innermost folder wins.
+/// The constant value, possibly null, of a column that is not read from the file at `path`. The innermost folder wins.
 pub fn constant(path: &str, field: &Field) -> Result<ArrayRef, Failure> {
-    let Some((_, Some(text))) = assignments(path).filter(|(name, _)| name == field.name()).last() else {
+    let Some((_, Some(text))) = assignments(path).filter(|(name, _)| same_name(name, field.name())).last() else {
         return Ok(new_null_array(field.data_type(), 1));
     };
+    if text.is_empty() && field.data_type() != &DataType::Utf8 {
+        return Ok(new_null_array(field.data_type(), 1));
+    }
     let strictly = CastOptions { safe: false, ..CastOptions::default() };
     cast_with_options(&StringArray::from(vec![text.as_ref()]), field.data_type(), &strictly).map_err(|_| {
         let (name, sql_type) = (field.name(), sql_type_name(field.data_type()));
@@ -45,7 +49,7 @@ pub fn constant(path: &str, field: &Field) -> Result<ArrayRef, Failure> {
 
 /// Whether a folder above the file at `path` gives the column a value.
 pub fn sets(path: &str, column: &str) -> bool {
-    assignments(path).any(|(name, _)| name == column)
+    assignments(path).any(|(name, _)| same_name(&name, column))
 }
 
 /// The `name=value` pairs in the folders of `path`, percent-decoded. `None` is a null value.

@@ -8,9 +8,9 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder, RowSelectionPolicy, RowSelector,
 };
 use parquet::errors::ParquetError;
-use parquet::schema::types::TypePtr;
 
 use super::{dictionary, footer, guarded, uuids};
+use crate::tables::column_names::find_field;
 use crate::tables::decoder::Decoder;
 use crate::tables::files::OpenFile;
 use crate::tables::index::Block;
@@ -19,7 +19,7 @@ use crate::tables::index::Block;
 pub fn read_dictionary(file: &OpenFile, block: Block, field: &Field) -> Result<Option<ArrayRef>, Failure> {
     guarded(file, || {
         let footer = footer::for_decoding(file, false)?;
-        let root = footer.schema().fields().find(field.name());
+        let root = find_field(footer.schema().fields(), field.name());
         let root = root.filter(|(_, stored)| stored.data_type() == field.data_type());
         let Some(leaf) = root.and_then(|(root, _)| footer::flat_leaves(footer.metadata())[root]) else {
             return Ok(None);
@@ -37,14 +37,6 @@ pub fn open(
     fields: &[FieldRef],
     batch_rows: usize,
 ) -> Result<Box<dyn Decoder>, Failure> {
-    if let Some(field) = fields.iter().find(|field| matches!(field.data_type(), DataType::Interval(_))) {
-        // The `parquet` crate would silently drop the months.
-        return Err(Failure::Permanent(format!(
-            "cannot read {} in {}: Parquet's INTERVAL is not supported. Store it as a number of seconds",
-            field.name(),
-            file.path()
-        )));
-    }
     let mut decoder = ParquetDecoder {
         file: file.clone(),
         reader: None,
@@ -54,15 +46,29 @@ pub fn open(
     };
     if !fields.is_empty() {
         let footer = guarded(file, || footer::for_decoding(file, false))?;
-        let is_wanted = |column: &TypePtr| fields.iter().any(|field| field.name() == column.name());
-        let columns = footer.parquet_schema().root_schema().get_fields();
-        let roots: Vec<usize> = (0..columns.len()).filter(|&root| is_wanted(&columns[root])).collect();
+        let (columns, roots) = (footer.parquet_schema().root_schema().get_fields(), footer::roots_of(&footer, fields));
+        if let Some(field) = roots.iter().map(|&root| footer.schema().field(root)).find(|it| has_interval(it)) {
+            // The `parquet` crate would silently drop the months.
+            return Err(Failure::Permanent(format!(
+                "cannot read {} in {}: Parquet's INTERVAL is not supported. Store it as a number of seconds",
+                field.name(),
+                file.path()
+            )));
+        }
         decoder.uuids = (0..roots.len()).filter(|&position| uuids::is_uuid(&columns[roots[position]])).collect();
         if !roots.is_empty() {
             decoder.reader = Some(guarded(file, || reader(file, footer, block, roots, batch_rows))?);
         }
     }
     Ok(Box::new(decoder))
+}
+
+fn has_interval(field: &Field) -> bool {
+    match field.data_type() {
+        DataType::List(inner) | DataType::Map(inner, _) => has_interval(inner),
+        DataType::Struct(fields) => fields.iter().any(|field| has_interval(field)),
+        other => matches!(other, DataType::Interval(_)),
+    }
 }
 
 fn reader(
@@ -101,7 +107,7 @@ struct ParquetDecoder {
 
 impl Decoder for ParquetDecoder {
     fn position(&self, name: &str) -> Option<usize> {
-        Some(self.reader.as_ref()?.schema().fields().find(name)?.0)
+        Some(find_field(self.reader.as_ref()?.schema().fields(), name)?.0)
     }
 
     fn next_rows(&mut self) -> Result<Option<(usize, Vec<ArrayRef>)>, Failure> {

@@ -1,6 +1,7 @@
 //! Parses Parquet footers, and caches them for the whole process. The key includes the file's size and fingerprint, so
 //! a stale footer is never found.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
@@ -12,6 +13,7 @@ use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData, ParquetStatistic
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
+use crate::tables::column_names::find_field;
 use crate::tables::files::{FileIdentity, OpenFile};
 use crate::tables::index::Block;
 use crate::tables::types::TIMESTAMP;
@@ -76,6 +78,12 @@ fn page_index(is_wanted: bool) -> PageIndexPolicy {
     if is_wanted { PageIndexPolicy::Optional } else { PageIndexPolicy::Skip }
 }
 
+/// The positions among the file's top-level columns of those of `fields` that it holds, in the file's order.
+pub fn roots_of(footer: &ArrowReaderMetadata, fields: &[FieldRef]) -> Vec<usize> {
+    let roots = fields.iter().filter_map(|field| Some(find_field(footer.schema().fields(), field.name())?.0));
+    BTreeSet::from_iter(roots).into_iter().collect()
+}
+
 /// For each top-level column, its leaf index, or `None` if it is nested.
 pub fn flat_leaves(metadata: &ParquetMetaData) -> Vec<Option<usize>> {
     let schema = metadata.file_metadata().schema_descr();
@@ -96,14 +104,24 @@ fn retype(footer: &ArrowReaderMetadata) -> Result<ArrowReaderMetadata, ParquetEr
     let written =
         parquet_to_arrow_schema(footer.parquet_schema(), footer.metadata().file_metadata().key_value_metadata());
     let written = written.map_or_else(|_| footer.schema().clone(), Arc::new);
-    let fields =
-        footer.schema().fields().iter().zip(written.fields()).map(|(read, written)| with_durations(read, written));
-    let fields = fields.zip(flat_leaves(footer.metadata())).map(|(field, leaf)| {
-        let is_int96 = leaf.is_some_and(|leaf| footer.parquet_schema().column(leaf).physical_type() == Type::INT96);
-        if is_int96 { field.with_data_type(TIMESTAMP) } else { field }
-    });
+    let mut leaves = footer.parquet_schema().columns().iter().map(|leaf| leaf.physical_type());
+    let fields = footer.schema().fields().iter().zip(written.fields());
+    let fields = fields.map(|(read, written)| with_int96_in_micros(&with_durations(read, written), &mut leaves));
     let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
     ArrowReaderMetadata::try_new(footer.metadata().clone(), options().with_schema(schema))
+}
+
+/// Copies `field`, with a timestamp in microseconds for each `INT96` leaf. It takes its own leaves' types from `leaves`.
+fn with_int96_in_micros(field: &Field, leaves: &mut dyn Iterator<Item = Type>) -> Field {
+    use DataType::*;
+    let data_type = match field.data_type() {
+        List(item) => List(with_int96_in_micros(item, leaves).into()),
+        Map(entries, is_sorted) => Map(with_int96_in_micros(entries, leaves).into(), *is_sorted),
+        Struct(fields) => Struct(fields.iter().map(|field| with_int96_in_micros(field, leaves)).collect()),
+        _ if leaves.next() == Some(Type::INT96) => TIMESTAMP,
+        other => other.clone(),
+    };
+    field.clone().with_data_type(data_type)
 }
 
 /// Copies `read`, with a duration type wherever `written` has one.

@@ -1,6 +1,6 @@
 //! Inspects Parquet files from their footers alone: splits them into blocks, and unifies their schemas.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -14,6 +14,7 @@ use parquet::file::metadata::ParquetMetaData;
 
 use super::{bounds, footer, guarded, uuids};
 use crate::tables::ColumnStatistics;
+use crate::tables::column_names::{find_field, folded, same_name};
 use crate::tables::dialect::Dialects;
 use crate::tables::files::{FileEntry, OpenFile};
 use crate::tables::inspection::{InspectedFile, InspectedTable, TableFiles, in_parallel};
@@ -50,8 +51,8 @@ pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
     };
     // The previous statistics are in the previous types, so a column that changes type forces a full inspection.
     let was_otherwise = |field: &Field| {
-        let previous = listing.previous.and_then(|previous| previous.index.schema.field_with_name(field.name()).ok());
-        previous.is_some_and(|previous| previous.data_type() != field.data_type())
+        let previous = listing.previous.and_then(|previous| find_field(previous.index.schema.fields(), field.name()));
+        previous.is_some_and(|(_, previous)| previous.data_type() != field.data_type())
     };
     if !known.is_empty() && fields.iter().any(was_otherwise) {
         return inspect(&TableFiles { previous: None, ..*listing });
@@ -79,7 +80,7 @@ fn previous_schemas(listing: &TableFiles) -> Result<HashMap<u32, FileWithSchema>
             .fields()
             .iter()
             .zip(&previous.statistics)
-            .filter(|(it, _)| schema.find(it.name()).is_some());
+            .filter(|(it, _)| find_field(&schema, it.name()).is_some());
         let columns = held.map(|(field, statistics)| (field.name().clone(), statistics.clone())).collect();
         Ok((schema_id, (schema, InspectedFile::new(Vec::new(), columns))))
     })?;
@@ -183,10 +184,27 @@ fn affordable_parts(metadata: &ParquetMetaData, group: usize) -> u64 {
 /// The union of the files' columns, in order of first appearance, each widened to a type that holds all its values.
 fn unify(listing: &TableFiles, schemas: &[Fields]) -> Result<Vec<Field>, Failure> {
     let mut fields: Vec<Field> = Vec::new();
-    let mut positions = HashMap::new();
+    let (mut positions, mut first_spellings) = (HashMap::new(), HashMap::new());
+    let mut previous = None;
     for (file, schema) in listing.files.iter().zip(schemas) {
+        if previous.replace(schema) == Some(schema) {
+            continue;
+        }
+        let mut spellings = HashMap::<_, BTreeSet<_>>::new();
+        schema.iter().for_each(|field| _ = spellings.entry(folded(field.name())).or_default().insert(field.name()));
         for field in schema {
-            let position = *positions.entry(field.name()).or_insert_with(|| {
+            let name = folded(field.name());
+            let own = &spellings[&name];
+            let first = first_spellings.entry(name.clone()).or_insert_with(|| own.clone());
+            if own != first && own.len().max(first.len()) > 1 {
+                return Err(Failure::Permanent(format!(
+                    "{} has the columns {own:?}, but the files before it have {first:?}, and names match in any case: \
+                     rename one, or choose the columns with --schema",
+                    file.path
+                )));
+            }
+            let key = (name, (own.len() > 1).then_some(field.name()));
+            let position = *positions.entry(key).or_insert_with(|| {
                 fields.push(Field::new(field.name(), DataType::Null, true));
                 fields.len() - 1
             });
@@ -211,9 +229,15 @@ fn check_declared(declared: &Schema, listing: &TableFiles, schemas: &[Fields]) -
     let has_no_columns = schemas.iter().all(|schema| schema.is_empty());
     for field in declared.fields() {
         let name = field.name();
-        let mut is_found = listing.partitions.iter().any(|partition| partition.name() == name);
+        let mut is_found = listing.partitions.iter().any(|partition| same_name(partition.name(), name));
         for (file, schema) in listing.files.iter().zip(schemas) {
-            let Some((_, held)) = schema.find(name) else { continue };
+            let Some((_, held)) = find_field(schema, name) else { continue };
+            if held.name() != name && schema.iter().filter(|it| same_name(it.name(), name)).count() > 1 {
+                return Err(Failure::Permanent(format!(
+                    "{} has several columns called {name}, in other cases: spell it as one of them",
+                    file.path
+                )));
+            }
             is_found = true;
             if !can_cast_types(held.data_type(), field.data_type()) {
                 let (held, wanted) = (sql_type_name(held.data_type()), sql_type_name(field.data_type()));
@@ -225,7 +249,7 @@ fn check_declared(declared: &Schema, listing: &TableFiles, schemas: &[Fields]) -
         }
         if !is_found && !has_no_columns {
             return Err(Failure::Permanent(format!(
-                "no file has a column called {name}: check its spelling and case, or leave out --schema"
+                "no file has a column called {name}: check its spelling, or leave out --schema"
             )));
         }
     }

@@ -22,8 +22,9 @@ pub fn ranges(file: &OpenFile, block: Block, fields: &[FieldRef]) -> Result<Vec<
             footer = footer::for_decoding(file, true)?;
         }
         let (page_index, mut ranges) = (footer.metadata().page_index_for_row_group(group), Vec::new());
+        let roots = footer::roots_of(&footer, fields);
         for (leaf, column) in footer.metadata().row_group(group).columns().iter().enumerate() {
-            if !fields.iter().any(|field| Some(field.name()) == column.column_path().parts().first()) {
+            if !roots.contains(&footer.parquet_schema().get_column_root_idx(leaf)) {
                 continue;
             }
             let (start, length) = column.byte_range();

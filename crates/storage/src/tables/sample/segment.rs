@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
+use firstlight_model::api::{CsvQuoting, TableDefinition};
 use firstlight_model::{BlockId, Failure, JobId, Level, SegmentId, TableVersion};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -133,8 +134,16 @@ impl Table {
     pub(super) fn reading_digest(&self) -> Result<u128, Failure> {
         let layout = &self.index.layout;
         let columns = Vec::from_iter(self.schema().fields().iter().map(|it| (it.name(), it.data_type().to_string())));
-        let described = postcard::to_stdvec(&(&layout.definition, &layout.folder.path, layout.format, columns));
-        Ok(xxh3_128(&described.map_err(unreadable)?))
+        let TableDefinition { path, schema, skip_bad_records, csv } = &layout.definition;
+        let described = (path, schema, skip_bad_records, &layout.folder.path, layout.format, columns);
+        let mut described = postcard::to_stdvec(&described).map_err(unreadable)?;
+        // The samples of streams, and of tables that the previous release indexed, must keep their digests.
+        if !layout.folder.is_managed() && !layout.is_outdated {
+            // A new file can change how the quotes of the others are read.
+            let has_backslashes = layout.dialects.has_quoting(CsvQuoting::Backslash);
+            described = postcard::to_extend(&(csv, has_backslashes), described).map_err(unreadable)?;
+        }
+        Ok(xxh3_128(&described))
     }
 }
 

@@ -1,6 +1,6 @@
 //! However text is split, every record is read once.
 
-use firstlight_model::api::BlockReceipt;
+use firstlight_model::api::{BlockReceipt, CsvQuoting};
 use firstlight_model::mix;
 
 use super::*;
@@ -44,11 +44,15 @@ fn tiny_blocks_of_awkward_text_hold_every_record_once() {
             // The first character of a file cannot be told from a byte order mark, and a lone letter from a header.
             let a = if id == 0 { format!("{}first", ["", "\n"][random.below(2)]) } else { random.awkward_text() };
             let b = random.awkward_text();
-            lines.push(match delimiter {
-                Some(by) => format!("{}{by}{id}{by}{}", random.csv_field(&a, by), random.csv_field(&b, by)),
-                None => serde_json::json!({"a": a, "id": id, "b": b}).to_string(),
+            let [a_field, b_field] = [&a, &b].map(|text| delimiter.map(|by| random.csv_field(text, by)));
+            lines.push(match (delimiter, &a_field, &b_field) {
+                (Some(by), Some(a), Some(b)) => format!("{a}{by}{id}{by}{b}"),
+                _ => serde_json::json!({"a": a, "id": id, "b": b}).to_string(),
             });
-            let [a, b] = [a, b].map(|text| if text.is_empty() && delimiter.is_some() { "NULL".into() } else { text });
+            let read = |(text, field): (String, Option<String>)| {
+                if field.as_deref() == Some("") { "NULL".into() } else { text }
+            };
+            let [a, b] = [(a, a_field), (b, b_field)].map(read);
             expected.push(format!("{a}|{id}|{b}"));
             if random.below(10) == 0 {
                 lines.push(String::new());
@@ -85,6 +89,20 @@ fn even_in_noise_the_records_and_the_bad_ones_do_not_depend_on_the_split() {
         let whole = fixture.try_index().and_then(|table| try_read(&table, &[0, 1]));
         fixture.sizes.text_bytes = 1 + random.below(20) as u64;
         assert_eq!(fixture.try_index().and_then(|table| try_read(&table, &[0, 1])), whole, "seed {seed}");
+    }
+}
+
+#[test]
+fn tiny_blocks_of_text_that_is_escaped_with_backslashes_hold_every_record_once() {
+    for seed in 0..300 {
+        let mut random = Generator { seed, draws: 0 };
+        let texts = Vec::from_iter((0..20).map(|_| random.awkward_text().replace('a', "\\")));
+        let quoted = |text: &String| text.replace('\\', "\\\\").replace('"', "\\\"");
+        let mut fixture = Fixture::with_schema("id INT, note TEXT");
+        fixture.definition.csv.quoting = Some(CsvQuoting::Backslash);
+        fixture.sizes.text_bytes = 1 + random.below(40) as u64;
+        fixture.write("a.csv", String::from_iter(texts.iter().map(|text| format!("1,\"{}\"\n", quoted(text)))));
+        assert_eq!(try_read(&fixture.index(), &[1]), Ok((texts, 0)), "seed {seed}");
     }
 }
 

@@ -70,11 +70,10 @@ fn a_header_is_told_from_a_record() {
         (Some("s TEXT, n INT"), "s,1\ny,2", &["s|1", "y|2"]),
         (Some("s TEXT, n INT"), "\nN,other,S\n1,_,x", &["x|1"]),
         (Some("s TEXT, n INT"), "name,count\nx,1", &["x|1"]),
-        (Some("s TEXT, n INT"), "n\n1", &["NULL|1"]),
         (Some("s TEXT, n INT"), "s,n\n", &[]),
         (Some("s TEXT, n INT"), "a;b;c,1\n", &["a;b;c|1"]),
         (Some("s TEXT, t TEXT"), "s,renamed\nx,y", &["x|y"]),
-        (Some("s TEXT, t TEXT, n INT"), "t,s,other\ny,x,1", &["x|y|NULL"]),
+        (Some("s TEXT, t TEXT"), "t,s,other\ny,x,1", &["x|y"]),
         (Some("s TEXT, t TEXT, n INT"), "s,t,1", &["s|t|1"]),
         (Some("n INT"), "n\n1\n\n2\n", &["1", "NULL", "2"]),
         (None, "x,1\ny,2", &["x|1", "y|2"]),
@@ -91,6 +90,20 @@ fn a_header_is_told_from_a_record() {
     fixture.write("1.csv", "s,n\nx,1\n");
     fixture.write("2.csv", "y,2\n");
     assert_eq!(rows(&fixture.index()), ["x|1", "y|2"]);
+}
+
+#[test]
+fn a_declared_column_must_be_in_some_header() {
+    for (schema, text, complete, expected) in [
+        ("n INT, s TEXT", "n\n1", "s,n\nz,2", ["1|NULL", "2|z"]),
+        ("s TEXT, t TEXT, n INT", "t,s,other\ny,x,1", "s,t,n\na,b,2", ["x|y|NULL", "a|b|2"]),
+    ] {
+        let fixture = Fixture::with_schema(schema);
+        fixture.write("a.csv", text);
+        assert_permanent(fixture.try_index(), &["no file's header has a column called"]);
+        fixture.write("b.csv", complete);
+        assert_eq!(rows(&fixture.index()), expected);
+    }
 }
 
 #[test]

@@ -11,8 +11,12 @@ use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Time64MicrosecondTy
 use arrow::error::ArrowError;
 use chrono::{NaiveDate, Utc};
 
+pub const DATE_BYTES: usize = "2026-12-01".len();
+
 pub struct ColumnBuilder {
     data_type: DataType,
+    /// Whether the type was inferred, and so may be wrong for values that inference did not see.
+    is_inferred: bool,
     is_valid: Vec<bool>,
     values: Values,
 }
@@ -34,7 +38,16 @@ impl ColumnBuilder {
             DataType::UInt64 => Values::Decimals { values: Vec::new(), digits: 20, scale: 0 },
             _ => Values::Integers(Vec::new()),
         };
-        ColumnBuilder { data_type: data_type.clone(), is_valid: Vec::new(), values }
+        ColumnBuilder { data_type: data_type.clone(), is_inferred: false, is_valid: Vec::new(), values }
+    }
+
+    /// A builder that refuses any value for which inference would have chosen another type, since it would be altered.
+    pub fn inferred(data_type: &DataType) -> ColumnBuilder {
+        ColumnBuilder { is_inferred: true, ..ColumnBuilder::new(data_type) }
+    }
+
+    pub fn is_text(&self) -> bool {
+        matches!(self.values, Values::Texts { .. })
     }
 
     pub fn data_type(&self) -> &DataType {
@@ -57,6 +70,9 @@ impl ColumnBuilder {
             return true;
         };
         let (data_type, trimmed) = (&self.data_type, text.trim_ascii());
+        if self.is_inferred && would_alter(data_type, trimmed) {
+            return false;
+        }
         let pushed = match &mut self.values {
             Values::Texts { bytes, offsets } => {
                 bytes.extend_from_slice(text.as_bytes());
@@ -104,6 +120,23 @@ impl ColumnBuilder {
         };
         cast(&widest, &self.data_type)
     }
+}
+
+/// Whether the text might parse as an inferred type, but only by losing something.
+fn would_alter(data_type: &DataType, text: &str) -> bool {
+    match data_type {
+        DataType::Int64 | DataType::Float64 => is_code(text),
+        DataType::Date32 => text.len() != DATE_BYTES,
+        DataType::Boolean => !text.eq_ignore_ascii_case("true") && !text.eq_ignore_ascii_case("false"),
+        _ => false,
+    }
+}
+
+/// Whether the text is like a postal code, a telephone number or a long serial number, which no number can hold.
+pub fn is_code(text: &str) -> bool {
+    let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
+    let is_too_long = || digits.len() > 18 && digits.iter().all(u8::is_ascii_digit) && text.parse::<i64>().is_err();
+    matches!(digits, [b'0', b'0'..=b'9', ..] | [b'+', ..]) || is_too_long()
 }
 
 /// Parses any type that Arrow holds as an integer. A timestamp with an offset is moved to UTC.

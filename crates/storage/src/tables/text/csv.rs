@@ -1,51 +1,107 @@
-//! Splits a CSV record into its fields.
+//! Splits a CSV record into its fields, strictly: a closing quote must end its field.
+//!
+//! Invariant: this parser and [`Quotes`](super::records::Quotes) agree on which bytes are inside quotes.
 
-use csv_core::{Reader, ReaderBuilder, Terminator};
+use std::ops::Range;
+
+use firstlight_model::api::CsvQuoting;
+use memchr::{memchr, memchr2};
 
 use super::records::Record;
+use crate::tables::dialect::CsvSyntax;
+
+pub const QUOTING_ADVICE: &str = "Fix the record, or add the table with --quoting backslash if a quote inside quotes is \
+     written \\\" (as by Spark), --quoting doubled if it is written \"\", or --quoting none if quotes are plain text";
+
+/// Why a record cannot be split into fields.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CsvError {
+    NotUtf8,
+    UnclosedQuote,
+    TextAfterQuote,
+}
+
+impl CsvError {
+    pub fn why(self) -> &'static str {
+        match self {
+            CsvError::NotUtf8 => "it is not UTF-8",
+            CsvError::UnclosedQuote => "a quote is opened and never closed",
+            CsvError::TextAfterQuote => "a closing quote is followed by more text",
+        }
+    }
+}
 
 pub struct CsvParser {
-    reader: Reader,
+    syntax: CsvSyntax,
+    /// The contents of the latest record's quoted fields.
     unquoted: Vec<u8>,
-    ends: Vec<usize>,
+    fields: Vec<FieldPlace>,
+}
+
+enum FieldPlace {
+    InRecord(Range<usize>),
+    InUnquoted(Range<usize>),
 }
 
 impl CsvParser {
-    pub fn new(delimiter: u8) -> CsvParser {
-        let mut reader = ReaderBuilder::new().delimiter(delimiter).terminator(Terminator::Any(b'\n')).build();
-        // `csv_core` strips a byte order mark from its first input, which here may come from the middle of a file. Feed
-        // it an empty line first.
-        reader.read_record(b"\n", &mut [0], &mut [0]);
-        CsvParser { reader, unquoted: Vec::new(), ends: Vec::new() }
+    pub fn new(syntax: CsvSyntax) -> CsvParser {
+        CsvParser { syntax, unquoted: Vec::new(), fields: Vec::new() }
     }
 
-    /// The record's fields, or why it is bad. An empty field is null, and a blank line has one of those.
-    pub fn fields(&mut self, record: &Record) -> Result<impl ExactSizeIterator<Item = Option<&str>>, String> {
-        if record.is_cut_short {
-            return Err("a quote is opened and never closed".to_owned());
-        }
-        // Size the buffers for the worst case, so that one call parses the whole record.
-        let room = record.bytes.len() + 2;
-        if self.unquoted.len() < room {
-            self.unquoted.resize(room, 0);
-            self.ends.resize(room, 0);
-        }
-        let (length, count) = if record.bytes.is_empty() {
-            self.ends[0] = 0;
-            (0, 1)
-        } else {
-            let (_, _, length, count) = self.reader.read_record(record.bytes, &mut self.unquoted, &mut self.ends);
-            // The record comes without its line ending, which the parser needs to finish the last field.
-            self.reader.read_record(b"\n", &mut self.unquoted[length..], &mut self.ends[count..]);
-            (length, count + 1)
-        };
-        let ends = &self.ends[..count];
-        let text = str::from_utf8(&self.unquoted[..length]).ok();
-        let text = text.filter(|text| ends.iter().all(|&end| text.is_char_boundary(end))).ok_or("it is not UTF-8")?;
-        let mut start = 0;
-        Ok(ends.iter().map(move |&end| {
-            let field = &text[std::mem::replace(&mut start, end)..end];
-            (!field.is_empty()).then_some(field)
+    /// The record's fields. An empty field is null unless it is quoted, and a blank line has one null.
+    pub fn fields<'a>(
+        &'a mut self,
+        record: &Record<'a>,
+    ) -> Result<impl ExactSizeIterator<Item = Option<&'a str>> + use<'a>, CsvError> {
+        self.split(record.bytes)?;
+        let text = str::from_utf8(record.bytes).map_err(|_| CsvError::NotUtf8)?;
+        let unquoted = str::from_utf8(&self.unquoted).map_err(|_| CsvError::NotUtf8)?;
+        // Delimiters, quotes and escapes are ASCII, so every range ends between characters.
+        Ok(self.fields.iter().map(move |place| match place {
+            FieldPlace::InRecord(range) => (!range.is_empty()).then(|| &text[range.clone()]),
+            FieldPlace::InUnquoted(range) => Some(&unquoted[range.clone()]),
         }))
+    }
+
+    fn split(&mut self, bytes: &[u8]) -> Result<(), CsvError> {
+        self.unquoted.clear();
+        self.fields.clear();
+        let (CsvSyntax { delimiter, quoting }, mut at) = (self.syntax, 0);
+        loop {
+            if bytes.get(at) == Some(&b'"') && quoting != CsvQuoting::None {
+                let start = self.unquoted.len();
+                at = self.unquote(bytes, at + 1)?;
+                self.fields.push(FieldPlace::InUnquoted(start..self.unquoted.len()));
+                at += bytes[at..].iter().take_while(|&&byte| matches!(byte, b' ' | b'\r') && byte != delimiter).count();
+            } else {
+                let length = bytes[at..].iter().take_while(|&&byte| byte != delimiter).count();
+                self.fields.push(FieldPlace::InRecord(at..at + length));
+                at += length;
+            }
+            match bytes.get(at) {
+                None => return Ok(()),
+                Some(&byte) if byte == delimiter => at += 1,
+                Some(_) => return Err(CsvError::TextAfterQuote),
+            }
+        }
+    }
+
+    /// Copies the contents of a quoted field that start `at`, and returns the position after its closing quote.
+    fn unquote(&mut self, bytes: &[u8], mut at: usize) -> Result<usize, CsvError> {
+        let has_backslashes = self.syntax.quoting == CsvQuoting::Backslash;
+        loop {
+            let rest = &bytes[at..];
+            let found = if has_backslashes { memchr2(b'"', b'\\', rest) } else { memchr(b'"', rest) };
+            let found = found.ok_or(CsvError::UnclosedQuote)?;
+            self.unquoted.extend_from_slice(&rest[..found]);
+            let (byte, length) = match rest[found..] {
+                [b'\\', escaped @ (b'"' | b'\\'), ..] => (escaped, 2),
+                [b'\\', ..] => (b'\\', 1),
+                [b'"', b'"', ..] if !has_backslashes => (b'"', 2),
+                _ => return Ok(at + found + 1),
+            };
+            self.unquoted.push(byte);
+            at += found + length;
+        }
     }
 }

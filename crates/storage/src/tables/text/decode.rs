@@ -4,10 +4,11 @@ use arrow::array::ArrayRef;
 use firstlight_model::Failure;
 
 use super::column::ColumnBuilder;
-use super::csv::CsvParser;
+use super::csv::{CsvError, CsvParser, QUOTING_ADVICE};
 use super::flat_json;
 use super::json::for_each_member;
 use super::records::{Record, Records};
+use crate::tables::column_names::position_of;
 use crate::tables::decoder::{BATCH_ROWS, Decoder};
 use crate::tables::dialect::Dialect;
 use crate::tables::files::OpenFile;
@@ -27,16 +28,28 @@ pub fn open(file: &OpenFile, index: &Index, block: Block, columns: &[usize]) -> 
     let dialect = index.layout.dialects.of(block.file).clone();
     let held = dialect.columns.iter().map(|name| index.schema.fields().find(name));
     let wanted = held.clone().enumerate().filter(|(_, found)| found.is_some_and(|(at, _)| columns.contains(&at)));
+    let is_inferred = index.layout.definition.schema.is_none();
+    let builder = if is_inferred { ColumnBuilder::inferred } else { ColumnBuilder::new };
     Ok(Box::new(TextDecoder {
         file: file.clone(),
-        records: Records::open(file, block.start..block.end(), dialect.delimiter)?,
-        csv: dialect.delimiter.map(CsvParser::new),
+        records: Records::open(file, block.start..block.end(), dialect.csv)?,
+        csv: dialect.csv.map(CsvParser::new),
         wanted: wanted.map(|(position, _)| position).collect(),
-        columns: held.map(|found| found.map(|(_, field)| ColumnBuilder::new(field.data_type()))).collect(),
+        columns: held.map(|found| found.map(|(_, field)| builder(field.data_type()))).collect(),
         dialect,
+        other_keys: if is_inferred { OtherKeys::Bad } else { OtherKeys::Ignored },
         skips_bad_records: index.layout.definition.skip_bad_records,
         skipped_records: 0,
     }))
+}
+
+/// What to make of a JSON key that is no column.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum OtherKeys {
+    /// The user chose the columns.
+    Ignored,
+    /// The columns were inferred from records that lack the key, so `SELECT *` would lose it unnoticed.
+    Bad,
 }
 
 struct TextDecoder {
@@ -48,6 +61,7 @@ struct TextDecoder {
     columns: Vec<Option<ColumnBuilder>>,
     /// The positions in `columns` of the requested columns.
     wanted: Vec<usize>,
+    other_keys: OtherKeys,
     skips_bad_records: bool,
     skipped_records: u64,
 }
@@ -64,14 +78,23 @@ impl Decoder for TextDecoder {
             if !self.dialect.is_data(&record) {
                 continue;
             }
-            let pushed = match &mut self.csv {
-                Some(csv) => push_csv(csv, &record, &self.dialect.columns, &mut self.columns),
-                None => push_json(record.bytes, &self.dialect.columns, &mut self.columns, rows),
+            let (names, length, mut is_misquoted) = (&self.dialect.columns, record.bytes.len(), false);
+            let pushed = match self.csv.as_mut().map(|csv| csv.fields(&record)) {
+                Some(Ok(fields)) => push_csv(fields, names, &mut self.columns),
+                Some(Err(error)) => {
+                    is_misquoted = error != CsvError::NotUtf8;
+                    Err(error.why().to_owned())
+                }
+                None => push_json(record.bytes, names, &mut self.columns, rows, self.other_keys),
             };
             match pushed {
                 Ok(()) => {
                     rows += 1;
-                    bytes += record.bytes.len();
+                    bytes += length;
+                }
+                // A stray quote may have swallowed good records, which must not be skipped as one bad one.
+                Err(why) if is_misquoted && (!self.skips_bad_records || self.records.spans_lines()) => {
+                    return Err(self.records.failure(&why, QUOTING_ADVICE));
                 }
                 Err(_) if self.skips_bad_records => self.skipped_records += 1,
                 Err(why) => return Err(self.records.failure(&why, BAD_RECORD_ADVICE)),
@@ -99,7 +122,7 @@ impl Decoder for TextDecoder {
 impl Dialect {
     /// Whether a record is data, as opposed to the header or a blank line.
     pub(super) fn is_data(&self, record: &Record) -> bool {
-        let is_blank = match self.delimiter {
+        let is_blank = match self.csv {
             Some(_) => record.bytes.is_empty() && self.columns.len() != 1,
             None => record.bytes.trim_ascii().is_empty(),
         };
@@ -107,58 +130,81 @@ impl Dialect {
     }
 }
 
-fn push_csv(
-    csv: &mut CsvParser,
-    record: &Record,
+fn push_csv<'a>(
+    fields: impl ExactSizeIterator<Item = Option<&'a str>>,
     names: &[String],
     columns: &mut [Option<ColumnBuilder>],
 ) -> Result<(), String> {
-    let fields = csv.fields(record)?;
     if fields.len() != columns.len() {
         return Err(format!("it has {} fields, not {}", fields.len(), columns.len()));
     }
     fields.zip(names).zip(columns).try_for_each(|((text, name), column)| {
         let Some(column) = column else { return Ok(()) };
+        let text = text.filter(|text| !text.is_empty() || column.is_text());
         if column.push(text) { Ok(()) } else { Err(type_mismatch(column, name, text)) }
     })
 }
 
 /// Parses a JSON object into row `row` of `columns`, or says why it is bad. If a key is repeated, its last value wins.
+/// A key that matches a column only in another case yields to one that matches exactly.
 pub fn push_json(
     record: &[u8],
     names: &[String],
     columns: &mut [Option<ColumnBuilder>],
     row: usize,
+    other_keys: OtherKeys,
 ) -> Result<(), String> {
-    // Records mostly have their keys in the order of the columns.
-    let mut likely = 0;
-    let mut take = |pushed: &mut Result<(), String>, key: &str, text: Option<&str>| {
-        let found = names.get(likely).is_some_and(|name| name == key).then_some(likely);
-        let Some(position) = found.or_else(|| position_of(names, key)) else { return };
-        likely = position + 1;
-        if let (Ok(()), Some(column)) = (&pushed, &mut columns[position]) {
-            if column.len() > row {
-                column.resize(row);
-            }
-            // Assign only on failure: copying a `Result` that was just written stalls store forwarding.
-            if !column.push(text) {
-                *pushed = Err(type_mismatch(column, key, text));
-            }
-        }
-    };
-    let mut pushed = Ok(());
-    let is_plain = |record| flat_json::for_each_member(record, |key, text| take(&mut pushed, key, text)).is_some();
-    // The fast path may give up midway. The full parser then overwrites its values, as if the keys were repeated.
+    let mut object = JsonRow { names, columns, row, other_keys, likely: 0, has_inexact_key: false, why_bad: None };
+    let is_plain = |record| flat_json::for_each_member(record, |key, text| object.take(key, text)).is_some();
+    // The fast path may give up midway. The full parser then starts again.
     if !str::from_utf8(record).is_ok_and(is_plain) {
-        for_each_member(record, |key, value| take(&mut pushed, key, value.as_ref().map(|value| value.text.as_ref())))?;
+        object.columns.iter_mut().flatten().for_each(|column| column.resize(row));
+        (object.has_inexact_key, object.why_bad) = (false, None);
+        for_each_member(record, |key, value| object.take(key, value.as_ref().map(|value| value.text.as_ref())))?;
     }
-    pushed
+    object.why_bad.map_or(Ok(()), Err)
 }
 
-/// Finds the column called `name`. An exact match is preferred to a case-insensitive one.
-pub fn position_of(columns: &[String], name: &str) -> Option<usize> {
-    let exact = columns.iter().position(|column| column == name);
-    exact.or_else(|| columns.iter().position(|column| column.eq_ignore_ascii_case(name)))
+/// The row that a JSON object is being parsed into.
+struct JsonRow<'a> {
+    names: &'a [String],
+    columns: &'a mut [Option<ColumnBuilder>],
+    row: usize,
+    other_keys: OtherKeys,
+    /// The position of the next key's column, if the keys are in the order of the columns, as they mostly are.
+    likely: usize,
+    has_inexact_key: bool,
+    why_bad: Option<String>,
+}
+
+impl JsonRow<'_> {
+    #[inline]
+    fn take(&mut self, key: &str, text: Option<&str>) {
+        let is_likely = self.names.get(self.likely).is_some_and(|name| name == key);
+        let Some(position) = is_likely.then_some(self.likely).or_else(|| position_of(self.names, key)) else {
+            return self.leave_out(key, text);
+        };
+        let is_exact = is_likely || self.names[position] == key;
+        self.has_inexact_key |= !is_exact;
+        self.likely = position + 1;
+        let (None, Some(column)) = (&self.why_bad, &mut self.columns[position]) else { return };
+        if column.len() > self.row {
+            if !is_exact || (self.has_inexact_key && self.other_keys == OtherKeys::Bad) {
+                return self.leave_out(key, text);
+            }
+            column.resize(self.row);
+        }
+        if !column.push(text) {
+            self.why_bad = Some(type_mismatch(column, key, text));
+        }
+    }
+
+    fn leave_out(&mut self, key: &str, text: Option<&str>) {
+        if self.other_keys == OtherKeys::Bad && text.is_some() && self.why_bad.is_none() {
+            let shown: String = key.chars().take(SHOWN_CHARACTERS).collect();
+            self.why_bad = Some(format!("its key {shown:?} is not among the columns that were inferred"));
+        }
+    }
 }
 
 #[cold]

@@ -2,12 +2,13 @@
 //!
 //! Invariant: every value seen parses as the inferred type, and loses nothing by it but the last digits of a float.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::{DataType, Field};
 
-use super::column::parse_integer;
+use super::column::{DATE_BYTES, is_code, parse_integer};
 use super::json::JsonValue;
+use crate::tables::column_names::folded;
 use crate::tables::types::TIMESTAMP;
 
 /// The narrowest type of the values seen so far.
@@ -18,6 +19,8 @@ pub enum InferredType {
     Boolean,
     Integer,
     Float,
+    /// Only the strings that stand for floats in JSON. They are text unless the column also has numbers.
+    NotFinite,
     Date,
     Timestamp,
     Text,
@@ -28,13 +31,12 @@ impl InferredType {
         let text = text.trim_ascii();
         let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
         if digits.get(4) == Some(&b'-') && parse_integer(&TIMESTAMP, text).is_some() {
-            return if text.len() == "2026-12-01".len() { InferredType::Date } else { InferredType::Timestamp };
+            return if text.len() == DATE_BYTES { InferredType::Date } else { InferredType::Timestamp };
         }
-        // A postal code, a telephone number or a long serial number would be altered if it were read as a number.
-        if matches!(digits, [b'0', b'0'..=b'9', ..] | [b'+', ..]) {
+        if is_code(text) {
             InferredType::Text
-        } else if digits.iter().all(u8::is_ascii_digit) {
-            if text.parse::<i64>().is_ok() { InferredType::Integer } else { InferredType::Text }
+        } else if text.parse::<i64>().is_ok() {
+            InferredType::Integer
         } else if text.parse::<f64>().is_ok() {
             InferredType::Float
         } else if text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false") {
@@ -49,8 +51,9 @@ impl InferredType {
         !matches!(self, InferredType::OnlyNulls | InferredType::Text)
     }
 
+    /// Widens the type to fit a CSV field. An empty one fits any type, as a null.
     pub fn observe(&mut self, text: Option<&str>) {
-        if let Some(text) = text.filter(|_| *self != InferredType::Text) {
+        if let Some(text) = text.filter(|text| !text.is_empty() && *self != InferredType::Text) {
             self.merge(InferredType::of(text));
         }
     }
@@ -61,7 +64,11 @@ impl InferredType {
         if let Some(value) = value.filter(|_| *self != InferredType::Text) {
             let guess = InferredType::of(&value.text);
             let is_time = matches!(guess, InferredType::Date | InferredType::Timestamp);
-            self.merge(if value.is_string && !is_time { InferredType::Text } else { guess });
+            match &*value.text {
+                // JSON has no numbers for these, so they are written as strings.
+                "NaN" | "Infinity" | "-Infinity" => self.merge(InferredType::NotFinite),
+                _ => self.merge(if value.is_string && !is_time { InferredType::Text } else { guess }),
+            }
         }
     }
 
@@ -70,7 +77,7 @@ impl InferredType {
         *self = match (*self, other) {
             (OnlyNulls, only) | (only, OnlyNulls) => only,
             (a, b) if a == b => a,
-            (Integer | Float, Integer | Float) => Float,
+            (Integer | Float | NotFinite, Integer | Float | NotFinite) => Float,
             (Date | Timestamp, Date | Timestamp) => Timestamp,
             _ => Text,
         };
@@ -83,7 +90,7 @@ impl InferredType {
             InferredType::Float => DataType::Float64,
             InferredType::Date => DataType::Date32,
             InferredType::Timestamp => TIMESTAMP,
-            InferredType::OnlyNulls | InferredType::Text => DataType::Utf8,
+            InferredType::OnlyNulls | InferredType::NotFinite | InferredType::Text => DataType::Utf8,
         }
     }
 }
@@ -91,31 +98,66 @@ impl InferredType {
 /// The inferred type of each column, in order of first appearance.
 #[derive(Default)]
 pub struct InferredColumns {
+    /// One for each spelling of a name.
     columns: Vec<(String, InferredType)>,
     positions: HashMap<String, usize>,
+    /// The position of each folded name's first spelling.
+    first_spellings: HashMap<String, usize>,
+    /// The folded names whose spellings have occurred together, and so are separate columns.
+    kept_apart: HashSet<String>,
 }
 
 impl InferredColumns {
     pub fn column(&mut self, name: &str) -> &mut InferredType {
         let position = self.positions.get(name).copied().unwrap_or_else(|| {
             self.positions.insert(name.to_owned(), self.columns.len());
+            self.first_spellings.entry(folded(name)).or_insert(self.columns.len());
             self.columns.push((name.to_owned(), InferredType::OnlyNulls));
             self.columns.len() - 1
         });
         &mut self.columns[position].1
     }
 
+    pub fn len(&self) -> usize {
+        self.columns.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.columns.is_empty()
+    }
+
+    /// Whether some names differ only in case.
+    pub fn has_variants(&self) -> bool {
+        self.first_spellings.len() < self.columns.len()
+    }
+
+    /// Notes the names of one header or one JSON record.
+    pub fn occur_together(&mut self, names: &[String]) {
+        let mut seen = HashMap::new();
+        for name in names {
+            if seen.insert(folded(name), name).is_some_and(|other| other != name) {
+                self.kept_apart.insert(folded(name));
+            }
+        }
+    }
+
+    /// The table's name for a column.
+    pub fn spelling<'a>(&'a self, name: &'a str) -> &'a str {
+        let folded = folded(name);
+        let first = self.first_spellings.get(&folded).filter(|_| !self.kept_apart.contains(&folded));
+        first.map_or(name, |&position| &self.columns[position].0)
     }
 
     pub fn merge(&mut self, other: &InferredColumns) {
         for (name, guess) in &other.columns {
             self.column(name).merge(*guess);
         }
+        self.kept_apart.extend(other.kept_apart.iter().cloned());
     }
 
-    pub fn into_fields(self) -> Vec<Field> {
-        self.columns.into_iter().map(|(name, guess)| Field::new(name, guess.data_type(), true)).collect()
+    pub fn fields(&self) -> Vec<Field> {
+        let mut unified = InferredColumns::default();
+        self.columns.iter().for_each(|(name, guess)| unified.column(self.spelling(name)).merge(*guess));
+        unified.columns.into_iter().map(|(name, guess)| Field::new(name, guess.data_type(), true)).collect()
     }
 }

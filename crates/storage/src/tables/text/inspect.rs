@@ -1,22 +1,25 @@
 //! Inspects text files: detects each one's dialect, splits it into blocks, and infers the schema if none was declared.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DataType, Field, Schema};
 use firstlight_model::Failure;
 
+use super::COLUMNS_MAX;
 use super::csv::CsvParser;
 use super::decode::BAD_RECORD_ADVICE;
-use super::header::csv_dialect;
+use super::header::csv_dialects;
 use super::inference::{InferredColumns, InferredType};
 use super::json::for_each_member;
 use super::records::Records;
 use super::split::split;
+use crate::tables::column_names::same_name;
 use crate::tables::dialect::Dialect;
 use crate::tables::files::FileEntry;
 use crate::tables::inspection::{InspectedFile, InspectedTable, TableFiles, in_parallel};
 use crate::tables::names::Suffix;
-use crate::tables::{ColumnStatistics, Format, partitions};
+use crate::tables::{ColumnStatistics, Format};
 
 /// Types are inferred from about this many blocks' worth of text, spread over the table. A smaller one is read whole.
 const SAMPLED_BLOCKS: u64 = 64;
@@ -28,22 +31,30 @@ struct TextFile<'a> {
 }
 
 pub fn inspect(listing: &TableFiles, format: Format) -> Result<InspectedTable, Failure> {
-    let found = in_parallel(listing.files, |entry| inspect_file(listing, format, entry))?;
-    let with_entry = |(entry, (dialect, blocks))| TextFile { entry, dialect, blocks };
-    let mut files: Vec<TextFile> = listing.files.iter().zip(found).map(with_entry).collect();
+    let dialects = match format {
+        Format::Csv => csv_dialects(listing)?,
+        _ => vec![Dialect::default(); listing.files.len()],
+    };
+    let unsplit = |(entry, dialect)| TextFile { entry, dialect, blocks: Vec::new() };
+    let mut files: Vec<TextFile> = listing.files.iter().zip(dialects).map(unsplit).collect();
+    let blocks = in_parallel(&files, |file| blocks_of(listing, file))?;
+    files.iter_mut().zip(blocks).for_each(|(file, blocks)| file.blocks = blocks);
 
     let fields = match listing.declared {
-        Some(declared) => declared.fields().iter().map(|field| field.as_ref().clone()).collect(),
+        Some(declared) => check_declared(listing, declared, &files)?,
         None => {
-            copy_header(&mut files);
-            infer(listing, &files)?
+            let inferred = infer(listing, &files)?;
+            if inferred.has_variants() {
+                let names = files.iter_mut().flat_map(|file| &mut file.dialect.columns);
+                names.for_each(|name| *name = inferred.spelling(name).to_owned());
+            }
+            inferred.fields()
         }
     };
     let (mut inspected_files, mut dialects) = (Vec::new(), Vec::new());
-    for TextFile { entry, mut dialect, blocks } in files {
+    for TextFile { mut dialect, blocks, .. } in files {
         if format == Format::JsonLines {
-            let names = fields.iter().map(Field::name);
-            dialect.columns = names.filter(|name| !partitions::sets(&entry.path, name)).cloned().collect();
+            dialect.columns = fields.iter().map(Field::name).cloned().collect();
         }
         let unknown = ColumnStatistics::unknown(&DataType::Null, blocks.len());
         let columns = dialect.columns.iter().map(|name| (name.clone(), unknown.clone())).collect();
@@ -58,45 +69,38 @@ pub fn inspect(listing: &TableFiles, format: Format) -> Result<InspectedTable, F
     })
 }
 
-fn inspect_file(
-    listing: &TableFiles,
-    format: Format,
-    entry: &FileEntry,
-) -> Result<(Dialect, Vec<Range<u64>>), Failure> {
+fn blocks_of(listing: &TableFiles, TextFile { entry, dialect, .. }: &TextFile) -> Result<Vec<Range<u64>>, Failure> {
     if entry.size_bytes == 0 {
-        return Ok(Default::default());
+        return Ok(Vec::new());
     }
-    let (file, unchanged) = (listing.folder.open(entry)?, listing.unchanged(entry));
-    let previous_dialect =
-        listing.previous.zip(unchanged.as_ref()).map(|(previous, it)| previous.index.layout.dialects.of(it.file));
-    let dialect = match format {
-        // Only a file's own header is reused. Without one, its columns may have been copied from another file.
-        Format::Csv if let Some(dialect) = previous_dialect.filter(|it| it.header_bytes > 0) => dialect.clone(),
-        Format::Csv => csv_dialect(&file, &entry.path, listing.declared)?,
-        _ => Dialect::default(),
-    };
-    let blocks = match Suffix::of(&entry.path).compression {
-        _ if let Some(unchanged) = unchanged => unchanged.blocks(),
-        Some(_) => std::iter::once(0..entry.size_bytes).collect(),
-        None => split(&file, dialect.delimiter, listing.sizes.text_bytes).map_err(|error| file.failure(error))?,
-    };
-    Ok((dialect, blocks))
+    // Where records end depends on the syntax, which other files may have changed.
+    if let Some((previous, unchanged)) = listing.previous.zip(listing.unchanged(entry))
+        && previous.index.layout.dialects.of(unchanged.file).csv == dialect.csv
+    {
+        return Ok(unchanged.blocks());
+    }
+    if Suffix::of(&entry.path).compression.is_some() {
+        return Ok(std::iter::once(0..entry.size_bytes).collect());
+    }
+    let file = listing.folder.open(entry)?;
+    split(&file, dialect.csv, listing.sizes.text_bytes).map_err(|error| file.failure(error))
 }
 
-/// Copies the column names of the first file with a header to headerless files with as many fields. When one file has
-/// been split into many, only the first has the header.
-fn copy_header(files: &mut [TextFile]) {
-    let Some(header) = files.iter().find(|file| file.dialect.header_bytes > 0) else { return };
-    let columns = header.dialect.columns.clone();
-    for TextFile { dialect, .. } in files {
-        if dialect.header_bytes == 0 && dialect.columns.len() == columns.len() {
-            dialect.columns.clone_from(&columns);
-        }
+/// Checks that some CSV file has each declared column, since a misspelled one would be all nulls.
+fn check_declared(listing: &TableFiles, declared: &Schema, files: &[TextFile]) -> Result<Vec<Field>, Failure> {
+    let stored: HashSet<&String> = files.iter().flat_map(|file| &file.dialect.columns).collect();
+    let is_found =
+        |name: &String| stored.contains(name) || listing.partitions.iter().any(|it| same_name(it.name(), name));
+    match declared.fields().iter().map(|field| field.name()).find(|name| !stored.is_empty() && !is_found(name)) {
+        Some(name) => Err(Failure::Permanent(format!(
+            "no file's header has a column called {name}: check its spelling, or leave out --schema"
+        ))),
+        None => Ok(declared.fields().iter().map(|field| field.as_ref().clone()).collect()),
     }
 }
 
 /// Infers the schema from a systematic sample of blocks.
-fn infer(listing: &TableFiles, files: &[TextFile]) -> Result<Vec<Field>, Failure> {
+fn infer(listing: &TableFiles, files: &[TextFile]) -> Result<InferredColumns, Failure> {
     let budget_bytes = SAMPLED_BLOCKS * listing.sizes.text_bytes;
     let blocks = files.iter().flat_map(|file| file.blocks.iter().map(move |block| (file, block)));
     // A large compressed file counts as one ordinary block, so that the sample takes in many such files.
@@ -112,11 +116,39 @@ fn infer(listing: &TableFiles, files: &[TextFile]) -> Result<Vec<Field>, Failure
     for name in files.iter().flat_map(|file| &file.dialect.columns) {
         guesses.column(name);
     }
-    sampled.iter().for_each(|(block, _)| guesses.merge(block));
+    if guesses.has_variants() {
+        files.iter().for_each(|file| guesses.occur_together(&file.dialect.columns));
+    }
+    for (block, _) in &sampled {
+        guesses.merge(block);
+        check_width(&guesses)?;
+    }
     match sampled.into_iter().find_map(|(_, bad_record)| bad_record) {
         Some(bad_record) if guesses.is_empty() => Err(bad_record),
-        _ => Ok(guesses.into_fields()),
+        _ => Ok(guesses),
     }
+}
+
+fn check_width(guesses: &InferredColumns) -> Result<(), Failure> {
+    if guesses.len() <= COLUMNS_MAX {
+        return Ok(());
+    }
+    Err(Failure::Permanent(format!("the table has over {COLUMNS_MAX} columns: name those that you need with --schema")))
+}
+
+fn observe_object(record: &[u8], columns: &mut InferredColumns) -> Result<(), Failure> {
+    _ = for_each_member(record, |key, value| {
+        if columns.len() <= COLUMNS_MAX {
+            columns.column(key).observe_json(value);
+        }
+    });
+    check_width(columns)?;
+    if columns.has_variants() {
+        let mut keys = Vec::new();
+        _ = for_each_member(record, |key, _| keys.push(key.to_owned()));
+        columns.occur_together(&keys);
+    }
+    Ok(())
 }
 
 /// Infers types from one block. Bad records are skipped, and left for a job to report. A file's first bad record is
@@ -127,8 +159,8 @@ fn infer_block(
     block: &Range<u64>,
     limit_bytes: u64,
 ) -> Result<(InferredColumns, Option<Failure>), Failure> {
-    let mut records = Records::open(&listing.folder.open(entry)?, block.clone(), dialect.delimiter)?;
-    let mut csv = dialect.delimiter.map(CsvParser::new);
+    let mut records = Records::open(&listing.folder.open(entry)?, block.clone(), dialect.csv)?;
+    let mut csv = dialect.csv.map(CsvParser::new);
     let (mut by_key, mut by_field) = (InferredColumns::default(), vec![InferredType::default(); dialect.columns.len()]);
     let mut first_bad_record = None;
     while let Some(record) = records.next()?.filter(|record| record.place.start - block.start < limit_bytes) {
@@ -142,7 +174,7 @@ fn infer_block(
         }
         // A broken record's keys may be garbage, so it is validated to its end before any key becomes a column.
         match for_each_member(record.bytes, |_, _| {}) {
-            Ok(()) => _ = for_each_member(record.bytes, |key, value| by_key.column(key).observe_json(value)),
+            Ok(()) => observe_object(record.bytes, &mut by_key)?,
             Err(why) if block.start == 0 && first_bad_record.is_none() => {
                 first_bad_record = Some(records.failure(&why, BAD_RECORD_ADVICE));
             }

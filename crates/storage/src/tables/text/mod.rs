@@ -4,8 +4,9 @@
 //! queries see the same rows.
 //!
 //! Lines end in LF or CRLF, and a byte order mark is ignored. Blank lines are not records, except in CSV of one column,
-//! where they are nulls. In CSV, an empty field is null. In JSON, so is a missing key; a key that is no column is
-//! ignored; and an object or an array can be read as `VARCHAR`.
+//! where they are nulls. In CSV, an empty field is null, but `""` in a text column is the empty string. In JSON, a
+//! missing key is null, and an object or an array can be read as `VARCHAR`. A key that is no column is ignored under a
+//! declared schema, and otherwise makes its record bad, as does a value that its inferred type would alter.
 
 mod column;
 mod csv;
@@ -19,8 +20,12 @@ mod json_columns;
 pub mod lines;
 mod records;
 mod split;
+mod syntax;
 
 pub use self::decode::open;
 pub use self::inference::InferredColumns;
 pub use self::inspect::inspect;
 pub use self::json_columns::JsonColumns;
+
+/// The most columns that are inferred, which is as many as a spreadsheet has. It bounds the memory for indexing.
+const COLUMNS_MAX: usize = 16_384;

@@ -4,9 +4,12 @@ use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 
 use firstlight_model::Failure;
+use firstlight_model::api::CsvQuoting;
 use flate2::read::MultiGzDecoder;
-use memchr::memchr_iter;
+use memchr::{memchr_iter, memchr2_iter};
 
+use super::csv::QUOTING_ADVICE;
+use crate::tables::dialect::CsvSyntax;
 use crate::tables::files::OpenFile;
 use crate::tables::names::{Compression, Suffix};
 
@@ -20,7 +23,7 @@ const LONGEST_RECORD_BYTES: usize = 64 << 20;
 pub struct Records {
     file: OpenFile,
     input: BufReader<Box<dyn Read + Send>>,
-    delimiter: Option<u8>,
+    csv: Option<CsvSyntax>,
     block_start: u64,
     /// The offset of the next byte in the decompressed file.
     position: u64,
@@ -34,13 +37,11 @@ pub struct Record<'a> {
     pub bytes: &'a [u8],
     /// The record's range in the decompressed file.
     pub place: Range<u64>,
-    /// Whether the file ended inside a quoted field of this record.
-    pub is_cut_short: bool,
 }
 
 impl Records {
-    /// Opens a block's byte range, decompressing it if the file's name says so. `delimiter` is `None` for JSON.
-    pub fn open(file: &OpenFile, block: Range<u64>, delimiter: Option<u8>) -> Result<Records, Failure> {
+    /// Opens a block's byte range, decompressing it if the file's name says so. `csv` is `None` for JSON.
+    pub fn open(file: &OpenFile, block: Range<u64>, csv: Option<CsvSyntax>) -> Result<Records, Failure> {
         let stored = file.stream(block.clone());
         let input: Box<dyn Read + Send> = match Suffix::of(&file.path().to_string()).compression {
             Some(Compression::Gzip) => Box::new(MultiGzDecoder::new(stored)),
@@ -50,7 +51,7 @@ impl Records {
         Ok(Records {
             file: file.clone(),
             input: BufReader::with_capacity(BUFFER_BYTES, input),
-            delimiter,
+            csv,
             block_start: block.start,
             position: block.start,
             lines_read: 0,
@@ -64,7 +65,7 @@ impl Records {
         let start = self.position;
         self.record.clear();
         self.lines_before_record = self.lines_read;
-        let mut quotes = self.delimiter.map(Quotes::new);
+        let mut quotes = self.csv.map(Quotes::new);
         let mut is_inside_quotes = false;
         // A CSV record continues over line breaks for as long as a quote is open.
         while let Some(line) = self.append_line()? {
@@ -76,13 +77,18 @@ impl Records {
             }
         }
         // Skipping this as one bad record would silently drop all the records that the open quote swallowed.
-        if is_inside_quotes && self.lines_read > self.lines_before_record + 1 {
-            return Err(self.failure("a quote is opened and never closed", "Fix it, and add the table again"));
+        if is_inside_quotes && self.spans_lines() {
+            return Err(self.failure("a quote is opened and never closed", QUOTING_ADVICE));
         }
         let bytes = self.record.strip_suffix(b"\n").unwrap_or(&self.record);
         let bytes = bytes.strip_suffix(b"\r").unwrap_or(bytes);
-        let record = Record { bytes, place: start..self.position, is_cut_short: is_inside_quotes };
+        let record = Record { bytes, place: start..self.position };
         Ok((!self.record.is_empty()).then_some(record))
+    }
+
+    /// Whether the latest record has more than one line.
+    pub fn spans_lines(&self) -> bool {
+        self.lines_read > self.lines_before_record + 1
     }
 
     fn append_line(&mut self) -> Result<Option<&[u8]>, Failure> {
@@ -90,7 +96,10 @@ impl Records {
         let mut input = (&mut self.input).take((LONGEST_RECORD_BYTES + 1 - held) as u64);
         let read = input.read_until(b'\n', &mut self.record).map_err(|error| self.file.failure(error))?;
         if self.record.len() > LONGEST_RECORD_BYTES {
-            return Err(self.failure("the record is over 64 MiB long", "Look for a quote that is never closed"));
+            return Err(self.failure(
+                "the record is over 64 MiB long",
+                "Look for a quote that is never closed, or for lines that end in CR alone",
+            ));
         }
         if self.position == 0 && self.record.starts_with(BYTE_ORDER_MARK) {
             self.record.drain(..BYTE_ORDER_MARK.len());
@@ -132,15 +141,17 @@ impl Records {
 
 /// Tracks whether CSV input is inside a quoted field, from the start of a record. Only a field's first byte opens one.
 pub struct Quotes {
-    delimiter: u8,
+    syntax: CsvSyntax,
     last_byte: u8,
     is_inside: bool,
     last_quote_closed: bool,
+    /// Whether the last byte was a backslash that escapes the next.
+    is_escaping: bool,
 }
 
 impl Quotes {
-    pub fn new(delimiter: u8) -> Quotes {
-        Quotes { delimiter, last_byte: b'\n', is_inside: false, last_quote_closed: false }
+    pub fn new(syntax: CsvSyntax) -> Quotes {
+        Quotes { syntax, last_byte: b'\n', is_inside: false, last_quote_closed: false, is_escaping: false }
     }
 
     pub fn is_inside(&self) -> bool {
@@ -149,13 +160,38 @@ impl Quotes {
 
     /// Advances over `bytes`.
     pub fn pass(&mut self, bytes: &[u8]) {
+        match self.syntax.quoting {
+            CsvQuoting::Doubled => self.pass_doubled(bytes),
+            CsvQuoting::Backslash => self.pass_backslashed(bytes),
+            CsvQuoting::None => {}
+        }
+        self.last_byte = bytes.last().copied().unwrap_or(self.last_byte);
+    }
+
+    fn pass_doubled(&mut self, bytes: &[u8]) {
         for at in memchr_iter(b'"', bytes) {
             let before = if at == 0 { self.last_byte } else { bytes[at - 1] };
             // An escaped quote, `""`, closes the field and at once reopens it.
             let is_doubled = before == b'"' && self.last_quote_closed;
             self.last_quote_closed = self.is_inside;
-            self.is_inside = !self.is_inside && (is_doubled || before == self.delimiter || before == b'\n');
+            self.is_inside = !self.is_inside && (is_doubled || self.starts_field(before));
         }
-        self.last_byte = bytes.last().copied().unwrap_or(self.last_byte);
+    }
+
+    fn pass_backslashed(&mut self, bytes: &[u8]) {
+        let mut escaped = self.is_escaping.then_some(0);
+        for at in memchr2_iter(b'"', b'\\', bytes) {
+            let before = if at == 0 { self.last_byte } else { bytes[at - 1] };
+            match bytes[at] {
+                _ if escaped == Some(at) => {}
+                b'"' => self.is_inside = !self.is_inside && self.starts_field(before),
+                _ => escaped = self.is_inside.then_some(at + 1),
+            }
+        }
+        self.is_escaping = escaped == Some(bytes.len());
+    }
+
+    fn starts_field(&self, byte_before: u8) -> bool {
+        byte_before == self.syntax.delimiter || byte_before == b'\n'
     }
 }

@@ -9,17 +9,18 @@ use std::ops::Range;
 use memchr::memchr;
 
 use super::records::{BYTE_ORDER_MARK, Quotes};
+use crate::tables::dialect::CsvSyntax;
 use crate::tables::files::OpenFile;
 
 const CSV_BUFFER_BYTES: u64 = 128 << 10;
 const JSON_BUFFER_BYTES: u64 = 4 << 10;
 
-/// Ranges that cover the file. All but the last are at least `block_bytes` long. JSON has no `delimiter`.
-pub fn split(file: &OpenFile, delimiter: Option<u8>, block_bytes: u64) -> io::Result<Vec<Range<u64>>> {
+/// Ranges that cover the file. All but the last are at least `block_bytes` long. JSON has no `csv`.
+pub fn split(file: &OpenFile, csv: Option<CsvSyntax>, block_bytes: u64) -> io::Result<Vec<Range<u64>>> {
     let mut blocks = Vec::new();
     let mut start = 0;
     while start < file.size_bytes() {
-        let end = end_of_block(file, delimiter, start..start + block_bytes)?;
+        let end = end_of_block(file, csv, start..start + block_bytes)?;
         blocks.push(start..end);
         start = end;
     }
@@ -27,12 +28,12 @@ pub fn split(file: &OpenFile, delimiter: Option<u8>, block_bytes: u64) -> io::Re
 }
 
 /// The end of the record that holds the last byte of `least`, a range that must start at a record boundary.
-fn end_of_block(file: &OpenFile, delimiter: Option<u8>, least: Range<u64>) -> io::Result<u64> {
+fn end_of_block(file: &OpenFile, csv: Option<CsvSyntax>, least: Range<u64>) -> io::Result<u64> {
     if least.end >= file.size_bytes() {
         return Ok(file.size_bytes());
     }
     let last = least.end - 1;
-    let mut quotes = delimiter.map(Quotes::new);
+    let mut quotes = csv.map(Quotes::new);
     // A JSON record contains no newline, so the search can start at the end of the range.
     let (mut position, buffer_bytes) =
         if quotes.is_some() { (least.start, CSV_BUFFER_BYTES) } else { (last, JSON_BUFFER_BYTES) };

@@ -1,0 +1,15 @@
+# A link that starts to loop holds a table's exact answers for ever
+
+- **Status:** fixed
+- **Class:** 3
+- **Reported as:** tables (by reading)
+- **Tests:** `crates/storage/src/tables/files.rs::only_faults_of_the_file_itself_are_permanent`
+
+**How it showed.** By reading: the check of a table's files retries a transient error without end.
+
+**Cause.** `ELOOP` counted as a fault of one node, although every node would get it.
+
+**Fix.** It is permanent, and names the file. `EIO` stays transient, since it is a fault of the disk or the mount: the
+answer is late until that heals or the job is cancelled.
+
+**Cost.** None.

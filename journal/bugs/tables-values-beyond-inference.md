@@ -1,0 +1,16 @@
+# Values and JSON keys that inference did not see are altered or dropped
+
+- **Status:** fixed
+- **Class:** 2
+- **Reported as:** tables 7
+- **Tests:** `tests/sql/test_file_values.py::test_a_value_beyond_the_inference_sample_is_not_altered`, `tests/sql/test_file_values.py::test_a_json_key_beyond_the_inference_sample_is_not_dropped`
+
+**How it showed.** A late `00501` became 501, a late timestamp in a DATE column lost its time, and a late key was
+missing from `SELECT *`.
+
+**Cause.** The decoder accepted more than inference did.
+
+**Fix.** With no declared schema, a value for which inference would have chosen another type makes its record bad, and
+so does a key that is no column. The error names the line, and `--schema`.
+
+**Cost.** One more test for each number, date and boolean of an inferred table. Not measured.
