@@ -13,3 +13,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_limits.py::test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping`: now `measured`, with its limits unchanged. It demands that no live node be silent for 3 s, which a machine at eight times its cores cannot give.
 - `tests/sql/slt/unlike_duckdb.slt`: two records are gone, which required that an alias hide a column in `ORDER BY id + 0`, and that `*` move a `USING` column. Both were wrong answers. `joins.slt` and `test_row_order.py` require DuckDB's answers to the same queries.
 - `tests/sql/test_row_order.py`, `test_subqueries.py`, `test_values.py`: the audit's cases run on the suite's four nodes, not on three of their own. In the first two, a refusal no longer passes, and most cases also run in stages.
+- `crates/storage/src/tables/tests/text.rs::a_header_is_told_from_a_record`: two cases expected NULL for a declared column that no header has, which hides a misspelling. They moved to `a_declared_column_must_be_in_some_header`, which asserts the refusal, and then the same NULLs once another file has the column.
+- `crates/storage/src/tables/tests/splitting.rs::tiny_blocks_of_awkward_text_hold_every_record_once`: a quoted empty field is expected as the empty string, which Spark and DuckDB mean by it. Same seeds and texts, and it now tells the two apart.
+- `crates/storage/src/tables/tests/folders.rs::the_version_follows_the_files_and_the_bytes_hold_the_whole_index` names encoding 5, and `crates/storage/src/output/tests.rs::a_target_that_is_taken_meanwhile_is_never_replaced` expects the same message as `Publication::Taken`. Nothing else in them changed.

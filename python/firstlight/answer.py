@@ -6,15 +6,15 @@ where its intervals come with it unless they are declined.
 
 from __future__ import annotations
 
-import json
 from datetime import datetime
 from functools import cached_property
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 from warnings import warn
 
 from firstlight import display
-from firstlight.job import Pair, decode_key
+from firstlight.job import Pair
 from firstlight.nodes import Json
+from firstlight.pairs import decode_key, decode_value
 
 # Nodes import this package to run a job's functions, and may have none of these.
 if TYPE_CHECKING:
@@ -99,7 +99,7 @@ class Answer:
     @cached_property
     def pairs(self) -> list[Pair]:
         """A Python job's keys and values."""
-        return [(decode_key(row["key"]), json.loads(row["value"])) for row in self.event["rows"]]
+        return [(decode_key(row["key"]), decode_value(row["value"])) for row in self.event["rows"]]
 
     def to_arrow(self, *, intervals: bool | None = None) -> pa.Table:
         """The rows, in their columns' types. The schema's metadata has `exact` and `coverage`.

@@ -7,7 +7,6 @@ level of a file, or be a `functools.partial` of such a one, and a script must gu
 
 import functools
 import io
-import json
 import pickle
 import sys
 import sysconfig
@@ -18,7 +17,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
-#: A key and a value. Each is anything that JSON can hold; a key's lists arrive as tuples.
+#: A key and a value. Each is anything that JSON can hold, or a `Decimal`; a key's lists arrive as tuples.
 Pair = tuple[Any, Any]
 Function = Callable[..., Any]
 Marked = TypeVar("Marked", bound=Function)
@@ -47,15 +46,6 @@ def batches(function: Marked) -> Marked:
 
 def unwrapped(function: Function) -> Function:
     return unwrapped(function.func) if isinstance(function, functools.partial) else function
-
-
-def decode_key(text: str | bytes) -> Any:
-    """Decodes a key from JSON. Lists become tuples, so that the key is hashable, as it was when it was yielded."""
-
-    def frozen(key: Any) -> Any:
-        return tuple(map(frozen, key)) if isinstance(key, list) else key
-
-    return frozen(json.loads(text))
 
 
 @dataclass(frozen=True)

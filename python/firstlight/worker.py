@@ -18,13 +18,10 @@ from operator import itemgetter
 from pathlib import Path
 from typing import Any, BinaryIO, TextIO
 
-from firstlight.job import SCRIPT, STEPS, Function, Pair, counters, decode_key, unwrapped
+from firstlight.job import SCRIPT, STEPS, Function, Pair, counters, unwrapped
+from firstlight.pairs import decode_key, decode_value, encode_key, encode_value
 
 BATCH_ROWS = 8192
-
-# Equal keys must be equal text. What JSON lacks, such as a date or a decimal, is sent as a string.
-_encode_any = json.JSONEncoder(separators=(",", ":"), sort_keys=True, default=str).encode
-_decode_any = json.JSONDecoder().decode
 
 
 def main(step: str, role: str, kind: str) -> None:
@@ -41,7 +38,8 @@ def main(step: str, role: str, kind: str) -> None:
         os.environ.update(json.loads(variables))
         write(stdout, apply(function, role, kind, iter(lambda: read_frame(stdin), b"")))
         for (group, name), amount in counters.items():
-            print(f"reporter:counter:{group.replace(',', ' ')},{name},{amount}", file=sys.stderr)
+            # The function may have printed part of a line.
+            print(f"\nreporter:counter:{group.replace(',', ' ')},{name},{amount}", file=sys.stderr)
         counters.clear()
         sys.stderr.flush()
         stdout.write("\n")
@@ -61,20 +59,13 @@ def apply(function: Function, role: str, kind: str, frames: Iterator[bytes]) -> 
 
 
 def write(stdout: TextIO, pairs: Iterator[Pair]) -> None:
-    while text := "".join([f"{encode(key)}\t{encode(value)}\n" for key, value in islice(pairs, 256)]):
+    while text := "".join([f"{encode_key(key)}\t{encode_value(value)}\n" for key, value in islice(pairs, 256)]):
         stdout.write(text)
 
 
-def encode(value: Any) -> str:
-    return str(value) if type(value) is int else _encode_any(value)
-
-
-def decode(text: str) -> Any:
-    return int(text) if text.isdigit() else _decode_any(text)
-
-
 def lines_of(frames: Iterator[bytes]) -> Iterator[str]:
-    return chain.from_iterable(frame[:-1].decode(errors="replace").split("\n") for frame in frames)
+    """Bytes that are not UTF-8 become surrogates, as in a file's name, so that different lines stay different."""
+    return chain.from_iterable(frame[:-1].decode(errors="surrogateescape").split("\n") for frame in frames)
 
 
 def records_of(kind: str, frames: Iterator[bytes]) -> Iterable[Any]:
@@ -88,7 +79,7 @@ def records_of(kind: str, frames: Iterator[bytes]) -> Iterable[Any]:
 def groups_of(frames: Iterator[bytes]) -> Iterator[tuple[Any, Iterator[Any]]]:
     """Each key with its values, which are read only as they are asked for."""
     for key, lines in groupby((line.split("\t") for line in lines_of(frames)), itemgetter(0)):
-        yield decode_key(key), map(decode, map(itemgetter(1), lines))
+        yield decode_key(key), map(decode_value, map(itemgetter(1), lines))
 
 
 def batches_of(role: str, kind: str, frames: Iterator[bytes]) -> Iterator[Any]:

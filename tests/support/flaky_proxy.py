@@ -13,7 +13,7 @@ from dataclasses import dataclass, field
 REQUEST = re.compile(rb"(GET|HEAD|PUT|POST|DELETE) /\S* HTTP/1\.1\r\n")
 REFUSALS = {
     fate: b"HTTP/1.1 %s\r\nContent-Length: 0\r\nConnection: close\r\n\r\n" % status
-    for fate, status in {"fail": b"503 Slow Down", "conflict": b"409 Conflict"}.items()
+    for fate, status in {"fail": b"503 Slow Down", "conflict": b"409 Conflict", "forbidden": b"403 Forbidden"}.items()
 }
 
 
@@ -28,7 +28,8 @@ class FlakyProxy:
     """The server's capacity. Requests are served in order of arrival, even those whose client has gone."""
     busy_until: float = 0
     chances: dict[str, float] = field(default_factory=dict)
-    """The probability of each fault: `fail` with 503, `conflict` with 409, `stall` for ever, or be `cut` short."""
+    """The probability of each fault: `fail` with 503, `conflict` with 409, `forbidden` with 403, `stall` for ever, or
+    be `cut` short."""
     strikes: re.Pattern = re.compile(b"")
     """Faults hit only the requests whose start matches this pattern."""
     outcomes: Counter = field(default_factory=Counter)

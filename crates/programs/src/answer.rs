@@ -15,13 +15,15 @@ use firstlight_model::api::Counters;
 use serde::{Deserialize, Serialize};
 
 use super::pairs::{count, count_all, split};
-use super::process::LineSink;
+use super::process::{LineSink, without_ending};
 use super::stage_digests;
 
 const ROWS_IN_AN_ESTIMATE: usize = 10_000;
 
 /// The most that one partition may add to an answer that is sent.
 const SENT_BYTES_MAX: usize = 32 << 20;
+
+const SHOWN_BYTES: usize = 60;
 
 const SO_FAR: &str = "this is the program's result so far, over the input that has been read; it is not scaled up";
 
@@ -88,19 +90,28 @@ impl<'a> ReducerOutput<'a> {
 
 impl LineSink for ReducerOutput<'_> {
     fn take(&mut self, line: &[u8]) -> Result<()> {
+        self.take_written(&[line, b"\n"].concat())
+    }
+
+    fn take_written(&mut self, line: &[u8]) -> Result<()> {
         self.partial.row_count += 1;
         if let Some((part_file, output)) = &mut self.file {
-            return part_file
-                .write_all(line)
-                .and_then(|()| part_file.write_all(b"\n"))
-                .map_err(|error| output.failure(&error));
+            return part_file.write_all(line).map_err(|error| output.failure(&error));
         }
+        let line = without_ending(line);
         self.bytes += line.len() + size_of::<KeyValue>();
         let fits = self.bytes <= SENT_BYTES_MAX;
         if self.is_exact && !fits {
             return Err(Failure::Permanent("the result is too large to send; give the job an output".to_owned()));
         }
         if self.is_exact || fits && self.partial.rows.len() < ROWS_IN_AN_ESTIMATE {
+            // Replacing the bytes would make different keys look the same.
+            if str::from_utf8(line).is_err() {
+                let shown = line[..line.len().min(SHOWN_BYTES)].escape_ascii();
+                return Err(Failure::Permanent(format!(
+                    "the reducer wrote \"{shown}\", which is not UTF-8 and cannot be sent; give the job an output"
+                )));
+            }
             let [key, value] =
                 <[_; 2]>::from(split(line, b'\t')).map(|text| String::from_utf8_lossy(text).into_owned());
             self.partial.rows.push(KeyValue { key, value });

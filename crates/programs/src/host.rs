@@ -29,7 +29,7 @@ pub trait Host: Send + Sync {
     /// The node's memory and disk, for runs of the program's own.
     fn run_store(&self) -> &RunStore;
 
-    /// A folder for scratch files, which is emptied when the node starts.
+    /// A folder for scratch files, which a program must remove by itself.
     fn scratch(&self) -> PathBuf;
 }
 

@@ -33,3 +33,4 @@ mod watchdog;
 pub use self::host::{Files, Host, Setup};
 pub use self::input::{Batches, Reader};
 pub use self::registry::Registry;
+pub use self::shell::remove_task_folders;

@@ -5,7 +5,8 @@
 //! a *reaper*: a shell that waits on a pipe that only the node holds, and kills the group when that closes. The kernel
 //! closes it however the node ends.
 //!
-//! A plain process does one task: its input ends, and it exits. A *resident* one does many. Each task's input is a
+//! A plain process does one task: its input ends, it exits, and its output closes. As in a shell's pipeline, its
+//! children may still write after it has exited. A *resident* process does many tasks. Each task's input is a
 //! series of frames, each a little-endian `u32` length and that many bytes, ended by an empty frame. Its output is
 //! ended by a blank line.
 
@@ -35,6 +36,15 @@ const LINE_BYTES_MAX: usize = 64 << 20;
 /// Takes the lines that a process writes, without their endings.
 pub(super) trait LineSink {
     fn take(&mut self, line: &[u8]) -> Result<()>;
+
+    /// Takes a line as it was written, with its ending if it has one.
+    fn take_written(&mut self, line: &[u8]) -> Result<()> {
+        self.take(without_ending(line))
+    }
+}
+
+pub(super) fn without_ending(line: &[u8]) -> &[u8] {
+    line.strip_suffix(b"\n").map_or(line, |line| line.strip_suffix(b"\r").unwrap_or(line))
 }
 
 /// Why a task did not succeed.
@@ -119,17 +129,21 @@ impl Process {
                 last_active = Instant::now();
             } else if has_finished_task {
                 return Ok(self.stderr.flush(stderr)?);
-            } else if let Some(status) = status {
+            } else if let Some(status) = status.filter(|status| !status.success() || self.resident) {
                 self.stderr.flush(stderr)?;
-                if !status.success() || self.resident {
-                    return Err(TaskError::Program(format!("ended with {status}")));
-                }
+                return Err(TaskError::Program(format!("ended with {status}")));
+            } else if status.is_some() && self.stdout.is_closed {
+                self.stderr.flush(stderr)?;
                 return Ok(self.stdout.flush(&mut stdout)?);
             } else if last_active.elapsed() > timeout {
                 self.stderr.flush(stderr)?;
-                return Err(TaskError::Program(format!(
-                    "hung: it neither read nor wrote for {timeout:?} (see --timeout)"
-                )));
+                return Err(TaskError::Program(match status {
+                    None => format!("hung: it neither read nor wrote for {timeout:?} (see --timeout)"),
+                    Some(_) => format!(
+                        "left a process that hung for {timeout:?} with its standard output open (see --timeout): \
+                         start a background process with `> /dev/null`"
+                    ),
+                }));
             } else {
                 // An exit wakes no poll, and usually comes just after the last activity, so the wait starts short and
                 // grows.
@@ -177,8 +191,12 @@ struct UntilBlank<'a> {
 
 impl LineSink for UntilBlank<'_> {
     fn take(&mut self, line: &[u8]) -> Result<()> {
-        self.ended |= self.ends_at_blank && line.is_empty();
-        if self.ended { Ok(()) } else { self.sink.take(line) }
+        self.take_written(&[line, b"\n"].concat())
+    }
+
+    fn take_written(&mut self, line: &[u8]) -> Result<()> {
+        self.ended |= self.ends_at_blank && line == b"\n";
+        if self.ended { Ok(()) } else { self.sink.take_written(line) }
     }
 }
 
@@ -188,13 +206,15 @@ struct OutputPipe {
     buffer: Box<[u8]>,
     /// The start of a line that has not ended.
     partial: Vec<u8>,
+    /// Whether every process that could write to the pipe has closed it.
+    is_closed: bool,
 }
 
 impl OutputPipe {
     fn new(mut pipe: Receiver, poll: &Poll) -> io::Result<OutputPipe> {
         pipe.set_nonblocking(true)?;
         poll.registry().register(&mut pipe, Token(0), Interest::READABLE)?;
-        Ok(OutputPipe { pipe, buffer: vec![0; READ_BYTES].into(), partial: Vec::new() })
+        Ok(OutputPipe { pipe, buffer: vec![0; READ_BYTES].into(), partial: Vec::new(), is_closed: false })
     }
 
     /// Reads once from the pipe, passes on the complete lines, and returns whether there was anything to read.
@@ -204,14 +224,15 @@ impl OutputPipe {
             Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
             Err(error) => return Ok(ignore_interruption(error).map(|()| true)?),
         };
+        self.is_closed = read.is_empty();
         let mut start = 0;
         for end in memchr::memchr_iter(b'\n', read) {
-            let mut line = &read[start..end];
+            let mut line = &read[start..=end];
             if !self.partial.is_empty() {
                 self.partial.extend_from_slice(line);
                 line = &self.partial;
             }
-            sink.take(line.strip_suffix(b"\r").unwrap_or(line))?;
+            sink.take_written(line)?;
             self.partial.clear();
             start = end + 1;
         }
@@ -225,7 +246,7 @@ impl OutputPipe {
     /// Passes on a last line that has no line ending.
     fn flush(&mut self, sink: &mut dyn LineSink) -> Result<()> {
         let line = std::mem::take(&mut self.partial);
-        if line.is_empty() { Ok(()) } else { sink.take(&line) }
+        if line.is_empty() { Ok(()) } else { sink.take_written(&line) }
     }
 }
 

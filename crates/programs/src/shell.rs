@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{OpenOptionsExt, symlink};
+use std::path::Path;
 use std::process::Command;
 use std::sync::{Arc, OnceLock};
 
@@ -27,6 +28,8 @@ const ATTEMPTS: u32 = 3;
 /// How much of the end of a task's standard error is kept for the log, and how much is shown when it fails the job.
 const LOGGED_BYTES: usize = 64 << 10;
 const SHOWN_LINES: usize = 20;
+
+const TASK_FOLDER_PREFIX: &str = "task-firstlight-";
 
 /// One run of one command.
 pub(super) struct CommandTask<'a> {
@@ -161,8 +164,21 @@ impl Shell {
 
     fn new_folder(&self) -> io::Result<TempDir> {
         let scratch = self.host.scratch();
-        fs::create_dir_all(&scratch).and_then(|()| tempfile::Builder::new().prefix("task-").tempdir_in(scratch))
+        fs::create_dir_all(&scratch)
+            .and_then(|()| tempfile::Builder::new().prefix(TASK_FOLDER_PREFIX).tempdir_in(scratch))
     }
+}
+
+/// Removes the folders that tasks have left in `scratch`. Anything else there may be a user's own.
+pub fn remove_task_folders(scratch: &Path) -> io::Result<()> {
+    let mut outcome = Ok(());
+    for entry in fs::read_dir(scratch)? {
+        let entry = entry?;
+        if entry.file_name().to_string_lossy().starts_with(TASK_FOLDER_PREFIX) {
+            outcome = outcome.and(fs::remove_dir_all(entry.path()));
+        }
+    }
+    outcome
 }
 
 /// What one attempt wrote to standard error: its counters, and the end of the rest.
@@ -178,6 +194,8 @@ impl LineSink for Stderr {
     fn take(&mut self, line: &[u8]) -> Result<()> {
         let line = String::from_utf8_lossy(&line[..line.len().min(LOGGED_BYTES / 8)]);
         if let Some((group, name, amount)) = counter(&line) {
+            // A program may end its line before a counter, in case that line was unfinished.
+            self.bytes -= usize::from(self.lines.pop_back_if(|last| last.is_empty()).is_some());
             count(&mut self.counters, group.as_bytes(), name.as_bytes(), amount);
         } else if !line.starts_with("reporter:status:") {
             self.bytes += line.len() + 1;

@@ -83,7 +83,7 @@ impl Objects {
 }
 
 /// Fails if [`values`] would, which it does only for a date or a time that is beyond the calendar.
-pub(super) fn check_writable(column: &ArrayRef) -> Result<(), ArrowError> {
+pub(crate) fn check_writable(column: &ArrayRef) -> Result<(), ArrowError> {
     let integer = match column.data_type() {
         DataType::Date32 | DataType::Time32(_) => DataType::Int32,
         DataType::Date64 | DataType::Time64(_) | DataType::Timestamp(..) => DataType::Int64,
@@ -156,7 +156,7 @@ pub fn values(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
     })
 }
 
-fn float_value(value: f64) -> Value {
+pub(crate) fn float_value(value: f64) -> Value {
     match value {
         f64::INFINITY => "Infinity".into(),
         f64::NEG_INFINITY => "-Infinity".into(),

@@ -6,19 +6,25 @@
 //! [`firstlight_storage::output`].
 
 use std::error::Error;
-use std::io;
+use std::io::{self, Write};
+use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
+use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::buffer::ScalarBuffer;
+use arrow::datatypes::{ArrowNativeType, DataType, FieldRef, Float16Type, Float32Type, Float64Type, SchemaRef};
 use arrow::error::ArrowError;
-use arrow::{csv, json};
+use arrow::json;
+use arrow::json::writer::{EncoderFactory, EncoderOptions, NullableEncoder};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
 use firstlight_model::{Failure, OutputFormat};
 pub use firstlight_storage::output::{Output, Part, PartFile};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::errors::ParquetError;
 use parquet::file::properties::WriterProperties;
+use serde::Serialize;
 
+use crate::answer::json::{check_writable, float_value};
 use crate::error::Result;
 
 /// The rows in a Parquet row group, which becomes one block if the output is later read as a table.
@@ -32,7 +38,7 @@ pub struct PartWriter {
 
 enum Encoder {
     Parquet(Box<ArrowWriter<PartFile>>),
-    Csv(Box<csv::Writer<PartFile>>),
+    Csv(PartFile),
     JsonLines(Box<json::LineDelimitedWriter<PartFile>>),
 }
 
@@ -48,14 +54,23 @@ impl PartWriter {
                     ArrowWriter::try_new(output.create_part(".parquet")?, schema.clone(), Some(properties.build()));
                 Encoder::Parquet(Box::new(writer.map_err(|error| parquet_failure(output, error))?))
             }
-            OutputFormat::Csv => Encoder::Csv(Box::new(csv::Writer::new(output.create_part(".csv")?))),
+            OutputFormat::Csv => {
+                let (mut file, mut header) = (output.create_part(".csv")?, Vec::new());
+                for (position, field) in schema.fields().iter().enumerate() {
+                    push_csv_field(&mut header, position, Some(field.name()));
+                }
+                header.push(b'\n');
+                file.write_all(&header).map_err(|error| output.failure(&error))?;
+                Encoder::Csv(file)
+            }
             OutputFormat::Jsonl => {
-                let builder = json::WriterBuilder::new().with_explicit_nulls(true);
+                let builder =
+                    json::WriterBuilder::new().with_explicit_nulls(true).with_encoder_factory(Arc::new(Floats));
                 Encoder::JsonLines(Box::new(builder.build(output.create_part(".jsonl")?)))
             }
         };
         let mut writer = PartWriter { output: output.clone(), encoder };
-        // An empty batch makes the CSV writer emit its header.
+        // An empty batch finds out whether the format can hold the columns.
         writer.write(&RecordBatch::new_empty(schema))?;
         Ok(writer)
     }
@@ -65,8 +80,14 @@ impl PartWriter {
         let output = &self.output;
         match &mut self.encoder {
             Encoder::Parquet(writer) => writer.write(batch).map_err(|error| parquet_failure(output, error)),
-            Encoder::Csv(writer) => writer.write(batch).map_err(|error| arrow_failure(output, error)),
-            Encoder::JsonLines(writer) => writer.write(batch).map_err(|error| arrow_failure(output, error)),
+            Encoder::Csv(file) => write_csv(file, batch).map_err(|error| arrow_failure(output, error)),
+            // Arrow would write its error message in place of a date that is beyond the calendar.
+            Encoder::JsonLines(writer) => batch
+                .columns()
+                .iter()
+                .try_for_each(check_writable)
+                .and_then(|()| writer.write(batch))
+                .map_err(|error| arrow_failure(output, error)),
         }
     }
 
@@ -74,10 +95,81 @@ impl PartWriter {
     pub fn finish(self) -> Result<Part> {
         match self.encoder {
             Encoder::Parquet(writer) => writer.into_inner().map_err(|error| parquet_failure(&self.output, error))?,
-            Encoder::Csv(writer) => writer.into_inner(),
+            Encoder::Csv(file) => file,
             Encoder::JsonLines(writer) => writer.into_inner(),
         }
         .finish()
+    }
+}
+
+/// Writes RFC 4180. Unlike Arrow's writer, this tells NULL, an empty field, from the empty string, `""`.
+fn write_csv(file: &mut PartFile, batch: &RecordBatch) -> Result<(), ArrowError> {
+    if let Some(field) = batch.schema_ref().fields().iter().find(|field| field.data_type().is_nested()) {
+        return Err(ArrowError::CsvError(format!("CSV cannot hold the nested column {}", field.name())));
+    }
+    let options = FormatOptions::new();
+    let columns = batch.columns().iter().map(|it| Ok((ArrayFormatter::try_new(it, &options)?, it.logical_nulls())));
+    let columns = columns.collect::<Result<Vec<_>, ArrowError>>()?;
+    let (mut record, mut text) = (Vec::new(), String::new());
+    for row in 0..batch.num_rows() {
+        record.clear();
+        for (position, (formatter, nulls)) in columns.iter().enumerate() {
+            text.clear();
+            formatter.value(row).write(&mut text)?;
+            push_csv_field(&mut record, position, nulls.as_ref().is_none_or(|it| it.is_valid(row)).then_some(&text));
+        }
+        record.push(b'\n');
+        file.write_all(&record)?;
+    }
+    Ok(())
+}
+
+fn push_csv_field(record: &mut Vec<u8>, position: usize, text: Option<&str>) {
+    if position > 0 {
+        record.push(b',');
+    }
+    match text {
+        Some(text) if text.is_empty() || text.contains(['"', ',', '\n', '\r']) => {
+            record.extend(format!("\"{}\"", text.replace('"', "\"\"")).as_bytes());
+        }
+        text => record.extend(text.unwrap_or_default().as_bytes()),
+    }
+}
+
+/// Writes the floats that JSON has no number for as an answer does, as strings. Arrow would write null.
+#[derive(Debug)]
+struct Floats;
+
+impl EncoderFactory for Floats {
+    fn make_default_encoder<'a>(
+        &self,
+        _field: &'a FieldRef,
+        array: &'a dyn Array,
+        _options: &'a EncoderOptions,
+    ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        let encoder: Box<dyn json::Encoder> = match array.data_type() {
+            DataType::Float16 => {
+                let floats = array.as_primitive::<Float16Type>().values();
+                Box::new(FloatEncoder(floats.iter().map(|value| value.to_f32()).collect::<Vec<_>>().into()))
+            }
+            DataType::Float32 => Box::new(FloatEncoder(array.as_primitive::<Float32Type>().values().clone())),
+            DataType::Float64 => Box::new(FloatEncoder(array.as_primitive::<Float64Type>().values().clone())),
+            _ => return Ok(None),
+        };
+        Ok(Some(NullableEncoder::new(encoder, array.nulls().cloned())))
+    }
+}
+
+struct FloatEncoder<Float: ArrowNativeType>(ScalarBuffer<Float>);
+
+impl<Float: ArrowNativeType + Into<f64> + Serialize> json::Encoder for FloatEncoder<Float> {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        let (value, wide) = (self.0[row], self.0[row].into());
+        let written = match wide.is_finite() {
+            true => serde_json::to_writer(out, &value),
+            false => serde_json::to_writer(out, &float_value(wide)),
+        };
+        written.expect("a number can be written to memory");
     }
 }
 

@@ -23,6 +23,7 @@ use crate::coordinator::Subscription;
 use crate::jobs::event::Delivery;
 use crate::jobs::job::{Job, Jobs, summary};
 use crate::jobs::loader::ProgramLoader;
+use crate::jobs::output;
 use crate::jobs::{hosting, result, sample_build};
 use crate::operations::follow::{Followers, Start};
 use crate::operations::planning::Planner;
@@ -103,7 +104,15 @@ impl JobsApi {
         let current = self.records.current_jobs().await?;
         let ended = self.records.ended_jobs().await?;
         let current = current.iter().filter(|(job, ..)| !ended.contains_key(job));
-        let mut jobs: Vec<_> = current.map(|(job, plan, state)| summary(*job, plan, state, &members)).collect();
+        let summaries = current.map(async |(job, plan, state)| {
+            let summary = summary(*job, plan, state, &members);
+            if output::is_pending(plan, state).await {
+                JobSummary { state: "running".to_owned(), ..summary }
+            } else {
+                summary
+            }
+        });
+        let mut jobs = futures::future::join_all(Vec::from_iter(summaries)).await;
         jobs.extend(ended.into_values().map(|ended| ended.value.summary));
         jobs.sort_by_key(|job| job.submitted);
         Ok(jobs)

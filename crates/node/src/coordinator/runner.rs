@@ -13,6 +13,7 @@ use firstlight_protocol::{Commit, Ending, JobState, Verdict};
 use firstlight_storage::meta::Version;
 use firstlight_storage::objects::{outlasting_outages, unanswering_stores};
 use firstlight_storage::output::Part;
+use firstlight_storage::output::Publication;
 use firstlight_storage::retry::{retry_outages, retry_transient};
 use firstlight_storage::streams::Streams;
 use firstlight_transport::Exchange;
@@ -140,7 +141,9 @@ impl CoordinatorRunner {
             self.metrics.jobs_ended.get_or_create(&[("state", state_of(&job_state))]).inc();
         }
         // A spilled result does not fit in an event, and `final` must not be sent before the output is in place.
-        if spilled.is_some() || job_state.ending.is_some() && output::finalize(&job.plan, &job_state).await.is_err() {
+        if spilled.is_some()
+            || job_state.ending.is_some() && output::finalize(&job.plan, &job_state).await != Ok(Publication::InPlace)
+        {
             // With no last event, each follower falls back to reading the job state and the result itself.
             last_event = None;
         }
@@ -240,7 +243,24 @@ impl CoordinatorRunner {
         }
         let external_rows =
             ExternalRows { parts: finished.written.take().unwrap_or_default(), spilled: finished.spilled.take() };
-        Ok(FinishedCut { answer: Some(events::answer(&job, &commit, finished)), external_rows, verdict })
+        let mut answer = events::answer(&job, &commit, finished);
+        let skipped = self.with_shared_store(|| self.skipped_in_whole_tables(&job, commit.complete)).await?;
+        answer.skipped_records = Some(answer.skipped_records.unwrap_or(0) + skipped).filter(|&skipped| skipped > 0);
+        Ok(FinishedCut { answer: Some(answer), external_rows, verdict })
+    }
+
+    /// How many bad records a query skips outside its chunks, whose own are counted in the commit.
+    async fn skipped_in_whole_tables(&self, job: &Arc<Job>, is_exact: bool) -> Result<u64, Failure> {
+        if job.plan.whole.is_empty() || job.plan.continuous.is_some() {
+            return Ok(0);
+        }
+        let tables = self.catalog.pinned(job.plan.sampled.iter().chain(&job.plan.whole).cloned().collect()).await?;
+        if !tables.values().any(|table| table.definition().skip_bad_records) {
+            return Ok(0);
+        }
+        let plan = job.plan.clone();
+        let count = move || firstlight_sql::skipped_in_whole_tables(&plan, &tables, is_exact);
+        self.loader.pool_for(job).run_task(Priority::Quick, self.loader.account(job), count).await
     }
 }
 

@@ -11,6 +11,7 @@ use chrono::{TimeDelta, Utc};
 use firstlight_model::{Failure, JobId};
 use firstlight_protocol::{JobState, Reason, Shard, Succession, TakeoverStep, Watchlist};
 use firstlight_storage::meta::Version;
+use firstlight_storage::output::Publication;
 use firstlight_storage::streams::Streams;
 use futures::StreamExt;
 use futures::future::join_all;
@@ -229,12 +230,16 @@ impl Takeover {
         let Takeover { records, membership, .. } = self;
         if let Some(plan) = records.plan(job).await? {
             // The coordinator may have died between its commit and its rename, with no client there to finish that.
-            if let Err(failure @ Failure::Transient(_)) = output::finalize(&plan, ended).await {
-                return Err(failure);
+            let mut summary = summary(job, &plan, ended, &membership.members());
+            match output::finalize(&plan, ended).await? {
+                Publication::InPlace => {}
+                // This node assembled the output, so it has the mount, and the user has already taken the output away.
+                Publication::NotFound if ended.coordinator == membership.id() => {}
+                Publication::NotFound | Publication::Taken(_) => "failed".clone_into(&mut summary.state),
             }
             continuous::release(&self.streams, job, &plan).await?;
             let ended_at = self.cluster_clock.date().await.unwrap_or_else(|_| Utc::now());
-            records.store_ended(job, ended_at, summary(job, &plan, ended, &membership.members())).await?;
+            records.store_ended(job, ended_at, summary).await?;
         }
         // The hint goes last, so that a clean-up that is interrupted is tried again.
         records.clean_up_ended(job, hint).await

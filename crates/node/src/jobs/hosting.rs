@@ -70,7 +70,7 @@ impl Hosting {
     ) -> std::io::Result<Hosting> {
         let scratch = std::path::absolute(&settings.dir)?.join("programs");
         // Files that cannot be removed are in nobody's way, since each task's folder has a new name.
-        if let Err(error) = std::fs::remove_dir_all(&scratch)
+        if let Err(error) = firstlight_programs::remove_task_folders(&scratch)
             && error.kind() != ErrorKind::NotFound
         {
             tracing::warn!(%error, folder = %scratch.display(), "cannot remove old scratch files");
@@ -101,9 +101,16 @@ impl Hosting {
                 catalog.latest(vec![name.clone()]).await?.into_values().next().ok_or_else(unknown)?
             }
         };
+        // A combiner's result may depend on which records it sees together, and so on whether the sample is built yet.
+        let has_combiner =
+            matches!(&program.code, Code::Commands(it) if it.steps.iter().take(1).any(|step| step.combiner.is_some()));
         let plan = self.registry.plan(program, &table, &request)?;
         // A blocking job gives no early answers, so the sample would only cost it time.
-        Ok(if request.options.blocking { plan } else { firstlight_sql::start_with_sample(plan, &request, &table) })
+        Ok(if request.options.blocking || has_combiner {
+            plan
+        } else {
+            firstlight_sql::start_with_sample(plan, &request, &table)
+        })
     }
 
     /// Loads a batch job's program. That runs users' code, and so happens on the programs' threads.

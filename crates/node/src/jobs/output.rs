@@ -4,14 +4,23 @@
 //! finishes the job: files are assembled in a hidden folder before it, and published after it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::{Ending, JobState};
 use firstlight_storage::objects::{Address, outlasting_outages};
-use firstlight_storage::output::{AllowedOutputs, Output, Part};
+use firstlight_storage::output::{AllowedOutputs, Output, Part, Publication};
 use firstlight_storage::retry::{retry_outages, retry_transient};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::records::JobRecords;
+
+/// How long a submit waits for the plan of one that races with it and has precedence.
+const RACE_TIMEOUT: Duration = Duration::from_secs(2);
+const RACE_POLL: Duration = Duration::from_millis(20);
+
+/// How long a listing of jobs waits for an output's store.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Decides which outputs jobs may write. It is cheap to clone.
 #[derive(Clone)]
@@ -36,7 +45,7 @@ impl Outputs {
     /// Reserves the plan's output, if it has one, and makes its hidden folder. Call it before the plan is stored.
     ///
     /// It first stores an intent. That tells the garbage collector of the folder, in case the plan is never stored. It
-    /// also tells other submits: each declares before it looks, so of two whose outputs nest, one sees the other.
+    /// also tells other submits: each declares before it looks, so of two whose outputs overlap, one sees the other.
     pub(crate) async fn prepare(&self, job: JobId, plan: &Plan) -> Result<(), Failure> {
         let Some(target) = &plan.options.output else { return Ok(()) };
         let intent = self.records.declare_output_intent(job, plan).await?;
@@ -55,23 +64,37 @@ impl Outputs {
     }
 }
 
-/// Fails if the output lies inside or around that of a job which is running, or is being submitted.
+/// Fails if the output is, or lies inside or around, that of a job which is running, or is being submitted.
 async fn check_unfinished_outputs(records: &JobRecords, job: JobId, plan: &Plan) -> Result<(), Failure> {
-    let nests = |other: &Plan| Output::of(plan).zip(Output::of(other)).is_some_and(|(own, it)| own.nests_with(&it));
+    let overlaps = |other: &Plan| Output::of(plan).zip(Output::of(other)).is_some_and(|(own, it)| own.overlaps(&it));
     for (_, intent) in records.output_intents().await? {
         let (other, other_plan) = intent.value;
+        if other == job || !overlaps(&other_plan) {
+            continue;
+        }
+        // Of submits that race, the one with the least id goes first. Otherwise each could refuse the others.
+        let deadline = Instant::now() + RACE_TIMEOUT;
+        while other < job && Instant::now() < deadline && records.plan(other).await?.is_none() {
+            if records.is_collected(other).await? {
+                break;
+            }
+            sleep(RACE_POLL).await;
+        }
         // An intent with no plan may be a dead submit's. A tombstone makes sure that it never becomes a job.
-        if other == job || !nests(&other_plan) || records.plan_or_tombstone(other).await?.as_ref() != Some(&other_plan)
-        {
+        if records.plan_or_tombstone(other).await?.as_ref() != Some(&other_plan) {
             continue;
         }
         match records.job_state(other).await? {
             // The other job's output may be committed and not yet in place, and must be before this one is admitted.
-            Some(job_state) if job_state.value.ending.is_some() => finalize(&other_plan, &job_state.value).await?,
+            Some(job_state) if job_state.value.ending.is_some() => {
+                if records.ended_job(other).await?.is_none() {
+                    finalize(&other_plan, &job_state.value).await?;
+                }
+            }
             _ => {
                 let [own, its] = [plan, &other_plan].map(|plan| plan.options.output.as_deref().unwrap_or_default());
                 return Err(Failure::Permanent(format!(
-                    "cannot write to {own}: job {other} is writing {its}, and one output may not lie inside another; \
+                    "cannot write to {own}: job {other} is writing {its}, and one output may not be, or lie inside, another; \
                      name a folder beside it"
                 )));
             }
@@ -104,13 +127,46 @@ pub(crate) async fn assemble(plan: &Plan, epoch: u32, parts: Vec<Part>) -> Resul
 /// Makes the files agree with a stored `job_state` that ends the job: publishes them if it finished, and removes the
 /// drafts. No client hears of the ending before this.
 ///
-/// Fails only if output that was committed cannot be put in its place.
-pub(crate) async fn finalize(plan: &Plan, job_state: &JobState) -> Result<(), Failure> {
-    if let (Some(Ending::Finished), epoch) = (&job_state.ending, job_state.epoch) {
-        with_output(plan, move |output| output.publish(epoch)).await?;
+/// Fails only if output that was committed cannot be put in its place yet. The drafts stay unless it is in place.
+pub(crate) async fn finalize(plan: &Plan, job_state: &JobState) -> Result<Publication, Failure> {
+    let mut publication = Publication::InPlace;
+    if let (Some(Ending::Finished), Some(output), epoch) = (&job_state.ending, Output::of(plan), job_state.epoch) {
+        publication = retry_transient(|| off_the_runtime(output.clone(), move |output| output.publish(epoch))).await?;
     }
-    discard(plan).await;
-    Ok(())
+    if publication == Publication::InPlace {
+        discard(plan).await;
+    }
+    Ok(publication)
+}
+
+/// Like [`finalize`], for a node that is about to tell a client of the ending. Fails unless the output was put in place.
+pub(crate) async fn confirm(
+    records: &JobRecords,
+    job: JobId,
+    plan: &Plan,
+    job_state: &JobState,
+) -> Result<(), Failure> {
+    let target = plan.options.output.as_deref().unwrap_or_default();
+    let unseen = || format!("cannot find the job's output {target}; every node must see the same folder there");
+    let attempt = || async {
+        match finalize(plan, job_state).await? {
+            Publication::InPlace => Ok(()),
+            Publication::Taken(why) => Err(Failure::Permanent(why)),
+            // The node that cleaned up after the job has recorded whether the output was ever in place.
+            Publication::NotFound => match records.ended_job(job).await? {
+                Some(ended) if ended.summary.state == "finished" => Ok(()),
+                Some(_) => Err(Failure::Permanent(unseen())),
+                None => Err(Failure::Transient(unseen())),
+            },
+        }
+    };
+    retry_transient(attempt).await
+}
+
+/// Whether a job has committed an output that is not known to be in place. To its users, such a job is still running.
+pub(crate) async fn is_pending(plan: &Plan, job_state: &JobState) -> bool {
+    let (Some(Ending::Finished), Some(output)) = (&job_state.ending, Output::of(plan)) else { return false };
+    timeout(LISTING_TIMEOUT, off_the_runtime(output, Output::is_in_place)).await != Ok(Ok(true))
 }
 
 /// Runs a blocking, idempotent step on the plan's output, if it has one, and retries transient failures.
@@ -119,10 +175,13 @@ async fn with_output(
     step: impl Fn(&Output) -> Result<(), Failure> + Clone + Send + 'static,
 ) -> Result<(), Failure> {
     let Some(output) = Output::of(plan) else { return Ok(()) };
-    let attempt = || {
-        let (step, output) = (step.clone(), output.clone());
-        let outcome = tokio::task::spawn_blocking(move || step(&output));
-        async { outcome.await.unwrap_or_else(|error| Err(Failure::Transient(error.to_string()))) }
-    };
-    retry_transient(attempt).await
+    retry_transient(|| off_the_runtime(output.clone(), step.clone())).await
+}
+
+async fn off_the_runtime<T: Send + 'static>(
+    output: Output,
+    step: impl FnOnce(&Output) -> Result<T, Failure> + Send + 'static,
+) -> Result<T, Failure> {
+    let outcome = tokio::task::spawn_blocking(move || step(&output)).await;
+    outcome.unwrap_or_else(|error| Err(Failure::Transient(error.to_string())))
 }

@@ -153,7 +153,7 @@ impl Follower {
             }
             if job_state.ending.is_some() {
                 // The coordinator may have died between storing the ending and publishing the output.
-                output::finalize(&self.job.plan, &job_state).await?;
+                output::confirm(&self.node.records, self.job.id, &self.job.plan, &job_state).await?;
             }
             match &job_state.ending {
                 Some(Ending::Failed(why)) => return Ok(error_event(why).into()),

@@ -20,6 +20,7 @@ mod objects;
 #[cfg(test)]
 mod tests;
 
+use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, BufWriter, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -46,6 +47,24 @@ pub(crate) const CLAIM: &str = "_FIRSTLIGHT";
 pub struct Output {
     target: PathBuf,
     staging: PathBuf,
+}
+
+/// What came of publishing an output.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Publication {
+    /// The target holds the output.
+    InPlace,
+    /// This node sees neither the output nor its staging folder. Either the output has been published and then removed,
+    /// or the node lacks the mount.
+    NotFound,
+    /// Something other than a job has taken the target. The text says where the output is instead.
+    Taken(String),
+}
+
+impl Publication {
+    fn taken(target: impl Display, place: impl Display) -> Publication {
+        Publication::Taken(format!("something else took {target} just as the job ended; its output is in {place}"))
+    }
 }
 
 /// A file being written in the staging folder. If it is dropped unfinished, it is deleted.
@@ -84,11 +103,10 @@ impl Output {
         Output { target: target.to_owned(), staging: target.with_file_name(format!(".{name}.{tag:016x}")) }
     }
 
-    /// Whether either output lies inside the other's target or staging folder. Equal targets do not count: the first
-    /// job to finish takes the target, and the other fails.
-    pub fn nests_with(&self, other: &Output) -> bool {
+    /// Whether the outputs have one target, or either lies inside the other's target or staging folder.
+    pub fn overlaps(&self, other: &Output) -> bool {
         let holds = |outer: &Output, inner: &Output| {
-            inner.parent().starts_with(&outer.target) || inner.target.starts_with(&outer.staging)
+            inner.target.starts_with(&outer.target) || inner.target.starts_with(&outer.staging)
         };
         holds(self, other) || holds(other, self)
     }
@@ -140,27 +158,38 @@ impl Output {
     }
 
     /// Renames the folder of the `epoch` that finished the job to the target. Any number of nodes may call this, at any
-    /// time.
-    pub fn publish(&self, epoch: u32) -> Result<(), Failure> {
-        if let Some(output) = self.in_store()? {
-            return output.publish(epoch);
-        }
+    /// time. A failure means that the output is committed but not in place, and the call must be repeated.
+    pub fn publish(&self, epoch: u32) -> Result<Publication, Failure> {
+        let published = match self.in_store()? {
+            Some(output) => output.publish(epoch),
+            None => self.rename_into_place(epoch).map_err(|error| self.failure(&error)),
+        };
+        // The commit cannot be undone, so even a refusal is waited out.
+        published.map_err(|failure| {
+            Failure::Transient(format!(
+                "the job's output is complete, and will be put in place when this ends: {failure}"
+            ))
+        })
+    }
+
+    fn rename_into_place(&self, epoch: u32) -> io::Result<Publication> {
         let folder = self.folder_of(epoch);
-        let renamed = fs::rename(&folder, &self.target);
-        match renamed.and_then(|()| sync_folder(self.parent())) {
-            Ok(()) => Ok(()),
+        match fs::rename(&folder, &self.target) {
+            Ok(()) => {}
             // Someone else has renamed it, and may not have synced that yet.
-            Err(error) if error.kind() == ErrorKind::NotFound => match sync_folder(self.parent()) {
-                Err(error) if error.kind() != ErrorKind::NotFound => Err(self.failure(&error)),
-                _ => Ok(()),
-            },
-            Err(_) if folder.exists() && self.target.symlink_metadata().is_ok() => Err(Failure::Permanent(format!(
-                "the job finished, but something else took {} at that very moment; its output is in {}",
-                self.target.display(),
-                folder.display()
-            ))),
-            Err(error) => Err(self.failure(&error)),
+            Err(error) if error.kind() == ErrorKind::NotFound && self.target.join(SUCCESS).exists() => {}
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Publication::NotFound),
+            Err(_) if folder.exists() && self.target.symlink_metadata().is_ok() => {
+                return Ok(Publication::taken(self.target.display(), folder.display()));
+            }
+            Err(error) => return Err(error),
         }
+        sync_folder(self.parent()).map(|()| Publication::InPlace)
+    }
+
+    /// Whether the target is a complete output.
+    pub fn is_in_place(&self) -> Result<bool, Failure> {
+        self.in_store()?.map_or_else(|| Ok(self.target.join(SUCCESS).exists()), ObjectOutput::look_for_success)
     }
 
     /// Removes the staging folder. Call this only once the job has ended and its output, if any, is published.

@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{Error, ObjectStoreExt, PutMode};
 use tokio::io::AsyncWriteExt;
 
-use super::{CLAIM, Part, SUCCESS};
+use super::{CLAIM, Part, Publication, SUCCESS};
 use crate::objects::{Address, found, wait};
 
 /// A marker that exists from the submit until the staging folder is discarded.
@@ -51,12 +51,19 @@ impl ObjectOutput {
         self.check_open()
     }
 
-    pub fn publish(self, epoch: u32) -> Result<(), Failure> {
+    pub fn publish(self, epoch: u32) -> Result<Publication, Failure> {
         wait(async move {
-            let published = self.move_parts(epoch).await;
-            // The first node to publish goes on to discard the parts, which can make the others fail.
-            if published.is_err() && self.is_published().await? { Ok(()) } else { published }
+            match self.move_parts(epoch).await {
+                Ok(Publication::InPlace) => Ok(Publication::InPlace),
+                // The first node to publish goes on to discard the parts, which can make the others fail.
+                _ if self.is_published().await? => Ok(Publication::InPlace),
+                outcome => outcome,
+            }
         })
+    }
+
+    pub fn look_for_success(self) -> Result<bool, Failure> {
+        wait(async move { self.is_published().await })
     }
 
     pub fn discard(self) -> Result<(), Failure> {
@@ -67,17 +74,19 @@ impl ObjectOutput {
         })
     }
 
-    async fn move_parts(&self, epoch: u32) -> Result<(), Failure> {
+    async fn move_parts(&self, epoch: u32) -> Result<Publication, Failure> {
         let list = self.manifest_of(epoch)?;
         // A missing manifest means that another node has already published and discarded.
-        let Some(parts) = get(&list).await? else { return Ok(()) };
+        let Some(parts) = get(&list).await? else { return Ok(Publication::InPlace) };
         let parts: Vec<Part> = serde_json::from_slice(&parts)
             .map_err(|error| Failure::Transient(format!("{list} is damaged: {error}")))?;
         if self.is_published().await? {
-            return Ok(());
+            return Ok(Publication::InPlace);
         }
         let folder = if self.target.has_folders() { self.staging.join("whole")? } else { self.target.clone() };
-        self.claim(&folder).await?;
+        if !self.claim(&folder).await? {
+            return Ok(self.taken());
+        }
         let moves = parts.iter().enumerate().map(|(number, part)| Ok((part.draft.clone(), part.name(number))));
         stream::iter(Vec::from_iter(moves))
             .try_for_each_concurrent(MOVES_AT_ONCE, |(draft, name): (String, String)| {
@@ -88,27 +97,27 @@ impl ObjectOutput {
         self.mark(&folder.join(SUCCESS)?, Vec::new()).await?;
         match self.target.has_folders() {
             true => match folder.store().rename_if_not_exists(folder.key(), self.target.key()).await {
-                Err(Error::AlreadyExists { .. }) => Err(self.taken()),
-                outcome => outcome.map_err(|error| self.target.failure("write", error)),
+                Err(Error::AlreadyExists { .. }) => Ok(self.taken()),
+                outcome => outcome.map(|()| Publication::InPlace).map_err(|error| self.target.failure("write", error)),
             },
-            false => Ok(()),
+            false => Ok(Publication::InPlace),
         }
     }
 
-    async fn claim(&self, folder: &Address) -> Result<(), Failure> {
+    /// Claims the folder for this job, and says whether that succeeded.
+    async fn claim(&self, folder: &Address) -> Result<bool, Failure> {
         let (claim, owner) = (folder.join(CLAIM)?, self.staging.to_string());
         if folder.has_folders() {
             // On HDFS this folder is private to the job, and the final rename decides who gets the target.
-            return self.mark(&claim, owner.into()).await;
+            return self.mark(&claim, owner.into()).await.map(|()| true);
         }
         match claim.store().put_opts(claim.key(), owner.into(), PutMode::Create.into()).await {
             Err(Error::AlreadyExists { .. }) => match get(&claim).await? {
-                Some(holder) if holder == self.staging.to_string() => Ok(()),
-                Some(_) => Err(self.taken()),
+                Some(holder) => Ok(holder == self.staging.to_string()),
                 // S3 also refuses a put while another is under way, which may be a hedge of this very one.
                 None => Err(Failure::Transient(format!("cannot write {claim}: another write of it is under way"))),
             },
-            outcome => outcome.map(drop).map_err(|error| claim.failure("write", error)),
+            outcome => outcome.map(|_| true).map_err(|error| claim.failure("write", error)),
         }
     }
 
@@ -131,11 +140,8 @@ impl ObjectOutput {
         Ok(get(&folder.join(CLAIM)?).await?.is_some_and(|claim| claim == self.staging.to_string()))
     }
 
-    fn taken(&self) -> Failure {
-        Failure::Permanent(format!(
-            "the job finished, but something else took {} at that very moment; its output is in {}",
-            self.target, self.staging
-        ))
+    fn taken(&self) -> Publication {
+        Publication::taken(&self.target, &self.staging)
     }
 
     fn manifest_of(&self, epoch: u32) -> Result<Address, Failure> {

@@ -56,7 +56,7 @@ fn a_target_that_is_taken_meanwhile_is_never_replaced() {
     fs::create_dir(&output.target).unwrap();
     fs::write(output.target.join("theirs"), "x").unwrap();
     assert!(output.assemble(2, &[]).unwrap_err().to_string().contains("already exists"));
-    assert!(matches!(output.publish(1), Err(Failure::Permanent(why)) if why.contains("its output is in")));
+    assert!(matches!(output.publish(1), Ok(Publication::Taken(why)) if why.contains("its output is in")));
     assert_eq!(contents(&output.target), ["theirs=x"]);
 }
 
@@ -77,4 +77,13 @@ fn no_path_leads_out_of_an_allowed_place() {
     let output = Output::new(Path::new(&admit("allowed/later/out").unwrap()), 7);
     symlink(&root, root.join("allowed/later")).unwrap();
     assert!(output.prepare().unwrap_err().to_string().contains("through a link"));
+}
+
+#[test]
+fn a_node_that_sees_no_staging_folder_does_not_take_the_output_for_published() {
+    let (_place, output) = prepared();
+    output.assemble(1, &[part(&output, "a")]).unwrap();
+    let unmounted = tempdir().unwrap();
+    assert_eq!(Output::new(&unmounted.path().join("out"), 7).publish(1), Ok(Publication::NotFound));
+    assert_eq!([output.publish(1), output.publish(1)], [Ok(Publication::InPlace), Ok(Publication::InPlace)]);
 }

@@ -26,6 +26,10 @@ impl JobRecords {
         self.meta.put_if(&format!("ended/{job}"), None, encode(&EndedJob { at, summary })).await.map(drop)
     }
 
+    pub(crate) async fn ended_job(&self, job: JobId) -> Result<Option<EndedJob>, Failure> {
+        Ok(self.get(&format!("ended/{job}")).await?.map(|stored| stored.value))
+    }
+
     pub(crate) async fn ended_jobs(&self) -> Result<BTreeMap<JobId, Stored<EndedJob>>, Failure> {
         Ok(by_job(&self.meta.list("ended/").await?))
     }

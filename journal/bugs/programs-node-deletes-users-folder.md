@@ -1,0 +1,15 @@
+# A node deletes a `programs` folder that it did not make
+
+- **Status:** fixed
+- **Class:** 1
+- **Reported as:** tables 26
+- **Tests:** `tests/programs/test_program_values.py::test_a_node_does_not_delete_files_that_it_did_not_make`
+
+**How it showed.** `firstlight node --dir X` removed the user's `X/programs/`.
+
+**Cause.** It emptied its scratch folder at each start.
+
+**Fix.** It removes only the folders named `task-firstlight-*`. The spill folder and the cache already removed only
+their own files.
+
+**Cost.** None.

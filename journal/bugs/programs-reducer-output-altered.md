@@ -1,0 +1,14 @@
+# A reducer's output loses each CR before an LF
+
+- **Status:** fixed
+- **Class:** 5
+- **Reported as:** tables 23
+- **Tests:** `tests/programs/test_program_values.py::test_a_reducers_output_is_written_as_it_is`
+
+**How it showed.** CRLF became LF in part files, which would corrupt binary output.
+
+**Cause.** Lines were stripped of their endings, and an LF added.
+
+**Fix.** A part file gets the bytes as they were written.
+
+**Cost.** A last line with no ending is no longer given one.
