@@ -16,3 +16,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/storage/src/tables/tests/text.rs::a_header_is_told_from_a_record`: two cases expected NULL for a declared column that no header has, which hides a misspelling. They moved to `a_declared_column_must_be_in_some_header`, which asserts the refusal, and then the same NULLs once another file has the column.
 - `crates/storage/src/tables/tests/splitting.rs::tiny_blocks_of_awkward_text_hold_every_record_once`: a quoted empty field is expected as the empty string, which Spark and DuckDB mean by it. Same seeds and texts, and it now tells the two apart.
 - `crates/storage/src/tables/tests/folders.rs::the_version_follows_the_files_and_the_bytes_hold_the_whole_index` names encoding 5, and `crates/storage/src/output/tests.rs::a_target_that_is_taken_meanwhile_is_never_replaced` expects the same message as `Publication::Taken`. Nothing else in them changed.
+- `crates/storage/src/tables/tests/refreshing.rs::text_is_refreshed_too_and_a_copied_header_is_not_reused`: it took the first line of a later file for the header of an earlier one with none, which is the guess that drops records. It now asserts the refusal, and then makes the same comparison with a header in front, and checks the names too.

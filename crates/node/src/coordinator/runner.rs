@@ -260,7 +260,7 @@ impl CoordinatorRunner {
         }
         let plan = job.plan.clone();
         let count = move || firstlight_sql::skipped_in_whole_tables(&plan, &tables, is_exact);
-        self.loader.pool_for(job).run_task(Priority::Quick, self.loader.account(job), count).await
+        self.loader.pool_for(job).run_task(Priority::QuickOf(job.id), self.loader.account(job), count).await
     }
 }
 

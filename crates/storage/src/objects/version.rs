@@ -180,7 +180,10 @@ impl ObjectVersion {
     pub fn compare(&self, now: Option<&ObjectMeta>) -> Result<(), Failure> {
         let (address, again) = (&self.address, "run `firstlight table add` again");
         Err(Failure::Permanent(match now {
-            Some(now) if (now.size, fingerprint_of(now)) == (self.size_bytes, self.fingerprint) => return Ok(()),
+            // The upper half of a fingerprint is not from the metadata.
+            Some(now) if (now.size, fingerprint_of(now) as u64) == (self.size_bytes, self.fingerprint as u64) => {
+                return Ok(());
+            }
             Some(_) => format!("{address} has changed since its table was added: {again}"),
             None => format!("cannot read {address}, which is gone: restore it, or {again}"),
         }))

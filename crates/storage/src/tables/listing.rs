@@ -14,7 +14,7 @@ use walkdir::WalkDir;
 use super::files::{FileEntry, Folder, changed, unlistable, unreadable};
 use super::inspection::in_parallel;
 use super::names::{is_hidden, natural_order};
-use super::transactional;
+use super::{file_ends, transactional};
 use crate::objects::{self, Address, ObjectVersion, fingerprint_of};
 use crate::output::{CLAIM, SUCCESS};
 
@@ -27,7 +27,11 @@ impl Folder {
     /// The files at or below a user's `path` that are not hidden, in natural order.
     pub fn list(path: &str) -> Result<Listed, Failure> {
         let (folder, mut files) = match Address::parse(path)? {
-            Some(address) => objects::wait(list_in_store(address))?,
+            Some(address) => objects::wait(async move {
+                let (folder, files) = list_in_store(address.clone()).await?;
+                let root = Address::parse(&folder.path.to_string_lossy())?.unwrap_or(address);
+                Ok((folder, file_ends::with_digests(root, files).await?))
+            })?,
             None => list_on_disk(Path::new(path))?,
         };
         files.par_sort_unstable_by(|a, b| natural_order(&a.path, &b.path));

@@ -17,6 +17,7 @@ mod decoded;
 mod decoder;
 mod dialect;
 mod fetching;
+mod file_ends;
 mod files;
 mod freshness;
 mod index;

@@ -163,6 +163,16 @@ fn the_version_follows_the_files_and_the_bytes_hold_the_whole_index() {
     assert_permanent(Table::from_bytes(&bytes), &["version 5"]);
 }
 
+/// The file is the index that 96875c7 made of one file, `a;b` and `1;x`, with `--skip-bad-records`.
+#[test]
+fn an_index_of_the_previous_version_is_read() {
+    let table = Table::from_bytes(include_bytes!("version-4.index")).unwrap();
+    let dialect = table.index.layout.dialects.of(0);
+    assert_eq!((dialect.csv.unwrap().delimiter, dialect.header_bytes), (b';', 4));
+    assert_eq!((columns(&table).as_str(), table.weight(0)), ("a BIGINT, b VARCHAR", 8));
+    assert!(table.definition().skip_bad_records && table.index.layout.is_outdated);
+}
+
 #[test]
 fn a_changed_or_missing_file_fails_by_name_even_when_no_column_is_read() {
     for name in ["a.parquet", "a.csv"] {

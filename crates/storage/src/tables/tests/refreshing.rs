@@ -87,7 +87,9 @@ fn text_is_refreshed_too_and_a_copied_header_is_not_reused() {
 
     fs::remove_file(first).unwrap();
     fixture.write("3.csv", "key,text\n4,dd\n");
-    refreshed(&fixture, &table);
+    assert_permanent(table.refresh(&fixture.definition), &["3.csv", "--header"]);
+    fixture.write("0.csv", "key,text\n0,z\n");
+    assert_eq!(columns(&refreshed(&fixture, &table)), "key BIGINT, text VARCHAR");
 }
 
 #[test]
