@@ -59,7 +59,8 @@ def test_an_error_bound_is_not_taken_as_met_when_someone_else_cancels(cluster, d
         with started(cluster, "sql", endless.SQL, "--until-error", "0.01%", "--format", "jsonl") as command:
             estimate = endless.next_estimate(map(json.loads, command.stdout))
             cluster.api.cancel(estimate["job"])
-            command.communicate(timeout=60)
+            printed, _ = command.communicate(timeout=60)
+        assert json.loads(printed.splitlines()[-1])["type"] == "stopped"
         assert command.returncode != 0
         return
     query = db.sql(endless.SQL, until_error="0.01%")

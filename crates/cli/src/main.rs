@@ -245,7 +245,8 @@ fn report(error: &anyhow::Error, prints_events: bool) -> ExitCode {
         return ExitCode::SUCCESS;
     }
     output::print_error(error);
-    if prints_events {
+    // A cancelled job's `stopped` has ended its events already.
+    if prints_events && !error.is::<query::Cancelled>() {
         // The error is already on standard error, so a failure to print it here loses nothing.
         output::print(serde_json::to_string(&Event::<()>::Error { message: format!("{error:#}") })).ok();
     }

@@ -1,9 +1,9 @@
 //! `firstlight sql`, `explain` and `watch`: the commands that plan or follow a query.
 
-use std::io;
 use std::pin::pin;
 use std::process::ExitCode;
 use std::time::Duration;
+use std::{fmt, io};
 
 use anyhow::{Context, Result, bail};
 use firstlight_client::{Client, Events, Kind, Line};
@@ -238,6 +238,18 @@ pub enum OnInterrupt<'a> {
     Detach,
 }
 
+/// The error of a command whose job was cancelled from elsewhere.
+#[derive(Debug)]
+pub struct Cancelled {
+    job: String,
+}
+
+impl fmt::Display for Cancelled {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "job {} was cancelled by someone else, before it had the answer that was asked for", self.job)
+    }
+}
+
 /// Shows a job's events until it ends. A continuous job outlives its client, so Ctrl-C never stops one.
 pub async fn follow(
     mut events: Events,
@@ -272,7 +284,7 @@ pub async fn follow(
                 }
                 Ok(None) if signals.is_interrupted() && !is_exact => return Ok(INTERRUPTED.into()),
                 Ok(None) => match cancellation.as_ref().and_then(Line::job) {
-                    Some(job) => bail!("job {job} was cancelled by someone else, before it had the answer that was asked for"),
+                    Some(job) => bail!(Cancelled { job: job.into() }),
                     None => return Ok(ExitCode::SUCCESS),
                 },
                 Err(error) => break Err(error.into()),
