@@ -46,3 +46,40 @@ impl Failure {
         matches!(self, Failure::Transient(message) if message.contains(OUTAGE))
     }
 }
+
+/// A message may quote a value of any length, and is logged, sent between nodes, and stored in the job state.
+const MESSAGE_BYTES_MAX: usize = 8 << 10;
+
+impl Failure {
+    /// The same failure, with a message that is short enough to log, send and store.
+    pub fn abridged(self) -> Failure {
+        match self {
+            Failure::Permanent(message) => Failure::Permanent(abridge(message, MESSAGE_BYTES_MAX)),
+            Failure::Transient(message) => Failure::Transient(abridge(message, MESSAGE_BYTES_MAX)),
+        }
+    }
+}
+
+/// Cuts the middle out of a text of over `bytes_max`, and says so. The start of an error says what happened, and its
+/// end what to do. Abridging twice changes nothing more.
+pub fn abridge(text: String, bytes_max: usize) -> String {
+    const NOTE_BYTES_MAX: usize = 48;
+    if text.len() <= bytes_max {
+        return text;
+    }
+    let kept_bytes = bytes_max.saturating_sub(NOTE_BYTES_MAX) / 2;
+    let (head, tail) = (text.floor_char_boundary(kept_bytes), text.ceil_char_boundary(text.len() - kept_bytes));
+    format!("{} [… {} bytes left out …] {}", &text[..head], tail - head, &text[tail..])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_text_keeps_both_ends_and_is_cut_only_once() {
+        let short = abridge(format!("cannot cast '{}' to INT", "é".repeat(1 << 20)), 101);
+        assert!(short.len() <= 101 && short.starts_with("cannot cast 'é") && short.ends_with("é' to INT"), "{short}");
+        assert_eq!(abridge(short.clone(), 101), short);
+    }
+}

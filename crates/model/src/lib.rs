@@ -23,7 +23,7 @@ pub mod stream;
 mod windows;
 
 pub use cut::Cut;
-pub use failure::Failure;
+pub use failure::{Failure, abridge};
 pub use ids::{BlockId, EXTREME_LEVEL, JobId, Level, MapId, NodeId, Partition};
 pub use label::{ChunkId, Label, Overlap, Span};
 pub use mix::mix;

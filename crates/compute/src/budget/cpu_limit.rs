@@ -41,7 +41,7 @@ pub fn within_time_and_memory<T>(limit: Duration, limit_bytes: isize, work: impl
 }
 
 /// The processor time that this thread has used.
-fn thread_time() -> Duration {
+pub fn thread_time() -> Duration {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: the call only writes to `time`, which outlives it.
     #[expect(unsafe_code, reason = "the standard library has no clock for a thread")]

@@ -78,7 +78,7 @@ impl Account {
             let mut task = CURRENT.take().expect("nested tasks put the outer one back");
             match (task.stopped.take(), outcome) {
                 (Some(failure), _) => Err(failure),
-                (None, Ok(outcome)) => outcome.map(|value| (value, task.allocated_bytes())),
+                (None, Ok(outcome)) => outcome.map(|value| (value, task.allocated_bytes())).map_err(Failure::abridged),
                 (None, Err(panic)) => resume_unwind(panic),
             }
         })
@@ -161,6 +161,11 @@ pub fn suspended<T>(other: impl FnOnce() -> T) -> T {
     }
     let _resume = Resume(CURRENT.take(), heap::thread_bytes());
     other()
+}
+
+/// The whole budget of the node on which this thread's task runs. `None` outside a task.
+pub fn node_limit_bytes() -> Option<u64> {
+    current().map(|(account, _)| account.budget.0.limit_bytes)
 }
 
 /// The account and the pause of this thread's task.

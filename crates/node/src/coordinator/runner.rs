@@ -117,6 +117,9 @@ impl CoordinatorRunner {
                 (job_state.ending, answer) = (Some(ending), None);
             }
         }
+        if let Some(Ending::Failed(why)) = &mut job_state.ending {
+            *why = Failure::Permanent(std::mem::take(why)).abridged().to_string();
+        }
         let mut last_event = events::last_event(&job, &job_state, answer);
         let mut inline_result = None;
         if let (Some(Ending::Finished | Ending::Stopped), Some(event)) = (&job_state.ending, &last_event) {

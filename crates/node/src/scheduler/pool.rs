@@ -254,4 +254,5 @@ pub(crate) fn failure_of_panic(panic: &(dyn Any + Send)) -> Failure {
         "the query crashed: {}; this is a bug, please report it",
         text.unwrap_or("no reason given")
     ))
+    .abridged()
 }

@@ -44,9 +44,10 @@ impl WorkerDriver {
         }
     }
 
-    fn report(&self, to: NodeId, report: Report) {
+    fn report(&self, to: NodeId, mut report: Report) {
         let job = self.scope.job.id;
-        for failed in &report.task_failures {
+        for failed in &mut report.task_failures {
+            failed.failure = failed.failure.clone().abridged();
             self.services.metrics.task_failures.inc();
             tracing::warn!(%job, task = ?failed.task, failure = %failed.failure, "gave up a role");
         }
