@@ -53,6 +53,9 @@ impl AllowedOutputs {
             let places = self.0.iter().filter_map(|place| Address::parse(place.to_str()?).ok()?);
             let around = places.filter(|place| address.is_below(place));
             let outermost = around.min_by_key(|place| place.key().as_ref().len()).ok_or_else(elsewhere)?;
+            if address.key().parts().skip(outermost.key().parts().count()).any(|name| name.as_ref() == SUCCESS) {
+                return Err(named_like_the_marker(target));
+            }
             if let Some(finished) = super::objects::finished_output_around(&address, &outermost)? {
                 return Err(inside(target, finished));
             }
@@ -62,14 +65,20 @@ impl AllowedOutputs {
         if !path.is_absolute() || path.components().any(|component| component == Component::ParentDir) {
             return Err(refusal("give a folder's full path, with no `..` in it"));
         }
+        let is_allowed = |folder: &&Path| self.0.iter().any(|place| folder.starts_with(place));
+        // Every path outside gets the same refusal, which so tells nothing of the node's files.
+        let nearest = path.ancestors().find_map(|folder| resolve(folder).ok());
+        nearest.as_deref().filter(is_allowed).ok_or_else(elsewhere)?;
         let resolved = resolve(path).map_err(|error| refusal(&error.to_string()))?;
         crate::secrets::check(&resolved).map_err(|error| refusal(&error.to_string()))?;
-        if !self.0.iter().any(|place| resolved.starts_with(place)) {
+        if !is_allowed(&resolved.as_path()) {
             return Err(elsewhere());
         }
+        if resolved.ancestors().take_while(is_allowed).any(|folder| folder.ends_with(SUCCESS)) {
+            return Err(named_like_the_marker(target));
+        }
         check_vacant(&resolved)?;
-        let is_allowed = |folder: &&Path| self.0.iter().any(|place| folder.starts_with(place));
-        if let Some(finished) = resolved.ancestors().take_while(is_allowed).find(|it| it.join(SUCCESS).exists()) {
+        if let Some(finished) = resolved.ancestors().take_while(is_allowed).find(|it| it.join(SUCCESS).is_file()) {
             return Err(inside(target, finished.display()));
         }
         resolved.into_os_string().into_string().map_err(|_| refusal("its true path is not UTF-8"))
@@ -91,6 +100,12 @@ pub(super) fn check_vacant(target: &Path) -> Result<(), Failure> {
         return Ok(());
     }
     Err(super::objects::occupied(target.display()))
+}
+
+fn named_like_the_marker(target: &str) -> Failure {
+    Failure::Permanent(format!(
+        "cannot write to {target}: the name {SUCCESS} would mark the folder above it as a finished output; choose another"
+    ))
 }
 
 fn inside(target: &str, finished: impl std::fmt::Display) -> Failure {
