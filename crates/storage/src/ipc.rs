@@ -11,10 +11,12 @@ const CONTINUATION: [u8; 4] = [0xff; 4];
 
 /// Whether every length in `stream` fits its bytes, allowing for the most that compression could save.
 pub fn lengths_are_possible(stream: &[u8]) -> bool {
-    check_messages(stream).is_some()
+    decompressed_bytes(stream).is_some()
 }
 
-fn check_messages(mut stream: &[u8]) -> Option<()> {
+/// What the compressed buffers in `stream` take once they are read. `None` unless its [lengths_are_possible].
+pub(crate) fn decompressed_bytes(mut stream: &[u8]) -> Option<usize> {
+    let mut total_bytes = 0;
     while !stream.is_empty() {
         stream = stream.strip_prefix(&CONTINUATION)?;
         let length = stream.try_get_u32_le().ok()? as usize;
@@ -24,14 +26,14 @@ fn check_messages(mut stream: &[u8]) -> Option<()> {
         let message = root_as_message(stream.split_off(..length)?).ok()?;
         let body = stream.split_off(..usize::try_from(message.bodyLength()).ok()?)?;
         if let Some(batch) = message.header_as_record_batch().or_else(|| message.header_as_dictionary_batch()?.data()) {
-            check_compression(batch, body)?;
+            total_bytes += claimed_bytes(batch, body)?;
         }
     }
-    Some(())
+    Some(total_bytes)
 }
 
-fn check_compression(batch: RecordBatch, body: &[u8]) -> Option<()> {
-    let Some(compression) = batch.compression() else { return Some(()) };
+fn claimed_bytes(batch: RecordBatch, body: &[u8]) -> Option<usize> {
+    let Some(compression) = batch.compression() else { return Some(0) };
     let mut spare_bytes = (compression.codec() == CompressionType::LZ4_FRAME).then(|| LZ4_MAX_RATIO * body.len())?;
     for buffer in batch.buffers()?.iter().filter(|buffer| buffer.length() != 0) {
         // A compressed buffer starts with its uncompressed length. A negative one marks a buffer that is not
@@ -39,5 +41,5 @@ fn check_compression(batch: RecordBatch, body: &[u8]) -> Option<()> {
         let claimed_bytes = body.get(usize::try_from(buffer.offset()).ok()?..)?.try_get_i64_le().ok()?;
         spare_bytes = spare_bytes.checked_sub(usize::try_from(claimed_bytes).unwrap_or(0))?;
     }
-    Some(())
+    Some(LZ4_MAX_RATIO * body.len() - spare_bytes)
 }

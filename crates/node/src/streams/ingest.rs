@@ -35,6 +35,8 @@ pub enum Appended {
     NoSuchStream,
     /// The idempotency key was first used with a different body, so this batch does not count.
     KeyReused,
+    /// The batch has more lines than this, and would take too much memory to decode. None of it counts.
+    TooManyLines(usize),
 }
 
 impl Ingest {
@@ -56,6 +58,10 @@ impl Ingest {
         // in use, and a read of the metadata store that other batches are waiting for is completed.
         let appending = tokio::spawn(async move {
             let Some(stream) = self.streams.for_ingest(&name).await? else { return Ok(Appended::NoSuchStream) };
+            let lines_max = stream.batch_records_max();
+            if lines.trim_ascii_end().iter().filter(|&&byte| byte == b'\n').count() >= lines_max {
+                return Ok(Appended::TooManyLines(lines_max));
+            }
             let parser = self.parsers.acquire().await;
             let (arrival, parsed) = (self.cluster_clock.now().await?, stream.clone());
             let batch = tokio::task::spawn_blocking(move || parsed.parse(&key, arrival, &lines))

@@ -155,6 +155,10 @@ pub(super) async fn ingest(
     match streams.append(&name, key, lines, reservation).await? {
         Appended::Accepted(reply) => Ok(Json(reply)),
         Appended::NoSuchStream => Err(unknown(&name)),
+        Appended::TooManyLines(lines_max) => Err(Refused::new(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            format!("with as many columns as {name} has, a batch may have {lines_max} lines; send fewer at a time"),
+        )),
         Appended::KeyReused => Err(Refused::new(
             StatusCode::CONFLICT,
             "that Idempotency-Key was used for another batch, so this one does not count; send it with a new key",

@@ -16,14 +16,18 @@ use firstlight_model::stream::{BatchId, Ingested, Micros, Rejection};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::log::MESSAGE_BYTES_MAX;
-use super::{Message, Stream, encode};
-use crate::ipc::lengths_are_possible;
+use super::{Message, Stream, encode, sparse};
+use crate::ipc::decompressed_bytes;
 use crate::tables::JsonColumns;
 
 const VERSION: u8 = 2;
 
 /// Each rejected line is reported and logged with an explanation, so a limit on the body's size would not bound either.
 const REJECTED_LINES_MAX: usize = 100_000;
+
+/// The most that a batch's rows may take, apart from their text. A missing value takes its column's full width, so a
+/// limit on the body's size does not bound this.
+const FIXED_BYTES_MAX: usize = 64 << 20;
 
 /// A batch that has been parsed, and is ready to be appended.
 pub struct Batch {
@@ -39,10 +43,16 @@ pub struct Batch {
 pub(super) struct LoggedBatch {
     pub(super) arrival: Micros,
     pub(super) rejected: Vec<(Rejection, String)>,
+    /// They are [`sparse`] if they would otherwise take far more than a batch may.
     pub(super) rows: RecordBatch,
 }
 
 impl Stream {
+    /// The most records that one batch may have.
+    pub fn batch_records_max(&self) -> usize {
+        (FIXED_BYTES_MAX / sparse::row_bytes(&self.declared)).max(1)
+    }
+
     /// Parses JSON lines that arrived at `arrival` under the idempotency key `key`. Blank lines are not records.
     pub fn parse(&self, key: &[u8], arrival: Micros, lines: &[u8]) -> Result<Batch, Failure> {
         if let Some(topic) = &self.definition().topic {
@@ -94,7 +104,7 @@ impl Stream {
 }
 
 impl LoggedBatch {
-    pub(super) fn read(mut message: &[u8]) -> Result<LoggedBatch, ArrowError> {
+    pub(super) fn read(mut message: &[u8], time_column: usize) -> Result<LoggedBatch, ArrowError> {
         let unknown = || ArrowError::ParseError("it is no batch that this release wrote".to_owned());
         let (Ok(VERSION), Ok(_key), Ok(_body), Ok(arrival)) =
             (message.try_get_u8(), message.try_get_u128_le(), message.try_get_u64_le(), message.try_get_i64_le())
@@ -102,9 +112,13 @@ impl LoggedBatch {
             return Err(unknown());
         };
         let (rejected, rest) = postcard::take_from_bytes(message).map_err(|_| unknown())?;
-        if !lengths_are_possible(rest) {
-            return Err(unknown());
-        }
-        Ok(LoggedBatch { arrival, rejected, rows: StreamReader::try_new(rest, None)?.next().ok_or_else(unknown)?? })
+        let read = |columns| StreamReader::try_new(rest, columns)?.next().ok_or_else(unknown)?;
+        // Earlier builds logged batches of any decoded size.
+        let rows = if decompressed_bytes(rest).ok_or_else(unknown)? > 2 * FIXED_BYTES_MAX {
+            sparse::collect(&StreamReader::try_new(rest, None)?.schema(), time_column, |it| read(Some(vec![it])))?
+        } else {
+            read(None)?
+        };
+        Ok(LoggedBatch { arrival, rejected, rows })
     }
 }

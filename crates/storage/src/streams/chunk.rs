@@ -16,7 +16,7 @@ use firstlight_model::stream::{Arrival, Decision, EventTimes, MIN_TIME, Micros, 
 
 use super::batch::LoggedBatch;
 use super::log::Stamp;
-use super::{Message, Stream};
+use super::{Message, Stream, sparse};
 use crate::tables::{BATCH_ROWS, JsonColumns};
 
 /// A chunk ends with the message that takes it to this many rows, or to [`CHUNK_BYTES`].
@@ -37,8 +37,8 @@ pub(super) static REJECTED: LazyLock<SchemaRef> = LazyLock::new(|| {
 
 /// The decoded contents of a chunk.
 pub struct ChunkRows {
-    /// The records, in the stream's schema, with `_timing` dictionary-encoded.
-    pub(super) batches: Vec<RecordBatch>,
+    /// The records, in the stream's schema, with `_timing` dictionary-encoded. A batch may be [`sparse`].
+    batches: Vec<RecordBatch>,
     pub(super) rejected: RecordBatch,
     /// The memory that the rows take.
     pub bytes: usize,
@@ -47,10 +47,19 @@ pub struct ChunkRows {
 }
 
 impl ChunkRows {
-    pub(super) fn project(&self, columns: &[usize]) -> Result<Vec<RecordBatch>, Failure> {
-        let projected = self.batches.iter().map(|batch| batch.project(columns)).collect::<Result<_, _>>();
-        projected.map_err(|error| Failure::Permanent(format!("cannot read a stream's chunk: {error}")))
+    /// The records, a batch at a time.
+    pub(super) fn batches(&self) -> impl Iterator<Item = Result<RecordBatch, Failure>> {
+        self.batches.iter().cloned().flat_map(sparse::expanded).map(|batch| batch.map_err(unreadable))
     }
+
+    pub(super) fn project(&self, columns: &[usize]) -> Result<Vec<RecordBatch>, Failure> {
+        let projected = self.batches.iter().map(|batch| batch.project(columns)).collect::<Result<Vec<_>, _>>();
+        projected.and_then(|batches| batches.into_iter().flat_map(sparse::expanded).collect()).map_err(unreadable)
+    }
+}
+
+fn unreadable(error: ArrowError) -> Failure {
+    Failure::Permanent(format!("cannot read a stream's chunk: {error}"))
 }
 
 /// What a chunk's records are compared with.
@@ -84,6 +93,8 @@ pub struct ChunkBuilder<'a> {
     batched_rows: usize,
     rows: usize,
     bytes: usize,
+    /// The least that a record takes, however few values it has.
+    row_bytes: usize,
 }
 
 impl ChunkBuilder<'_> {
@@ -99,6 +110,7 @@ impl ChunkBuilder<'_> {
             batched_rows: 0,
             rows: 0,
             bytes: 0,
+            row_bytes: sparse::row_bytes(&stream.declared),
         }
     }
 
@@ -159,7 +171,7 @@ impl ChunkBuilder<'_> {
 
     fn push_record(&mut self, &Message { offset, stamp, payload }: &Message) {
         let arrival = self.arrival_of(stamp);
-        self.bytes += payload.len();
+        self.bytes += payload.len().max(self.row_bytes);
         match self.records.push(payload) {
             Ok(()) => self.count(arrival, 1),
             Err(why) => {
@@ -190,15 +202,21 @@ impl ChunkBuilder<'_> {
         if payload.is_empty() {
             return Ok(());
         }
-        let LoggedBatch { arrival, rejected, rows } = LoggedBatch::read(payload)?;
-        if rows.schema_ref() != &self.stream.declared {
+        let LoggedBatch { arrival, rejected, rows } = LoggedBatch::read(payload, self.stream.time_column())?;
+        if sparse::expanded_schema(&rows) != *self.stream.declared {
             return Err(ArrowError::SchemaError("its columns are not the stream's".to_owned()));
         }
         for (rejection, record) in rejected {
             self.bytes += record.len() + rejection.why.len();
             self.rejected.push(Rejected { arrival, offset, line: rejection.line, record, why: rejection.why });
         }
-        if rows.num_rows() > 0 {
+        if sparse::is_sparse(&rows) {
+            self.end_batch()?;
+            self.bytes += rows.num_rows() * self.row_bytes;
+            self.count(Arrival::at(arrival), rows.num_rows());
+            self.batches.push(rows);
+            self.batched_rows = self.rows;
+        } else if rows.num_rows() > 0 {
             let slices = rows.columns().iter().map(|column| column.to_data().get_slice_memory_size());
             self.bytes += slices.sum::<Result<usize, _>>()?;
             self.count(Arrival::at(arrival), rows.num_rows());

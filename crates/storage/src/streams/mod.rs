@@ -28,6 +28,7 @@ mod decisions;
 mod log;
 mod pins;
 mod shared_read;
+mod sparse;
 mod stream;
 mod table;
 #[cfg(test)]

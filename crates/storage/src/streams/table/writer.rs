@@ -93,13 +93,13 @@ impl TableWriter {
     /// Adds the next chunk to what the next commit will hold.
     pub fn add(&mut self, decision: &Decision, rows: &ChunkRows) -> Result<(), Failure> {
         assert_eq!(decision.from.seq, self.position.seq, "a table takes each chunk once, in order");
-        let batches = rows.batches.iter().map(|batch| (StreamTable::Records, batch));
-        for (kind, batch) in
-            batches.chain([(StreamTable::Rejected, &rows.rejected)]).filter(|(_, batch)| batch.num_rows() > 0)
-        {
+        let batches = rows.batches().map(|batch| (StreamTable::Records, batch));
+        for (kind, batch) in batches.chain([(StreamTable::Rejected, Ok(rows.rejected.clone()))]) {
+            let batch = batch?;
             match &mut self.buffers[kind as usize] {
-                Some(buffer) => buffer.write(batch)?,
-                none => none.insert(ParquetBuffer::new(self.stream.schema_of(kind))?).write(batch)?,
+                _ if batch.num_rows() == 0 => {}
+                Some(buffer) => buffer.write(&batch)?,
+                none => none.insert(ParquetBuffer::new(self.stream.schema_of(kind))?).write(&batch)?,
             }
         }
         self.position = decision.to;
