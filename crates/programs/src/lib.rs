@@ -17,6 +17,7 @@ mod chain;
 mod host;
 mod input;
 mod mapreduce;
+mod memory;
 mod namespaces;
 mod pairs;
 mod process;

@@ -23,6 +23,7 @@ use mio::{Events, Interest, Poll, Token};
 use tempfile::TempDir;
 
 use super::host::Pause;
+use super::memory::MemoryLimit;
 
 pub(super) const SHELL: &str = "/bin/sh";
 const REAPER: &str = "trap '' HUP INT TERM; read -r _; kill -s KILL 0";
@@ -120,8 +121,10 @@ impl Process {
         let mut unsent = Bytes::new();
         let mut events = Events::with_capacity(4);
         let mut last_active = Instant::now();
+        let mut memory_limit = self.group.child.as_ref().map(|child| MemoryLimit::new(child.id()));
         loop {
             pause()?;
+            memory_limit.as_mut().map_or(Ok(()), MemoryLimit::check).map_err(TaskError::Program)?;
             // Look for the end before draining: all that was written before it is then already in the pipes. The `|`
             // below does not short-circuit, so every pipe is served in each round.
             let (has_finished_task, status) = (stdout.ended, self.group.status()?);

@@ -30,6 +30,11 @@ const LOGGED_BYTES: usize = 64 << 10;
 const SHOWN_LINES: usize = 20;
 
 const TASK_FOLDER_PREFIX: &str = "task-firstlight-";
+/// The shell that stands between the node and a command, so that a signal to the command's parent ends only its task.
+/// It also makes the command the kernel's first choice when memory runs out, and ends as the command did.
+const PARENT: &str = r#"exec 3>&2 2>/dev/null; echo 1000 >/proc/self/oom_score_adj
+(exec "$0" -c "$1" 2>&3 3>&-); status=$?
+case $status in 129|13[0-9]|14[0-3]) kill -$((status - 128)) $$; esac; exit $status"#;
 
 /// One run of one command.
 pub(super) struct CommandTask<'a> {
@@ -130,7 +135,7 @@ impl Shell {
         let mut path = std::env::var_os("PATH").unwrap_or_else(|| "/usr/local/bin:/usr/bin:/bin".into());
         path = [folder.path().as_os_str(), &path].join(":".as_ref());
         let mut command = Command::new(SHELL);
-        command.args(["-c", task.command]).env_clear();
+        command.args(["-c", PARENT, SHELL, task.command]).env_clear();
         command.env("PATH", path).env("HOME", folder.path()).env("TMPDIR", folder.path());
         // Whatever the node's own settings, text sorts and sets iterate in the same order everywhere.
         command.envs([("LANG", "C.UTF-8"), ("PYTHONHASHSEED", "0"), ("PERL_HASH_SEED", "0")]);
