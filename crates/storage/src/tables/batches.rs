@@ -109,6 +109,14 @@ impl BlockBatches {
                 if form == Form::Dictionary && wanted.iter().all(|(field, whole)| is_narrow(field, whole.as_ref())) {
                     batch_rows = DICTIONARY_BATCH_ROWS.min(block.weight as usize);
                 }
+                let wide = wanted.iter().filter(|(field, whole)| !is_narrow(field, whole.as_ref()));
+                let wide = Vec::from_iter(wide.map(|(field, _)| field));
+                let rows_max = parquet::batch_rows_max(&file, block, &wide)?;
+                if rows_max < batch_rows {
+                    // The cache would collect all the batches of these long values.
+                    batch_rows = rows_max;
+                    fills.clear();
+                }
                 parquet::open(&file, block, &lacking(&wanted), batch_rows)?
             }
             Format::Csv | Format::JsonLines => text::open(&file, index, block, columns)?,

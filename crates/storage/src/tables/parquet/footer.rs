@@ -9,11 +9,14 @@ use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::Type;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{PageIndexPolicy, ParquetMetaData, ParquetStatisticsPolicy::SkipAll};
+use parquet::file::metadata::{
+    ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData, ParquetStatisticsPolicy::SkipAll,
+};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use crate::tables::column_names::find_field;
+use super::nesting::DepthChecked;
 use crate::tables::files::{FileIdentity, OpenFile};
 use crate::tables::index::Block;
 use crate::tables::types::TIMESTAMP;
@@ -42,7 +45,7 @@ impl Weighter<FooterKey, ArrowReaderMetadata> for ByMemory {
 /// Reads the footer with its statistics and page counts. Indexing needs these once, so they are not cached.
 pub fn for_indexing(file: &OpenFile, with_page_index: bool) -> Result<ArrowReaderMetadata, ParquetError> {
     let footer = ArrowReaderMetadata::load(
-        file,
+        &DepthChecked(file),
         options().with_encoding_stats_as_mask(false).with_offset_index_policy(page_index(with_page_index)),
     )?;
     retype(&footer)
@@ -51,8 +54,11 @@ pub fn for_indexing(file: &OpenFile, with_page_index: bool) -> Result<ArrowReade
 /// Returns the footer without statistics, from the cache if possible.
 pub fn for_decoding(file: &OpenFile, with_page_index: bool) -> Result<ArrowReaderMetadata, ParquetError> {
     CACHE.get_or_insert_with(&(file.identity().clone(), with_page_index), || {
-        let options = options().with_column_stats_policy(SkipAll).with_size_stats_policy(SkipAll);
-        let footer = ArrowReaderMetadata::load(file, options.with_offset_index_policy(page_index(with_page_index)))?;
+        let options = options().with_column_stats_policy(SkipAll);
+        let footer = ArrowReaderMetadata::load(
+            &DepthChecked(file),
+            options.with_offset_index_policy(page_index(with_page_index)),
+        )?;
         retype(&footer)
     })
 }
@@ -65,6 +71,12 @@ pub fn group_of(metadata: &ParquetMetaData, block: Block) -> Result<(usize, usiz
         group += 1;
     }
     Ok((group, first_row))
+}
+
+/// Roughly what a column of a row group takes once it is decoded. Only newer writers say how long its strings are, which
+/// a dictionary or a shared prefix hides.
+pub fn decoded_bytes(column: &ColumnChunkMetaData) -> u64 {
+    column.uncompressed_size().max(column.unencoded_byte_array_data_bytes().unwrap_or(0)).max(0) as u64
 }
 
 /// Types come from the Parquet schema. The writer's embedded Arrow schema adds only in-memory layouts, which we choose

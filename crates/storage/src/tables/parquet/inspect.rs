@@ -10,7 +10,7 @@ use arrow::error::ArrowError;
 use firstlight_model::Failure;
 use parquet::basic::PageType;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::ParquetMetaData;
+use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 
 use super::{bounds, footer, guarded, uuids};
 use crate::tables::ColumnStatistics;
@@ -22,6 +22,9 @@ use crate::tables::types::{sql_type_name, widen};
 
 /// The most files that one task inspects before it merges their statistics, which bounds the memory in small arrays.
 const BATCH_FILES_MAX: usize = 64;
+
+/// A row group that is this large uncompressed is split however few rows it has, since some readers hold a whole block.
+const BLOCK_BYTES: u64 = 64 << 20;
 
 /// A file's schema, with its blocks and statistics.
 type FileWithSchema = (Fields, InspectedFile);
@@ -121,7 +124,7 @@ fn inspect_entry(listing: &TableFiles, entry: &FileEntry) -> Result<FileWithSche
 fn inspect_file(file: &OpenFile, block_rows: u64) -> Result<FileWithSchema, ParquetError> {
     let mut footer = footer::for_indexing(file, false)?;
     // The page index is read only if some row group is large enough to split.
-    if footer.metadata().row_groups().iter().any(|group| group.num_rows() as u64 >= 2 * block_rows) {
+    if footer.metadata().row_groups().iter().any(|group| wanted_parts(group, block_rows) >= 2) {
         footer = footer::for_indexing(file, true)?;
     }
     let metadata = footer.metadata();
@@ -130,7 +133,8 @@ fn inspect_file(file: &OpenFile, block_rows: u64) -> Result<FileWithSchema, Parq
     let mut first_row = 0;
     for group in 0..metadata.num_row_groups() {
         let rows = metadata.row_group_num_rows(group)? as u64;
-        for block in split(first_row..first_row + rows, (rows / block_rows).min(affordable_parts(metadata, group))) {
+        let parts = wanted_parts(metadata.row_group(group), block_rows).min(affordable_parts(metadata, group));
+        for block in split(first_row..first_row + rows, parts) {
             groups_of_blocks.push((metadata.row_group(group), block.end - block.start));
             blocks.push(block);
         }
@@ -153,6 +157,11 @@ fn inspect_file(file: &OpenFile, block_rows: u64) -> Result<FileWithSchema, Parq
         }
     }
     Ok((fields.into(), InspectedFile::new(blocks, columns)))
+}
+
+fn wanted_parts(group: &RowGroupMetaData, block_rows: u64) -> u64 {
+    let bytes = group.columns().iter().map(footer::decoded_bytes).fold(0, u64::saturating_add);
+    (group.num_rows() as u64 / block_rows).max(bytes / BLOCK_BYTES)
 }
 
 /// Divides `rows` into at most `parts` ranges of about equal length.

@@ -7,6 +7,7 @@ mod decode;
 mod dictionary;
 mod footer;
 mod inspect;
+mod nesting;
 mod ranges;
 mod rle;
 mod uuids;
@@ -19,7 +20,7 @@ use firstlight_model::Failure;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 
-pub use self::decode::{open, read_dictionary};
+pub use self::decode::{batch_rows_max, open, read_dictionary};
 pub use self::inspect::inspect;
 pub use self::ranges::ranges;
 use super::files::{FileStream, OpenFile};
