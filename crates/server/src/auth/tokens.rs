@@ -78,8 +78,10 @@ impl Caller {
     pub(crate) async fn revoked(mut self) {
         let is_revoked =
             |tokens: &Snapshot| record_in(tokens, &self.key).is_some_and(|it| it.summary.revoked.is_some());
-        // If the watch ends, the node is stopping.
-        let _ = self.tokens.wait_for(is_revoked).await;
+        // The watch ends only when the node is stopping, and that is no revocation.
+        if self.tokens.wait_for(is_revoked).await.is_err() {
+            std::future::pending().await
+        }
     }
 }
 

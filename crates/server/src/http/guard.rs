@@ -66,7 +66,13 @@ pub(super) async fn admit(
     }
     let slot = quotas.admit_request(&caller.user)?;
     request.extensions_mut().insert(caller.clone());
-    let response = next.run(request).await;
+    // The body may come minutes after the head, and the token must still be good then.
+    let has_body = !request.body().is_end_stream();
+    let response = tokio::select! {
+        biased;
+        () = caller.clone().revoked(), if has_body => return Ok(unauthorized()),
+        response = next.run(request) => response,
+    };
     let is_arrow = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == ARROW_STREAM);
     // A body of unknown length is a stream that outlives its handler. It keeps the request's slot, and ends if the
     // token is revoked.
