@@ -2,14 +2,19 @@
 //!
 //! Invariant: no value loses a digit. Decimals are strings, as are the floats that JSON has no number for.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array, OffsetSizeTrait, RecordBatch};
 use arrow::compute::{cast, max, min};
 use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema, TimeUnit, UInt64Type};
+use arrow::datatypes::{
+    DataType, DurationMicrosecondType, FieldRef, Float64Type, Int64Type, Schema, TimeUnit, UInt64Type,
+};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use firstlight_model::Failure;
+use firstlight_model::api::RowsKind;
 use serde::Serialize;
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -20,12 +25,30 @@ use crate::error::Result;
 /// Values are many times larger than their text, so only this many rows of them exist at a time.
 pub const ROWS_AT_A_TIME: usize = 1024;
 
+/// The [`working_bytes`] of a slice, unless it has only one row.
+const SLICE_BYTES: usize = 1 << 20;
+
+/// The [`working_bytes`] of the largest row that is sent to a client. A row is written in one piece.
+const ROW_BYTES_MAX: usize = 256 << 20;
+
 /// An array with an object for each row.
 pub fn rows(rows: &ArrowRows) -> Result<Box<RawValue>> {
-    let batch = rows.decode()?;
+    array(&rows.decode()?, RowsKind::Values)
+}
+
+/// An array with an object for each row, which has `[low, high]` for each cell with an interval.
+pub fn intervals(intervals: &ArrowRows) -> Result<Box<RawValue>> {
+    array(&intervals.decode()?, RowsKind::Intervals)
+}
+
+/// As [`rows`] or [`intervals`], for rows that are decoded.
+pub fn array(batch: &RecordBatch, kind: RowsKind) -> Result<Box<RawValue>> {
+    if kind == RowsKind::Intervals {
+        return array_of_intervals(batch);
+    }
     let mut objects = Objects::new(batch.schema_ref());
-    for start in (0..batch.num_rows()).step_by(ROWS_AT_A_TIME) {
-        let slice = batch.slice(start, ROWS_AT_A_TIME.min(batch.num_rows() - start));
+    for slice in slices(batch.clone()) {
+        let slice = slice?;
         let cells = slice.columns().iter().map(values).collect::<Result<Vec<_>, _>>().map_err(unwritable)?;
         for row in 0..slice.num_rows() {
             objects.push(cells.iter().map(|column| Some(&column[row])))?;
@@ -34,9 +57,78 @@ pub fn rows(rows: &ArrowRows) -> Result<Box<RawValue>> {
     objects.finish()
 }
 
-/// An array with an object for each row, which has `[low, high]` for each cell with an interval.
-pub fn intervals(intervals: &ArrowRows) -> Result<Box<RawValue>> {
-    let batch = intervals.decode()?;
+/// Cuts a batch into slices that each take little memory to write. It fails at a row that would take too much.
+pub fn slices(mut rest: RecordBatch) -> impl Iterator<Item = Result<RecordBatch>> + Send {
+    std::iter::from_fn(move || {
+        let mut slice = (rest.num_rows() > 0).then(|| rest.slice(0, rest.num_rows().min(ROWS_AT_A_TIME)))?;
+        while slice.num_rows() > 1 && working_bytes(&slice) > SLICE_BYTES {
+            slice = slice.slice(0, slice.num_rows() / 2);
+        }
+        rest = rest.slice(slice.num_rows(), rest.num_rows() - slice.num_rows());
+        if slice.num_rows() > 1 || working_bytes(&slice) <= ROW_BYTES_MAX {
+            return Some(Ok(slice));
+        }
+        Some(Err(Failure::Permanent(
+            "a row of the answer is too large to send; select less of it, or write it to a file with --output"
+                .to_owned(),
+        )))
+    })
+}
+
+/// Fails if [`slices`] would.
+pub fn check_rows(batch: &RecordBatch) -> Result<()> {
+    if working_bytes(batch) <= ROW_BYTES_MAX {
+        return Ok(());
+    }
+    slices(batch.clone()).try_for_each(|slice| slice.map(drop))
+}
+
+/// Roughly the memory that writing these rows takes. It may be any multiple of their size as Arrow, since each row and
+/// each struct repeats its names, and a null or a Boolean takes a bit at most.
+pub fn working_bytes(batch: &RecordBatch) -> usize {
+    let rows = 0..batch.num_rows();
+    let column_bytes = |(field, column): (&FieldRef, &ArrayRef)| {
+        rows.len().saturating_mul(field.name().len()).saturating_add(value_bytes(column, rows.clone()))
+    };
+    batch.schema_ref().fields().iter().zip(batch.columns()).map(column_bytes).fold(rows.len(), usize::saturating_add)
+}
+
+fn value_bytes(column: &dyn Array, rows: Range<usize>) -> usize {
+    /// A text exists as a [`Value`], in a buffer that grows by doubling, and in the reply.
+    const COPIES: usize = 4;
+    const OBJECT_BYTES: usize = 256;
+    fn span<O: OffsetSizeTrait>(offsets: &[O], rows: &Range<usize>) -> Range<usize> {
+        offsets[rows.start].as_usize()..offsets[rows.end].as_usize()
+    }
+    let viewed = |views: &[u128]| views[rows.clone()].iter().map(|&view| view as u32 as usize).sum::<usize>();
+    let inner_bytes = match column.data_type() {
+        DataType::Utf8 => COPIES * span(column.as_string::<i32>().offsets(), &rows).len(),
+        DataType::LargeUtf8 => COPIES * span(column.as_string::<i64>().offsets(), &rows).len(),
+        DataType::Utf8View => COPIES * viewed(column.as_string_view().views()),
+        DataType::Binary => 2 * COPIES * span(column.as_binary::<i32>().offsets(), &rows).len(),
+        DataType::LargeBinary => 2 * COPIES * span(column.as_binary::<i64>().offsets(), &rows).len(),
+        DataType::BinaryView => 2 * COPIES * viewed(column.as_binary_view().views()),
+        DataType::List(_) => {
+            value_bytes(column.as_list::<i32>().values(), span(column.as_list::<i32>().offsets(), &rows))
+        }
+        DataType::LargeList(_) => {
+            value_bytes(column.as_list::<i64>().values(), span(column.as_list::<i64>().offsets(), &rows))
+        }
+        DataType::Map(..) => value_bytes(column.as_map().entries(), span(column.as_map().offsets(), &rows)),
+        &DataType::FixedSizeList(_, length) => {
+            value_bytes(column.as_fixed_size_list().values(), rows.start * length as usize..rows.end * length as usize)
+        }
+        DataType::Struct(fields) => {
+            let name_bytes: usize = fields.iter().map(|field| COPIES * field.name().len()).sum();
+            let members = column.as_struct().columns().iter().map(|member| value_bytes(member, rows.clone()));
+            members.fold(rows.len().saturating_mul(OBJECT_BYTES + name_bytes), usize::saturating_add)
+        }
+        _ => 0,
+    };
+    rows.len().saturating_mul(size_of::<Value>()).saturating_add(inner_bytes)
+}
+
+fn array_of_intervals(batch: &RecordBatch) -> Result<Box<RawValue>> {
     let columns = batch.columns().iter().map(|column| {
         let pairs = column.as_fixed_size_list_opt().filter(|pairs| pairs.value_length() == 2)?;
         Some((pairs, pairs.values().as_primitive_opt::<Float64Type>()?.values()))

@@ -15,9 +15,9 @@ use arrow::buffer::NullBuffer;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Date32Type, Field, Schema, SchemaRef, TimeUnit, TimestampMicrosecondType};
 use arrow::error::ArrowError;
-use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
+use arrow::ipc::{CompressionType, MetadataVersion};
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_storage::ipc::lengths_are_possible;
@@ -38,12 +38,25 @@ pub struct ArrowRows(Bytes);
 impl ArrowRows {
     /// Fails if a value could not be written for clients. So the job fails, and not each reply halfway through.
     pub fn encode(batch: &RecordBatch) -> Result<ArrowRows> {
+        ArrowRows::encode_with(batch, None)
+    }
+
+    /// As [`ArrowRows::encode`], for the rows of a large answer, which are stored for as long as their job.
+    pub fn compress(batch: &RecordBatch) -> Result<ArrowRows> {
+        ArrowRows::encode_with(batch, Some(CompressionType::LZ4_FRAME))
+    }
+
+    fn encode_with(batch: &RecordBatch, compression: Option<CompressionType>) -> Result<ArrowRows> {
+        json::check_rows(batch)?;
         let encode = || {
             let columns = Vec::from_iter(batch.columns().iter().map(within_the_calendar));
             columns.iter().try_for_each(json::check_writable)?;
             // A slice of views or of a dictionary would otherwise bring along all the values of its original.
             let columns = columns.iter().map(runs::copy).collect::<Result<_, _>>()?;
             let options = IpcWriteOptions::try_new(ALIGNMENT_BYTES, false, MetadataVersion::V5)?;
+            let columns = batch.columns().iter().map(runs::copy).collect::<Result<_, _>>()?;
+            let options = IpcWriteOptions::try_new(ALIGNMENT_BYTES, false, MetadataVersion::V5)?
+                .try_with_compression(compression)?;
             let mut writer = StreamWriter::try_new_with_options(Vec::new(), batch.schema_ref(), options)?;
             writer.write(&batch_of(batch.schema(), columns, batch.num_rows())?)?;
             writer.into_inner()

@@ -19,9 +19,6 @@ use super::error::{Error, Result, code};
 use super::types::{Scalar, Type};
 use super::values::{Interval, Value};
 
-/// A [`Value`] is many times larger than its Arrow form, so a batch is converted this many rows at a time.
-const ROWS_AT_A_TIME: usize = 1024;
-
 const DAY_MICROS: i64 = 86_400_000_000;
 
 /// The rows of one batch that have yet to be sent.
@@ -49,8 +46,10 @@ impl PendingRows {
         if self.converted.len() == 0
             && let Some(batch) = self.unconverted.take()
         {
-            let count = batch.num_rows().min(ROWS_AT_A_TIME);
-            self.converted = rows_of(&batch.slice(0, count))?.into_iter();
+            // A [`Value`] is many times larger than its Arrow form, so only a slice is converted at a time.
+            let Some(slice) = json::slices(batch.clone()).next().transpose()? else { return Ok(None) };
+            let count = slice.num_rows();
+            self.converted = rows_of(&slice)?.into_iter();
             self.unconverted = (count < batch.num_rows()).then(|| batch.slice(count, batch.num_rows() - count));
         }
         Ok(self.converted.next())

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use datafusion::common::DFSchema;
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::output::PartWriter;
-use firstlight_compute::{ProgramAnswer, ResultSpill, runs};
+use firstlight_compute::{ArrowRows, ProgramAnswer, ResultSpill, runs};
 use firstlight_model::api::Column;
 
-use super::output::{Destination, encoded, named};
+use super::output::{Destination, for_a_client, named};
 use super::partial_result::CandidateRows;
 use super::top_k::TopK;
 use crate::error::Result;
@@ -98,7 +98,7 @@ impl LargeResult {
             let key = self.result_spill.write(|put| {
                 in_frames(rows, &mut |rows| {
                     count += rows.count as u64;
-                    Ok(put(encoded(columns, &rows)?.bytes().clone())?)
+                    Ok(put(ArrowRows::compress(&for_a_client(columns, &rows)?)?.bytes().clone())?)
                 })
             })?;
             return Ok(Some(ProgramAnswer::spilled(count, key)));

@@ -40,12 +40,17 @@ pub(crate) fn exact(columns: &[Column], shown: &AnswerRows, destination: &Destin
 
 /// Encodes rows as the Arrow batches that an answer holds.
 pub(crate) fn encoded(columns: &[Column], rows: &RowBatch) -> Result<ArrowRows> {
+    Ok(ArrowRows::encode(&for_a_client(columns, rows)?)?)
+}
+
+/// Converts rows as [`named`] does, once there is room to encode them.
+pub(crate) fn for_a_client(columns: &[Column], rows: &RowBatch) -> Result<RecordBatch> {
     let rows = rows.decoded()?;
     // Reserve what rendering for a client will take, so that an oversized value fails its query here rather than
     // exhausting the memory of the node that serves it.
     let slices = (0..rows.count).step_by(ROWS_AT_A_TIME).map(|start| rows.slice(start, ROWS_AT_A_TIME).copied_bytes());
     reserve((slices.max().unwrap_or(0) * JSON_GROWTH).max(rows.copied_bytes() * ENCODING_COPIES))?;
-    Ok(ArrowRows::encode(&named(columns, &rows)?)?)
+    named(columns, &rows)
 }
 
 /// Converts rows to a record batch with the answer's column names and no dictionaries.
