@@ -47,10 +47,16 @@ impl SizeChecked {
                 let spans = numbers(stop)?.into_iter().zip(numbers(start)?).map(|(stop, start)| stop - start);
                 (spans.zip(steps).map(|(span, step)| span / step).collect(), vec![8.0; rows])
             }
-            ("repeat" | "array_repeat", [value, count]) | ("array_resize", [_, count, value]) => {
-                (numbers(count)?, widths(value)?)
+            ("repeat", [value, count]) => (numbers(count)?, widths(value)?),
+            ("array_repeat", [value, count]) | ("array_resize", [_, count, value]) => {
+                // Even a null or a bit is copied by way of an index of eight bytes.
+                (numbers(count)?, widths(value)?.into_iter().map(|bytes| bytes.max(8.0)).collect())
             }
             ("array_resize", [_, count]) => (numbers(count)?, vec![8.0; rows]),
+            ("lpad" | "rpad", [_, count, filling]) if filling.data_type().is_string() => {
+                // The count is of characters. A filling of one byte is ASCII, and no character has over four.
+                (numbers(count)?, widths(filling)?.into_iter().map(|bytes| bytes.min(4.0)).collect())
+            }
             ("lpad" | "rpad", [_, count, ..]) => (numbers(count)?, vec![1.0; rows]),
             _ => return Ok(0.0),
         };

@@ -21,6 +21,7 @@ mod correlation;
 pub(crate) mod count_distinct;
 mod digest;
 mod error_location;
+mod folding;
 mod formats;
 mod functions;
 mod generators;
@@ -52,6 +53,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{Analyzer, OptimizerContext};
 use firstlight_compute::budget::check_or_unwind;
 use firstlight_model::Plan;
+use firstlight_model::abridge;
 use firstlight_model::api::Column;
 use firstlight_storage::tables::sql_type_name;
 
@@ -64,6 +66,18 @@ pub(super) use self::syntax::{Syntax, parse_query};
 pub use self::windows::{WINDOWED, WindowCall};
 use crate::error::{Error, Result};
 use crate::semantics::{CONFIG, distinct_names, floats};
+
+/// A column with no alias is named by its text, and each row of an answer's JSON repeats the name.
+const NAME_BYTES_MAX: usize = 1 << 10;
+
+/// DataFusion's optimiser, without the rules that only suit its own executor.
+static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
+    let unwanted =
+        ["single_distinct_aggregation_to_group_by", "extract_leaf_expressions", "push_down_leaf_projections"];
+    let mut optimizer = Optimizer::new();
+    optimizer.rules.retain(|rule| !unwanted.contains(&rule.name()));
+    optimizer
+});
 
 /// A query that has been parsed, checked and optimised.
 #[derive(Clone)]
@@ -130,13 +144,13 @@ impl Query {
         // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
         let context = OptimizerContext::new_with_config_options(CONFIG.clone())
             .with_query_execution_start_time(now.trunc_subsecs(6));
-        let plan =
-            floats::guard_all(OPTIMIZER.optimize(floats::guard_constants(plan)?, &context, |_, _| check_or_unwind())?)?;
+        let optimize = |plan| OPTIMIZER.optimize(plan, &context, |_, _| check_or_unwind());
+        let plan = floats::guard_all(folding::limited(floats::guard_constants(plan)?, optimize)?)?;
         let plan = plan.transform_up(count_distinct::split_in_two)?.data;
 
         let fields = plan.schema().fields();
         let names = fields.iter().map(|field| spellings.get(field.name()).unwrap_or(field.name()).clone());
-        let columns = distinct_names(names).into_iter().zip(fields);
+        let columns = distinct_names(names.map(|name| abridge(name, NAME_BYTES_MAX))).into_iter().zip(fields);
         let columns = columns.map(|(name, field)| Column { name, sql_type: sql_type_name(field.data_type()) });
         let (columns, digest) = (columns.collect(), digest::digest(&plan)?);
         Ok(Query { columns, plan, mentioned: mentioned.into_keys().collect(), window_call, digest })

@@ -9,8 +9,9 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::BinaryOperator::{PGRegexIMatch, PGRegexMatch, PGRegexNotIMatch, PGRegexNotMatch};
 use datafusion::sql::sqlparser::ast::{
-    CastKind, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, Select, SetExpr, TableFactor, Visit,
-    Visitor,
+    CastKind, Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr,
+    NamedWindowDefinition, NamedWindowExpr, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor,
+    Visit, Visitor, WindowSpec, WindowType,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
@@ -37,6 +38,12 @@ const REPEATS_MAX: usize = 8;
 const COLUMNS_MAX: usize = 2_000;
 const RELATIONS_MAX: usize = 400;
 const TERMS_MAX: usize = 300_000;
+
+/// Each `*` may stand for thousands of columns.
+const STARS_MAX: usize = 8;
+
+/// DataFusion builds every subset of a `CUBE`'s keys before it refuses more than 4,096 of them.
+const CUBE_KEYS_MAX: usize = 12;
 
 pub(super) fn check_text(sql: &str) -> Result<()> {
     check(sql.len(), TEXT_BYTES_MAX, "bytes").break_value().map_or(Ok(()), Err)
@@ -81,6 +88,10 @@ fn check(count: usize, max: usize, things: &str) -> ControlFlow<Error> {
     }
     let advice = "Split it up, write long chains of OR as IN, or join to a table of the values";
     ControlFlow::Break(Error::refusal(format!("The query is too large: it has over {max} {things}. {advice}")))
+}
+
+fn check_window(window: &WindowSpec) -> ControlFlow<Error> {
+    check(window.partition_by.len() + window.order_by.len(), COLUMNS_MAX, "keys in a window")
 }
 
 /// The size of a tree with each use of a `WITH` expanded.
@@ -141,6 +152,9 @@ impl Visitor for Measure {
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
         let named = query.with.iter().flat_map(|with| &with.cte_tables);
         self.unmeasured.extend(named.map(|it| (&raw const *it.query, it.alias.name.value.to_lowercase())));
+        if let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &query.order_by {
+            check(keys.len(), COLUMNS_MAX, "keys in an ORDER BY")?;
+        }
         self.starts.push(self.size);
         self.add(Size { relations: operands(&query.body), terms: 0 })
     }
@@ -168,10 +182,40 @@ impl Visitor for Measure {
     }
 
     fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Error> {
+        let mut stars = HashMap::new();
+        for item in &select.projection {
+            let of = match item {
+                SelectItem::Wildcard(_) => String::new(),
+                SelectItem::QualifiedWildcard(table, _) => table.to_string().to_lowercase().replace('"', ""),
+                _ => continue,
+            };
+            check(
+                *stars.entry(of).and_modify(|uses| *uses += 1).or_insert(1),
+                STARS_MAX,
+                "uses of one `*` in a SELECT",
+            )?;
+        }
+        if let GroupByExpr::Expressions(keys, _) = &select.group_by {
+            check(keys.len(), COLUMNS_MAX, "keys in a GROUP BY")?;
+        }
+        if let Some(Distinct::On(keys)) = &select.distinct {
+            check(keys.len(), COLUMNS_MAX, "keys in a DISTINCT ON")?;
+        }
+        for NamedWindowDefinition(_, window) in &select.named_window {
+            if let NamedWindowExpr::WindowSpec(window) = window {
+                check_window(window)?;
+            }
+        }
         check(select.projection.len(), COLUMNS_MAX, "columns")
     }
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
+        match expr {
+            Expr::Cube(keys) => check(keys.len(), CUBE_KEYS_MAX, "keys in a CUBE")?,
+            Expr::Rollup(keys) | Expr::GroupingSets(keys) => check(keys.len(), COLUMNS_MAX, "grouping sets")?,
+            Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) => check_window(window)?,
+            _ => {}
+        }
         let path = match expr {
             Expr::CompoundIdentifier(path) => path.len(),
             Expr::CompoundFieldAccess { access_chain, .. } => access_chain.len(),

@@ -29,7 +29,7 @@ use tokio::runtime::Runtime;
 use super::batch::decode;
 use super::embedded::embed_expressions;
 use super::join_index::JoinIndex;
-use super::sizes::widest;
+use super::sizes::{decoded_bytes, widest};
 use super::sliding::without_subtraction;
 use super::{Expression, RowBatch, Sink, metered_window};
 use crate::error::Result;
@@ -65,7 +65,7 @@ pub(super) fn stream(plan: &LogicalPlan, mut inputs: Vec<RowBatch>, sink: Sink<'
         drop_repeated_keys(join, &mut inputs)?;
     }
     let widths = Vec::from_iter(inputs.iter().flat_map(|rows| &rows.columns).map(|column| widest(column)));
-    let (row_bytes, step_bytes) = (widths.iter().sum::<usize>(), unnested_bytes(plan, &widths));
+    let (row_bytes, step_bytes) = (widths.iter().sum::<usize>(), unnested_bytes(plan, &widths, &inputs));
     let batch_rows = (BATCH_BYTES / row_bytes.max(1)).clamp(1, SESSION.config().batch_size());
     let context =
         TaskContext::from(&*SESSION).with_session_config(SESSION.config().clone().with_batch_size(batch_rows));
@@ -108,12 +108,18 @@ fn drop_repeated_keys(join: &Join, inputs: &mut [RowBatch]) -> Result<()> {
 
 /// The memory that one step of `unnest` may take. It copies a row once for each list item, whatever the batch size.
 /// `widths` has each input column's largest value, in bytes.
-fn unnested_bytes(plan: &LogicalPlan, widths: &[usize]) -> usize {
+fn unnested_bytes(plan: &LogicalPlan, widths: &[usize], inputs: &[RowBatch]) -> usize {
     const LEAST_ITEM_BYTES: usize = 4;
     let LogicalPlan::Unnest(unnest) = plan else { return 0 };
     let is_list = |place: &usize| unnest.list_type_columns.iter().any(|(list, _)| list == place);
     let (lists, copied): (Vec<_>, Vec<_>) = (0..widths.len()).partition(is_list);
-    let items = lists.iter().map(|&place| widths[place] / LEAST_ITEM_BYTES).max().unwrap_or(0);
+    // Lists of lists are unnested for all the rows at once.
+    let is_nested = unnest.list_type_columns.iter().any(|(_, list)| list.depth > 1);
+    let step_bytes = |place: usize| match inputs {
+        [rows] if is_nested => decoded_bytes(&rows.columns[place]),
+        _ => widths[place],
+    };
+    let items = lists.iter().map(|&place| step_bytes(place) / LEAST_ITEM_BYTES).max().unwrap_or(0);
     items.saturating_mul(copied.iter().map(|&place| widths[place]).sum())
 }
 

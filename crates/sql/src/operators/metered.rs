@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 use arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::{partition, sort_to_indices};
 use arrow::datatypes::{FieldRef, Schema};
-use datafusion::common::{Result, exec_err};
+use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::logical_expr::{ColumnarValue, Operator};
 use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, Column, LikeExpr, Literal, TryCastExpr};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
@@ -35,6 +35,9 @@ const LINEAR_GROWTH: usize = 3;
 
 /// One row cannot be split, and this many comparisons take about half a second.
 const ROW_COMPARISONS_MAX: usize = 1 << 28;
+
+/// How many bytes of two texts are compared in the time that [`ROW_COMPARISONS_MAX`] allows for one comparison.
+const BYTES_IN_A_COMPARISON: usize = 32;
 
 /// The target duration of a pattern-matching step. A pattern's cost cannot be told from its length, so a first step of
 /// one row is timed, and later steps are sized from it.
@@ -57,6 +60,10 @@ enum Cost {
     Separates,
     /// The node may compare each part of its first argument with each part of its second.
     Compares,
+    /// As [`Cost::Compares`], but many bytes are compared at once.
+    Searches,
+    /// The output may hold a position or an offset for each byte or item of the first argument.
+    Indexes,
     /// The node matches the regular expression in its second argument. `substitutes` is as in [`Cost::Substitutes`].
     Matches { substitutes: Option<usize> },
     /// A `LIKE` whose pattern is long, or differs between rows.
@@ -66,18 +73,24 @@ enum Cost {
 }
 
 impl Cost {
+    fn of_function(name: &str) -> Cost {
+        match name {
+            "replace" | "array_replace_all" | "array_replace_n" => Cost::Substitutes(2),
+            "array_to_string" => Cost::Substitutes(1),
+            "concat_ws" => Cost::Separates,
+            "array_positions" | "string_to_array" => Cost::Indexes,
+            "levenshtein" | "btrim" | "ltrim" | "rtrim" | "array_has_all" | "array_has_any" => Cost::Compares,
+            "strpos" => Cost::Searches,
+            "regexp_replace" => Cost::Matches { substitutes: Some(2) },
+            "regexp_match" => Cost::Matches { substitutes: Some(1) },
+            name if name.starts_with("regexp_") => Cost::Matches { substitutes: None },
+            _ => Cost::Linear,
+        }
+    }
+
     fn of(node: &Physical) -> Option<Cost> {
         if let Some(call) = node.downcast_ref::<ScalarFunctionExpr>() {
-            return Some(match call.name() {
-                "replace" | "array_replace_all" | "array_replace_n" => Cost::Substitutes(2),
-                "array_to_string" => Cost::Substitutes(1),
-                "concat_ws" => Cost::Separates,
-                "levenshtein" | "btrim" | "ltrim" | "rtrim" | "array_has_all" | "array_has_any" => Cost::Compares,
-                "regexp_replace" => Cost::Matches { substitutes: Some(2) },
-                "regexp_match" => Cost::Matches { substitutes: Some(1) },
-                name if name.starts_with("regexp_") => Cost::Matches { substitutes: None },
-                _ => Cost::Linear,
-            });
+            return Some(Cost::of_function(call.name()));
         }
         if let Some(like) = node.downcast_ref::<LikeExpr>() {
             let is_plain = like.pattern().downcast_ref::<Literal>().is_some_and(is_small);
@@ -96,6 +109,18 @@ impl Cost {
         let target = target.or_else(|| node.downcast_ref::<TryCastExpr>().map(TryCastExpr::cast_type))?;
         fixed_width(target).is_none().then_some(Cost::Linear)
     }
+}
+
+/// Whether a call of this function on constants surely takes no more than one step.
+pub(crate) fn is_cheap_call(function: &str, constants: &[&ScalarValue]) -> bool {
+    let values = constants.iter().map(|&constant| ColumnarValue::Scalar(constant.clone()));
+    let arguments = Arguments::new(values.collect(), Cost::of_function(function));
+    let (bytes, mut comparisons) = arguments.cost_of(0..1);
+    if let (Cost::Matches { .. }, [text, ..]) = (arguments.cost, constants) {
+        // Each search for a match may read to the end of the text.
+        comparisons = scalar_bytes(text).saturating_pow(2);
+    }
+    bytes.max(comparisons) <= STEP_MAX
 }
 
 fn is_small(constant: &Literal) -> bool {
@@ -148,6 +173,8 @@ impl Arguments {
         let factor = match cost {
             Cost::Substitutes(place) | Cost::Matches { substitutes: Some(place) } => widest_from(place),
             Cost::Compares => widest_from(1),
+            Cost::Searches => widest_from(1) / BYTES_IN_A_COMPARISON,
+            Cost::Indexes => LINEAR_GROWTH * size_of::<u64>(),
             Cost::Separates => values.len(),
             Cost::Linear | Cost::Matches { .. } | Cost::Like | Cost::Branch => 0,
         };
@@ -170,7 +197,10 @@ impl Arguments {
         };
         let linear = LINEAR_GROWTH * self.values.iter().map(bytes).sum::<usize>();
         let product = self.values.first().map_or(0, bytes).saturating_mul(self.factor);
-        if self.cost == Cost::Compares { (linear, product) } else { (linear.saturating_add(product), 0) }
+        match self.cost {
+            Cost::Compares | Cost::Searches => (linear, product),
+            _ => (linear.saturating_add(product), 0),
+        }
     }
 
     /// Halves `rows` until they fit in one step, reserves memory for that step, and returns its rows.

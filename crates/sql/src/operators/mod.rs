@@ -38,6 +38,7 @@ pub(super) use self::bounds_proof::BoundsProof;
 pub(super) use self::expression::Expression;
 pub(super) use self::grouping::Grouping;
 pub(super) use self::join_index::any_null;
+pub(super) use self::metered::is_cheap_call;
 pub(super) use self::order::{Order, RowLimit};
 pub(super) use self::partitioned_join::PartitionedJoin;
 pub(super) use self::pipeline::Pipeline;
