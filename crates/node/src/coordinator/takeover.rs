@@ -26,7 +26,7 @@ use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::{Hint, HintWatch, JobRecords, Stored};
 use crate::cluster::versions;
-use crate::jobs::job::{Jobs, summary};
+use crate::jobs::job::{Jobs, short_summary};
 use crate::jobs::output;
 use crate::metrics::Metrics;
 use crate::streams::continuous;
@@ -240,6 +240,8 @@ impl Takeover {
             continuous::release(&self.streams, job, &plan).await?;
             let ended_at = self.cluster_clock.date().await.unwrap_or_else(|_| Utc::now());
             records.store_ended(job, ended_at, summary).await?;
+            records.store_ended(job, ended_at, summary(job, &plan, ended, &membership.members())).await?;
+            records.store_ended(job, short_summary(job, &plan, ended, &membership.members())).await?;
         }
         // The hint goes last, so that a clean-up that is interrupted is tried again.
         records.clean_up_ended(job, hint).await

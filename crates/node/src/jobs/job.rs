@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use firstlight_compute::budget::Account;
 use firstlight_compute::{Coverage, Program};
 use firstlight_model::api::JobSummary;
-use firstlight_model::{JobId, Partition, Plan};
+use firstlight_model::{JobId, Partition, Plan, abridge};
 use firstlight_protocol::{Commit, Ending, JobSpec, JobState};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
@@ -85,6 +85,13 @@ pub(crate) fn summary(job: JobId, plan: &Plan, job_state: &JobState, members: &M
         windows: job_state.window_progress.as_ref().map(|window_progress| window_progress.published.count()),
         sql: plan.work.to_string(),
     }
+}
+
+/// A [`summary`] with only the two ends of a long text, so that a day's jobs can be stored and listed.
+pub(crate) fn short_summary(job: JobId, plan: &Plan, job_state: &JobState, members: &Members) -> JobSummary {
+    const TEXT_BYTES_MAX: usize = 4 << 10;
+    let summary = summary(job, plan, job_state, members);
+    JobSummary { sql: abridge(summary.sql, TEXT_BYTES_MAX), ..summary }
 }
 
 /// The word for a job's state in listings, logs and metrics.

@@ -20,7 +20,7 @@ use crate::cluster::blobs;
 use crate::cluster::catalog::{self, Catalog, SampledTable};
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
-use crate::cluster::records::{EndedJob, JobRecords, PlanRecord, Stored};
+use crate::cluster::records::{EndedJob, JobRecords, PlanRecord, Stored, TEXTS};
 use crate::jobs::{hosting, output};
 use crate::metrics::Metrics;
 use crate::streams::continuous;
@@ -106,6 +106,7 @@ impl Pass<'_> {
         let mut stored = records.store().list(catalog::INDEXES).await?;
         stored.extend(records.store().list(catalog::PINNED_INDEXES).await?);
         stored.extend(records.store().list(hosting::FILES).await?);
+        stored.extend(records.store().list(TEXTS).await?);
         let sample_folders = records.store().list_prefixes(catalog::SAMPLES).await?;
         let mut pinned: HashSet<String> = catalog.indexes_in_use().await?.into_iter().collect();
         let mut needed_builds = HashSet::new();
@@ -128,8 +129,11 @@ impl Pass<'_> {
         }
         for first_digit in 0..16 {
             for (job, record) in records.plans_starting_with(first_digit).await? {
+                if let PlanRecord::WithoutText { text, .. } = &record.value {
+                    pinned.insert(text.clone());
+                }
                 match record.value {
-                    PlanRecord::Planned { plan, .. } => {
+                    PlanRecord::Planned { plan, .. } | PlanRecord::WithoutText { plan, .. } => {
                         pinned.extend(pins_of(&plan));
                         // A job keeps its sample for as long as the job itself is kept, since its receipt names the
                         // files. A build has no more need of the segments that it has merged.
@@ -185,7 +189,7 @@ impl Pass<'_> {
                 continue;
             }
             // The submit may only be frozen. Once the id is taken, by a tombstone if need be, it cannot begin the job.
-            if records.plan_or_tombstone(*job).await?.as_ref() != Some(plan) {
+            if records.plan_or_tombstone(*job).await?.is_none_or(|stored| stored.nonce != plan.nonce) {
                 output::remove_drafts(plan).await?;
             } else if !ended.contains_key(job) {
                 // The intent keeps other jobs from writing inside or around this one's output.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use chrono::{DateTime, Utc};
 use firstlight_model::api::JobSummary;
-use firstlight_model::{Failure, JobId, Plan};
+use firstlight_model::{Failure, JobId, Plan, Work};
 use firstlight_storage::meta::{Put, Version};
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +47,9 @@ impl JobRecords {
     pub(crate) async fn collect(&self, job: JobId, ended: Version) -> Result<bool, Failure> {
         let key = format!("plans/{job}");
         // The tombstone comes first: from then on no client finds the job, so none sees it half deleted.
-        if let Some(Stored { value: PlanRecord::Planned { .. }, version }) = self.get(&key).await? {
+        if let Some(Stored { value: PlanRecord::Planned { .. } | PlanRecord::WithoutText { .. }, version }) =
+            self.get(&key).await?
+        {
             let has_ended = self.job_state(job).await?.is_some_and(|job_state| job_state.value.ending.is_some());
             let tombstone = encode(&PlanRecord::Tombstone(Utc::now()));
             if !has_ended || self.meta.put_if(&key, Some(version), tombstone).await? == Put::Conflict {
@@ -111,6 +113,8 @@ impl JobRecords {
         plan: &Plan,
     ) -> Result<Option<(String, Version)>, Failure> {
         let key = format!("outputs/{:032x}", rand::random::<u128>());
+        // An intent is about the output's place, and a query's text may be long.
+        let plan = Plan { work: Work::Sql(String::new()), ..plan.clone() };
         Ok(match self.meta.put_if(&key, None, encode(&(job, plan))).await? {
             Put::Written(version) => Some((key, version)),
             Put::Conflict => None,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use firstlight_model::{Failure, JobId, NodeId, Plan};
+use firstlight_model::{Failure, JobId, NodeId, Plan, Work};
 use firstlight_protocol::JobState;
 use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot, Version};
 use firstlight_storage::retry::retry_transient;
@@ -20,11 +20,18 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::halts::CRASHES_PREFIX;
 use super::hints::{RunningCount, referrals_prefix};
+use crate::cluster::blobs;
 use crate::cluster::versions::BUILD;
 use crate::cluster::wire::{decode, encode};
 
-const READS_AT_ONCE: usize = 16;
+pub(super) const READS_AT_ONCE: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// Where the texts of long queries are in the shared store.
+pub(crate) const TEXTS: &str = "queries";
+
+/// A plan is kept for `--retention`, and etcd holds 2 GiB in all, so it must not hold texts of any length.
+const INLINE_TEXT_BYTES_MAX: usize = 8 << 10;
 
 /// A digest of a submit. It tells a true repeat from a different request with the same idempotency key.
 pub(crate) type RequestDigest = [u8; blake3::OUT_LEN];
@@ -49,8 +56,19 @@ pub(crate) struct NameRecord {
 /// What is stored under a job's id: its plan, or a tombstone that keeps the id from being used.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum PlanRecord {
-    Planned { build: String, plan: Box<Plan>, request: RequestDigest },
+    Planned {
+        build: String,
+        plan: Box<Plan>,
+        request: RequestDigest,
+    },
     Tombstone(DateTime<Utc>),
+    /// The plan of a long query, without its `text`, which is a [blob](blobs) of that name in the shared store.
+    WithoutText {
+        build: String,
+        plan: Box<Plan>,
+        request: RequestDigest,
+        text: String,
+    },
 }
 
 /// A small result, which follows the job state that ends its job, in the same value. A reader that wants only the job
@@ -96,7 +114,15 @@ impl JobRecords {
 
     /// Stores a plan unless the id is taken, and says whether this call created the job.
     pub(crate) async fn create_plan(&self, job: JobId, plan: &Plan, request: RequestDigest) -> Result<bool, Failure> {
-        let record = PlanRecord::Planned { build: BUILD.to_owned(), plan: Box::new(plan.clone()), request };
+        let (build, mut plan) = (BUILD.to_owned(), Box::new(plan.clone()));
+        let record = match &mut plan.work {
+            Work::Sql(sql) if sql.len() > INLINE_TEXT_BYTES_MAX => {
+                let text = format!("{TEXTS}/{}", blake3::hash(sql.as_bytes()));
+                Box::pin(blobs::put(&self.store, &text, std::mem::take(sql).into())).await?;
+                PlanRecord::WithoutText { build, plan, request, text }
+            }
+            _ => PlanRecord::Planned { build, plan, request },
+        };
         Ok(self.meta.put_if(&format!("plans/{job}"), None, encode(&record)).await? != Put::Conflict)
     }
 
@@ -107,17 +133,27 @@ impl JobRecords {
 
     /// A job's plan, and the build that made it.
     pub(crate) async fn plan_and_build(&self, job: JobId) -> Result<Option<(String, Plan)>, Failure> {
-        Ok(match self.get(&format!("plans/{job}")).await?.map(|stored| stored.value) {
+        Ok(match self.plan_record(job).await? {
             Some(PlanRecord::Planned { build, plan, .. }) => Some((build, *plan)),
-            Some(PlanRecord::Tombstone(_)) | None => None,
+            _ => None,
         })
+    }
+
+    /// What is stored under a job's id, with a long query's text back in its plan.
+    async fn plan_record(&self, job: JobId) -> Result<Option<PlanRecord>, Failure> {
+        let record = self.get(&format!("plans/{job}")).await?.map(|stored| stored.value);
+        let Some(PlanRecord::WithoutText { build, mut plan, request, text }) = record else { return Ok(record) };
+        let gone = || Failure::Transient(format!("the text of job {job} is gone from the shared store"));
+        let sql = Box::pin(blobs::get(&self.store, &text)).await?.ok_or_else(gone)?;
+        plan.work = Work::Sql(String::from_utf8_lossy(&sql).into_owned());
+        Ok(Some(PlanRecord::Planned { build, plan, request }))
     }
 
     /// A job's plan, and the digest of the submit that made it. Fails if the job has been garbage collected.
     pub(crate) async fn plan_and_request(&self, job: JobId) -> Result<Option<(Plan, RequestDigest)>, Failure> {
-        match self.get(&format!("plans/{job}")).await?.map(|stored| stored.value) {
+        match self.plan_record(job).await? {
             Some(PlanRecord::Planned { plan, request, .. }) => Ok(Some((*plan, request))),
-            Some(PlanRecord::Tombstone(_)) => {
+            Some(_) => {
                 Err(Failure::Permanent("that Idempotency-Key's job has been collected; send a new key".to_owned()))
             }
             None => Ok(None),

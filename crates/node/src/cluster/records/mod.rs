@@ -31,5 +31,5 @@ pub(crate) use self::deletion::EndedJob;
 pub(crate) use self::halts::{Halt, QUARANTINE};
 pub(crate) use self::hints::{Hint, HintWatch};
 pub(crate) use self::jobs::{
-    JobRecords, NameRecord, PlanRecord, RequestDigest, Stored, checkpoints_prefix, log_prefix, result_prefix,
+    JobRecords, NameRecord, PlanRecord, RequestDigest, Stored, TEXTS, checkpoints_prefix, log_prefix, result_prefix,
 };

@@ -31,6 +31,9 @@ use super::{Entry, LeaseId, Listing, MetaBackend, Put, Rollback, Snapshot, Versi
 pub use login::EtcdCredentials;
 use members::{EtcdMembers, RequestError};
 
+/// A listing is read in pages, so that each request meets its deadline however many jobs there have been.
+const PAGE_KEYS: usize = 2_048;
+
 pub(super) struct Etcd {
     members: EtcdMembers,
     /// The endpoints, for error messages.
@@ -119,8 +122,18 @@ impl Etcd {
 
     /// A listing, and the revision at which it was true.
     async fn list_with_revision(&self, prefix: &str) -> Result<(Listing, i64), RequestError> {
-        let range = self.read(Priority::Bulk, &self.range_below(prefix)).await?;
-        Ok((range.kvs.into_iter().map(|stored| self.entry_of(stored)).collect(), range.header.revision))
+        let (mut request, mut listing, mut first_revision) = (self.range_below(prefix), Listing::new(), None);
+        request["limit"] = PAGE_KEYS.into();
+        loop {
+            let page = self.read(Priority::Bulk, &request).await?;
+            // Every page is read at the revision of the first.
+            let revision = *first_revision.get_or_insert(page.header.revision);
+            let next = page.kvs.last().filter(|_| page.more).map(|last| [&last.key[..], &[0]].concat());
+            listing.extend(page.kvs.into_iter().map(|stored| self.entry_of(stored)));
+            let Some(next) = next else { return Ok((listing, revision)) };
+            request["key"] = wire::encode(&next).into();
+            request["revision"] = revision.to_string().into();
+        }
     }
 
     async fn write_if(

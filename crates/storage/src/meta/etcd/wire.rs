@@ -38,6 +38,9 @@ pub(super) struct Range {
     pub kvs: Vec<KeyValue>,
     #[serde(default, deserialize_with = "number")]
     pub count: i64,
+    /// Whether a limit left keys out.
+    #[serde(default)]
+    pub more: bool,
 }
 
 #[derive(Deserialize)]
