@@ -36,7 +36,7 @@ pub async fn start(settings: Settings) -> anyhow::Result<Node> {
 /// Like [`start`], for a node that can also run these Rust programs. `examples/rust` has such a node.
 pub async fn start_with(settings: Settings, programs: Registry) -> anyhow::Result<Node> {
     let first_digest = settings.first_token_digest();
-    let quotas = Arc::new(Quotas::new(settings.max_jobs));
+    let quotas = Arc::new(Quotas::new(settings.max_jobs, settings.memory.as_u64()));
     let ingest_bytes = settings.ingest_bytes();
     // The first token is stored before the node joins, so whoever sees this member can already use that token.
     let (node, listeners, tokens) =

@@ -21,7 +21,7 @@ use crate::cluster::records::JobRecords;
 use crate::cluster::wire::{Message, encode};
 use crate::coordinator::Subscription;
 use crate::jobs::event::Delivery;
-use crate::jobs::job::{Job, Jobs, summary};
+use crate::jobs::job::{Job, Jobs, short_summary};
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::output;
 use crate::jobs::{hosting, result, sample_build};
@@ -113,19 +113,25 @@ impl JobsApi {
             }
         });
         let mut jobs = futures::future::join_all(Vec::from_iter(summaries)).await;
+        let mut jobs: Vec<_> = current.map(|(job, plan, state)| short_summary(*job, plan, state, &members)).collect();
         jobs.extend(ended.into_values().map(|ended| ended.value.summary));
         jobs.sort_by_key(|job| job.submitted);
         Ok(jobs)
     }
 
     /// How many of a user's running jobs this node takes part in.
-    pub fn running_for(&self, user: &str) -> usize {
+    pub fn running_here_for(&self, user: &str) -> usize {
         self.jobs.running_for(user)
     }
 
-    /// How many users' jobs are running in the whole cluster, by this node's last count, which may be old.
-    pub fn running_count(&self) -> usize {
-        self.records.running_count().saturating_sub(self.jobs.running_for(sample_build::USER))
+    /// How many of a user's jobs are running in the whole cluster. It reads a record for each job of any user's.
+    pub async fn count_running_for(&self, user: &str) -> Result<usize, Failure> {
+        self.records.count_running_for(user).await
+    }
+
+    /// How many users' jobs were running in the whole cluster a moment ago.
+    pub async fn running_count(&self) -> usize {
+        self.records.running_count().await.saturating_sub(self.jobs.running_for(sample_build::USER))
     }
 
     /// Brings [`Self::running_count`] up to date.

@@ -259,6 +259,7 @@ impl Wiring {
             hosting: self.loader.hosting.clone(),
             outputs: self.outputs.clone(),
             // One of the submits is the one that is being planned.
+            shares: Default::default(),
             is_busy: Box::new(move || submits.count() > 1 || coordinators.count() + workers.count() > 0),
         });
         let submitter = Arc::new(Submitter {

@@ -16,6 +16,7 @@ use firstlight_storage::objects;
 use futures::future::OptionFuture;
 use tokio::time::sleep;
 
+use super::planning_shares::PlanningShares;
 use super::retry_briefly;
 use crate::cluster::catalog::Catalog;
 use crate::cluster::membership::Membership;
@@ -51,6 +52,7 @@ pub(crate) struct Planner {
     pub(crate) records: Arc<JobRecords>,
     pub(crate) membership: Membership,
     pub(crate) pool: Pool,
+    pub(crate) shares: PlanningShares,
     pub(crate) hosting: Arc<Hosting>,
     pub(crate) outputs: Outputs,
     /// Whether this node has other work than the submit that is being planned. It decides the seed.
@@ -146,8 +148,9 @@ impl Planner {
         let statement = Statement::new(&request.user, &request.sql);
         let account = statement.account(&self.pool, None);
         // Even parsing runs on the pool, and under quarantine: a hostile statement can be slow, or overflow the stack.
-        let parsing =
-            self.pool.run_task(Priority::Quick, account.clone(), || Ok((sql::sources(&request.sql)?, request)));
+        let turn = self.shares.turn(&self.pool, &request.user, false).await;
+        let parse = || turn.run(|| Ok((sql::sources(&request.sql)?, request)));
+        let parsing = self.pool.run_task(Priority::Quick, account.clone(), parse);
         let ((names, window_call), request) = statement.unless_quarantined(&self.records, parsing).await?;
 
         let look_up = || async {
@@ -163,13 +166,15 @@ impl Planner {
         }
 
         let may_wait = tables.values().any(|table| table.is_remote());
-        let plan = |skip_planning_sample| {
+        let plan = async |skip_planning_sample| {
             let request = Request { skip_planning_sample, ..request.clone() };
             let tables = tables.clone();
-            let task =
-                move || budget::within(PLANNING_TIME_MAX, || planner(&request, &tables))?.ok_or_else(too_large)?;
+            let turn = self.shares.turn(&self.pool, &request.user, may_wait).await;
+            let task = move || {
+                turn.run(|| budget::within(PLANNING_TIME_MAX, || planner(&request, &tables)))?.ok_or_else(too_large)?
+            };
             let planning = self.pool.run_reading(Priority::Quick, account.clone(), may_wait, task);
-            statement.unless_quarantined(&self.records, planning)
+            statement.unless_quarantined(&self.records, planning).await
         };
         // A hedged request: if the planning sample is slow to come, a second attempt that skips it races the first.
         let without_sample = async {

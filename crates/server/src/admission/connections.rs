@@ -4,7 +4,7 @@
 //! request on it has shown a valid token. A new connection is always accepted among those, by closing the oldest.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use firstlight_node::api::Tasks;
@@ -15,6 +15,7 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use super::quotas::{CONNECTIONS_MAX, Quotas, Slot};
+use super::replies::{Stall, UnreadReplies};
 use crate::refusal::Refused;
 
 const UNAUTHENTICATED_MAX: usize = 2_048;
@@ -27,6 +28,7 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 pub(crate) struct Connection {
     /// The connection's slot in the quota of the first user whose token it showed. `None` while unauthenticated.
     slot: Mutex<Option<Slot>>,
+    unread: OnceLock<Arc<UnreadReplies>>,
     closed: CancellationToken,
 }
 
@@ -36,8 +38,15 @@ impl Connection {
         let mut slot = self.slot.lock();
         if slot.is_none() {
             *slot = Some(quotas.admit_connection(user)?);
+            self.unread.get_or_init(|| quotas.unread.clone());
         }
         Ok(())
+    }
+
+    /// Records that the client is not taking `bytes`. One that has shown no token gets only short replies.
+    pub(super) fn stalled(&self, bytes: usize) -> Option<Stall> {
+        let user = self.slot.lock().as_ref()?.user.clone();
+        Some(self.unread.get()?.add(user, bytes, self.closed.clone()))
     }
 
     fn is_unauthenticated(&self) -> bool {

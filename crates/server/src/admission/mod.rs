@@ -4,6 +4,8 @@
 
 pub(crate) mod bodies;
 pub(crate) mod connections;
+pub(crate) mod places;
 mod quotas;
+pub(crate) mod replies;
 
 pub(crate) use self::quotas::{BODY_DEADLINE, Quotas};

@@ -12,10 +12,11 @@ use axum::http::StatusCode;
 use firstlight_model::api::Submission;
 use firstlight_node::api::{AcceptedJob, JobsApi};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use super::bodies::{BodyBudget, BodyError, BodyLimits, Reservation};
+use super::places::Places;
+use super::replies::UnreadReplies;
 use crate::refusal::Refused;
 
 /// The most connections that one port serves. Further ones wait in the kernel's listen queue.
@@ -39,7 +40,8 @@ pub(crate) struct Quotas {
     connections: Arc<Mutex<Counts>>,
     requests: Arc<Mutex<Counts>>,
     bodies: BodyBudget,
-    submits: Semaphore,
+    submits: Places,
+    pub(super) unread: Arc<UnreadReplies>,
     jobs_max: usize,
 }
 
@@ -52,17 +54,18 @@ struct Counts {
 /// One request or connection that counts against a quota, until this is dropped.
 pub(crate) struct Slot {
     counts: Arc<Mutex<Counts>>,
-    user: String,
+    pub(super) user: String,
 }
 
 impl Quotas {
-    /// Quotas for a cluster that may run `jobs_max` jobs at once.
-    pub(crate) fn new(jobs_max: usize) -> Quotas {
+    /// Quotas for a cluster that may run `jobs_max` jobs at once, on a node that has `memory_bytes`.
+    pub(crate) fn new(jobs_max: usize, memory_bytes: u64) -> Quotas {
         Quotas {
             requests: Arc::default(),
             connections: Arc::default(),
             bodies: BodyBudget::new(HELD_BYTES_MAX),
-            submits: Semaphore::new(SUBMITS_AT_ONCE),
+            submits: Places::new(SUBMITS_AT_ONCE, SUBMITS_AT_ONCE / 2),
+            unread: Arc::new(UnreadReplies::new(memory_bytes as usize / 4)),
             jobs_max,
         }
     }
@@ -86,12 +89,16 @@ impl Quotas {
         submission: Submission,
         abandoned: &CancellationToken,
     ) -> Result<AcceptedJob, Refused> {
-        let _permit = self.submits.acquire().await;
-        // The count dates from this node's last submit. That is good enough to admit a job, but not to refuse one.
-        if jobs.running_count() >= self.jobs_max {
+        let _place = self.submits.enter(user).await;
+        // The count is a moment old. That is good enough to admit a job, but not to refuse one.
+        if jobs.running_count().await >= self.jobs_max {
             jobs.count_running().await;
         }
-        check_quota("jobs running", user, jobs.running_for(user), jobs.running_count(), self.jobs_max)?;
+        let (all, mut own) = (jobs.running_count().await, jobs.running_here_for(user));
+        if own < self.jobs_max.div_ceil(2) && all >= self.jobs_max.div_ceil(2) {
+            own = jobs.count_running_for(user).await?;
+        }
+        check_quota("jobs running", user, own, all, self.jobs_max)?;
         Ok(jobs.submit(user, key, submission, abandoned).await?)
     }
 

@@ -14,6 +14,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::timeout;
 
 use crate::admission::connections::{self, Connection};
+use crate::admission::replies::Watched;
 
 /// How long a connection may spend on its TLS handshake, or go without sending a request's headers.
 const IDLE_MAX: Duration = Duration::from_secs(120);
@@ -34,6 +35,7 @@ async fn serve_connection(
     // An estimate is a small write, which Nagle's algorithm would hold until the last one is acknowledged.
     socket.set_nodelay(true)?;
     let channel = timeout(IDLE_MAX, tls.accept_client(socket)).await??;
+    let channel = Watched::new(channel, connection.clone());
     let routes = TowerToHyperService::new(routes);
     let service = service_fn(|mut request| {
         // The guard marks the connection as authenticated through this.

@@ -54,6 +54,7 @@ use self::settings::SessionSettings;
 use self::wire::Wire;
 use crate::admission::Quotas;
 use crate::admission::connections::{self, Connection};
+use crate::admission::places::Places;
 use crate::auth::{Caller, Tokens};
 use crate::refusal::Refused;
 
@@ -85,7 +86,7 @@ impl Server {
     pub(crate) fn new(api: &NodeApi, tokens: Arc<Tokens>, quotas: Arc<Quotas>, tls: Tls) -> Server {
         let NodeApi { jobs, catalog, cluster, compute, tasks, .. } = api.clone();
         let runner = JobRunner { jobs, quotas, tasks, node_name: cluster.node_name().into() };
-        let catalog_permits = Arc::new(Semaphore::new(CATALOG_QUERIES_AT_ONCE));
+        let catalog_permits = Places::new(CATALOG_QUERIES_AT_ONCE, 1);
         let backend = Backend { runner, catalog, compute, catalog_permits };
         Server { backend, tokens, tls, cancels: Mutex::default() }
     }

@@ -188,6 +188,10 @@ fn text_of_numeric(bytes: &mut &[u8]) -> Option<String> {
         0xf000 => return Some("-Infinity".to_owned()),
         _ => return Some("NaN".to_owned()),
     };
+    // A few bytes can stand for a hundred thousand zeros, and `decimal` would refuse them only once they are written.
+    if first_power > (DECIMAL_DIGITS_MAX / 4) as i32 || scale > DECIMAL_DIGITS_MAX {
+        return None;
+    }
     let at = |power: i32| {
         let digit = usize::try_from(first_power - power).ok().and_then(|index| digits.get(index));
         format!("{:04}", digit.unwrap_or(&0))

@@ -44,6 +44,7 @@ const DEFAULTS: [(&str, &str); 11] = [
 ];
 
 const SETTINGS_BYTES_MAX: usize = 16 << 10;
+const SAVEPOINT_NAME_BYTES_MAX: usize = 256;
 const SAVEPOINTS_MAX: usize = 64;
 
 /// Where a session is in its transaction.
@@ -202,6 +203,9 @@ impl SessionSettings {
     pub(crate) fn save(&mut self, name: &str) -> Result<()> {
         if self.savepoints.is_empty() {
             return Err(Error::new(code::INVALID_SAVEPOINT_SPECIFICATION, "a savepoint needs a transaction"));
+        }
+        if name.len() > SAVEPOINT_NAME_BYTES_MAX {
+            return Err(Error::new(code::CONFIGURATION_LIMIT_EXCEEDED, "the savepoint's name is too long"));
         }
         // Some drivers make a savepoint before each statement and release none, so the oldest is forgotten.
         if self.savepoints.len() > SAVEPOINTS_MAX {

@@ -14,12 +14,13 @@ use chrono::{DateTime, Utc};
 use firstlight_model::{Failure, JobId, NodeId};
 use firstlight_protocol::Shard;
 use firstlight_storage::meta::{Put, Snapshot, Version};
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
-use super::jobs::{JobRecords, Stored, by_job};
+use super::jobs::{JobRecords, READS_AT_ONCE, Stored, by_job};
 use crate::cluster::wire::encode;
 
 const HINTS_PREFIX: &str = "running/";
@@ -40,6 +41,8 @@ pub(crate) struct Hint {
 pub(super) struct RunningCount {
     count: AtomicUsize,
     asked_at: Mutex<Option<Instant>>,
+    /// Whose each job is, as far as this node has had to find out. Its lock lets one submit at a time do that.
+    users: tokio::sync::Mutex<BTreeMap<JobId, String>>,
 }
 
 /// A watch on some hints.
@@ -77,15 +80,30 @@ impl JobRecords {
         self.get(&hint_key(job)).await
     }
 
-    /// How many jobs had a hint when this node last counted. It counts again in the background, so that no submit waits.
-    pub(crate) fn running_count(self: &Arc<Self>) -> usize {
-        let mut asked_at = self.running.asked_at.lock();
-        if asked_at.is_none_or(|at| at.elapsed() >= COUNT_PERIOD) {
-            *asked_at = Some(Instant::now());
+    /// How many jobs had a hint a moment ago. One submit in each period counts them again, and waits briefly for that.
+    pub(crate) async fn running_count(self: &Arc<Self>) -> usize {
+        let is_due = {
+            let mut asked_at = self.running.asked_at.lock();
+            asked_at.take_if(|at| at.elapsed() >= COUNT_PERIOD);
+            asked_at.is_none().then(|| *asked_at = Some(Instant::now())).is_some()
+        };
+        if is_due {
             let records = self.clone();
-            tokio::spawn(async move { records.count_running().await });
+            _ = timeout(COUNT_PERIOD, tokio::spawn(async move { records.count_running().await })).await;
         }
         self.running.count.load(Relaxed)
+    }
+
+    /// How many of a user's jobs have a hint now. This lists them all, so call it only when the cluster has many.
+    pub(crate) async fn count_running_for(&self, user: &str) -> Result<usize, Failure> {
+        let hints = self.hints().await?;
+        let mut users = self.running.users.lock().await;
+        users.retain(|job, _| hints.contains_key(job));
+        let unknown = Vec::from_iter(hints.into_keys().filter(|job| !users.contains_key(job)));
+        let read = |job| async move { Ok::<_, Failure>(self.plan(job).await?.map(|plan| (job, plan.user))) };
+        let found: Vec<_> = futures::stream::iter(unknown).map(read).buffered(READS_AT_ONCE).try_collect().await?;
+        users.extend(found.into_iter().flatten());
+        Ok(users.values().filter(|owner| *owner == user).count())
     }
 
     /// How many jobs have a hint now. While the store does not answer, the last count stands.

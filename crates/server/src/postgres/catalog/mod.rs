@@ -17,16 +17,18 @@ use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Int64Type};
 use arrow::record_batch::RecordBatch;
 use datafusion::catalog::MemorySchemaProvider;
-use datafusion::common::DataFusionError;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{DataFusionError, exec_err, plan_err};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionStateBuilder, SessionStateDefaults};
-use datafusion::logical_expr::{ColumnarValue, Volatility, create_udf};
+use datafusion::logical_expr::{ColumnarValue, Expr, LogicalPlan, Volatility, WindowFunctionDefinition, create_udf};
 use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
 use datafusion::sql::parser;
 use firstlight_model::api::TableSummary;
 use firstlight_sql as sql;
 use firstlight_storage::tables::sql_type_name;
+use futures::TryStreamExt;
 use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::Token;
@@ -41,6 +43,18 @@ use crate::postgres::types::{Field, Type};
 const FUNCTIONS: &str = "abs array_element array_has array_length btrim character_length coalesce concat ends_with \
     left lower ltrim make_array now nullif regexp_like right rtrim split_part starts_with string_to_array strpos \
     substr upper";
+
+/// The aggregates that it may call over a window. Others, such as `string_agg`, would copy all rows' values to each row.
+const WINDOW_AGGREGATES: [&str; 4] = ["count", "max", "min", "sum"];
+
+/// A constant is copied for each row, and a long pattern is slow to match, so all of a query's together are limited.
+const CONSTANT_BYTES_MAX: usize = 8 << 10;
+
+/// Constants as short as PostgreSQL's names do not count toward that, since a tool may list all the tables' names.
+const NAME_BYTES: usize = 64;
+
+/// An expression's memory is counted only once its batch is complete, so batches are small.
+const BATCH_ROWS: usize = 256;
 
 const MEMORY_BYTES_MAX: usize = 64 << 20;
 const TIME_MAX: Duration = Duration::from_secs(10);
@@ -99,7 +113,7 @@ async fn run(
 ) -> Result<(Vec<Field>, RecordBatch), DataFusionError> {
     let no_disk = DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled);
     let limits = RuntimeEnvBuilder::new().with_memory_limit(MEMORY_BYTES_MAX, 1.0).with_disk_manager_builder(no_disk);
-    let mut config = SessionConfig::new().with_target_partitions(1);
+    let mut config = SessionConfig::new().with_target_partitions(1).with_batch_size(BATCH_ROWS);
     config.options_mut().sql_parser.map_string_types_to_utf8view = false;
     let mut functions = SessionStateDefaults::default_scalar_functions();
     functions.retain(|function| FUNCTIONS.split_whitespace().any(|name| name == function.name()));
@@ -125,6 +139,7 @@ async fn run(
     // The catalog is read-only, and no statement such as `COPY` may reach the node's files.
     SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false).verify_plan(&plan)?;
     sql::check_inlining(&plan)?;
+    check_expressions(&plan)?;
     // One row past the limit shows that the limit was exceeded.
     let frame = context.execute_logical_plan(plan).await?.limit(0, Some(ROWS_MAX + 1))?;
     let fields = frame.schema().fields().iter().map(|field| Field {
@@ -134,8 +149,40 @@ async fn run(
     });
     let fields = fields.collect();
     let planned = frame.schema().inner().clone();
-    let batches = frame.collect().await?;
+    let (mut stream, mut batches, mut held_bytes) = (frame.execute_stream().await?, Vec::new(), 0);
+    while let Some(batch) = stream.try_next().await? {
+        let slices = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+        held_bytes += slices.sum::<Result<usize, _>>()?;
+        if held_bytes > MEMORY_BYTES_MAX {
+            return exec_err!("this query of the catalog has too large an answer");
+        }
+        batches.push(batch);
+    }
     Ok((fields, concat_batches(&batches.first().map_or(planned, RecordBatch::schema), &batches)?))
+}
+
+/// Refuses expressions whose values can be far larger than the catalog, which DataFusion's memory limit does not see.
+fn check_expressions(plan: &LogicalPlan) -> Result<(), DataFusionError> {
+    let mut constant_bytes = 0;
+    let mut check = |expr: &Expr| {
+        match expr {
+            Expr::Literal(value, _) => {
+                constant_bytes += value.try_as_str().flatten().map_or(0, str::len).saturating_sub(NAME_BYTES);
+            }
+            Expr::WindowFunction(call)
+                if let WindowFunctionDefinition::AggregateUDF(aggregate) = &call.fun
+                    && !WINDOW_AGGREGATES.contains(&aggregate.name()) =>
+            {
+                return plan_err!("a query of the catalog cannot call {} over a window", aggregate.name());
+            }
+            _ => {}
+        }
+        if constant_bytes > CONSTANT_BYTES_MAX {
+            return plan_err!("this query of the catalog has too many long strings");
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut check))).map(drop)
 }
 
 /// PostgreSQL's `format_type(oid, modifier)`.

@@ -6,7 +6,6 @@ mod commands;
 mod portal;
 
 use std::collections::HashMap;
-use std::sync::Arc;
 
 use firstlight_node::api::{CatalogApi, ComputeApi};
 use pgwire::messages::PgWireFrontendMessage as Request;
@@ -15,10 +14,11 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, CloseComplete, Parse, ParseComplete, TARGET_TYPE_BYTE_STATEMENT as STATEMENT,
 };
 use pgwire::messages::response::{ReadyForQuery, TransactionStatus};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::portal::Portal;
+use crate::admission::places::Places;
 use crate::auth::Caller;
 use crate::postgres::answer::JobRunner;
 use crate::postgres::error::{Error, Result, code};
@@ -42,7 +42,7 @@ pub(super) struct Backend {
     pub(super) catalog: CatalogApi,
     pub(super) compute: ComputeApi,
     /// Catalog queries are not jobs, so `--max-jobs` does not limit them. This does.
-    pub(super) catalog_permits: Arc<Semaphore>,
+    pub(super) catalog_permits: Places,
 }
 
 /// The state of one client that has logged in.
@@ -189,9 +189,9 @@ impl<'a> Session<'a> {
     }
 
     async fn prepare(&mut self, parse: Parse) -> Result<()> {
-        let (name, bytes) = (parse.name.unwrap_or_default(), parse.query.len());
+        let name = parse.name.unwrap_or_default();
         self.statements.remove(&name);
-        check_capacity("prepared statements", self.statements.values().map(|it| it.bytes).chain([bytes]))?;
+        let text_bytes = name.len() + parse.query.len();
         let Ok([statement]) = <[_; 1]>::try_from(self.split(parse.query).await?) else {
             return Err(Error::new(code::SYNTAX_ERROR, "only one statement can be prepared at a time"));
         };
@@ -199,6 +199,8 @@ impl<'a> Session<'a> {
         let given = |index: usize| parse.type_oids.get(index).and_then(|&oid| Type::with_oid(oid));
         let mut parameters = statement.default_types();
         parameters.resize(parameters.len().max(parse.type_oids.len()), Type::TEXT);
+        let bytes = text_bytes + size_of_val(&parameters[..]);
+        check_capacity("prepared statements", self.statements.values().map(|it| it.bytes).chain([bytes]))?;
         let mut planned = HashMap::new();
         if statement.kind != StatementKind::Catalog && (0..parameters.len()).any(|index| given(index).is_none()) {
             // A planning error is ignored here. It is reported later, when the query has its values.
@@ -253,7 +255,8 @@ impl<'a> Session<'a> {
 
     fn keep_portal(&mut self, name: String, portal: Portal) -> Result<()> {
         self.portals.remove(&name);
-        check_capacity("portals", self.portals.values().chain([&portal]).map(|it| it.bound.sql.len()))?;
+        let portals = self.portals.iter().chain([(&name, &portal)]);
+        check_capacity("portals", portals.map(|(name, portal)| name.len() + portal.bytes()))?;
         self.portals.insert(name, portal);
         Ok(())
     }

@@ -207,7 +207,7 @@ impl Session<'_> {
         let asking = async {
             let tables = backend.catalog.list_tables().await?;
             let snapshot = catalog::CatalogSnapshot { tables, user: user.clone(), session, settings };
-            let permit = backend.catalog_permits.clone().acquire_owned().await;
+            let permit = backend.catalog_permits.enter(user).await;
             let sql = bound.sql.clone();
             // The query blocks, and plans with as deep a stack as any other, so it runs on a compute thread. It takes
             // the permit along, because it goes on even if the session stops waiting for it.
@@ -235,6 +235,11 @@ impl Session<'_> {
 }
 
 impl Portal {
+    /// What the portal holds of its client's messages.
+    pub(super) fn bytes(&self) -> usize {
+        self.bound.sql.len() + size_of_val(&self.formats[..])
+    }
+
     pub(super) fn new(statement: &Statement, literals: &[String], formats: Vec<i16>) -> Result<Portal> {
         Ok(Portal {
             kind: statement.kind.clone(),
