@@ -121,7 +121,7 @@ async fn parts_once(event: EncodedEvent, has_more_rows: bool) -> Result<Vec<Part
     }
     off_the_runtime(move || {
         let whole_line = || match parts_of(&event, false) {
-            Ok(parts) if let [Part::Text(line)] = &parts[..] => Ok(line.clone()),
+            Ok(ref parts) if let [Part::Text(line)] = &parts[..] => Ok(line.clone()),
             uncached => Err(uncached),
         };
         let line = RECENT_LINES.get_or_insert_with(&blake3::hash(&event.to_bytes()), whole_line);

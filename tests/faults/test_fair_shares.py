@@ -1,0 +1,185 @@
+"""One user gets a share, and no more, of a node's planning, jobs, replies and stores.
+
+A case called "control" takes the same steps without the trigger.
+"""
+
+import os
+import socket
+import threading
+import time
+from contextlib import ExitStack, suppress
+from dataclasses import replace
+from http.client import HTTPException
+
+import pytest
+
+from support import data, endless
+from support.api import RefusedError
+from support.guarded import (
+    cases,
+    ending,
+    folder_mib,
+    guarded,
+    happens,
+    request_unread,
+)
+
+pytestmark = pytest.mark.measured
+
+
+@cases(control=20, many=700)
+def test_readers_that_stall_stay_within_memory(tmp_path, case):
+    """Each client that asks for a large answer and does not read it holds megabytes of the node's memory, without
+    end. One user may have 4,096 of them."""
+    with guarded(tmp_path) as cluster, ExitStack() as readers:
+        cluster.add_scans(1_000_000)
+        ana = cluster.user("ana")
+        job = ana.submit("SELECT id, depot, repeat(depot, 5) AS d FROM scans")
+        assert happens(lambda: ana.json("GET", f"/v1/jobs/{job}")["state"] == "finished", 60)
+        with suppress(OSError):
+            for _ in range(case):
+                readers.enter_context(request_unread(ana, "GET", f"/v1/jobs/{job}/events"))
+                time.sleep(0.03)
+        cluster.assert_unharmed()
+
+
+@cases(control=10, many=150)
+def test_senders_that_stall_stay_within_memory(tmp_path, case):
+    """A batch of 200 KB of bad lines has a reply of 8 MB, which the node holds for as long as it is not read."""
+    with guarded(tmp_path) as cluster, ExitStack() as senders:
+        cluster.add_stream("d VARCHAR")
+        scanner = cluster.user("scanner", "ingest")
+        with suppress(OSError):
+            for _ in range(case):
+                sender = request_unread(scanner, "POST", "/v1/streams/s/records", b"x\n" * 100_000)
+                senders.enter_context(sender).recv(1, socket.MSG_PEEK)
+        cluster.assert_unharmed()
+
+
+@cases(control=1, through_every_node=6)
+def test_one_user_cannot_take_every_place_for_a_job(tmp_path, case):
+    """A user's half of `--max-jobs` is counted over only the jobs that this node takes part in."""
+    with guarded(tmp_path, nodes=6, threads=1, memory="256MiB", node_options=("--max-jobs", "8")) as cluster:
+        cluster.add_scans(1_000_000)
+        ana, bob = cluster.user("ana"), cluster.user("bob")
+        slow = "SELECT sum(levenshtein(repeat(depot, 30), repeat(id::VARCHAR, 30))) FROM scans"
+        for number in range(18):
+            with suppress(RefusedError):
+                replace(ana, url=cluster.nodes[number % case].api.url).submit(slow, maps=1, reducers=1)
+            time.sleep(0.4)
+        assert [ending(replace(bob, url=node.api.url), "SELECT 1") for node in cluster.nodes] == ["final"] * 6
+
+
+@cases(control=1, many=200)
+def test_one_users_submits_do_not_keep_out_anothers(tmp_path, case):
+    """Submits are planned first come, first served, so one user's slow ones take all 128 places."""
+
+    def either(factor):
+        return " OR ".join(f"id * {factor} = {value}" for value in range(20))
+
+    slow = "SELECT count(*) FROM scans WHERE " + " AND ".join(f"({either(factor)})" for factor in range(200))
+    with guarded(tmp_path) as cluster, ExitStack() as submits:
+        cluster.add_scans()
+        ana, bob = cluster.user("ana"), cluster.user("bob")
+        for _ in range(case):
+            submits.enter_context(request_unread(ana, "POST", "/v1/jobs", {"sql": slow}))
+        time.sleep(2)
+        assert ending(bob, "SELECT 1", 20) == "final"
+
+
+@pytest.mark.parametrize("connections", [16, 1], ids=["16 connections", "control"])
+def test_one_users_planning_does_not_stop_all_mapping(tmp_path, endless_tables, connections):
+    """One analyst keeps having quick queries explained. Another's job must still get estimates."""
+    rows = "SELECT i AS id, 'lane' || i % 4 AS lane, i % 10 AS kg FROM range(40000) AS r(i)"
+    with guarded(tmp_path, threads=1, memory="1GiB") as cluster:
+        cluster.add_table("endless", endless_tables["endless"].path)
+        cluster.add_table("blocks", data.write_parquet_folder(tmp_path / "blocks", data.select(rows), 1500, 2).path)
+        other, is_over = cluster.user("other"), threading.Event()
+
+        def explain() -> None:
+            while not is_over.is_set():
+                with suppress(RefusedError):
+                    other.json(
+                        "POST", "/v1/explain", {"sql": endless.SQL.replace("endless", "blocks").replace("60", "20")}
+                    )
+
+        threads = [threading.Thread(target=explain) for _ in range(connections)]
+        try:
+            for thread in threads:
+                thread.start()
+            time.sleep(1)
+            analyst, answered = cluster.user("analyst"), threading.Event()
+
+            def follow() -> None:
+                with suppress(OSError, HTTPException):
+                    endless.next_estimate(analyst.watch(analyst.submit(endless.SQL)))
+                    answered.set()
+
+            threading.Thread(target=follow, daemon=True).start()
+            has_answer = answered.wait(20)
+            chunks = cluster.api.metrics()["firstlight_chunks_mapped_total"]
+        finally:
+            is_over.set()
+            for thread in threads:
+                thread.join()
+        assert has_answer, f"no estimate in 20 s, while {chunks:.0f} chunks were mapped"
+
+
+@cases(control=20, most_allowed=2000)
+def test_a_job_with_many_reducers_does_not_freeze_its_node(tmp_path, case):
+    """Two allowed options on a join of 20,000 rows keep the node from answering anybody."""
+    with guarded(tmp_path) as cluster:
+        cluster.add_scans()
+        ana, bob = cluster.user("ana"), cluster.user("bob")
+        sql = "SELECT count(*) FROM scans a JOIN scans b ON a.id = b.id JOIN scans c ON c.id = b.id"
+        with suppress(RefusedError):
+            ana.submit(sql, reducers=case, small_rows=0)
+        for _ in range(15):
+            assert ending(bob, "SELECT 1", 10) == "final"
+            time.sleep(1)
+        assert not cluster.killed
+
+
+@cases(control=10, long_comments=500_000)
+def test_one_users_queries_do_not_fill_etcd(tmp_path, monkeypatch, case):
+    """Each job's text is kept in etcd twice, for a day, and no limit counts it. Here etcd has an eighth of its usual
+    quota, to keep the test short."""
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(256 << 20))
+    with guarded(tmp_path, etcd=True) as cluster:
+        ana, bob = cluster.user("ana"), cluster.user("bob")
+        with suppress(RefusedError):
+            for number in range(300):
+                ana.submit(f"SELECT {number} -- {os.urandom(case // 2).hex()}")
+        assert ending(bob, "SELECT 1") == "final"
+        assert bob.json("GET", "/v1/jobs")
+
+
+@pytest.mark.parametrize("text_bytes", [500_000, 500], ids=["500 KB", "control"])
+def test_jobs_can_be_listed_after_many_long_queries(tmp_path, text_bytes):
+    """One analyst's 400 long queries must not stop everybody's listing of jobs. Garbage collection needs it too."""
+    with guarded(tmp_path, etcd=True, threads=1, memory="2GiB") as cluster:
+        analyst = cluster.user("analyst")
+        for number in range(400):
+            with suppress(RefusedError):
+                analyst.run(f"SELECT {number} /* {'x' * text_bytes} */")
+        time.sleep(2)
+        assert cluster.api.json("GET", "/v1/jobs")
+
+
+@cases(every_row="SELECT * FROM scans", wide_rows="SELECT shipment_id, repeat(depot, 200) AS r FROM scans")
+def test_an_abandoned_select_does_not_fill_the_shared_store(tmp_path, case):
+    """A large answer goes to the shared store twice, as spills and as the result, whether or not anybody is reading.
+    Its rows are limited, but not its bytes."""
+    with guarded(tmp_path) as cluster:
+        cluster.firstlight.run("generate", rows=2_000_000, out=tmp_path / "data", seed=1)
+        cluster.add_table("scans", tmp_path / "data" / "scans")
+        ana, allowed_mib, sizes = cluster.user("ana"), 8 * folder_mib(tmp_path / "data" / "scans"), []
+
+        def is_over(job: str) -> bool:
+            sizes.append(folder_mib(cluster.store_folder))
+            return sizes[-1] > 4 * allowed_mib or ana.json("GET", f"/v1/jobs/{job}")["state"] != "running"
+
+        with suppress(RefusedError):
+            job = ana.submit(case)
+            happens(lambda: is_over(job), 60)
+        assert max(sizes, default=0) <= allowed_mib, "the store held over eight times the table"

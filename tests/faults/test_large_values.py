@@ -1,0 +1,182 @@
+"""An answer, a batch of records or a file that is small as it is stored, and huge once decoded, takes no node down.
+
+A case called "control" takes the same steps without the trigger.
+"""
+
+import subprocess
+import sys
+import time
+from contextlib import closing, suppress
+from http.client import HTTPException
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from support.api import Api, RefusedError
+from support.binary import Firstlight
+from support.cluster import running_cluster
+from support.guarded import CEILING_MIB, Postgres, cases, ending, family_mib, folder_mib, guarded, happens, resident_mib
+from support.processes import is_running
+
+pytestmark = pytest.mark.measured
+
+
+def fields_named(length: int) -> str:
+    return f"SELECT array_repeat(named_struct('{'a' * length}', id), 50000) AS x FROM scans WHERE id = 1"
+
+
+@cases(
+    control=("http", 'SELECT id AS "a" FROM scans LIMIT 10000'),
+    list_of_ids_with_no_alias=("http", f"SELECT id IN ({', '.join(map(str, range(30_000)))}) FROM scans LIMIT 10000"),
+    long_column_name=("http", f'SELECT id AS "{"a" * 300_000}" FROM scans LIMIT 10000'),
+    long_field_name=("http", fields_named(100_000)),
+    long_field_name_over_postgres=("postgres", fields_named(100_000)),
+)
+def test_sending_a_small_answer_stays_within_memory(tmp_path, case):
+    """The answer is under a megabyte as Arrow, but each row of its JSON repeats a long name."""
+    port, sql = case
+    with guarded(tmp_path) as cluster:
+        cluster.add_scans()
+        ana = cluster.user("ana")
+        if port == "http":
+            ended = ending(ana, sql, within_s=120)
+        else:
+            with suppress(OSError), closing(Postgres(cluster, ana)) as session:
+                session.query(sql)
+        cluster.assert_unharmed()
+        assert port != "http" or ended in (("final",) if len(sql) < 100 else ("final", "refused", "error"))
+
+
+def test_a_client_does_not_carry_a_fatal_answer_to_every_node(tmp_path):
+    """When such an answer kills a node, `firstlight sql` asks the next one for it."""
+    with guarded(tmp_path, nodes=3) as cluster:
+        cluster.add_scans()
+        client = Firstlight().with_variables(FIRSTLIGHT_TOKEN=cluster.user("ana").token)
+        sql = f'SELECT id AS "{"a" * 120_000}" FROM scans LIMIT 10000'
+        with client.start("sql", sql, cluster=cluster.urls, format="csv") as command:
+
+            def is_over():
+                return len(cluster.killed) == 3 or command.poll() is not None or resident_mib(command.pid) > 1500
+
+            happens(is_over, 30)
+            command.kill()
+        cluster.assert_unharmed()
+
+
+WIDE = ", ".join(f"c{column} DECIMAL(12,2)" for column in range(100))
+
+
+def send_sparse_records(api: Api, count: int) -> bool:
+    """Whether a batch of records that have only their time was acknowledged."""
+    try:
+        return api.json("POST", "/v1/streams/s/records", b'{"t":"2027-01-05"}\n' * count)["accepted"] == count
+    except (RefusedError, OSError, HTTPException):
+        return False
+
+
+@cases(control=10_000, within_16_MiB=880_000)
+def test_parsing_a_batch_of_sparse_records_stays_within_memory(tmp_path, case):
+    """Every missing value of a wide stream takes its column's full width, so 16 MiB of lines become 1.4 GiB."""
+    with guarded(tmp_path) as cluster:
+        cluster.add_stream(WIDE)
+        is_acknowledged = send_sparse_records(cluster.user("scanner", "ingest"), case)
+        cluster.assert_unharmed()
+        assert is_acknowledged or case > 10_000
+
+
+def test_a_logged_batch_does_not_kill_each_sequencer_in_turn(tmp_path):
+    """The node that takes the same batch in has memory to spare, and logs it. Each node that then sequences the
+    partition must decode it whole."""
+    with guarded(tmp_path, nodes=3) as cluster:
+        cluster.add_stream(WIDE)
+
+        def sequencer():
+            return cluster.api.json("GET", "/v1/streams/s")["partitions"][0]["sequencer"]
+
+        assert happens(sequencer, 20)
+        place, roomy = next((place, node) for place, node in enumerate(cluster.nodes) if node.id != sequencer())
+        cluster.ceilings[roomy.pid] = 1900
+        is_acknowledged = send_sparse_records(cluster.user("scanner", "ingest", place), 880_000)
+        happens(lambda: resident_mib(roomy.pid) < CEILING_MIB, 10)
+        cluster.ceilings.clear()
+        happens(lambda: len(cluster.killed) == 3, 25)
+        cluster.assert_unharmed(10)
+        rows = cluster.api.run("SELECT count(*) AS n FROM s")[-1]["rows"]
+        assert rows == [{"n": 880_000 if is_acknowledged else 0}]
+
+
+@cases(control=(100, "query"), query=(200_000, "query"), building_the_sample=(200_000, "sample"))
+def test_reading_long_values_from_parquet_stays_within_memory(tmp_path, case):
+    """A sound file of 130 KB has 9,000 values of 200 KB. A batch is a fixed number of rows, whatever their size."""
+    length, reader = case
+    with guarded(tmp_path) as cluster:
+        values = pa.chunked_array([pa.array(["x" * length] * 100, pa.large_string())] * 90)
+        plain = {"use_dictionary": False, "write_statistics": False, "store_schema": False}
+        pq.write_table(pa.table({"s": values}), tmp_path / "t.parquet", compression="zstd", **plain)
+        table = {"path": str(tmp_path / "t.parquet")} | ({"sample": "off"} if reader == "query" else {})
+        with suppress(RefusedError):
+            cluster.api.json("PUT", "/v1/tables/t", table)
+        if reader == "query":
+            ended = ending(cluster.user("ana"), "SELECT max(length(s)) FROM t", within_s=60)
+        time.sleep(2)
+        cluster.assert_unharmed()
+        assert reader != "query" or ended == "final"
+
+
+@pytest.mark.parametrize("depth", [2000, pytest.param(3, id="control")])
+def test_a_deeply_nested_parquet_file_kills_no_node(tmp_path, depth):
+    """`table add` may refuse the file, but it overflows the stack of one node after another until none is left."""
+    write = (
+        "import sys, pyarrow as pa, pyarrow.parquet as pq\n"
+        "a = pa.array([1])\n"
+        "for _ in range(int(sys.argv[2])): a = pa.StructArray.from_arrays([a], ['s'])\n"
+        "pq.write_table(pa.table({'s': a}), sys.argv[1], store_schema=False)"
+    )
+    subprocess.run([sys.executable, "-c", write, tmp_path / "deep.parquet", str(depth)], check=True)
+    with running_cluster(Firstlight(), tmp_path, nodes=3, threads=1, memory="512MiB") as cluster:
+        cluster.firstlight.attempt("table", "add", "deep", tmp_path / "deep.parquet", cluster=cluster.urls)
+        time.sleep(1)
+        assert [is_running(node.pid) for node in cluster.nodes] == [True] * 3
+
+
+@cases(control=(True, 1000), over_what_etcd_takes=(True, 500_000), over_what_nodes_send=(False, 4_300_000))
+def test_a_job_whose_error_quotes_a_long_value_fails(tmp_path, case):
+    """The error quotes the whole value, and is then too large to store or to send. The job runs for ever: on etcd it
+    cannot even be cancelled, and otherwise the error is logged over and over until the disk is full."""
+    etcd, times = case
+    with guarded(tmp_path, etcd=etcd) as cluster:
+        cluster.add_scans()
+        ana = cluster.user("ana")
+        job = ana.submit(f"SELECT CAST(repeat(depot, {times}) AS INT) FROM scans WHERE id = 1")
+        state, logged_mib = (
+            lambda: ana.json("GET", f"/v1/jobs/{job}")["state"],
+            lambda: folder_mib(cluster.folder / "logs"),
+        )
+        happens(lambda: state() != "running" or logged_mib() > 200, 20)
+        assert state() == "failed", f"and the node has logged {logged_mib():.0f} MiB"
+
+
+HOG = """exec awk 'BEGIN {
+    s = "x"; for (i = 0; i < 20; i++) s = s s; for (i = 0; i < 1100; i++) a[i] = i s; system("sleep 5") }'"""
+
+
+@cases(control="cat", kills_its_parent="kill -9 $PPID", passes_the_containers_memory=HOG)
+def test_a_program_that_kills_nodes_does_not_kill_them_after_every_restart(tmp_path, case):
+    """Nothing blames the job, so each node that starts takes it up and dies. No node lives to take a cancel."""
+    with guarded(tmp_path, nodes=2) as cluster:
+        cluster.measure = family_mib
+        (tmp_path / "input.txt").write_text("a line\n")
+        steps = [{"mapper": case, "reducer": "cat"}]
+        program = {"input": {"lines": str(tmp_path / "input.txt")}, "code": {"commands": {"steps": steps}}}
+        with suppress(OSError, HTTPException):
+            cluster.user("pat", "programmer").json("POST", "/v1/jobs", {"program": program})
+        for _ in range(3):
+            happens(lambda: len(cluster.dead()) == 2, 12)
+            if not cluster.dead():
+                break
+            cluster.firstlight.attempt("cluster", "up", dir=cluster.folder, **cluster.options)
+            cluster.look_up()
+        else:
+            happens(cluster.dead, 12)
+        assert not cluster.dead(), "nodes still die after three restarts"
