@@ -19,6 +19,7 @@ mod output;
 mod paths;
 mod query;
 mod send;
+mod restart;
 mod settings;
 mod shell;
 mod signals;

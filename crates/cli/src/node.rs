@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
 use crate::signals::Signals;
-use crate::{allocator, cluster, machine, output};
+use crate::{allocator, cluster, machine, output, restart};
 
 /// A smaller `--memory` is almost certainly a number whose unit was forgotten.
 const MEMORY_MIN: ByteSize = ByteSize::mib(16);
@@ -25,10 +25,12 @@ pub async fn serve(settings: Settings) -> Result<()> {
     prepare_process("info")?;
     let mut node = firstlight_server::start(settings).await?;
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let (needs_restart, mut is_restarting) = (restart::when_needed()?, false);
     let serve_and_drain = async {
         tokio::select! {
             _ = terminate.recv() => {}
             () = node.asked_to_drain() => {}
+            () = needs_restart.cancelled() => is_restarting = true,
             failure = node.failed() => return Err(failure),
         }
         node.drain().await;
@@ -36,10 +38,10 @@ pub async fn serve(settings: Settings) -> Result<()> {
     };
     tokio::select! {
         outcome = serve_and_drain => outcome?,
-        _ = interrupt.recv() => {}
+        _ = interrupt.recv() => is_restarting = false,
     }
     node.shutdown().await;
-    Ok(())
+    if is_restarting { Err(restart::now()) } else { Ok(()) }
 }
 
 /// Runs a private node for the parent process, until standard input closes. The kernel closes the pipe however the

@@ -38,7 +38,7 @@ mod streams;
 mod worker;
 
 pub use cluster::versions::BUILD;
-pub use firstlight_compute::budget::Counting;
+pub use firstlight_compute::budget::{Counting, runaway};
 pub use firstlight_programs::Registry;
 pub use firstlight_transport::certify;
 pub use node::Node;

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use firstlight_model::{Failure, JobId};
 
-use super::{Account, Budget, Charges, heap, task};
+use super::{Account, Budget, Charges, heap, runaway, task};
 
 /// The longest that a thread is held. If its alarm cannot be recorded by then, the node must still be allowed to die.
 pub const HOLD_MAX: Duration = Duration::from_secs(5);
@@ -50,7 +50,7 @@ pub struct Alarm {
 /// An account's alarms. Each number is the most severe [`Cause`] to have reached that step, or zero.
 #[derive(Default)]
 pub(super) struct Alarms {
-    owner: OnceLock<Owner>,
+    pub(super) owner: OnceLock<Owner>,
     raised: AtomicU8,
     taken: AtomicU8,
     released: AtomicU8,
@@ -118,6 +118,10 @@ pub(super) fn on_growth() {
         let limit_bytes = budget.0.limit_bytes;
         if heap::process_bytes() > limit_bytes / 4 * 5 && charges.bytes() > limit_bytes / 2 {
             charges.alarms.raise_and_hold(Cause::Memory);
+            // The query has been failed by now. If its step goes on regardless, the kernel is about to kill the node.
+            if heap::process_bytes() > limit_bytes / 4 * 7 && charges.failure.get().is_some() {
+                runaway::hold_until_restart();
+            }
         }
     });
 }

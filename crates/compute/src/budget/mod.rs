@@ -17,6 +17,7 @@
 mod alarm;
 mod cpu_limit;
 mod heap;
+pub mod runaway;
 mod task;
 #[cfg(test)]
 mod tests;

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use firstlight_model::Failure;
 
-use super::{Account, heap};
+use super::{Account, Owner, heap, runaway};
 use crate::error::Result;
 
 /// Charges are rounded down to this, so that most checks write nothing that other threads read.
@@ -65,6 +65,7 @@ impl Account {
         }
         suspended(|| {
             let account = self.clone();
+            runaway::work_for(self.charges.alarms.owner.get().copied());
             let baseline = heap::thread_bytes();
             CURRENT.set(Some(RunningTask {
                 account,
@@ -130,6 +131,7 @@ pub fn check() -> Result<()> {
 pub fn reserve(bytes: usize) -> Result<()> {
     let Some(mut task) = CURRENT.take() else { return Ok(()) };
     if task.stopped.is_none() {
+        runaway::beat();
         // The pause may run other tasks on this thread, and their allocations must not be charged to this one.
         let before = heap::thread_bytes();
         let paused = (task.pause)();
@@ -150,16 +152,17 @@ pub fn check_or_unwind() {
 
 /// Runs `other` outside this thread's task, if there is one, so that its allocations are not charged to the task.
 pub fn suspended<T>(other: impl FnOnce() -> T) -> T {
-    struct Resume(Option<RunningTask>, isize);
+    struct Resume(Option<RunningTask>, isize, Option<Owner>);
     impl Drop for Resume {
         fn drop(&mut self) {
             if let Some(task) = &mut self.0 {
                 task.baseline = task.baseline.wrapping_add(heap::thread_bytes().wrapping_sub(self.1));
             }
             CURRENT.set(self.0.take());
+            runaway::work_for(self.2);
         }
     }
-    let _resume = Resume(CURRENT.take(), heap::thread_bytes());
+    let _resume = Resume(CURRENT.take(), heap::thread_bytes(), runaway::work_for(None));
     other()
 }
 

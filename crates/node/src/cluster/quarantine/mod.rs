@@ -4,8 +4,10 @@
 //! faults or takes far too much memory, it raises an [`Alarm`] and is held while the node stores a [`Halt`] for the job
 //! and for the statement. The job then fails with that reason, and every node refuses the statement for a while.
 //!
-//! Invariant: only an alarm leads to a halt. Deaths are never counted, so no number of kills or power cuts fails a job.
+//! Invariant: only an alarm or a [runaway] thread leads to a halt.
+//! Deaths are never counted, so no number of kills or power cuts fails a job.
 
+mod runaway;
 mod signals;
 
 use std::sync::Arc;
@@ -75,6 +77,7 @@ impl AlarmRecorder {
     /// Installs the fault handler, and then records each alarm in a task of its own.
     pub(crate) async fn run(self, lifecycle: Lifecycle) {
         signals::catch_faults();
+        lifecycle.spawn(self.clone().watch_for_runaways());
         loop {
             for alarm in self.budget.take_alarms() {
                 lifecycle.spawn(self.clone().record(alarm));
