@@ -44,6 +44,8 @@ pub(super) struct StageInput<D> {
     requests: BTreeMap<NodeId, InputRequest>,
     /// How long each piece took to come, from the quickest.
     times: Vec<Duration>,
+    /// Whether a reply has come, or a reducer has moved, since the requests were last worked out.
+    is_stale: bool,
 }
 
 struct InputRequest {
@@ -57,7 +59,14 @@ struct InputRequest {
 impl<D: Clone> StageInput<D> {
     pub(super) fn new(slice: StageSlice, partitions: u32) -> Self {
         let missing = slice.stage_output.label(0..partitions);
-        StageInput { missing, pieces: Vec::new(), bytes: 0, requests: BTreeMap::new(), times: Vec::new() }
+        StageInput {
+            missing,
+            pieces: Vec::new(),
+            bytes: 0,
+            requests: BTreeMap::new(),
+            times: Vec::new(),
+            is_stale: true,
+        }
     }
 
     /// The pieces and their size, once every source is in them.
@@ -66,6 +75,7 @@ impl<D: Clone> StageInput<D> {
     }
 
     pub(super) fn on_pulled(&mut self, now: Time, from: NodeId, pulled: Pulled<D>) {
+        self.is_stale = true;
         let asked_at = self.requests.get(&from).map_or(now, |ask| ask.at);
         if let Some(ask) = self.requests.get_mut(&from) {
             let failing_since = matches!(pulled, Pulled::Lost).then(|| ask.failing_since.unwrap_or(now));
@@ -84,6 +94,10 @@ impl<D: Clone> StageInput<D> {
         }
     }
 
+    pub(super) fn on_reducers_moved(&mut self) {
+        self.is_stale = true;
+    }
+
     /// Asks for what is missing. Returns when to be polled again, if no event comes first.
     pub(super) fn poll(
         &mut self,
@@ -92,6 +106,10 @@ impl<D: Clone> StageInput<D> {
         reduce_tasks: &[ReduceTask],
         actions: &mut Vec<WorkerAction<D>>,
     ) -> Option<Time> {
+        // Every event polls every input, so going through all the sources each time would take cubic time.
+        if !std::mem::take(&mut self.is_stale) && self.requests.values().all(|ask| ask.is_in_flight) {
+            return None;
+        }
         let mut sources: BTreeMap<NodeId, Vec<Partition>> = BTreeMap::new();
         for reduce_task in self.awaited(reduce_tasks) {
             sources.entry(reduce_task.node).or_default().push(reduce_task.partition);

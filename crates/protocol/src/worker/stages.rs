@@ -46,6 +46,8 @@ pub(super) struct StageRunner<D> {
     runs: BTreeMap<StageRun, Run<D>>,
     /// A slice that several reducers read, as a whole stage output is, is pulled once for all of them.
     stage_inputs: BTreeMap<StageSlice, StageInput<D>>,
+    /// Where the reducers were at the last poll.
+    reduce_tasks: Vec<ReduceTask>,
     last_finish: Time,
     /// Before this, nothing has happened that a poll would act on.
     due: Time,
@@ -123,6 +125,7 @@ impl<D: Clone> StageRunner<D> {
             spec,
             runs: BTreeMap::new(),
             stage_inputs: BTreeMap::new(),
+            reduce_tasks: Vec::new(),
             last_finish: Time::ZERO,
             due: Time::ZERO,
         }
@@ -187,6 +190,10 @@ impl<D: Clone> StageRunner<D> {
         }
 
         self.stage_inputs.retain(|slice, _| needed.contains(slice));
+        if self.reduce_tasks[..] != assignment.reduce_tasks[..] {
+            self.reduce_tasks = assignment.reduce_tasks.to_vec();
+            self.stage_inputs.values_mut().for_each(StageInput::on_reducers_moved);
+        }
         self.due = Time::MAX;
         for slice in needed {
             let stage_input =
