@@ -38,7 +38,7 @@ def refusal(request, *arguments, **options) -> RefusedError:
 
 
 def stored_result(cluster, job: str) -> Path:
-    (file,) = (file for file in cluster.folder.glob(f"shared/store/**/results/{job}*/**/*") if file.is_file())
+    (file,) = (file for file in cluster.folder.glob(f"shared/store/**/rows/{job}*/**/*") if file.is_file())
     return file
 
 

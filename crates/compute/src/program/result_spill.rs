@@ -23,6 +23,8 @@ pub struct ResultSpill {
     pub store: SharedStore,
     /// The job's prefix in the shared store. Everything under it is deleted when the job ends.
     pub prefix: String,
+    /// The prefix for the rows of the job's exact answer, which are kept for as long as the job.
+    pub answer_prefix: String,
     /// The runtime for the shared store's I/O.
     pub runtime: Handle,
 }
@@ -33,7 +35,23 @@ impl ResultSpill {
         &self,
         produce: impl FnOnce(&mut dyn FnMut(Bytes) -> Result<()>) -> Result<(), E>,
     ) -> Result<String, E> {
-        let key = format!("{}/{:016x}", self.prefix, RandomState::new().hash_one(()));
+        self.write_below(&self.prefix, produce)
+    }
+
+    /// Like [`ResultSpill::write`], for the rows that clients will read. They then need not be copied when the job ends.
+    pub fn write_answer<E: From<Failure>>(
+        &self,
+        produce: impl FnOnce(&mut dyn FnMut(Bytes) -> Result<()>) -> Result<(), E>,
+    ) -> Result<String, E> {
+        self.write_below(&self.answer_prefix, produce)
+    }
+
+    fn write_below<E: From<Failure>>(
+        &self,
+        prefix: &str,
+        produce: impl FnOnce(&mut dyn FnMut(Bytes) -> Result<()>) -> Result<(), E>,
+    ) -> Result<String, E> {
+        let key = format!("{prefix}/{:016x}", RandomState::new().hash_one(()));
         let mut writer = self.store.writer(&key)?;
         // The store's threads free the frames that it is given, and a task is credited only with what its own thread
         // frees. So the store gets a copy that is not charged, or the task would seem to hold all that it ever wrote.

@@ -124,19 +124,17 @@ impl JobsApi {
         self.jobs.running_for(user)
     }
 
-    /// How many of a user's jobs are running in the whole cluster. It reads a record for each job of any user's.
-    pub async fn count_running_for(&self, user: &str) -> Result<usize, Failure> {
-        self.records.count_running_for(user).await
-    }
-
-    /// How many users' jobs were running in the whole cluster a moment ago.
+    /// How many jobs were running in the whole cluster a moment ago, or had only just ended.
     pub async fn running_count(&self) -> usize {
-        self.records.running_count().await.saturating_sub(self.jobs.running_for(sample_build::USER))
+        self.records.running_count().await
     }
 
-    /// Brings [`Self::running_count`] up to date.
-    pub async fn count_running(&self) {
-        self.records.count_running().await;
+    /// How many jobs this user has running in the whole cluster, and how many all users have. It reads a record for
+    /// each job. Unless `is_exact`, which reads another, some may have just ended.
+    pub async fn count_running(&self, user: &str, is_exact: bool) -> Result<(usize, usize), Failure> {
+        let mut users = self.records.users_of_running(is_exact).await?;
+        users.retain(|owner| owner != sample_build::USER);
+        Ok((users.iter().filter(|owner| *owner == user).count(), users.len()))
     }
 
     /// Describes how a query would run, without running it.

@@ -92,9 +92,9 @@ pub struct MoreRows {
 }
 
 impl MoreRows {
-    /// The rows in the frames that are still unread. `None` if there are no more frames.
-    pub(crate) async fn in_rest_of(mut frames: FrameReader) -> Result<Option<MoreRows>, Failure> {
-        Ok(frames.next().await?.map(|first| MoreRows { first: Some(first), rest: Mutex::new(frames) }))
+    /// The rows in the `first` frame, and in those that are still unread.
+    pub(crate) fn new(first: Bytes, rest: FrameReader) -> MoreRows {
+        MoreRows { first: Some(first), rest: Mutex::new(rest) }
     }
 
     /// The next batch of rows, which is never empty. This is not cancel-safe.

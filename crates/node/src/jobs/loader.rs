@@ -19,6 +19,7 @@ use tokio::runtime::Handle;
 
 use crate::cluster::catalog::Catalog;
 use crate::cluster::quarantine::Statement;
+use crate::cluster::records::rows_prefix;
 use crate::jobs::hosting::Hosting;
 use crate::jobs::job::Job;
 use crate::jobs::sample_build::{self, SampleBuild};
@@ -99,6 +100,7 @@ impl ProgramLoader {
             run_store: self.run_store.clone(),
             store: self.store.clone(),
             prefix: job.result_spill_prefix(),
+            answer_prefix: rows_prefix(job.id),
             runtime: Handle::current(),
         };
         // Loading reads the tables that are joined whole, and so may wait for an object store.

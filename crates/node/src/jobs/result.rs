@@ -3,17 +3,22 @@
 //! A small one is in the metadata store, in the very write that ends the job, and so needs no shared store.
 //!
 //! Any other is the object `results/JOB/EPOCH-NONCE`, which holds the last event as its first frame, and then the rows
-//! of an answer that is too large for an event. A coordinator writes it before the job state that ends the job. That job
+//! of an answer that is too large for an event, or their key below
+//! `rows/JOB`. A coordinator writes it before the job state that ends the job. That job
 //! state names the epoch, so an object that a deposed coordinator wrote is never read.
 
 use firstlight_model::{Failure, JobId};
 use firstlight_storage::shared::SharedStore;
 
-use crate::cluster::records::{JobRecords, result_prefix};
+use crate::cluster::records::{JobRecords, result_prefix, rows_prefix};
 use crate::jobs::event::{Delivery, EncodedEvent, MoreRows};
 use crate::jobs::job::Job;
 
-/// Saves a job's last event in the shared store. If its rows were spilled, `spilled` is their key, and their frames are copied after it.
+/// Starts a frame that has, in place of rows, the key of the object that holds them. No Arrow stream starts so.
+const POINTER: &[u8] = b"rows at ";
+
+/// Saves a job's last event in the shared store. If its rows were spilled, `spilled` is their key, and their frames are
+/// copied after it, unless they are already kept with the result.
 pub(crate) async fn save(
     store: &SharedStore,
     job: &Job,
@@ -23,7 +28,9 @@ pub(crate) async fn save(
 ) -> Result<(), Failure> {
     let mut writer = store.writer(&key(job, epoch))?;
     writer.write(event.to_bytes()).await?;
-    if let Some(spilled) = spilled {
+    if let Some(kept) = spilled.filter(|key| key.starts_with(&rows_prefix(job.id))) {
+        writer.write([POINTER, kept.as_bytes()].concat().into()).await?;
+    } else if let Some(spilled) = spilled {
         let mut rows = store.reader(spilled).await?.ok_or_else(|| gone(job.id))?;
         while let Some(frame) = rows.next().await? {
             writer.write(frame).await?;
@@ -39,7 +46,12 @@ pub(crate) async fn load(records: &JobRecords, job: &Job, epoch: u32) -> Result<
     }
     let mut frames = records.store().reader(&key(job, epoch)).await?.ok_or_else(|| gone(job.id))?;
     let event = EncodedEvent::from_bytes(&frames.next().await?.ok_or_else(|| gone(job.id))?)?;
-    Ok(Delivery { event, more_rows: MoreRows::in_rest_of(frames).await? })
+    let mut first = frames.next().await?;
+    if let Some(key) = first.as_ref().and_then(|frame| frame.strip_prefix(POINTER)) {
+        frames = records.store().reader(&String::from_utf8_lossy(key)).await?.ok_or_else(|| gone(job.id))?;
+        first = frames.next().await?;
+    }
+    Ok(Delivery { event, more_rows: first.map(|first| MoreRows::new(first, frames)) })
 }
 
 fn key(job: &Job, epoch: u32) -> String {

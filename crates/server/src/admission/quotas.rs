@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::bodies::{BodyBudget, BodyError, BodyLimits, Reservation};
 use super::places::Places;
-use super::replies::UnreadReplies;
+use super::replies::{OVERHEAD_BYTES, UnreadReplies};
 use crate::refusal::Refused;
 
 /// The most connections that one port serves. Further ones wait in the kernel's listen queue.
@@ -35,10 +35,15 @@ const HELD_BYTES_MAX: usize = 256 << 20;
 /// planned, so this also bounds how far that limit can be overshot.
 const SUBMITS_AT_ONCE: usize = 128;
 
+/// However small the node, it may send this many large answers at once.
+const DOWNLOADS_MAX_AT_LEAST: usize = 32;
+
 /// What each user holds on this node, across both ports.
 pub(crate) struct Quotas {
     connections: Arc<Mutex<Counts>>,
     requests: Arc<Mutex<Counts>>,
+    downloads: Arc<Mutex<Counts>>,
+    downloads_max: usize,
     bodies: BodyBudget,
     submits: Places,
     pub(super) unread: Arc<UnreadReplies>,
@@ -63,6 +68,9 @@ impl Quotas {
         Quotas {
             requests: Arc::default(),
             connections: Arc::default(),
+            downloads: Arc::default(),
+            // One user's half is twice what may be stalled, so readers that have stopped leave room for new ones.
+            downloads_max: (memory_bytes as usize / OVERHEAD_BYTES).max(DOWNLOADS_MAX_AT_LEAST),
             bodies: BodyBudget::new(HELD_BYTES_MAX),
             submits: Places::new(SUBMITS_AT_ONCE, SUBMITS_AT_ONCE / 2),
             unread: Arc::new(UnreadReplies::new(memory_bytes as usize / 4)),
@@ -80,6 +88,11 @@ impl Quotas {
         Slot::take(&self.connections, "connections to this node", user, CONNECTIONS_MAX)
     }
 
+    /// Counts the sending of a large stored answer against `user`'s quota, since it reads ahead.
+    pub(crate) fn admit_download(&self, user: &str) -> Result<Slot, Refused> {
+        Slot::take(&self.downloads, "large answers being sent by this node", user, self.downloads_max)
+    }
+
     /// Submits a job, unless its user or the cluster already runs as many as it may.
     pub(crate) async fn submit(
         &self,
@@ -90,15 +103,12 @@ impl Quotas {
         abandoned: &CancellationToken,
     ) -> Result<AcceptedJob, Refused> {
         let _place = self.submits.enter(user).await;
-        // The count is a moment old. That is good enough to admit a job, but not to refuse one.
-        if jobs.running_count().await >= self.jobs_max {
-            jobs.count_running().await;
+        let check = |(own, all)| check_quota("jobs running", user, own, all, self.jobs_max);
+        // Each count costs more than the last, and only the exact one may refuse a job.
+        let at_most = jobs.running_count().await.max(jobs.running_here_for(user));
+        if check((at_most, at_most)).is_err() && check(jobs.count_running(user, false).await?).is_err() {
+            check(jobs.count_running(user, true).await?)?;
         }
-        let (all, mut own) = (jobs.running_count().await, jobs.running_here_for(user));
-        if own < self.jobs_max.div_ceil(2) && all >= self.jobs_max.div_ceil(2) {
-            own = jobs.count_running_for(user).await?;
-        }
-        check_quota("jobs running", user, own, all, self.jobs_max)?;
         Ok(jobs.submit(user, key, submission, abandoned).await?)
     }
 

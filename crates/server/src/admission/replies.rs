@@ -21,7 +21,7 @@ use super::connections::Connection;
 const STALL_TIME: Duration = Duration::from_secs(1);
 
 /// What a reply may hold beside the bytes that it is trying to write, such as a stored result's read-ahead.
-const OVERHEAD_BYTES: usize = 2 << 20;
+pub(super) const OVERHEAD_BYTES: usize = 2 << 20;
 
 /// The stalled connections of one node.
 pub(super) struct UnreadReplies {

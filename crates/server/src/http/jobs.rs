@@ -15,10 +15,10 @@ use bytes::Bytes;
 use firstlight_model::access::Role;
 use firstlight_model::api::{Event, Explanation, JobSummary, Submission, Submitted};
 use firstlight_model::progress::Progress;
-use firstlight_node::api::{Delivery, JobHandle, JobsApi};
+use firstlight_node::api::{JobHandle, JobsApi};
 use futures::StreamExt;
+use futures::stream::BoxStream;
 use serde::Deserialize;
-use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
@@ -81,9 +81,10 @@ pub(super) async fn submit(
     // store its job, which would then have no coordinator until a takeover.
     let abandoned = CancellationToken::new();
     let _abandon_on_drop = abandoned.clone().drop_guard();
+    let (shared_quotas, user) = (quotas.clone(), caller.user.clone());
     let submitting = tokio::spawn(async move {
         let _reservation = reservation;
-        quotas.submit(&jobs, &caller.user, key.as_deref(), submission, &abandoned).await
+        shared_quotas.submit(&jobs, &user, key.as_deref(), submission, &abandoned).await
     });
     let stopping = |_| Refused::new(StatusCode::SERVICE_UNAVAILABLE, "this node is stopping; submit to another");
     let accepted = submitting.await.map_err(stopping)??;
@@ -96,7 +97,7 @@ pub(super) async fn submit(
         Some(events) => events,
         None => job.follow_after(0).await?,
     };
-    Ok(event_stream(events, parameters.omit_large))
+    Ok(event_stream(json_lines::write(events, parameters.omit_large, quotas, caller.user)))
 }
 
 /// A job's events, one a line, until it ends.
@@ -112,6 +113,7 @@ pub(super) async fn submit(
 )]
 pub(super) async fn events(
     State(jobs): State<JobsApi>,
+    State(quotas): State<Arc<Quotas>>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
     Query(parameters): Query<EventParameters>,
@@ -128,7 +130,8 @@ pub(super) async fn events(
         );
         return Err(Refused::new(StatusCode::CONFLICT, why));
     }
-    Ok(event_stream(job.follow_after(parameters.after.saturating_sub(before)).await?, parameters.omit_large))
+    let events = job.follow_after(parameters.after.saturating_sub(before)).await?;
+    Ok(event_stream(json_lines::write(events, parameters.omit_large, quotas, caller.user)))
 }
 
 /// What a job's programs have written to standard error.
@@ -210,8 +213,7 @@ pub(super) async fn find_to_read(jobs: &JobsApi, caller: &Caller, id: &str) -> R
 }
 
 /// A streaming response of one JSON line for each event, with keepalives in between.
-fn event_stream(events: mpsc::Receiver<Delivery>, omit_large: bool) -> Response {
-    let lines = json_lines::write(events, omit_large);
+fn event_stream(lines: BoxStream<'static, Bytes>) -> Response {
     let lines = futures::stream::unfold(lines, async |mut lines| {
         let line = timeout(KEEPALIVE, lines.next()).await.unwrap_or(Some(Bytes::from_static(b" ")))?;
         Some((Ok::<_, Infallible>(line), lines))

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a line depends on nothing but its event, so every reader of a window gets the same bytes, from any node.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
@@ -16,7 +16,9 @@ use futures::{StreamExt, TryStreamExt, future};
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 use serde_json::value::RawValue;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
+
+use crate::admission::Quotas;
 
 /// An event of up to this size is encoded in a fraction of a millisecond, so it is not worth a hop to another thread.
 const INLINE_BYTES_MAX: usize = 8 << 10;
@@ -36,6 +38,9 @@ static RECENT_LINES: LazyLock<Cache<blake3::Hash, Bytes, ByLength>> = LazyLock::
     Cache::with_options(options, ByLength, DefaultHashBuilder::default(), DefaultLifecycle::default())
 });
 
+/// Bounds the memory of the lines and pieces that are being written at once.
+static WRITERS: Semaphore = Semaphore::const_new(8);
+
 #[derive(Clone)]
 struct ByLength;
 
@@ -49,9 +54,22 @@ impl Weighter<blake3::Hash, Bytes> for ByLength {
 /// `omit_large` is sent without its rows.
 ///
 /// If this node cannot go on, the stream ends without a last event, so that the client tries another node.
-pub(super) fn write(mut deliveries: mpsc::Receiver<Delivery>, omit_large: bool) -> BoxStream<'static, Bytes> {
+pub(super) fn write(
+    mut deliveries: mpsc::Receiver<Delivery>,
+    omit_large: bool,
+    quotas: Arc<Quotas>,
+    user: String,
+) -> BoxStream<'static, Bytes> {
     let deliveries = stream::poll_fn(move |waker| deliveries.poll_recv(waker));
-    let pieces = deliveries.then(move |it| pieces_of(it.event, it.more_rows.filter(|_| !omit_large))).try_flatten();
+    let pieces = deliveries.then(move |Delivery { event, more_rows }| {
+        let more_rows = more_rows.filter(|_| !omit_large);
+        let slot = more_rows.as_ref().map(|_| quotas.admit_download(&user)).transpose();
+        async move {
+            let slot = slot.map_err(|refused| Failure::Transient(refused.message))?;
+            Ok::<_, Failure>(pieces_of(event, more_rows).await?.map(move |piece| (piece, &slot).0))
+        }
+    });
+    let pieces = pieces.try_flatten();
     let until_failure = pieces.scan((), |(), piece| {
         future::ready(piece.inspect_err(|failure| tracing::warn!(%failure, "gave up a client's stream")).ok())
     });
@@ -163,6 +181,7 @@ fn parts_of(event: &EncodedEvent, has_more_rows: bool) -> Result<Vec<Part>, Fail
 async fn off_the_runtime<T: Send + 'static>(
     write: impl FnOnce() -> Result<T, Failure> + Send + 'static,
 ) -> Result<T, Failure> {
-    let outcome = tokio::task::spawn_blocking(write).await;
+    let permit = WRITERS.acquire().await;
+    let outcome = tokio::task::spawn_blocking(move || (write(), permit).0).await;
     outcome.map_err(|error| Failure::Transient(format!("cannot write an event as JSON: {error}")))?
 }

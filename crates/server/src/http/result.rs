@@ -24,6 +24,7 @@ use futures::{StreamExt, stream};
 
 use super::guard::ARROW_STREAM;
 use super::jobs::find_to_read;
+use crate::admission::Quotas;
 use crate::auth::Caller;
 use crate::refusal::Refused;
 
@@ -37,6 +38,7 @@ use crate::refusal::Refused;
 )]
 pub(super) async fn as_arrow(
     State(jobs): State<JobsApi>,
+    State(quotas): State<Arc<Quotas>>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
     headers: HeaderMap,
@@ -47,6 +49,7 @@ pub(super) async fn as_arrow(
         return Err(Refused::new(StatusCode::NOT_ACCEPTABLE, advice));
     }
     let Delivery { event, more_rows } = stored_result(&job).await?;
+    let slot = more_rows.as_ref().map(|_| quotas.admit_download(&caller.user)).transpose()?;
     let (answer, is_exact) = match event.decode()? {
         Event::Final(answer) => (answer, true),
         Event::Stopped(answer) => (answer, false),
@@ -73,6 +76,7 @@ pub(super) async fn as_arrow(
     let mut encoder = Encoder::new(Arc::new(Schema::new_with_metadata(schema.fields().clone(), metadata)))?;
     let first = encoder.write(&own_rows)?;
     let pieces = stream::iter([Ok(first)]).chain(stream::try_unfold(Some((encoder, more_rows)), next_piece));
+    let pieces = pieces.map(move |piece| (piece, &slot).0);
     Ok(([(header::CONTENT_TYPE, ARROW_STREAM)], Body::from_stream(pieces)).into_response())
 }
 

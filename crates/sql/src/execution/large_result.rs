@@ -95,7 +95,7 @@ impl LargeResult {
         let mut count = 0;
         // With no output location, the merged rows go back to the result spill, and clients read them from there.
         let Some((output, format)) = destination else {
-            let key = self.result_spill.write(|put| {
+            let key = self.result_spill.write_answer(|put| {
                 in_frames(rows, &mut |rows| {
                     count += rows.count as u64;
                     Ok(put(ArrowRows::compress(&for_a_client(columns, &rows)?)?.bytes().clone())?)

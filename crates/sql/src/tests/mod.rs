@@ -107,6 +107,7 @@ impl Warehouse {
             run_store: RunStore::new(&folder.path().join("spills"), limits).unwrap(),
             store: SharedStore::open(folder.path().join("store").to_str().unwrap()).unwrap(),
             prefix: "result spill".to_owned(),
+            answer_prefix: "answer".to_owned(),
             runtime: RUNTIME.handle().clone(),
         };
         Warehouse { tables: BATCHES.iter().map(store).collect(), result_spill, _folder: folder }

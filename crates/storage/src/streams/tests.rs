@@ -3,6 +3,8 @@
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
+use arrow::array::AsArray;
+use arrow::datatypes::Decimal128Type;
 use arrow::util::pretty::pretty_format_batches;
 use firstlight_model::stream::{Decision, Head, Micros, PAGE_DECISIONS, Position};
 use firstlight_model::{JobId, NodeId};
@@ -224,4 +226,25 @@ fn a_halt_fails_only_the_batches_that_were_not_decided_before_it() {
     let is_conflict = |offset| fixture.runtime.block_on(fixture.stream.is_conflict_as_decided(0, offset));
     assert!(!is_conflict(from.offset).unwrap());
     assert!(is_conflict(to.offset).unwrap_err().to_string().contains("halted"));
+}
+
+#[test]
+fn a_huge_batch_of_sparse_records_that_is_already_logged_is_held_in_little_memory() {
+    let fixture = StreamFixture::new();
+    let columns = (0..100).map(|column| format!(", c{column} DECIMAL(12,2)")).collect::<String>();
+    let definition = format!(r#"{{"schema": "t TIMESTAMP{columns}", "time": "t", "lateness": "1s", "partitions": 1}}"#);
+    let creating = fixture.streams.create("wide", serde_json::from_str(&definition).unwrap());
+    let stream = fixture.runtime.block_on(creating).unwrap();
+    let lines = (0..100_000).map(|row| format!("{{\"t\":\"1970-01-01\",\"c{}\":{row}}}\n", row % 100));
+    let message = stream.parse(b"", 0, lines.collect::<String>().as_bytes()).unwrap().message;
+
+    let mut builder = ChunkBuilder::new(&stream);
+    builder.push(&Message { offset: 0, stamp: None, payload: &message }).unwrap();
+    let (rows, position) = builder.finish(fixture.head.position, 0).unwrap();
+    assert!(stream.batch_records_max() < 100_000 && rows.bytes < 16 << 20, "{} bytes", rows.bytes);
+    assert_eq!(position.counts.rows(), 100_000);
+    assert_eq!(rows.batches().map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 100_000);
+    let column = rows.project(&[8]).unwrap()[0].column(0).clone();
+    let values = column.as_primitive::<Decimal128Type>().iter().enumerate();
+    assert!(values.into_iter().all(|(row, value)| value == (row % 100 == 7).then_some(row as i128 * 100)));
 }

@@ -10,7 +10,7 @@ use firstlight_model::{Failure, JobId, Plan, Work};
 use firstlight_storage::meta::{Put, Version};
 use serde::{Deserialize, Serialize};
 
-use super::jobs::{JobRecords, NameRecord, PlanRecord, Stored, by_job, log_prefix, result_prefix};
+use super::jobs::{JobRecords, NameRecord, PlanRecord, Stored, by_job, log_prefix, result_prefix, rows_prefix};
 use crate::cluster::wire::{decode, encode};
 
 /// The record of an ended job. It is small, so that a day's jobs can be listed without reading their states.
@@ -73,6 +73,7 @@ impl JobRecords {
 
     async fn delete_job_data(&self, job: JobId) -> Result<(), Failure> {
         self.store.delete_prefix(&result_prefix(job)).await?;
+        self.store.delete_prefix(&rows_prefix(job)).await?;
         // The windows go before the records of where each epoch starts. Without those, a reader could take a deposed
         // coordinator's copy of a window.
         self.store.delete_prefix(&format!("windows/{job}/events")).await?;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
-use firstlight_model::{Failure, JobId, NodeId};
+use firstlight_model::{Failure, JobId, NodeId, Plan};
 use firstlight_protocol::Shard;
 use firstlight_storage::meta::{Put, Snapshot, Version};
 use futures::{StreamExt, TryStreamExt};
@@ -29,6 +29,9 @@ const REFERRALS_PREFIX: &str = "referrals/";
 /// A node that takes submits counts the running jobs at most this often.
 const COUNT_PERIOD: Duration = Duration::from_millis(250);
 
+/// While it refuses submits, a node reads about one job's state in this time.
+const READ_PERIOD_FOR_A_JOB: Duration = Duration::from_millis(10);
+
 /// Says that a job may be running, and which node was last known to coordinate it. Only the job state is authoritative.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hint {
@@ -42,7 +45,14 @@ pub(super) struct RunningCount {
     count: AtomicUsize,
     asked_at: Mutex<Option<Instant>>,
     /// Whose each job is, as far as this node has had to find out. Its lock lets one submit at a time do that.
-    users: tokio::sync::Mutex<BTreeMap<JobId, String>>,
+    known: tokio::sync::Mutex<BTreeMap<JobId, KnownJob>>,
+}
+
+struct KnownJob {
+    user: String,
+    has_ended: bool,
+    /// When its state may be read again.
+    due: Instant,
 }
 
 /// A watch on some hints.
@@ -94,20 +104,37 @@ impl JobRecords {
         self.running.count.load(Relaxed)
     }
 
-    /// How many of a user's jobs have a hint now. This lists them all, so call it only when the cluster has many.
-    pub(crate) async fn count_running_for(&self, user: &str) -> Result<usize, Failure> {
+    /// The user of each job that has a hint now. This lists them all, so call it only when the cluster has many.
+    ///
+    /// A hint outlives its job for a moment. With `is_exact`, the job states are read too, to leave those out.
+    pub(crate) async fn users_of_running(&self, is_exact: bool) -> Result<Vec<String>, Failure> {
         let hints = self.hints().await?;
-        let mut users = self.running.users.lock().await;
-        users.retain(|job, _| hints.contains_key(job));
-        let unknown = Vec::from_iter(hints.into_keys().filter(|job| !users.contains_key(job)));
-        let read = |job| async move { Ok::<_, Failure>(self.plan(job).await?.map(|plan| (job, plan.user))) };
+        let mut known = self.running.known.lock().await;
+        known.retain(|job, _| hints.contains_key(job));
+        let unknown = Vec::from_iter(hints.into_keys().filter(|job| !known.contains_key(job)));
+        let read = |job| async move {
+            let new = |plan: Plan| (job, KnownJob { user: plan.user, has_ended: false, due: Instant::now() });
+            Ok::<_, Failure>(self.plan(job).await?.map(new))
+        };
         let found: Vec<_> = futures::stream::iter(unknown).map(read).buffered(READS_AT_ONCE).try_collect().await?;
-        users.extend(found.into_iter().flatten());
-        Ok(users.values().filter(|owner| *owner == user).count())
+        known.extend(found.into_iter().flatten());
+
+        // The more jobs there are, the less often each is read, so that refused submits cannot flood the store.
+        let (now, period) = (Instant::now(), READ_PERIOD_FOR_A_JOB * known.len() as u32);
+        let due = known.iter().filter(|(_, it)| is_exact && !it.has_ended && it.due <= now);
+        let due = Vec::from_iter(due.map(|(&job, _)| job));
+        let read = |job| async move {
+            Ok::<_, Failure>((job, self.job_state(job).await?.is_some_and(|state| state.value.ending.is_some())))
+        };
+        let found: Vec<_> = futures::stream::iter(due).map(read).buffered(READS_AT_ONCE).try_collect().await?;
+        for (job, has_ended) in found {
+            known.entry(job).and_modify(|it| (it.has_ended, it.due) = (has_ended, now + period));
+        }
+        Ok(known.values().filter(|it| !it.has_ended).map(|it| it.user.clone()).collect())
     }
 
     /// How many jobs have a hint now. While the store does not answer, the last count stands.
-    pub(crate) async fn count_running(&self) -> usize {
+    async fn count_running(&self) -> usize {
         if let Ok(count) = self.meta.count(HINTS_PREFIX).await {
             self.running.count.store(count, Relaxed);
         }

@@ -278,6 +278,11 @@ pub(crate) fn result_prefix(job: JobId) -> String {
     format!("results/{job}")
 }
 
+/// Where the rows of a large result are in the shared store.
+pub(crate) fn rows_prefix(job: JobId) -> String {
+    format!("rows/{job}")
+}
+
 /// Where the log of a user's program is in the shared store.
 pub(crate) fn log_prefix(job: JobId) -> String {
     format!("logs/{job}")
