@@ -17,3 +17,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/storage/src/tables/tests/splitting.rs::tiny_blocks_of_awkward_text_hold_every_record_once`: a quoted empty field is expected as the empty string, which Spark and DuckDB mean by it. Same seeds and texts, and it now tells the two apart.
 - `crates/storage/src/tables/tests/folders.rs::the_version_follows_the_files_and_the_bytes_hold_the_whole_index` names encoding 5, and `crates/storage/src/output/tests.rs::a_target_that_is_taken_meanwhile_is_never_replaced` expects the same message as `Publication::Taken`. Nothing else in them changed.
 - `crates/storage/src/tables/tests/refreshing.rs::text_is_refreshed_too_and_a_copied_header_is_not_reused`: it took the first line of a later file for the header of an earlier one with none, which is the guess that drops records. It now asserts the refusal, and then makes the same comparison with a header in front, and checks the names too.
+- `tests/api/test_result.py::test_a_large_result_that_is_damaged_breaks_off`: its helper looks for the rows below `rows/JOB`, where they now are. It still cuts the object that holds them in half, and demands the same.
+- `tests/faults/test_large_values.py::test_a_job_whose_error_quotes_a_long_value_fails`: as brought in, it also accepted a refusal of the submit. It now demands that the job fails, which is stricter.
+- `tests/faults/test_fair_shares.py::test_one_users_planning_does_not_stop_all_mapping`: it follows the job with the project's own client, with the same load and the same 20 s.

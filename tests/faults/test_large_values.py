@@ -16,6 +16,7 @@ import pytest
 from support.api import Api, RefusedError
 from support.binary import Firstlight
 from support.cluster import running_cluster
+from support.bugs import known_bug
 from support.guarded import CEILING_MIB, Postgres, cases, ending, family_mib, folder_mib, guarded, happens, resident_mib
 from support.processes import is_running
 
@@ -62,6 +63,15 @@ def test_a_client_does_not_carry_a_fatal_answer_to_every_node(tmp_path):
             happens(is_over, 30)
             command.kill()
         cluster.assert_unharmed()
+
+
+def test_a_line_that_is_far_longer_than_its_rows_comes_whole(tmp_path):
+    """Under 200 KB of Arrow make 40 MB of JSON, which is written a slice at a time."""
+    first, second = "a" * 1000, "b" * 1000
+    with guarded(tmp_path) as cluster:
+        cluster.add_scans()
+        answer = cluster.api.run(f'SELECT id AS "{first}", id % 3 = 0 AS "{second}" FROM scans ORDER BY 1')[-1]
+        assert answer["rows"] == [{first: row, second: row % 3 == 0} for row in range(20_000)]
 
 
 WIDE = ", ".join(f"c{column} DECIMAL(12,2)" for column in range(100))
@@ -161,7 +171,20 @@ HOG = """exec awk 'BEGIN {
     s = "x"; for (i = 0; i < 20; i++) s = s s; for (i = 0; i < 1100; i++) a[i] = i s; system("sleep 5") }'"""
 
 
-@cases(control="cat", kills_its_parent="kill -9 $PPID", passes_the_containers_memory=HOG)
+GRANDPARENT = "kill -9 $(awk '{ print $4 }' /proc/$PPID/stat)"
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        pytest.param("cat", id="control"),
+        pytest.param("kill -9 $PPID", id="kills_its_parent"),
+        pytest.param(HOG, id="passes_the_containers_memory"),
+        pytest.param(
+            GRANDPARENT, id="kills_its_grandparent", marks=known_bug("security-programs-that-seek-out-their-node")
+        ),
+    ],
+)
 def test_a_program_that_kills_nodes_does_not_kill_them_after_every_restart(tmp_path, case):
     """Nothing blames the job, so each node that starts takes it up and dies. No node lives to take a cancel."""
     with guarded(tmp_path, nodes=2) as cluster:

@@ -1,0 +1,16 @@
+# An error that quotes a long value hangs its job and floods the log
+
+- **Status:** fixed
+- **Class:** 3
+- **Reported as:** security 5
+- **Tests:** `tests/faults/test_large_values.py::test_a_job_whose_error_quotes_a_long_value_fails`
+
+**How it showed.** A failed cast of a 2 MB value left its job running for ever on etcd, where even a cancel failed. With
+17 MB, the report was dropped and logged without end.
+
+**Cause.** The message held the whole value, and was too large to store or to send.
+
+**Fix.** `Failure::abridged` keeps the first and last 4 KiB. It is applied where a failure leaves a task, in a worker's
+report, and before an ending is stored.
+
+**Cost.** None.
