@@ -15,8 +15,8 @@ import pytest
 
 from support.api import Api, RefusedError
 from support.binary import Firstlight
-from support.cluster import running_cluster
 from support.bugs import known_bug
+from support.cluster import running_cluster
 from support.guarded import CEILING_MIB, Postgres, cases, ending, family_mib, folder_mib, guarded, happens, resident_mib
 from support.processes import is_running
 

@@ -6,7 +6,7 @@ import tempfile
 from collections import Counter
 from pathlib import Path
 
-from faults.abuse.grammar import Grammar
+from faults.abuse.grammar import Grammar, PlanningGrammar
 from faults.abuse.trial import small_cluster, try_query
 from support.binary import RELEASE_BUILD, Firstlight
 from support.workload import reference_tables
@@ -34,7 +34,7 @@ def main() -> int:
                 is_sound = True
                 while seeds and is_sound:
                     seed = seeds.pop(0)
-                    sql, options = Grammar(seed).query()
+                    sql, options = (PlanningGrammar if seed % 3 == 2 else Grammar)(seed).query()
                     outcome = try_query(cluster, sql, **options)
                     is_sound = not outcome.harms
                     endings[outcome.ending if is_sound else "harmful"] += 1

@@ -151,3 +151,35 @@ class Grammar:
             rows,
         ]
         return self.pick(uses)
+
+
+class PlanningGrammar(Grammar):
+    """Queries that are costly to plan or to send: the same functions on constants, long lists, and long names."""
+
+    def query(self) -> tuple[str, dict]:
+        return self.pick([self.constant, self.constant, self.constant, self.long_list, self.long_name])(), {}
+
+    def text(self, depth: int) -> str:
+        if depth <= 0:
+            return self.pick(["repeat('o', 30000)", "repeat('o', 300)", "lpad('o', 8000, '😀')"])
+        return super().text(depth)
+
+    def constant(self) -> str:
+        pattern = self.pick([*CONDITIONS, "strpos({t}, left({t}, 5000000) || 'x')", "length({t})", "length({t})"])
+        value = self.fill(pattern, self.random.randint(1, 4))
+        return f"SELECT {value} FROM (SELECT 1 AS shipment_id, 1 AS customer_id, 1.0 AS weight_kg)"
+
+    def long_list(self) -> str:
+        count = self.pick([9, 13, 30, 1500, 9000])
+        keys, stars = ", ".join(f"customer_id + {n}" for n in range(count)), ", ".join("*" * count)
+        shapes = [
+            f"SELECT count(*) FROM {HOUR} GROUP BY depot, CUBE ({keys})",
+            f"SELECT count(*) OVER (PARTITION BY {', '.join(['depot'] * count)}) FROM {HOUR} LIMIT 1",
+            f"SELECT {stars} FROM (SELECT {keys} FROM {HOUR}) LIMIT 1",
+        ]
+        return self.pick(shapes)
+
+    def long_name(self) -> str:
+        name = "o" * self.pick([500, 100_000])
+        shapes = [f'shipment_id AS "{name}"', f"array_repeat(named_struct('{name}', shipment_id), 5000) AS v"]
+        return f"SELECT {self.pick(shapes)} FROM {HOUR} LIMIT 10000"
