@@ -126,6 +126,19 @@ def test_a_cancelled_job_gives_its_thread_back(tmp_path, case):
         assert happens(cluster.is_idle, 15), "the node is still computing"
 
 
+def test_matches_are_counted_alike_in_long_and_short_texts(tmp_path):
+    """A long text is searched one match at a time, so that a cancel can stop it."""
+    calls = ["s, 'ab'", "s, 'ab', 4", "s, 'AB', 1, 'i'", "s, 'c|', 2", "s, ''", "s, 'ab', 99999", "s, NULL"]
+    counts = ", ".join(f"regexp_count({call}) AS n{place}" for place, call in enumerate(calls))
+    texts = "SELECT id, CASE WHEN id > 0 THEN repeat('éab', id) END AS s FROM scans WHERE id IN (0, {})"
+    with guarded(tmp_path) as cluster:
+        cluster.add_scans()
+        for times in (10, 10_000):
+            rows = cluster.api.run(f"SELECT {counts} FROM ({texts.format(times)}) ORDER BY id")[-1]["rows"]
+            expected = [times, times - 1, times, 3 * times, 3 * times + 1, 0, None]
+            assert [list(row.values()) for row in rows] == [[None] * 7, expected]
+
+
 @pytest.mark.parametrize("keys", [45, 26, 3], ids=["aborts", "outgrows_memory", "control"])
 def test_wide_cube_beside_another_key_harms_only_itself(tmp_path, keys):
     """Planning builds all 2^n grouping sets before it checks their number. The node must live, and stay under twice its

@@ -7,10 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, OffsetSizeTrait, RecordBatch};
 use arrow::compute::{cast, max, min};
-use arrow::datatypes::{DataType, Float64Type, Int64Type, Schema, TimeUnit, UInt64Type};
-use arrow::datatypes::{
-    DataType, DurationMicrosecondType, FieldRef, Float64Type, Int64Type, Schema, TimeUnit, UInt64Type,
-};
+use arrow::datatypes::{DataType, FieldRef, Float64Type, Int64Type, Schema, TimeUnit, UInt64Type};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use firstlight_model::Failure;

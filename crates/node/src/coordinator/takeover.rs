@@ -242,6 +242,7 @@ impl Takeover {
             records.store_ended(job, ended_at, summary).await?;
             records.store_ended(job, ended_at, summary(job, &plan, ended, &membership.members())).await?;
             records.store_ended(job, short_summary(job, &plan, ended, &membership.members())).await?;
+            records.store_ended(job, ended_at, short_summary(job, &plan, ended, &membership.members())).await?;
         }
         // The hint goes last, so that a clean-up that is interrupted is tried again.
         records.clean_up_ended(job, hint).await

@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_storage::tables::Table;
 
-use super::{aggregates, arithmetic, formats, generators, plan_limits};
+use super::{aggregates, arithmetic, formats, generators, match_count, plan_limits};
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable};
 
@@ -45,7 +45,12 @@ impl Functions {
         let mut scalar = SessionStateDefaults::default_scalar_functions();
         // These parse a type from a string by unbounded recursion, bypassing every limit on types.
         scalar.retain(|function| !["arrow_cast", "arrow_try_cast"].contains(&function.name()));
-        let scalar = scalar.into_iter().map(generators::with_size_check).chain(formats::functions()).collect();
+        let scalar = scalar
+            .into_iter()
+            .map(generators::with_size_check)
+            .map(match_count::interruptible)
+            .chain(formats::functions())
+            .collect();
         let aggregate = [SessionStateDefaults::default_aggregate_functions(), aggregates::declarations()].concat();
         let ours: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(arithmetic::Division), Arc::new(aggregates::NameCasts)];
         let planners = [ours, SessionStateDefaults::default_expr_planners()].concat();

@@ -28,6 +28,7 @@ mod generators;
 mod group_by;
 mod intervals;
 mod macros;
+mod match_count;
 mod nested;
 mod optimizer;
 mod ordering;
@@ -69,15 +70,6 @@ use crate::semantics::{CONFIG, distinct_names, floats};
 
 /// A column with no alias is named by its text, and each row of an answer's JSON repeats the name.
 const NAME_BYTES_MAX: usize = 1 << 10;
-
-/// DataFusion's optimiser, without the rules that only suit its own executor.
-static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
-    let unwanted =
-        ["single_distinct_aggregation_to_group_by", "extract_leaf_expressions", "push_down_leaf_projections"];
-    let mut optimizer = Optimizer::new();
-    optimizer.rules.retain(|rule| !unwanted.contains(&rule.name()));
-    optimizer
-});
 
 /// A query that has been parsed, checked and optimised.
 #[derive(Clone)]

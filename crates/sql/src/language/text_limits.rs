@@ -16,6 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
+use super::plan_limits::check_fixed_size;
 use crate::error::{Error, Result};
 
 /// The stored plan includes the text, and etcd accepts 1.5 MiB at most.
@@ -211,6 +212,9 @@ impl Visitor for Measure {
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
         match expr {
+            Expr::Cast { data_type, .. } if let Err(error) = check_fixed_size(data_type) => {
+                return ControlFlow::Break(error.into());
+            }
             Expr::Cube(keys) => check(keys.len(), CUBE_KEYS_MAX, "keys in a CUBE")?,
             Expr::Rollup(keys) | Expr::GroupingSets(keys) => check(keys.len(), COLUMNS_MAX, "grouping sets")?,
             Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) => check_window(window)?,

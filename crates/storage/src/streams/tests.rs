@@ -240,7 +240,7 @@ fn a_huge_batch_of_sparse_records_that_is_already_logged_is_held_in_little_memor
 
     let mut builder = ChunkBuilder::new(&stream);
     builder.push(&Message { offset: 0, stamp: None, payload: &message }).unwrap();
-    let (rows, position) = builder.finish(fixture.head.position, 0).unwrap();
+    let (rows, position, _) = builder.finish(fixture.head.position, 0).unwrap();
     assert!(stream.batch_records_max() < 100_000 && rows.bytes < 16 << 20, "{} bytes", rows.bytes);
     assert_eq!(position.counts.rows(), 100_000);
     assert_eq!(rows.batches().map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 100_000);

@@ -42,6 +42,11 @@ const END_CHECK_PERIOD: Duration = Duration::from_secs(4);
 /// How long an ended job is remembered, so that a late assignment does not start it again.
 const TOMBSTONE_LIFETIME: Duration = Duration::from_secs(10);
 
+/// A poll goes through every reducer, and each reducer brings its own events. So in a job with more than this many,
+/// polls are spaced out to take a quarter of the time, or they would hold up the network threads for everybody.
+const REDUCERS_POLLED_AT_ONCE: u32 = 256;
+const POLL_DELAY_MAX: Duration = Duration::from_millis(100);
+
 /// One job's state machine on this node, and the components that carry out its actions.
 pub(crate) struct WorkerDriver {
     services: Arc<WorkerServices>,
@@ -76,6 +81,9 @@ struct DriverState {
     revision: u64,
     /// When the job was last known to be running, from a new revision or from the store.
     end_checked_at: Time,
+    /// Events that come before this share one poll. See [`REDUCERS_POLLED_AT_ONCE`].
+    next_poll: Time,
+    is_poll_queued: bool,
 }
 
 impl WorkerDriver {
@@ -106,6 +114,8 @@ impl WorkerDriver {
                 earlier_cut_at: now,
                 revision: 0,
                 end_checked_at: now,
+                next_poll: now,
+                is_poll_queued: false,
             }),
             even_share_of_chunks: u64::from(job.plan.scan.len()) / nodes.max(1) as u64,
             prefetcher: Prefetcher::new(job.id, threads),
@@ -143,10 +153,31 @@ impl WorkerDriver {
                 state.demand = demand;
                 self.scope.pool().set_demand(self.scope.job.id, demand);
             }
-            (outcome, worker.poll(now))
+            if self.scope.job.spec.reducers <= REDUCERS_POLLED_AT_ONCE {
+                (outcome, worker.poll(now))
+            } else if now >= state.next_poll {
+                let actions = worker.poll(now);
+                let polled = self.services.clock.now();
+                state.next_poll = polled + ((polled - now) * 3).min(POLL_DELAY_MAX);
+                (outcome, actions)
+            } else {
+                if !std::mem::replace(&mut state.is_poll_queued, true) {
+                    self.poll_after(state.next_poll - now);
+                }
+                (outcome, Vec::new())
+            }
         };
         actions.into_iter().for_each(|action| self.perform(action));
         Some(outcome)
+    }
+
+    fn poll_after(self: &Arc<Self>, delay: Duration) {
+        let this = self.clone();
+        self.services.lifecycle.spawn(async move {
+            sleep(delay).await;
+            this.state.lock().is_poll_queued = false;
+            this.step(|_, _| ());
+        });
     }
 
     /// The memory and disk that the job's uncommitted parcels and its reducers take.
