@@ -53,8 +53,6 @@ impl ArrowRows {
             columns.iter().try_for_each(json::check_writable)?;
             // A slice of views or of a dictionary would otherwise bring along all the values of its original.
             let columns = columns.iter().map(runs::copy).collect::<Result<_, _>>()?;
-            let options = IpcWriteOptions::try_new(ALIGNMENT_BYTES, false, MetadataVersion::V5)?;
-            let columns = batch.columns().iter().map(runs::copy).collect::<Result<_, _>>()?;
             let options = IpcWriteOptions::try_new(ALIGNMENT_BYTES, false, MetadataVersion::V5)?
                 .try_with_compression(compression)?;
             let mut writer = StreamWriter::try_new_with_options(Vec::new(), batch.schema_ref(), options)?;

@@ -105,7 +105,7 @@ impl JobsApi {
         let ended = self.records.ended_jobs().await?;
         let current = current.iter().filter(|(job, ..)| !ended.contains_key(job));
         let summaries = current.map(async |(job, plan, state)| {
-            let summary = summary(*job, plan, state, &members);
+            let summary = short_summary(*job, plan, state, &members);
             if output::is_pending(plan, state).await {
                 JobSummary { state: "running".to_owned(), ..summary }
             } else {
@@ -113,7 +113,6 @@ impl JobsApi {
             }
         });
         let mut jobs = futures::future::join_all(Vec::from_iter(summaries)).await;
-        let mut jobs: Vec<_> = current.map(|(job, plan, state)| short_summary(*job, plan, state, &members)).collect();
         jobs.extend(ended.into_values().map(|ended| ended.value.summary));
         jobs.sort_by_key(|job| job.submitted);
         Ok(jobs)

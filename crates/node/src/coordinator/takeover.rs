@@ -230,7 +230,7 @@ impl Takeover {
         let Takeover { records, membership, .. } = self;
         if let Some(plan) = records.plan(job).await? {
             // The coordinator may have died between its commit and its rename, with no client there to finish that.
-            let mut summary = summary(job, &plan, ended, &membership.members());
+            let mut summary = short_summary(job, &plan, ended, &membership.members());
             match output::finalize(&plan, ended).await? {
                 Publication::InPlace => {}
                 // This node assembled the output, so it has the mount, and the user has already taken the output away.
@@ -240,9 +240,6 @@ impl Takeover {
             continuous::release(&self.streams, job, &plan).await?;
             let ended_at = self.cluster_clock.date().await.unwrap_or_else(|_| Utc::now());
             records.store_ended(job, ended_at, summary).await?;
-            records.store_ended(job, ended_at, summary(job, &plan, ended, &membership.members())).await?;
-            records.store_ended(job, short_summary(job, &plan, ended, &membership.members())).await?;
-            records.store_ended(job, ended_at, short_summary(job, &plan, ended, &membership.members())).await?;
         }
         // The hint goes last, so that a clean-up that is interrupted is tried again.
         records.clean_up_ended(job, hint).await

@@ -81,9 +81,8 @@ async fn check_unfinished_outputs(records: &JobRecords, job: JobId, plan: &Plan)
             sleep(RACE_POLL).await;
         }
         // An intent with no plan may be a dead submit's. A tombstone makes sure that it never becomes a job.
-        if records.plan_or_tombstone(other).await?.as_ref() != Some(&other_plan) {
         let is_another = |stored: Plan| stored.nonce != other_plan.nonce;
-        if other == job || !nests(&other_plan) || records.plan_or_tombstone(other).await?.is_none_or(is_another) {
+        if records.plan_or_tombstone(other).await?.is_none_or(is_another) {
             continue;
         }
         match records.job_state(other).await? {

@@ -15,8 +15,8 @@ use parquet::file::metadata::{
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
-use crate::tables::column_names::find_field;
 use super::nesting::DepthChecked;
+use crate::tables::column_names::find_field;
 use crate::tables::files::{FileIdentity, OpenFile};
 use crate::tables::index::Block;
 use crate::tables::types::TIMESTAMP;
