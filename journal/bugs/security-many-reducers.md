@@ -1,6 +1,6 @@
 # A job with 2,000 reducers on few nodes keeps them from answering anybody
 
-- **Status:** fixed
+- **Status:** open
 - **Class:** 3
 - **Reported as:** security 10
 - **Tests:** `tests/faults/test_fair_shares.py::test_a_job_with_many_reducers_does_not_freeze_its_node`
@@ -11,7 +11,7 @@ over 10 s.
 **Cause.** A profile showed it on the network threads. Every event polled the worker, every poll went through each stage
 input, and each input through all its sources: cubic in the reducers.
 
-**Fix.** A stage input works out its pulls only after a reply or a move. In a job of over 256 reducers, events share
+**Tried.** A stage input works out its pulls only after a reply or a move. In a job of over 256 reducers, events share
 polls, which are spaced to take a quarter of the time.
 
 **Cost.** In such a job an action may start up to 100 ms later.
