@@ -10,5 +10,6 @@
 **Cause.** Only tables' cells were escaped.
 
 **Fix.** Errors, notes, status lines, an answer's notes and, on a terminal, `log` escape control characters too.
+So do Python's errors and its printed answers.
 
 **Cost.** None.

@@ -8,6 +8,7 @@ A value that is no estimate is marked "so far". Coverage is shown as 100% only f
 from __future__ import annotations
 
 import math
+import re
 from collections.abc import Iterable
 from decimal import Decimal
 from html import escape
@@ -41,14 +42,19 @@ class Cell:
         self._is_shown = True
 
 
+def escaped(text: str) -> str:
+    """Escapes control characters but for line breaks and tabs, so that data cannot drive a terminal."""
+    return re.sub(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]", lambda found: repr(found[0])[1:-1], text)
+
+
 def as_text(answer: Answer) -> str:
-    lines = [[column.name for column in answer.columns], *_cells(answer)]
+    lines = [list(map(escaped, line)) for line in ([column.name for column in answer.columns], *_cells(answer))]
     widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
     lines.insert(1, ["─" * width for width in widths])
     pads = [str.rjust if _is_number(column.type) else str.ljust for column in answer.columns]
     padded = ([pad(text, width) for pad, text, width in zip(pads, line, widths, strict=True)] for line in lines)
     table = ["   ".join(line).rstrip() for line in padded]
-    return "\n".join([" · ".join(_heading(answer)), *table, *_notes(answer)])
+    return "\n".join([" · ".join(_heading(answer)), *table, *map(escaped, _notes(answer))])
 
 
 def as_html(answer: Answer) -> str:

@@ -22,6 +22,8 @@ from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from typing import TYPE_CHECKING, Any
 from urllib.parse import quote, urlsplit
 
+from firstlight.display import escaped
+
 if TYPE_CHECKING:
     from firstlight.engine import Engine
 
@@ -37,6 +39,9 @@ MEMBERS_PERIOD_S = 5.0
 
 class FirstlightError(Exception):
     """A request was refused, a job failed, or no node could be reached."""
+
+    def __str__(self) -> str:
+        return escaped(super().__str__())
 
 
 class UnavailableError(FirstlightError):

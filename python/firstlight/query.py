@@ -157,7 +157,7 @@ class Query:
             if self.latest is None or self.latest.event is not self._end:
                 self.latest = self._last_answer(self._end)
                 for warning in self.latest.warnings:
-                    warnings.warn(warning, stacklevel=2)
+                    warnings.warn(display.escaped(warning), stacklevel=2)
             yield self.latest
 
     def _last_answer(self, event: Json) -> Answer:

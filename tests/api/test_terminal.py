@@ -2,6 +2,7 @@
 
 import pytest
 
+import firstlight
 from support.binary import Firstlight
 from support.clients import SMALL, add_endless_table, create_stream, eventually, line, started
 from support.cluster import running_cluster
@@ -42,7 +43,7 @@ def test_the_shell_cuts_a_script_at_its_semicolons_alone(cluster):
         assert shell.communicate(script.encode())[0].decode() == "a\né;\nb\nfalse\nc\n3\n"
 
 
-@pytest.mark.parametrize("command", ["sql", "progress"])
+@pytest.mark.parametrize("command", ["sql", "progress", "python"])
 def test_an_error_does_not_pass_a_records_escapes_to_the_terminal(cluster, command):
     """This escape, which an ingest token can send, sets the reader's clipboard."""
     create_stream(cluster)
@@ -52,5 +53,10 @@ def test_an_error_does_not_pass_a_records_escapes_to_the_terminal(cluster, comma
     if command == "progress":
         failed = [job for job in cluster.api.json("GET", "/v1/jobs") if job["state"] == "failed"]
         printed = "".join(cluster.run("progress", job["job"]) for job in failed)
+    if command == "python":
+        db = firstlight.connect(cluster.folder)
+        with pytest.raises(firstlight.FirstlightError) as failure:
+            db.sql("SELECT CAST(note AS INT) FROM s").exact()
+        printed = f"{failure.value} {db.sql('SELECT note FROM s').exact()!r}"
     assert "\x1b]" not in printed
     assert "ZXZpbA" in printed
