@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+import firstlight
 from support.binary import WITH_PACKAGE, Firstlight
 from support.clients import SMALL, create_stream, eventually, line, started, stored
 from support.cluster import running_cluster
@@ -67,3 +68,21 @@ def test_a_reader_of_windows_carries_on_at_a_node_that_joined_after_it_started(t
         finally:
             reader.kill()
             reader.wait()
+
+
+@pytest.mark.measured
+def test_idle_clients_hear_of_a_node_that_joined_just_before_theirs_was_drained(tmp_path):
+    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
+        create_stream(cluster)
+        db = firstlight.connect(cluster.urls, cluster.api.token)
+        with started(cluster, "stream", "send", "s") as sender, started(cluster, "shell") as shell:
+            sender.stdin.write(line(0))
+            shell.stdin.write(b"\\format csv\nSELECT 1 AS n;\n")
+            assert shell.stdout.readline() == b"n\n"
+            assert eventually(lambda: stored(cluster.api) == 1, 30)
+            cluster.options["nodes"] = 2
+            cluster.up()
+            replace_the_first_node(cluster, joined=True)
+            assert db.sql("SELECT 2 AS n").exact().rows == [{"n": 2}]
+            assert shell.communicate(b"SELECT 2 AS n;\n")[0].endswith(b"n\n2\n")
+            assert b"Stored 2 records" in sender.communicate(line(1))[0]

@@ -3,14 +3,17 @@
 //! Invariant: draining only saves time. If the node is killed at any step, or gives up waiting, it has merely crashed.
 //!
 //! The node takes no more submits, checkpoints its reducers, and then says that it is leaving. Coordinators move its
-//! tasks at once, and it stays to serve its retained runs until they are no longer needed.
+//! tasks at once, and it stays to serve its retained runs until they are no longer needed, and until its clients
+//! have heard of another node.
 
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_storage::meta::Lease;
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::cluster::membership::Membership;
 use crate::coordinator::CoordinatorRegistry;
@@ -20,6 +23,9 @@ use crate::worker::Workers;
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(30);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(45);
 
+/// Clients ask for the members every 5 s, so after this long they have all heard of a new one.
+const NEWS_TIME: Duration = Duration::from_secs(7);
+
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 
 /// Hands this node's work over to the other members.
@@ -27,6 +33,32 @@ pub(super) struct Drainer {
     pub(super) membership: Membership,
     pub(super) workers: Arc<Workers>,
     pub(super) coordinators: Arc<CoordinatorRegistry>,
+    pub(super) newcomers: Newcomers,
+}
+
+/// By URL, the members that joined after this node, and when. Its clients may not have heard of them yet.
+#[derive(Clone, Default)]
+pub(super) struct Newcomers(Arc<Mutex<HashMap<String, Instant>>>);
+
+impl Newcomers {
+    /// Notes each member as it joins, for as long as the node runs.
+    pub(super) async fn watch(self, membership: Membership) {
+        let mut changes = membership.changes();
+        let mut before = changes.borrow_and_update().clone();
+        while changes.changed().await.is_ok() {
+            let members = changes.borrow_and_update().clone();
+            let known: HashSet<&str> = before.iter().map(|member| member.url.as_str()).collect();
+            let mut joined = self.0.lock();
+            joined.retain(|_, at| at.elapsed() < NEWS_TIME);
+            let new = members.iter().filter(|member| !known.contains(member.url.as_str()));
+            joined.extend(new.map(|member| (member.url.clone(), Instant::now())));
+            before = members;
+        }
+    }
+
+    fn has(&self, url: &str) -> bool {
+        self.0.lock().get(url).is_some_and(|at| at.elapsed() < NEWS_TIME)
+    }
 }
 
 impl Drainer {
@@ -49,6 +81,9 @@ impl Drainer {
             while self.coordinators.count() > 0 || self.workers.all().iter().any(|driver| driver.has_roles()) {
                 sleep(POLL_PERIOD).await;
             }
+            while !self.successors().is_empty() && self.successors().iter().all(|url| self.newcomers.has(url)) {
+                sleep(POLL_PERIOD).await;
+            }
         };
         let left_alone = async {
             while !self.has_no_successor() {
@@ -65,6 +100,13 @@ impl Drainer {
 
     /// Whether every other member is leaving too, as when a whole cluster is stopped.
     fn has_no_successor(&self) -> bool {
-        self.membership.members().iter().all(|member| member.id == self.membership.id() || member.is_leaving)
+        self.successors().is_empty()
+    }
+
+    /// The URLs of the other members that are staying.
+    fn successors(&self) -> Vec<String> {
+        let members = self.membership.members();
+        let staying = members.iter().filter(|member| member.id != self.membership.id() && !member.is_leaving);
+        staying.map(|member| member.url.clone()).collect()
     }
 }

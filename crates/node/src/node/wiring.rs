@@ -13,7 +13,7 @@ use firstlight_storage::streams::Streams;
 use firstlight_transport::{Exchange, Incoming};
 use tokio::sync::{Semaphore, mpsc, watch};
 
-use super::drain::Drainer;
+use super::drain::{Drainer, Newcomers};
 use super::router::Router;
 use crate::api::{CatalogApi, ClusterApi, ComputeApi, JobsApi, NodeApi, StreamsApi, Tasks};
 use crate::cluster::catalog::Catalog;
@@ -103,6 +103,8 @@ impl Wiring {
         stream_listings: watch::Receiver<Snapshot>,
         threads: usize,
     ) -> (NodeApi, Drainer) {
+        let newcomers = Newcomers::default();
+        self.lifecycle.spawn(newcomers.clone().watch(self.membership.clone()));
         let workers = self.workers();
         let runner = self.coordinator_runner();
         let takeover = self.takeover(runner.clone());
@@ -143,7 +145,7 @@ impl Wiring {
             compute: ComputeApi { pool: self.pool, records: self.records },
             tasks: Tasks(self.lifecycle),
         };
-        (api, Drainer { membership: self.membership, workers, coordinators: self.coordinators })
+        (api, Drainer { membership: self.membership, workers, coordinators: self.coordinators, newcomers })
     }
 
     fn workers(&self) -> Arc<Workers> {
