@@ -27,6 +27,7 @@ Decoder = Callable[[list[Any]], "pa.Array[Any]"]
 #: Estimates sample whole blocks, so a frame is written as about this many row groups, within these sizes.
 BLOCKS, BLOCK_ROWS_MIN, BLOCK_ROWS_MAX = 512, 1024, 122_880
 
+_DAYS_IN_400_YEARS = 146_097
 _NANOS = {"day": 86_400 * 10**9, "hour": 3600 * 10**9, "min": 60 * 10**9, "sec": 10**9}
 
 
@@ -188,10 +189,36 @@ def _nulls(values: list[Any]) -> pa.BooleanArray:
     return pa.array([value is None for value in values], pa.bool_())
 
 
+def _dates(values: list[Any]) -> pa.Array[Any]:
+    texts, days = _in_four_digit_years(values)
+    near = pa.array(texts, pa.string()).cast(pa.date32())
+    return _shifted(near, pa.int32(), days)
+
+
+def _in_four_digit_years(values: list[Any]) -> tuple[list[Any], list[int]]:
+    """Arrow parses no year with a sign. Moves such dates by whole cycles of the calendar, and says by how many days."""
+    texts, days = list(values), [0] * len(values)
+    for place, value in enumerate(values):
+        if value and value[0] in "+-":
+            end = value.index("-", 1)
+            cycles, year = divmod(int(value[:end]) - 2000, 400)
+            texts[place], days[place] = f"{2000 + year}{value[end:]}", cycles * _DAYS_IN_400_YEARS
+    return texts, days
+
+
+def _shifted(times: pa.Array[Any], integer: pa.DataType, shifts: list[int]) -> pa.Array[Any]:
+    if not any(shifts):
+        return times
+    numbers = zip(times.cast(integer).to_pylist(), shifts, strict=True)
+    return pa.array([None if it is None else it + shift for it, shift in numbers], integer).cast(times.type)
+
+
 def _timestamps(zone: str | None, values: list[Any]) -> pa.Array[Any]:
     """Decodes timestamps, in microseconds unless some value needs nanoseconds."""
+    values, days = _in_four_digit_years(values)
     is_fine = any(value and len(value) > len("2026-12-01T08:30:00.123456Z") for value in values)
     in_utc = pa.array(values, pa.string()).cast(pa.timestamp("ns" if is_fine else "us", "UTC"))
+    in_utc = _shifted(in_utc, pa.int64(), [it * _NANOS["day"] // (1 if is_fine else 1000) for it in days])
     return in_utc.cast(pa.timestamp(in_utc.type.unit, zone))
 
 
@@ -238,7 +265,7 @@ _PLAIN: dict[str, Decoder] = {
     "MAP": _as_sent(pa.string()),
     "UNION": _as_sent(pa.string()),
     "BLOB": _each(bytes.fromhex, pa.binary()),
-    "DATE": lambda values: pa.array(values, pa.string()).cast(pa.date32()),
+    "DATE": _dates,
     "TIME": _each(time.fromisoformat, pa.time64("us")),
     "TIMESTAMP": partial(_timestamps, None),
     "TIMESTAMP WITH TIME ZONE": partial(_timestamps, "UTC"),

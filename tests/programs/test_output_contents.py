@@ -100,3 +100,16 @@ def test_an_s3_output_is_whole_or_absent_after_a_short_refusal(tmp_path, fate):
                 time.sleep(0.5)
             assert not names or ("_SUCCESS" in names and sum(name.startswith("part-") for name in names) == 4), names
             assert " finished " not in listed
+
+
+def test_a_command_with_no_cluster_leaves_no_hidden_folder_when_it_is_terminated(tmp_path):
+    lines, place = folder_of(tmp_path / "in", {"a.txt": "x\n"}), tmp_path / "place"
+    mapper = f"touch {tmp_path}/mapping; sleep 999"
+    job = FIRSTLIGHT.start("mapreduce", input=lines, mapper=mapper, reducer="cat", output=place / "out")
+    try:
+        wait_until((tmp_path / "mapping").exists, "it maps")
+        assert os.listdir(place)
+    finally:
+        job.terminate()
+        job.communicate()
+    assert os.listdir(place) == []

@@ -229,3 +229,13 @@ def test_duckdbs_infinite_date_is_read_as_a_very_distant_one(tmp_path):
     """As the SQL guide says."""
     duckdb.sql(f"COPY (SELECT 'infinity'::DATE AS valid_to) TO '{tmp_path}/a.parquet'")
     assert last_event("sql", "SELECT valid_to FROM t", table=f"t={tmp_path}/a.parquet") is not None
+
+
+def test_python_gives_dates_beyond_four_digit_years_as_arrow(monkeypatch):
+    monkeypatch.delenv("FIRSTLIGHT_CLUSTER", raising=False)
+    days = [-800_000, 0, 3_000_000]
+    micros = [day * 86_400_000_000 + 123_456 for day in days]
+    rows = pa.table({"d": pa.array([*days, None], pa.date32()), "t": pa.array([*micros, None], pa.timestamp("us"))})
+    with firstlight.connect() as db:
+        db.add_table("t", rows, sample="off")
+        assert db.sql("SELECT * FROM t ORDER BY d").exact().to_arrow().columns == rows.columns

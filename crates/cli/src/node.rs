@@ -61,6 +61,7 @@ pub async fn serve_parent() -> Result<()> {
 pub async fn start_private(signals: &Signals) -> Result<(Node, Client)> {
     let token = cluster::new_token();
     let node = start_in(&signals.temporary_folder()?, &token).await?;
+    signals.at_exit(node.output_remover());
     let client = Client::new([node.url()], &token)?;
     Ok((node, client))
 }

@@ -9,9 +9,8 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::{cast, concat_batches, filter_record_batch};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
-use arrow::json::WriterBuilder;
-use arrow::json::writer::LineDelimited;
 use bytes::Bytes;
+use firstlight_compute::output::json_lines;
 use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Result, budget};
 use firstlight_model::api::BlockReceipt;
 use firstlight_model::{BlockId, Chunk, Failure, Scan, Source};
@@ -143,7 +142,7 @@ impl Reader {
         if resident {
             return self.encode(&batch);
         }
-        let mut lines = WriterBuilder::new().with_explicit_nulls(true).build::<_, LineDelimited>(Vec::new());
+        let mut lines = json_lines(Vec::new());
         lines.write(&batch).and_then(|()| lines.finish()).map_err(unreadable)?;
         Ok(lines.into_inner().into())
     }

@@ -63,11 +63,7 @@ impl PartWriter {
                 file.write_all(&header).map_err(|error| output.failure(&error))?;
                 Encoder::Csv(file)
             }
-            OutputFormat::Jsonl => {
-                let builder =
-                    json::WriterBuilder::new().with_explicit_nulls(true).with_encoder_factory(Arc::new(Floats));
-                Encoder::JsonLines(Box::new(builder.build(output.create_part(".jsonl")?)))
-            }
+            OutputFormat::Jsonl => Encoder::JsonLines(Box::new(json_lines(output.create_part(".jsonl")?))),
         };
         let mut writer = PartWriter { output: output.clone(), encoder };
         // An empty batch finds out whether the format can hold the columns.
@@ -100,6 +96,11 @@ impl PartWriter {
         }
         .finish()
     }
+}
+
+/// A writer of JSON lines that leaves out no NULL, and turns no other value into one.
+pub fn json_lines<Sink: Write>(sink: Sink) -> json::LineDelimitedWriter<Sink> {
+    json::WriterBuilder::new().with_explicit_nulls(true).with_encoder_factory(Arc::new(Floats)).build(sink)
 }
 
 /// Writes RFC 4180. Unlike Arrow's writer, this tells NULL, an empty field, from the empty string, `""`.

@@ -8,6 +8,7 @@ use firstlight_compute::{Coverage, Program};
 use firstlight_model::api::JobSummary;
 use firstlight_model::{JobId, Partition, Plan, abridge};
 use firstlight_protocol::{Commit, Ending, JobSpec, JobState};
+use firstlight_storage::output::Output;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
@@ -113,6 +114,12 @@ impl Jobs {
     pub(crate) fn running_for(&self, user: &str) -> usize {
         let jobs: Vec<_> = self.0.lock().values().filter_map(Weak::upgrade).collect();
         jobs.iter().filter(|job| job.plan.user == user && !job.ended.is_cancelled()).count()
+    }
+
+    /// The outputs of the jobs that this node holds.
+    pub(crate) fn outputs(&self) -> Vec<Output> {
+        let jobs: Vec<_> = self.0.lock().values().filter_map(Weak::upgrade).collect();
+        jobs.iter().filter_map(|job| Output::of(&job.plan)).collect()
     }
 
     /// This node's one copy of the job with this id, which is made if there is none. `plan` must be its stored plan.

@@ -68,6 +68,13 @@ pub struct Node {
 }
 
 impl Node {
+    /// A function that removes the hidden folders of unfinished outputs, for a lone node whose process must exit at once.
+    pub fn output_remover(&self) -> impl FnOnce() + Send + use<> {
+        let jobs = self.api.jobs.jobs.clone();
+        // An output that has ended has no such folder any more.
+        move || jobs.outputs().iter().for_each(|output| _ = output.abandon())
+    }
+
     /// Starts a node on the current runtime for a server, which is to accept clients on the returned listeners. Returns
     /// once the node is a member of its cluster. To run a whole node, use `firstlight_server::start`.
     ///

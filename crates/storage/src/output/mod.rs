@@ -200,6 +200,18 @@ impl Output {
         }
     }
 
+    /// Removes a staging folder on disk, whatever its job is doing. It is for a process that has the whole cluster to
+    /// itself, and is about to exit.
+    pub fn abandon(&self) -> io::Result<()> {
+        // A committed output that found its target taken is kept, since the user has been told where it is.
+        if self.target.exists() {
+            return Ok(());
+        }
+        // Once it is renamed, nothing in it can be published, so no half-deleted folder becomes the target.
+        let abandoned = self.staging.with_added_extension("abandoned");
+        fs::rename(&self.staging, &abandoned).and_then(|()| remove(&abandoned))
+    }
+
     /// Converts an error in writing this output into a failure with advice.
     pub fn failure(&self, error: &io::Error) -> Failure {
         if let Some(failure) = error.get_ref().and_then(|cause| cause.downcast_ref::<Failure>()) {

@@ -12,7 +12,7 @@ use firstlight_model::api::CsvHeader;
 
 use super::column::ColumnBuilder;
 use super::inference::InferredType;
-use super::syntax::{ColumnStart, FileStart, file_starts, is_named_by_spark, is_year};
+use super::syntax::{ColumnStart, FileStart, file_starts, has_consecutive, is_named_by_spark, is_year};
 use crate::tables::column_names::{folded, position_of, same_name};
 use crate::tables::dialect::Dialect;
 use crate::tables::inspection::TableFiles;
@@ -221,6 +221,7 @@ impl CsvFile<'_> {
         // By default pandas writes its row numbers first, in a column with no name.
         if let Some((name, column)) = fields().next()
             && (name.is_empty() && column.inferred == InferredType::Integer && !column.is_not_row_number)
+            && !is_named_by_spark(self.path)
         {
             return Likeness::Header;
         }
@@ -235,13 +236,13 @@ impl CsvFile<'_> {
                 (false, false) => Likeness::Text,
             };
         }
-        // A spreadsheet often has years for names.
-        let count = values.clone().count();
+        // A spreadsheet or a pivot table often has years, or other consecutive numbers, for names.
+        let is_series = has_consecutive(&self.start.first) && self.start.second_has_consecutive == Some(false);
         let are_years = values.all(|(text, below)| is_year(text) && !below.has_year && below.inferred.is_typed());
         match (has_names, are_years) {
             (true, true) => Likeness::Header,
             (true, false) => Likeness::Doubtful,
-            (false, true) if count > 1 => Likeness::Doubtful,
+            (false, _) if are_years || is_series => Likeness::Doubtful,
             (false, _) => Likeness::Data,
         }
     }

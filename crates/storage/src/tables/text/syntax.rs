@@ -35,6 +35,8 @@ pub struct FileStart {
     pub unreadable: Option<Failure>,
     /// For each of the first record's fields, what the records after it have there.
     pub below: Vec<ColumnStart>,
+    /// Whether the second record has a run of [consecutive](has_consecutive) integers. `None` if there is none.
+    pub second_has_consecutive: Option<bool>,
     /// Whether most of the compared records have as many fields as the first.
     is_regular: bool,
     is_misquoted: bool,
@@ -88,6 +90,15 @@ pub fn is_named_by_spark(path: &str) -> bool {
 
 pub fn is_year(text: &str) -> bool {
     text.parse().is_ok_and(|year: u16| (1900..=2100).contains(&year))
+}
+
+/// Whether the record ends in three consecutive integers, or is `0,1`, as the header of a pivot table or an array may.
+pub fn has_consecutive(fields: &[impl AsRef<str>]) -> bool {
+    let mut last = fields.iter().rev().map(|text| text.as_ref().parse::<i32>().ok().map(i64::from));
+    match [last.next(), last.next(), last.next()] {
+        [Some(Some(c)), Some(Some(b)), Some(Some(a))] => c == b + 1 && b == a + 1,
+        last => last == [Some(Some(1)), Some(Some(0)), None],
+    }
 }
 
 /// Reads a file's start with the likeliest syntax. The `leader` is the start of the first file that has a record.
@@ -190,6 +201,7 @@ fn read_start(file: &OpenFile, syntax: CsvSyntax) -> Result<FileStart, Failure> 
         first_end: 0,
         unreadable: None,
         below: Vec::new(),
+        second_has_consecutive: None,
         is_regular: true,
         is_misquoted: false,
         is_quoting_proven: false,
@@ -260,8 +272,9 @@ fn has_bare_cr(record: &[u8], syntax: CsvSyntax) -> bool {
 
 impl FileStart {
     fn observe<'a>(&mut self, fields: impl Iterator<Item = Option<&'a str>>, row: usize) {
+        let fields = Vec::from_iter(fields.map(|text| text.unwrap_or_default().trim()));
+        self.second_has_consecutive.get_or_insert_with(|| has_consecutive(&fields));
         for ((column, first), text) in self.below.iter_mut().zip(&self.first).zip(fields) {
-            let text = text.unwrap_or_default().trim();
             column.inferred.observe(Some(text));
             column.repeats_first |= !text.is_empty() && text == first;
             column.has_year |= is_year(text);
