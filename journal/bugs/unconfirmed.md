@@ -21,4 +21,3 @@ These were found by reading, or seen once. None has a test yet.
 - Each PostgreSQL session is bounded, but not one user's 4,096 sessions together, nor their suspended portals' read-ahead.
 - Tables, seen once: a damaged large result made `watch` retry for 151 s and then blame the connection; a damaged index took 60 s to be reported.
 - Programs, by reading: a later stage of a Rust program that is not deterministic may go unnoticed. It needs a build of its own to try.
-- Tables, by reading: a window has no `skipped_records`, so a continuous query does not report the bad records of a joined table that was added with `--skip-bad-records`.

@@ -4,14 +4,18 @@ import gzip
 import json
 import os
 import subprocess
-from datetime import datetime
+from datetime import UTC, datetime
 
 import duckdb
 import pyarrow as pa
 import pytest
 
 import firstlight
+from support.bugs import known_bug
+from support.cluster import running_cluster
 from support.files import (
+    FIRSTLIGHT,
+    SMALL,
     assert_right,
     assert_right_or_refused,
     folder_of,
@@ -239,3 +243,17 @@ def test_python_gives_dates_beyond_four_digit_years_as_arrow(monkeypatch):
     with firstlight.connect() as db:
         db.add_table("t", rows, sample="off")
         assert db.sql("SELECT * FROM t ORDER BY d").exact().to_arrow().columns == rows.columns
+
+
+@known_bug("tables-windows-hide-skipped-records")
+def test_records_skipped_in_a_table_that_windows_join_are_reported(tmp_path):
+    depots = folder_of(tmp_path / "depots", {"a.csv": "k,name\n0,a\n1,b,EXTRA\n"})
+    with running_cluster(FIRSTLIGHT, tmp_path, nodes=1, **SMALL) as cluster:
+        cluster.add_table("depots", depots, skip_bad_records=True)
+        cluster.run("stream", "create", "scans", schema="at TIMESTAMP, k BIGINT", time="at", lateness="1s", idle="1s")
+        sql = "SELECT name, count(*) FROM TUMBLE(scans, at, INTERVAL '1 second') JOIN depots USING (k) GROUP BY name"
+        job = cluster.api.submit(sql, since="start")
+        db = firstlight.connect(cluster.folder, cluster.firstlight.variables["FIRSTLIGHT_TOKEN"])
+        db.send("scans", [{"at": datetime.now(UTC), "k": k} for k in (0, 1)])
+        window = next(event for event in cluster.api.watch(job) if event["type"] == "window")
+        assert window.get("skipped_records") == 1
