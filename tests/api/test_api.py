@@ -109,7 +109,7 @@ def test_a_submit_that_is_repeated_starts_one_job(cluster, oracle):
 
 
 def test_options_go_by_their_names(cluster, oracle):
-    events = cluster.api.run(endless.SQL, until_error="20%", every="20ms", maps=5, seed=3, receipt=True)
+    events = cluster.api.run(endless.UNGROUPED_SQL, until_error="20%", every="20ms", maps=5, seed=3, receipt=True)
     assert (events[-1]["type"], len(events[0]["plan"]["maps"])) == ("stopped", 5)
 
 

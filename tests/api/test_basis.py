@@ -16,8 +16,8 @@ from support.tables import table_flags
 from support.terminal import Terminal
 
 BY_ROWS = endless.SQL
-BY_BLOCKS = endless.SQL.replace("FROM endless", "FROM unsampled")
-UNGROUPED = endless.SQL.replace("SELECT lane,", "SELECT").replace("GROUP BY lane ORDER BY lane", "")
+UNGROUPED = endless.UNGROUPED_SQL
+BY_BLOCKS = UNGROUPED.replace("FROM endless", "FROM unsampled")
 NOTES = {
     BY_ROWS: r"Based on random rows: a group with up to ([\d.]+)% of the matching rows could be missing\.",
     UNGROUPED: r"Based on random rows\.",
@@ -140,13 +140,13 @@ def test_the_postgres_notice_names_values_so_far_and_undecided_groups(cluster):
 def test_python_chooses_a_sample_waits_for_it_and_drops_the_table(cluster, endless_tables):
     db, path = connect(cluster.folder), endless_tables["endless"].path
 
-    def stopped_with(**options):
+    def stopped_with(sql: str, **options):
         db.add_table("own", path, **options)
         db.wait_for_table("own")
-        return db.sql(endless.SQL.replace("FROM endless", "FROM own"), until_error="20%").wait()
+        return db.sql(sql.replace("FROM endless", "FROM own"), until_error="20%").wait()
 
-    assert stopped_with(sample="off").basis == "blocks"
-    answer = stopped_with(sample="1/128", sample_seed=1)
+    assert stopped_with(UNGROUPED, sample="off").basis == "blocks"
+    answer = stopped_with(BY_ROWS, sample="1/128", sample_seed=1)
     assert answer.basis == "rows"
     assert answer.rows == db.sql(BY_ROWS, until_error="20%").wait().rows, "the same seed draws the same rows"
     db.drop_table("own")

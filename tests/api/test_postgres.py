@@ -212,7 +212,7 @@ def test_an_estimate_comes_only_when_asked_for_and_says_so(db):
     db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
     with db.transaction():
         db.execute("SET LOCAL firstlight.until_error = '10%'")
-        rows = db.execute(endless.SQL).fetchall()
+        rows = db.execute(endless.STOPPING_SQL.replace(", 20)", ", 30)")).fetchall()
     (notice,) = notices
     assert 0 < float(re.search(r"estimate, with coverage ([\d.]+)%", notice)[1]) < 100
     assert db.execute("SHOW firstlight.until_error").fetchone() == ("off",)

@@ -122,7 +122,9 @@ def test_an_estimate_has_the_types_of_the_exact_answer(db):
 
 
 def test_an_estimate_brings_its_intervals_into_every_kind_of_frame(db):
-    query = db.sql(endless.SQL.replace("AS mean_kg", "AS mean_kg, max(kg) AS n_low"), until_error=0.05)
+    query = db.sql(
+        endless.STOPPING_SQL.replace("AS mean_kg", "AS mean_kg, max(kg) AS n_low"), until_error=0.05, every="50ms"
+    )
     answer = query.wait()
     assert answer.stopped
     assert not answer.exact

@@ -126,7 +126,8 @@ def test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_wai
     cold, large = api.submit(COLD), api.submit(LARGE.replace("local", "local WHERE id < 20000"))
     wait_until(lambda: rig.total("store_requests_waiting") > 20, "the cold query's reads are held back")
 
-    stopped = api.run(WARM, until_error="50%", every="10ms")[-1]
+    ungrouped = WARM.replace("lane, ", "").replace(" GROUP BY lane", "")
+    stopped = api.run(ungrouped, until_error="50%", every="10ms")[-1]
     assert stopped["type"] == "stopped"
     assert "has not confirmed" in stopped["warnings"][0]
     job = final(api.run(WARM.replace("FROM t", "FROM local")))["job"]

@@ -168,14 +168,16 @@ UNIONS = {
 @pytest.mark.parametrize(("sql", "options"), UNIONS.values(), ids=UNIONS)
 def test_each_branch_of_a_union_is_scaled_by_its_own_coverage(cluster, oracle, tables, sql, options, share):
     cluster.add_sampled_table("t", tables["t"], share)
-    events = cluster.api.run(sql, every="10ms", seed=1, **options)
+    events = cluster.api.run(sql, every="10ms", seed=1, receipt=True, **options)
     assert oracle.run(sql).difference(final(events)["rows"]) is None
     exact = {row["k"]: row["parcels"] for row in final(events)["rows"]}
     first = first_with_intervals(events)
-    assert first["coverage"] < 0.8
+    whole_rows = events[0]["plan"].get("whole_rows", 0)
+    own_coverage = (first["coverage"] * (ROWS + whole_rows) - whole_rows) / ROWS
+    assert own_coverage < 0.8
     assert first["basis"] == ("blocks" if share == "off" else "rows")
     # A branch that was not scaled would be twice this far off.
-    error = min(0.1, (1 - first["coverage"]) / 2)
+    error = min(0.1, (1 - own_coverage) / 2)
     assert {row["k"]: row["parcels"] for row in first["rows"]} == pytest.approx(exact, rel=error)
     for estimate in estimates(events)[estimates(events).index(first) :]:
         assert {row["k"]: row["parcels"] for row in estimate["rows"]} == pytest.approx(exact, rel=0.1)

@@ -6,11 +6,13 @@ every scored group, no false group, and 90% good cells, by count and weighted by
 of its rows belong in the top k, within tolerance, and are good.
 
 The honesty gate takes one answer from each of at least 20 runs: 90% of their 95% intervals must hold the exact value,
-and at most 1% may miss it by over three half-widths.
+and at most 1% may miss it by over three half-widths. One wrong group among hundreds would pass that, so no one
+cell may be that far off in a fifth of the runs either.
 """
 
 import math
 import re
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -24,6 +26,7 @@ GATE_RUNS = 20
 GATE_HELD = 0.9
 GATE_WILD = 0.01
 WILD_HALF_WIDTHS = 3
+GATE_WORST_CELL = 0.2
 # A top-k query may have millions of groups. A shown row that ranks below these is judged as if it were false.
 RANKED_ROWS = 100_000
 
@@ -102,14 +105,18 @@ class Truth:
 
     def misses(self, answer: Event) -> Iterator[float]:
         """For each interval, how many half-widths its middle is from the exact value."""
+        return (miss for _, miss in self.misses_by_cell(answer))
+
+    def misses_by_cell(self, answer: Event) -> Iterator[tuple[tuple, float]]:
+        """The same, each with its group and column."""
         for group, (_, intervals) in self._shown(answer).items():
             for name, (low, high) in intervals.items():
                 if group not in self.exact:
-                    yield math.inf
+                    yield (group, name), math.inf
                 elif (exact := self.exact[group][name]) is not None:
                     exact, low, high = float(exact), float(low), float(high)
                     rounding = 1e-9 * abs(exact) + 1e-300
-                    yield abs(exact - (low + high) / 2) / ((high - low) / 2 + rounding)
+                    yield (group, name), abs(exact - (low + high) / 2) / ((high - low) / 2 + rounding)
 
     def _group(self, row: Row) -> tuple:
         return self.columns.identify(row, self.query.keys)
@@ -134,10 +141,18 @@ class Gate:
 
     runs: list[list[float]] = field(default_factory=list)
     """The misses of each answer that had intervals."""
+    wild_runs: Counter = field(default_factory=Counter)
+    """By cell, in how many runs it was far off."""
 
     def add(self, truth: Truth, answer: Event | None) -> None:
-        if answer and (misses := list(truth.misses(answer))):
-            self.runs.append(misses)
+        if answer and (misses := list(truth.misses_by_cell(answer))):
+            self.runs.append([miss for _, miss in misses])
+            self.wild_runs.update(cell for cell, miss in misses if not miss <= WILD_HALF_WIDTHS)
+
+    @property
+    def worst_cell(self) -> float:
+        """The greatest share of the runs in which one cell was far off. Too few runs are taken for `GATE_RUNS`."""
+        return max(self.wild_runs.values(), default=0) / max(len(self.runs), GATE_RUNS)
 
     @property
     def held(self) -> float:
@@ -153,7 +168,7 @@ class Gate:
 
         Giving no intervals passes too, so a caller that expects some must check `conclusive`.
         """
-        return self.held >= GATE_HELD and self.wild <= GATE_WILD
+        return self.held >= GATE_HELD and self.wild <= GATE_WILD and self.worst_cell < GATE_WORST_CELL
 
     @property
     def conclusive(self) -> bool:
@@ -171,4 +186,5 @@ class Gate:
             return "no intervals"
         verdict = "FAILED" if not self.honest else "passed" if self.conclusive else "too few runs to tell"
         counts = f"{sum(map(len, self.runs)):,} intervals in {len(self.runs)} runs"
-        return f"{self.held:.1%} held, {self.wild:.2%} wild, of {counts}: {verdict}"
+        worst = f"; {self.wild_runs.most_common(1)[0][0]} wild in {self.worst_cell:.0%}" if self.wild_runs else ""
+        return f"{self.held:.1%} held, {self.wild:.2%} wild, of {counts}{worst}: {verdict}"

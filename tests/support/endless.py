@@ -15,6 +15,9 @@ PLAIN_SQL = "SELECT lane, count(*) AS n, avg(kg) AS mean_kg FROM endless {} GROU
 SQL = PLAIN_SQL.format("WHERE levenshtein(repeat(CAST(id AS VARCHAR), 60), repeat(lane, 60)) >= 0")
 # The same query without the costly filter.
 QUICK_SQL = PLAIN_SQL.format("")
+# From blocks, a job with groups reads a third of this table before it can rule out a missing group, and stop.
+STOPPING_SQL = SQL.replace(", 60)", ", 20)")
+UNGROUPED_SQL = SQL.replace("SELECT lane,", "SELECT").replace("GROUP BY lane ORDER BY lane", "")
 LANES = ["air", "rail", "road", "water"]
 
 

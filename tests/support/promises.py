@@ -136,7 +136,8 @@ def _cut_problems(early: list[Event], plan: dict, sampled: SampledPlan | None) -
     if sampled and sampled.table.format != "parquet":
         # The sample is taken to hold its nominal share, which in a tiny table it may miss by four standard errors.
         tolerance = max(SAMPLED_TEXT_COVERAGE_ERROR, min(0.1, 2 / sampled.rows**0.5))
-    lengths, total = [len(chunks) for chunks in plan["maps"]], weigh(blocks_in(plan))
+    whole = plan.get("whole_rows", 0)
+    lengths, total = [len(chunks) for chunks in plan["maps"]], whole + weigh(blocks_in(plan))
     before = [0] * len(lengths)
     for answer in early:
         cut = answer.get("receipt", {}).get("cut", [])
@@ -145,7 +146,7 @@ def _cut_problems(early: list[Event], plan: dict, sampled: SampledPlan | None) -
             continue
         if any(count < earlier for count, earlier in zip(cut, before, strict=True)):
             yield f"answer {answer['seq']}: a committed chunk left the cut"
-        if abs(answer["coverage"] - weigh(blocks_in(plan, cut)) / total) > tolerance:
+        if abs(answer["coverage"] - (whole + weigh(blocks_in(plan, cut))) / total) > tolerance:
             yield f"answer {answer['seq']}: its coverage is not its cut's share of the table"
         before = cut
 

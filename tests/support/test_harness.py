@@ -131,3 +131,10 @@ def test_the_honesty_gate(truth, error, runs, honest):
         gate.add(truth, estimate(error if run < runs else 9))
     assert gate.conclusive
     assert gate.honest == honest
+
+
+def test_the_honesty_gate_sees_one_wrong_group_among_hundreds():
+    gate = Gate(runs=[[0.5] * 199 + [40.0]] * 20)
+    assert gate.honest
+    gate.wild_runs["depot 7", "late_rate"] = 20
+    assert not gate.honest

@@ -3,9 +3,10 @@
 //! An expression of one column is *probed* by evaluating it at points between that column's minimum and maximum in a
 //! block. The results shape the sample design and widen intervals. They never enter an exact answer.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array, UInt64Array};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array};
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{binary, cast, take};
 use arrow::datatypes::{DataType, Int64Type};
@@ -17,10 +18,77 @@ use super::floats::failure;
 /// The block statistics that bear on one query.
 #[derive(Default)]
 pub struct BlockStatistics {
-    /// Those of the query's keys, filters and arguments that depend on a single column.
+    /// Those of the query's keys and filters that depend on a single column.
     pub expressions: Vec<ExpressionBounds>,
-    /// The numeric columns that the query's calls depend on.
-    pub inputs: Vec<InputColumn>,
+    /// The bounds of each call's argument, by the call's position. A sum, mean or variance with none gets no interval.
+    pub arguments: BTreeMap<usize, ArgumentBounds>,
+    /// How many rows can reach the aggregate.
+    pub rows: RowBounds,
+    /// How many blocks the table has.
+    pub blocks: BlockId,
+}
+
+/// Gives a range that holds every value which a call's argument has in one of the table's blocks.
+pub type ArgumentBounds = Arc<dyn Fn(BlockId) -> ValueRange + Send + Sync>;
+
+/// A closed range of numbers. An end that is not known is infinite, and neither is ever NaN.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct ValueRange {
+    /// No value is less.
+    pub low: f64,
+    /// No value is greater.
+    pub high: f64,
+}
+
+impl ValueRange {
+    /// The range of a value of which nothing is known.
+    pub const ANY: ValueRange = ValueRange { low: f64::NEG_INFINITY, high: f64::INFINITY };
+    /// The range of a value that is always NULL.
+    pub const EMPTY: ValueRange = ValueRange { low: f64::INFINITY, high: f64::NEG_INFINITY };
+
+    /// The least range that holds all of `values`.
+    pub fn of(values: impl IntoIterator<Item = f64>) -> ValueRange {
+        let point = |value: f64| if value.is_nan() { ValueRange::ANY } else { ValueRange { low: value, high: value } };
+        values.into_iter().map(point).fold(ValueRange::EMPTY, ValueRange::hull)
+    }
+
+    /// The least range that holds both.
+    pub fn hull(self, other: ValueRange) -> ValueRange {
+        ValueRange { low: self.low.min(other.low), high: self.high.max(other.high) }
+    }
+
+    /// The values that are in both.
+    pub fn within(self, other: ValueRange) -> ValueRange {
+        let both = ValueRange { low: self.low.max(other.low), high: self.high.min(other.high) };
+        if both.is_empty() { ValueRange::EMPTY } else { both }
+    }
+
+    /// Whether it holds no value.
+    pub fn is_empty(self) -> bool {
+        self.low > self.high
+    }
+
+    /// The greatest size of any value, of either sign.
+    pub fn greatest_size(self) -> f64 {
+        self.high.max(-self.low).max(0.0)
+    }
+}
+
+/// Bounds on how many rows reach the aggregate from a part of the table.
+#[derive(Clone, Copy, Debug)]
+pub struct RowBounds {
+    /// The most rows in a unit of a block's weight: one for Parquet, and less for text, which is weighed in bytes.
+    pub rows_per_weight: f64,
+    /// The most rows that joins can make of one. It is infinite if that is not known.
+    pub copies: f64,
+    /// Whether each of the table's rows reaches the aggregate, and only once.
+    pub keeps_every_row: bool,
+}
+
+impl Default for RowBounds {
+    fn default() -> RowBounds {
+        RowBounds { rows_per_weight: 1.0, copies: 1.0, keeps_every_row: false }
+    }
 }
 
 /// An expression of one column of the sampled table, and that column's bounds in every block.
@@ -36,16 +104,6 @@ pub struct ExpressionBounds {
     pub evaluate: Box<dyn Fn(&ArrayRef) -> Result<ArrayRef> + Send + Sync>,
 }
 
-/// A numeric column of the sampled table that some calls depend on, through their arguments or through filters.
-pub struct InputColumn {
-    /// The positions of those calls in the aggregation.
-    pub calls: Vec<usize>,
-    /// The column's lower and upper bound in each block of the table, or NULL if it is unknown.
-    pub bounds: [ArrayRef; 2],
-    /// How many of its values are NULL in each block.
-    pub null_counts: UInt64Array,
-}
-
 /// What a query uses an expression for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -53,8 +111,15 @@ pub enum Role {
     Key(usize),
     /// A predicate: only rows for which it is true are aggregated.
     Filter,
-    /// The argument of the call at this position. It is NULL for a value that the query filters out.
-    Argument(usize),
+}
+
+impl BlockStatistics {
+    /// The range of each call's argument over all of `blocks`.
+    pub(super) fn ranges_in(&self, blocks: &[BlockId]) -> BTreeMap<usize, ValueRange> {
+        let range =
+            |bounds: &ArgumentBounds| blocks.iter().map(|&it| bounds(it)).fold(ValueRange::EMPTY, ValueRange::hull);
+        self.arguments.iter().map(|(&call, bounds)| (call, range(bounds))).collect()
+    }
 }
 
 impl ExpressionBounds {

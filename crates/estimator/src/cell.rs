@@ -45,8 +45,4 @@ pub(super) struct CellEstimate {
     pub(super) high: f64,
     /// The denominator of the cell's relative error.
     pub(super) error_scale: f64,
-    /// Whether the interval is reliable enough for a job to stop early on it.
-    pub(super) may_stop: bool,
-    /// Whether it depends on an argument for which no bounds are known.
-    pub(super) is_unbounded: bool,
 }

@@ -12,18 +12,15 @@ use firstlight_compute::aggregate::{
 use firstlight_compute::{Coverage, Page, Result};
 use firstlight_model::{BlockId, Chunk, Cut, Level};
 
-use super::anomalies::UnseenAnomalies;
+use super::block_statistics::{RowBounds, ValueRange};
 use super::estimator::{Estimator, Population, RowDesign};
 use super::floats::{from_floats, round_to_bits, to_floats};
 use super::frame::SamplingFrame;
 use super::key_sample::{KeyDesign, may_be_one_key};
 use super::strata::{BlockTotals, Strata, StratumShare};
-use super::tails::Tails;
 
 /// Stratifying takes a pass over the cut for each answer. Past this many blocks, one expansion factor is as good.
 const MAX_STRATIFIED_BLOCKS: u32 = 1 << 18;
-/// Any anomaly large enough to matter has been sampled within this many ranks, so later ones are not examined.
-const ANOMALY_RANKS: u32 = 1 << 13;
 
 /// The table's own blocks are tried once they weigh this many times the kept sample. Fewer cannot do much better.
 const MIN_BLOCKS_WEIGHT_RATIO: f64 = 1.5;
@@ -42,13 +39,13 @@ pub struct CutSamples<'a> {
 /// One cut as a sample. It turns the state at that cut into estimates.
 #[derive(Default)]
 pub struct CutSample<'a> {
-    /// If this is a sample of rows, how many of its levels are wholly in the cut. Only `tails` and `scan` then matter.
+    /// If this is a sample of rows, how many of its levels are wholly in the cut. It then has no strata.
     pub(super) whole_levels: Option<Level>,
     /// Present if those levels hold whole keys.
     pub(super) keys: Option<&'a KeyDesign>,
-    /// If these are the blocks that follow a kept sample, the expansion factor of that sample.
-    pub(super) scale_of_rows: Option<f64>,
-    tails: Option<&'a BTreeMap<usize, Tails>>,
+    /// The range of each call's argument in the rows that are scaled up.
+    ranges: Option<&'a BTreeMap<usize, ValueRange>>,
+    pub(super) row_bounds: RowBounds,
     stratification: Option<&'a Strata>,
     pub(super) until_error: Option<f64>,
     /// The unstratified frame: all the blocks of the scan outside the take-all stratum.
@@ -59,8 +56,6 @@ pub struct CutSample<'a> {
     /// The weight of the take-all blocks that are not in the cut yet.
     pub(super) unread_take_all_weight: u64,
     strata: Vec<SamplingFrame>,
-    /// For each call, the anomalies in its inputs that the cut does not represent.
-    anomalies: BTreeMap<usize, UnseenAnomalies>,
     /// How many observed blocks may hold rows of the answer.
     pub(super) informative_blocks: usize,
     /// One if the cut is a prefix of the planned order, and so a systematic sample. It nears zero as the maps' progress
@@ -86,12 +81,12 @@ impl Estimator {
     pub fn at(&self, coverage: &Coverage) -> Result<CutSamples<'_>> {
         let Some(rows) = &self.rows else {
             return Ok(CutSamples {
-                primary: CutSample::of_blocks(self, self.population()?, coverage)?,
+                primary: CutSample::of_blocks(self, self.population()?, coverage),
                 challenger: None,
             });
         };
         let whole_levels = rows.scan.whole_levels(&coverage.cut).min(rows.shares.len() as Level);
-        let primary = CutSample::of_rows(self, rows, whole_levels, coverage)?;
+        let primary = CutSample::of_rows(self, rows, whole_levels, coverage);
         // Blocks split keys, so they cannot estimate a count of them.
         if whole_levels < rows.scan.levels_before(u32::MAX) || self.keys.as_ref().is_some_and(KeyDesign::counts_keys) {
             return Ok(CutSamples { primary, challenger: None });
@@ -102,20 +97,14 @@ impl Estimator {
             return Ok(CutSamples { primary, challenger: None });
         }
         let own = Coverage { cut: rows.scan.own_part_of(&coverage.cut), weight: own_weight, ..coverage.clone() };
-        let mut challenger = CutSample::of_blocks(self, self.population()?, &own)?;
+        let mut challenger = CutSample::of_blocks(self, self.population()?, &own);
         challenger.read_take_all.extend((0..whole_levels).map(level_number));
-        challenger.scale_of_rows = Some(primary.scan.scale());
         Ok(CutSamples { primary, challenger: Some(challenger) })
     }
 }
 
 impl<'a> CutSample<'a> {
-    fn of_rows(
-        estimator: &'a Estimator,
-        rows: &'a RowDesign,
-        whole_levels: Level,
-        coverage: &Coverage,
-    ) -> Result<Self> {
+    fn of_rows(estimator: &'a Estimator, rows: &'a RowDesign, whole_levels: Level, coverage: &Coverage) -> Self {
         // Extreme rows and uncovered files are not scaled up, so they are no part of the sampling frame.
         let weight_of = |chunk: &Chunk| (estimator.weight)(chunk.block);
         let whole = (rows.weight - rows.unscaled_chunks.iter().map(weight_of).sum::<u64>()) as f64;
@@ -130,18 +119,19 @@ impl<'a> CutSample<'a> {
             None => whole,
         };
         let frame = |weight| BlockTotals { blocks: 1, weight, ..BlockTotals::default() };
-        Ok(CutSample {
+        CutSample {
             whole_levels: Some(whole_levels),
             keys: estimator.keys.as_ref(),
-            tails: Some(estimator.row_tails(rows)?),
+            ranges: Some(estimator.row_ranges(rows)),
+            row_bounds: estimator.statistics.rows,
             until_error: estimator.until_error,
             scan: SamplingFrame::new(frame(whole), frame(read)),
             read_take_all: Vec::from_iter(estimator.has_whole_rows.then_some(READ_WHOLE)),
             ..CutSample::default()
-        })
+        }
     }
 
-    fn of_blocks(estimator: &Estimator, population: &'a Population, coverage: &Coverage) -> Result<CutSample<'a>> {
+    fn of_blocks(estimator: &Estimator, population: &'a Population, coverage: &Coverage) -> CutSample<'a> {
         let chunks_read: u32 = coverage.cut.prefixes().iter().sum();
         let take_all = estimator.scan.take_all();
         let take_all_chunks =
@@ -200,13 +190,12 @@ impl<'a> CutSample<'a> {
         let total: f64 = strata.iter().map(|frame| frame.whole.weight).sum();
         let unread = strata.iter().filter(|frame| frame.read.blocks == 0);
         let largest_unread_stratum = unread.map(|frame| frame.whole.weight / total).fold(0.0, f64::max);
-        Ok(CutSample {
+        CutSample {
             whole_levels: None,
             keys: None,
-            scale_of_rows: None,
-            tails: Some(&population.tails),
+            ranges: Some(&population.ranges),
+            row_bounds: estimator.statistics.rows,
             stratification: population.strata.as_ref(),
-            anomalies: unseen_anomalies(estimator, population, &coverage.cut)?,
             until_error: estimator.until_error,
             scan,
             unread_take_all_weight: weight_of(take_all) - weight_of(&read_take_all),
@@ -216,7 +205,7 @@ impl<'a> CutSample<'a> {
             evenness,
             largest_unread_stratum,
             lacks_outlying_key: population.outlying_keys.is_any_unread(&coverage.cut),
-        })
+        }
     }
 
     /// Like [`Aggregation::evaluate`], with sums and counts scaled up, and with the take-all stratum given no more than
@@ -234,8 +223,9 @@ impl<'a> CutSample<'a> {
             let so_far = to_floats(value)?;
             let estimates = frames.iter().enumerate().map(|(row, frame)| {
                 let scale = if formula.is_total() { frame.scale() * for_unread_take_all } else { 1.0 };
-                // The exact state serves unless some rows are to count for more than others.
-                let Some(totals) = weighted.as_ref().filter(|_| !frame.is_complete) else {
+                // The exact state serves unless some rows are to count for more than others. An infinity or a NaN is final.
+                let is_estimated = !frame.is_complete && so_far.value(row).is_finite();
+                let Some(totals) = weighted.as_ref().filter(|_| is_estimated) else {
                     return so_far.value(row) * scale;
                 };
                 let estimate = formula.value(|measure| totals[measure][row]);
@@ -320,37 +310,19 @@ impl<'a> CutSample<'a> {
         Ok(strata.of_groups(keys, rows)?.into_iter().map(frame).collect())
     }
 
-    pub(super) fn tails(&self, call: usize) -> Option<&'a Tails> {
-        self.tails?.get(&call).filter(|tails| !tails.is_empty())
+    /// The range of a call's argument in the rows that are scaled up.
+    pub(super) fn range(&self, call: usize) -> ValueRange {
+        self.ranges.and_then(|ranges| ranges.get(&call)).copied().unwrap_or(ValueRange::ANY)
     }
 
-    pub(super) fn anomalies(&self, call: usize) -> UnseenAnomalies {
-        self.anomalies.get(&call).copied().unwrap_or_default()
+    pub(super) fn is_stratified_by_time(&self) -> bool {
+        !self.strata.is_empty() && self.stratification.is_some_and(|strata| strata.is_by_time)
     }
-}
 
-/// For each call, the anomalies in its inputs of which the cut holds no block.
-fn unseen_anomalies(
-    estimator: &Estimator,
-    population: &Population,
-    cut: &Cut,
-) -> Result<BTreeMap<usize, UnseenAnomalies>> {
-    let mut by_call = BTreeMap::<usize, UnseenAnomalies>::new();
-    if population.anomalies.is_empty() {
-        return Ok(by_call);
+    /// Whether the index shows which groups there are, for an aggregation with so many `keys`.
+    pub(super) fn knows_groups(&self, keys: usize) -> bool {
+        keys == 0 || (!self.strata.is_empty() && self.stratification.is_some_and(|strata| strata.are_groups(keys)))
     }
-    let in_cut = estimator.scan.in_order().take(ANOMALY_RANKS as usize).filter(|chunk| cut.contains(chunk.id));
-    let read = in_cut.take(cut.prefixes().iter().sum::<u32>() as usize).map(|it| it.block);
-    // A take-all block is not scaled up, so it does not represent other blocks of its kind.
-    let read = Vec::from_iter(read.filter(|&block| estimator.is_sampled(block)));
-    for (&place, anomalies) in &population.anomalies {
-        let input = &estimator.statistics.inputs[place];
-        let unseen = anomalies.unseen(input, &read, &estimator.weight)?;
-        for &call in &input.calls {
-            by_call.entry(call).and_modify(|other| *other = other.max(unseen)).or_insert(unseen);
-        }
-    }
-    Ok(by_call)
 }
 
 /// The share of maps that have got as far as a chunk of the cut, averaged over its chunks. It is one if all the maps'

@@ -8,12 +8,10 @@ use std::sync::OnceLock;
 use firstlight_compute::{Result, budget};
 use firstlight_model::{BlockId, Chunk, Plan, Scan};
 
-use super::anomalies::Anomalies;
-use super::block_statistics::{BlockStatistics, Role};
+use super::block_statistics::{BlockStatistics, ValueRange};
 use super::key_sample::KeyDesign;
 use super::outlying_keys::OutlyingKeys;
 use super::strata::{BlockTotals, Strata, StratumShare};
-use super::tails::Tails;
 
 /// How many chunks should be observed, given about how many groups one block has.
 ///
@@ -52,8 +50,8 @@ pub(super) struct RowDesign {
     pub(super) weight: u64,
     /// The first chunks of the scan, which hold the sample's extreme rows and the blocks that it does not cover.
     pub(super) unscaled_chunks: Vec<Chunk>,
-    /// Unlike [`Population::tails`], these are of all the needed blocks: a sample of rows takes no block whole.
-    tails: OnceLock<BTreeMap<usize, Tails>>,
+    /// Unlike [`Population::ranges`], these are over all the needed blocks: a sample of rows takes no block whole.
+    ranges: OnceLock<BTreeMap<usize, ValueRange>>,
 }
 
 /// What the block statistics say about all the blocks of the scan, read or not.
@@ -61,16 +59,14 @@ pub(super) struct Population {
     /// Totals over the blocks that are sampled: all that the query needs, less the take-all stratum.
     pub(super) whole: BlockTotals,
     pub(super) strata: Option<Strata>,
-    /// The tails of each call's argument, by the call's position.
-    pub(super) tails: BTreeMap<usize, Tails>,
-    /// The anomalous blocks of each input column, by its position in [`BlockStatistics::inputs`].
-    pub(super) anomalies: BTreeMap<usize, Anomalies>,
+    /// The range of each call's argument in those blocks, by the call's position.
+    pub(super) ranges: BTreeMap<usize, ValueRange>,
     pub(super) outlying_keys: OutlyingKeys,
 }
 
 impl Estimator {
-    /// `weight` gives the rows (bytes, for text) of a block of the sampled table. Estimates are valid without
-    /// `statistics`, but with them are tighter for groups tied to time, and safer on heavy tails.
+    /// `weight` gives the rows (bytes, for text) of a block of the sampled table. Without `statistics`, only
+    /// counts have intervals.
     pub fn new(
         plan: &Plan,
         weight: impl Fn(BlockId) -> u64 + Send + Sync + 'static,
@@ -97,7 +93,7 @@ impl Estimator {
             shares,
             weight: plan.weight,
             unscaled_chunks: Vec::new(),
-            tails: OnceLock::new(),
+            ranges: OnceLock::new(),
         };
         Estimator { rows: Some(rows), ..self }
     }
@@ -124,22 +120,15 @@ impl Estimator {
         self
     }
 
-    /// The tails of each call's argument, for a sample of rows. They are cached as the population is.
-    pub(super) fn row_tails<'a>(&self, rows: &'a RowDesign) -> Result<&'a BTreeMap<usize, Tails>> {
-        if let Some(tails) = rows.tails.get() {
-            return Ok(tails);
-        }
-        let tails = self.tails_in(&Vec::from_iter(self.scan.needed().flatten()));
-        budget::check()?;
-        Ok(rows.tails.get_or_init(|| tails))
-    }
-
-    fn tails_in(&self, blocks: &[BlockId]) -> BTreeMap<usize, Tails> {
-        let tails = self.statistics.expressions.iter().filter_map(|expression| match expression.role {
-            Role::Argument(call) => Some((call, Tails::new(expression, blocks).ok()?)),
-            Role::Key(_) | Role::Filter => None,
-        });
-        tails.collect()
+    /// The range of each call's argument, for a sample of rows.
+    pub(super) fn row_ranges<'a>(&self, rows: &'a RowDesign) -> &'a BTreeMap<usize, ValueRange> {
+        // They are computed outside the `OnceLock`, as the population is.
+        rows.ranges.get().unwrap_or_else(|| {
+            // A block that is wholly in the sample is not among the scan's own.
+            let in_sample = (0..self.statistics.blocks).filter(|&block| (self.weight)(block) == 0);
+            let ranges = self.statistics.ranges_in(&Vec::from_iter(self.scan.needed().flatten().chain(in_sample)));
+            rows.ranges.get_or_init(|| ranges)
+        })
     }
 
     /// The population, computed outside the `OnceLock` because that evaluates the query's expressions, and a task must
@@ -164,14 +153,10 @@ impl Estimator {
     fn describe_population(&self) -> Population {
         let all_needed: Vec<BlockId> = self.scan.needed().flatten().collect();
         let needed: Vec<BlockId> = all_needed.iter().copied().filter(|&block| self.is_sampled(block)).collect();
-        let inputs = self.statistics.inputs.iter().enumerate();
-        let anomalies = inputs.filter_map(|(place, input)| {
-            Some((place, Anomalies::new(input, &all_needed, self.scan.take_all(), &self.weight).ok()??))
-        });
         let mut whole = BlockTotals::default();
         needed.iter().for_each(|&block| whole.add(&StratumShare::whole((self.weight)(block))));
         let strata = Strata::new(&self.statistics.expressions, &needed, &self.weight).ok().flatten();
         let outlying_keys = OutlyingKeys::new(&self.statistics.expressions, &self.scan, &all_needed, &self.weight);
-        Population { whole, strata, tails: self.tails_in(&needed), anomalies: anomalies.collect(), outlying_keys }
+        Population { whole, strata, ranges: self.statistics.ranges_in(&needed), outlying_keys }
     }
 }

@@ -95,23 +95,28 @@ impl CutSample<'_> {
     ) -> Result<Result<Groups<'a>, Reason>> {
         let is_large_enough = self.has_whole_level() || self.informative_blocks >= MIN_BLOCKS_FOR_INTERVALS;
         let observations = sampled.filter(|_| is_large_enough);
-        let Some(observations) = observations else { return Ok(Err(Reason::FewBlocks)) };
+        let Some(observations) = observations else {
+            let is_unscaled = self.keys.is_some_and(|keys| !keys.may_scale_partial_keys());
+            return Ok(Err(if is_unscaled { Reason::PartialKey } else { Reason::FewBlocks }));
+        };
         if self.unread_take_all_weight > 0 {
             return Ok(Err(Reason::ExtremeBlocks));
         }
         let frames = self.frames(keys, page.rows())?;
         let MeasureTotals { weighted: totals, sampled: sampled_totals } = self.totals(aggregation, page, &frames);
-        if let Some((levels, all)) = self.whole_levels.zip(aggregation.observations(page)) {
-            let moments = Some((0..page.rows()).map(|row| aggregation.moments().sum(all.of(row), levels)).collect());
-            return Ok(Ok(Groups { sample: self, frames, totals, sampled_totals, observations, moments }));
-        }
+        let moments = self.whole_levels.zip(aggregation.observations(page)).map(|(levels, all)| {
+            Vec::from_iter((0..page.rows()).map(|row| aggregation.moments().sum(all.of(row), levels)))
+        });
         // The stratified and unstratified estimates of the row count should roughly agree. Until they do, the strata
         // have been read too unevenly for the sample to represent the table.
         let by_strata: f64 = totals[0].iter().zip(&frames).map(|(rows, frame)| rows * frame.scale()).sum();
-        if !(0.55..1.8).contains(&(by_strata / (totals[0].iter().sum::<f64>() * self.scan.scale()))) {
+        if moments.is_none()
+            && !(0.55..1.8).contains(&(by_strata / (totals[0].iter().sum::<f64>() * self.scan.scale())))
+        {
             return Ok(Err(Reason::FewBlocks));
         }
-        Ok(Ok(Groups { sample: self, frames, totals, sampled_totals, observations, moments: None }))
+        let (totals_so_far, are_known) = (aggregation.totals(page), self.knows_groups(keys.len()));
+        Ok(Ok(Groups { sample: self, frames, totals, sampled_totals, totals_so_far, are_known, observations, moments }))
     }
 }
 
@@ -188,6 +193,7 @@ impl ShownRows<'_> {
         Ok(match &self.groups {
             _ if !column.data_type().is_numeric() => vec![Err(Reason::NotANumber); self.rows],
             Err(reason) => vec![Err(*reason); self.rows],
+            Ok(groups) if groups.sample.row_bounds.copies.is_infinite() => vec![Err(Reason::Unbounded); self.rows],
             Ok(_) => floats(&column)?.into_iter().map(point).collect(),
         })
     }
@@ -220,15 +226,12 @@ impl ShownRows<'_> {
             let further = self.propagate(output, &estimates, &margins, &values, 2.0);
             cells.iter_mut().zip(further).filter(|(cell, _)| is_flat(cell)).for_each(|(cell, wider)| *cell = wider);
         }
-        let may_stop = !margin::has_unbounded_tail(&estimates, &components);
         let whole = match output.quantity {
             Quantity::Proportion { whole, .. } => Some(whole),
             Quantity::Mean { whole } => estimates.iter().all(CallEstimate::is_zero_or_one).then_some(whole),
             Quantity::Amount => None,
         };
         for cell in cells.iter_mut().flatten() {
-            cell.may_stop = may_stop;
-            cell.is_unbounded = estimates.iter().any(CallEstimate::is_unbounded);
             if column.data_type().is_integer() {
                 (cell.low, cell.high) = (cell.low.floor(), cell.high.ceil());
             }
@@ -275,6 +278,7 @@ impl ShownRows<'_> {
             }
         }
         let cell = |((margins, effects), &value): ((&Result<_, Reason>, Effects), &f64)| match margins {
+            Err(Reason::PartialKey) => Err(Reason::PartialKey),
             _ if !value.is_finite() => Err(Reason::NoValue),
             Ok(_) => effects.around(value),
             Err(reason) => Err(*reason),
@@ -306,8 +310,6 @@ impl Effects {
             low: value - self.below.sqrt(),
             high: value + self.above.sqrt(),
             error_scale: value.abs(),
-            may_stop: true,
-            is_unbounded: false,
         };
         let is_monotonic = self.turning <= (self.below + self.above) / 16.0;
         if is_monotonic && (cell.high - cell.low).is_finite() { Ok(cell) } else { Err(Reason::Erratic) }

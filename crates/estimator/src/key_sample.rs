@@ -1,7 +1,7 @@
 //! Estimates from a sample of keys, which holds all the rows of a key or none: `table add --sample-by`.
 //!
 //! It is read as a [sample of rows](super::row_sample) is, with each key as one cluster, so its variances come from random
-//! groups of keys. This module adds what a variance cannot show: the large keys that the sample has missed.
+//! groups of keys. Intervals leave room for a few [unseen](super::unseen) keys as large as the largest.
 //!
 //! Heavy hitters and NULL are not sampled whole. Their rows were drawn singly, and are scaled like any others. Where keys
 //! themselves are counted, each heavy hitter counts only for itself, and intervals leave room for the ones not seen.
@@ -73,7 +73,7 @@ impl KeyDesign {
         independent_rows(observations, levels).min(most)
     }
 
-    /// How many rows of a group may be in a large key that the sample has missed.
+    /// How many of the values behind a group's percentile may be from one key.
     pub(super) fn rows_in_a_large_key(&self, groups: &Groups<'_>, row: usize) -> f64 {
         if self.is_grouped_by_key {
             return 0.0;

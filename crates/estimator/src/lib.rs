@@ -32,14 +32,13 @@
 //! | A call as a linear function of measures | Taylor linearisation | `linearisation` |
 //! | Variances from rows | Horvitz-Thompson, and the handover to blocks | `row_sample` |
 //! | Variances from blocks | Successive differences | `residuals` |
-//! | Samples of keys | Allowances for large keys and heavy hitters | `key_sample` |
+//! | Samples of keys | Allowances for heavy hitters | `key_sample` |
 //! | Percentiles from rows | Woodruff's intervals | `percentiles` |
-//! | What the sample missed | Bounds from block statistics | `tails`, `anomalies`, `outlying_keys` |
+//! | What the sample missed | The rule of three, at true bounds | `unseen`, `outlying_keys` |
 //! | Intervals | Student's t, widened for skew and selection bias | `margin`, `selection_bias`, `intervals` |
 //! | When to stop | A grade for each row, and limits for the hidden ones | `precision`, `limits` |
 //! | Shared types | Columns and cells, why a cell has no interval, conversions | `cell`, `reason`, `floats` |
 
-mod anomalies;
 mod block_statistics;
 mod cell;
 mod cut_sample;
@@ -61,12 +60,12 @@ mod scan_order;
 mod selection_bias;
 mod strata;
 mod stratum_keys;
-mod tails;
 mod take_all;
 #[cfg(test)]
 mod tests;
+mod unseen;
 
-pub use self::block_statistics::{BlockStatistics, ExpressionBounds, InputColumn, Role};
+pub use self::block_statistics::{ArgumentBounds, BlockStatistics, ExpressionBounds, Role, RowBounds, ValueRange};
 pub use self::cell::{OutputColumn, Quantity};
 pub use self::cut_sample::{CutSample, CutSamples};
 pub use self::estimator::{Estimator, observed_ranks};

@@ -1,21 +1,21 @@
 //! Taylor linearisation of one aggregate call: each group's estimate, and its gradient with respect to the measures.
 //!
-//! The gradient turns a block's measures into one number, from which `residuals` estimates a variance. A variance
-//! cannot reflect what the sample does not contain, so this module also gives allowances for unseen rows, tails and
-//! anomalies.
+//! The gradient turns a block's measures into one number, from which `residuals` estimates a variance.
 
 use firstlight_compute::aggregate::{Formula, Moments, Observations};
 
-use super::anomalies::UnseenAnomalies;
+use super::block_statistics::{RowBounds, ValueRange};
 use super::cut_sample::{CutSample, ESTIMATE_BITS};
 use super::frame::SamplingFrame;
-use super::tails::{SAFETY_FACTOR, Tails};
 
 /// The 97.5% upper confidence limit of a Poisson mean after no events: the two-sided form of the rule of three.
-const UNSEEN_ROWS: f64 = 3.7;
+pub(super) const UNSEEN_ROWS: f64 = 3.7;
 
 /// The relative error that is allowed for in a difference of two totals.
 const ROUNDING: f64 = 1e-9;
+
+/// Blocks that straddle strata are apportioned by guess, so a whole stratum may seem to have this share more or fewer rows.
+const EVERY_ROW_ERROR: f64 = 0.05;
 
 /// The groups that need intervals, one for each row of a page.
 pub(super) struct Groups<'a> {
@@ -27,27 +27,45 @@ pub(super) struct Groups<'a> {
     pub(super) totals: Vec<Vec<f64>>,
     /// The same totals, over the sampled blocks only.
     pub(super) sampled_totals: Vec<Vec<f64>>,
+    /// The same totals over all that has been read, unweighted.
+    pub(super) totals_so_far: Vec<Vec<f64>>,
+    /// Whether the index shows which groups there are: there are no keys, or they are all of the table's time.
+    pub(super) are_known: bool,
     /// The observations of the sampled blocks, without those of the take-all stratum.
     pub(super) observations: Observations<'a>,
     /// Each group's moments, if the sample is of rows. Variances then come from these, and `observations` are of levels.
     pub(super) moments: Option<Vec<Moments<'a>>>,
 }
 
+impl Groups<'_> {
+    /// Whether a group is known to have all the rows of its frame.
+    pub(super) fn has_every_row(&self, row: usize) -> bool {
+        let RowBounds { keeps_every_row, rows_per_weight, .. } = self.sample.row_bounds;
+        let is_whole_frame = (self.sampled_totals[0][row] / self.frames[row].read.weight - 1.0).abs() < EVERY_ROW_ERROR;
+        self.are_known && keeps_every_row && rows_per_weight == 1.0 && is_whole_frame
+    }
+
+    /// Whether a group's keys are not among those of a sample of keys, so that its totals are not scaled up.
+    pub(super) fn is_outside_sample_of_keys(&self, row: usize) -> bool {
+        self.sample.keys.is_some() && self.totals[0][row] == 0.0
+    }
+}
+
 /// One call's estimates for all the groups.
 pub(super) struct CallEstimate<'a> {
-    groups: &'a Groups<'a>,
+    pub(super) groups: &'a Groups<'a>,
     /// The call's position in the aggregation.
     pub(super) call: usize,
     pub(super) formula: Formula,
     /// Each group's point estimate, with NaN for NULL.
     values: Vec<f64>,
-    pub(super) tails: Option<&'a Tails>,
-    anomalies: UnseenAnomalies,
+    /// The range of the call's argument in the rows that are scaled up. For a count, that is one.
+    pub(super) range: ValueRange,
     /// The position of the measure that counts the call's rows.
     pub(super) count: usize,
     /// The position of the measure that sums its argument. For a count, this equals `count`.
     pub(super) sum: usize,
-    /// Whether no observed block has a negative sum.
+    /// Whether the argument is never negative.
     is_positive: bool,
     /// Whether the argument appears to be an indicator variable: always zero or one.
     pub(super) is_indicator: bool,
@@ -92,11 +110,12 @@ impl<'a> CallEstimate<'a> {
         let is_within_counts = has_no_negative && is_unscaled_below(1.0, &|row| unscaled(count, row));
         let is_indicator =
             count == sum || ((is_known_indicator || total(sum) > 0.0) && is_within_counts && is_zero_or_one());
-        let is_positive = is_indicator || (has_no_negative && entries().all(|entry| entry[sum] >= 0.0));
+        let range = if count == sum { ValueRange::of([1.0]) } else { groups.sample.range(call) };
+        // If only rows that were read whole have values, the others add nothing.
+        let range = if range.is_empty() { ValueRange::of([0.0]) } else { range };
+        let is_positive = has_no_negative && range.low >= 0.0;
         let mean = total(sum) / total(count);
-        let tails = groups.sample.tails(call);
-        let anomalies = groups.sample.anomalies(call);
-        CallEstimate { groups, call, formula, values, tails, anomalies, count, sum, is_positive, is_indicator, mean }
+        CallEstimate { groups, call, formula, values, range, count, sum, is_positive, is_indicator, mean }
     }
 
     pub(super) fn value(&self, row: usize) -> f64 {
@@ -111,12 +130,12 @@ impl<'a> CallEstimate<'a> {
     /// Whether the argument appears to be an indicator, and the block statistics do not contradict that. Blocks' totals
     /// alone cannot tell an indicator from a small count that is usually zero.
     pub(super) fn is_zero_or_one(&self) -> bool {
-        self.is_indicator && self.tails.is_none_or(Tails::is_within_zero_and_one)
+        self.is_indicator && self.range.low >= 0.0 && self.range.high <= 1.0
     }
 
-    /// Whether no bound is known on the call's argument, so that only the sample says how large it can be.
+    /// Whether no bound is known on what one of the table's rows can add to the call.
     pub(super) fn is_unbounded(&self) -> bool {
-        self.tails.is_none() && !self.is_indicator
+        !(self.range.greatest_size().is_finite() && self.groups.sample.row_bounds.copies.is_finite())
     }
 
     /// How many of a group's rows the call has aggregated so far.
@@ -130,7 +149,7 @@ impl<'a> CallEstimate<'a> {
     }
 
     /// How many of a group's rows stem from one sampled row, on average.
-    fn cluster_size(&self, row: usize) -> f64 {
+    pub(super) fn cluster_size(&self, row: usize) -> f64 {
         self.groups.moments.as_ref().map_or(1.0, |moments| moments[row].cluster_size(self.count))
     }
 
@@ -140,7 +159,7 @@ impl<'a> CallEstimate<'a> {
         self.groups.moments.as_ref().is_some_and(is_sampled_zero) && self.groups.totals[self.sum][row] != 0.0
     }
 
-    fn mean_of(&self, row: usize) -> f64 {
+    pub(super) fn mean_of(&self, row: usize) -> f64 {
         self.groups.totals[self.sum][row] / self.rows(row)
     }
 
@@ -170,12 +189,10 @@ impl<'a> CallEstimate<'a> {
         }
     }
 
-    /// How far a few rows unlike any seen would move the estimate. This keeps a rate of zero from seeming certain.
+    /// How far a few more or fewer typical rows would move the estimate. This keeps a count of few rows from seeming
+    /// certain.
     pub(super) fn unseen_rows(&self, row: usize) -> f64 {
-        let keys = self.groups.sample.keys.filter(|keys| !keys.key_counts.contains(&self.call));
-        let in_large_key = keys.map_or(0.0, |keys| keys.rows_in_a_large_key(self.groups, row));
-        let together = self.cluster_size(row).max(in_large_key);
-        UNSEEN_ROWS * self.groups.frames[row].unread() * self.effect_of_one_row(row) * together
+        UNSEEN_ROWS * self.groups.frames[row].unread() * self.effect_of_one_row(row) * self.cluster_size(row)
     }
 
     /// How far one more sampled row could move the estimate.
@@ -186,7 +203,7 @@ impl<'a> CallEstimate<'a> {
             Formula::Mean { .. } if self.is_indicator => 1.0 / self.rows(row),
             // Any value that the sample has missed is taken to be like the only ones that are known, if bounds allow it.
             _ if self.is_all_extreme(row) => {
-                let greatest = self.tails.map_or(f64::INFINITY, Tails::greatest_size);
+                let greatest = self.range.greatest_size();
                 (self.value(row).abs() / self.unscaled_rows(row)).min(match self.formula {
                     Formula::Count { .. } | Formula::Sum { .. } => greatest * frame.scale(),
                     Formula::Mean { .. } => greatest / self.rows(row),
@@ -211,63 +228,9 @@ impl<'a> CallEstimate<'a> {
         if is_rounded { self.value(row).abs() / f64::from(1 << (ESTIMATE_BITS - 1)) } else { 0.0 }
     }
 
-    /// How far the estimate could be moved by anomalous blocks of a kind that the sample does not yet contain.
-    pub(super) fn unseen_anomalies(&self, row: usize) -> f64 {
-        let (UnseenAnomalies { rows, possible, certain }, frame) = (self.anomalies, self.groups.frames[row]);
-        if rows == 0.0 || frame.is_complete {
-            return 0.0;
-        }
-        // For a uniform distribution from zero, the range is twice the mean, and its square is twelve times the
-        // variance. A block's real range may be far more, owing to a few values in the tail. So the real range is used
-        // only where rows have certainly moved, or where mixed signs make the mean no guide.
-        let span = self.tails.map_or(0.0, Tails::span);
-        let by_span = span * if self.is_positive { certain.spans } else { possible.spans };
-        let shift = by_span.max(2.0 * self.mean_of(row).abs() * possible.spans);
-        let grown = |variance: f64| variance + (12.0 * variance * possible.squares).max(span * span * certain.squares);
-        let effect = match self.formula {
-            Formula::Mean { .. } if self.is_indicator => rows,
-            Formula::Mean { .. } => shift,
-            Formula::Variance { sqrt: true, .. } => grown(self.value(row).powi(2)).sqrt() - self.value(row),
-            Formula::Variance { .. } => grown(self.value(row)) - self.value(row),
-            _ if self.is_indicator => rows * self.groups.totals[0][row] * frame.scale(),
-            Formula::Count { .. } | Formula::Sum { .. } => shift * self.rows(row) * frame.scale(),
-        };
-        SAFETY_FACTOR * effect
-    }
-
-    /// How far down, and how far up, the extreme values that the block statistics show could move the estimate.
-    pub(super) fn unseen_tails(&self, row: usize) -> (f64, f64) {
-        let Some(Tails { upper, lower }) = self.tails.filter(|_| !self.groups.frames[row].is_complete) else {
-            return (0.0, 0.0);
-        };
-        let (scale, mean) = (self.groups.frames[row].scale(), self.mean_of(row));
-        let rows = self.rows(row) * scale;
-        // A group whose values are small is less likely to contain an extreme one. Which groups happened to own the
-        // take-all stratum's extremes says nothing about that.
-        let sampled_mean = self.groups.sampled_totals[self.sum][row] / self.groups.sampled_totals[self.count][row];
-        let size = if self.is_positive && self.mean > 0.0 && sampled_mean.is_finite() {
-            sampled_mean / self.mean
-        } else {
-            1.0
-        };
-        // But where unseen values could rival the sum over all groups, a small mean so far is no guide either.
-        let is_dominated = upper.unseen_sum(1.0, scale) > 0.25 * self.mean * self.groups.sample.scan.whole.weight;
-        let size = if is_dominated { size.max(1.0) } else { size };
-        // A join repeats an extreme row as often as any other.
-        let copies = self.cluster_size(row);
-        let share = (size * rows / copies / self.groups.sample.scan.whole.weight).clamp(f64::MIN_POSITIVE, 1.0);
-        let (down, up) = (copies * lower.unseen_sum(share, scale), copies * upper.unseen_sum(share, scale));
-        match self.formula {
-            Formula::Count { .. } => (0.0, 0.0),
-            Formula::Sum { .. } => (down, up),
-            Formula::Mean { .. } => (down / rows, up / rows),
-            Formula::Variance { sqrt, .. } => {
-                let more = (upper.unseen_squares(share, scale, mean) + lower.unseen_squares(share, scale, -mean))
-                    * copies
-                    / rows;
-                (0.0, if sqrt { self.value(row).hypot(more.sqrt()) - self.value(row) } else { more })
-            }
-        }
+    /// What has already been added up, if the exact value cannot be less.
+    pub(super) fn least_possible(&self, row: usize) -> Option<f64> {
+        (self.is_total() && self.range.low >= 0.0).then(|| self.groups.totals_so_far[self.sum][row])
     }
 
     /// Clamps a limit to the values that the exact answer could have. A count, for example, is at least the count so
@@ -276,7 +239,7 @@ impl<'a> CallEstimate<'a> {
         match self.formula {
             Formula::Count { .. } => value.max(self.rows(row).min(self.value(row))),
             Formula::Variance { .. } => value.max(0.0),
-            Formula::Mean { .. } if self.is_indicator && self.value(row) <= 1.0 => value.clamp(0.0, 1.0),
+            Formula::Mean { .. } if self.is_zero_or_one() && self.value(row) <= 1.0 => value.clamp(0.0, 1.0),
             _ if self.is_positive && self.value(row) >= 0.0 => value.max(0.0),
             _ => value,
         }

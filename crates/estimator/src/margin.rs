@@ -12,8 +12,6 @@ use super::reason::Reason;
 use super::residuals::{Residuals, SamplingError, Slots};
 use super::row_sample;
 
-/// The standard errors on each side of a 95% interval.
-pub(super) const NORMAL_LIMIT: f64 = 1.96;
 /// With fewer observed blocks, the sample could well miss a tenth of the table that differs from the rest.
 pub(super) const MIN_BLOCKS_FOR_INTERVALS: usize = 16;
 /// A group, and what is counted in it, must have been seen in this many blocks, or in all of a smaller frame.
@@ -29,14 +27,6 @@ const OWN_SKEW_WIDENING: f64 = 1.5;
 /// The long side also gains this many for the square of the column's typical skew: a group that shows no skew has
 /// probably just missed its own large values.
 const TYPICAL_SKEW_WIDENING: f64 = 12.0;
-/// For an argument with no known bounds, the long side gains this many more for each unit of the typical skew.
-const UNBOUNDED_SKEW_WIDENING: f64 = 8.0;
-/// For such an argument, the further standard errors for each unit of that skew squared.
-const UNBOUNDED_SQUARED_SKEW_WIDENING: f64 = 36.0;
-/// An argument with no known bounds gets no interval if many groups typically have more skew than this.
-const MAX_UNBOUNDED_SKEW: f64 = 0.45;
-/// A job does not stop early while an argument with no known bounds typically has more skew than this.
-const MAX_UNBOUNDED_SKEW_TO_STOP: f64 = 0.2;
 
 /// Observations are added up in the order in which they arrive, so their last bits vary. Margins keep this many, so that
 /// one cut gives one answer.
@@ -137,69 +127,52 @@ pub(super) fn margins(
     components: &[Result<Vec<ErrorComponent>, Reason>],
     extra: f64,
 ) -> Vec<Result<Vec<Margin>, Reason>> {
-    let typical_skew =
-        |(place, estimate): (usize, _)| typical(estimate, components, |components| components[place].error.skew);
+    let typical_skew = |(place, estimate): (usize, _)| typical_skew(estimate, components, place);
     let typical: Vec<f64> = estimates.iter().enumerate().map(typical_skew).collect();
-    let known_groups = components.iter().flatten().count();
-    let has_many_groups = known_groups >= 16;
-    let unnoticed_errors = NORMAL_LIMIT * row_sample::allowance_after_rows(groups.sample, known_groups);
     // Optional stopping: a job that stops at its first narrow interval selects samples that underestimate their
     // variance.
     let stopping_penalty: f64 = if groups.sample.until_error.is_some() { 2.0 } else { 1.0 };
-    let scan = &groups.sample.scan;
-    // All the blocks read may agree while an unread one differs, such as a block at the edge of a time filter.
-    let unlike_blocks = match groups.moments {
-        None => 0.4 * scan.unread() * scan.observed() / scan.effective_blocks() + 1.0 / f64::from(scan.whole.blocks),
-        Some(_) => 0.0,
-    };
 
     let of_row = |(row, components): (usize, &Result<Vec<ErrorComponent>, Reason>)| {
+        if groups.is_outside_sample_of_keys(row) {
+            return Err(Reason::PartialKey);
+        }
+        if !groups.frames[row].is_complete && estimates.iter().any(CallEstimate::is_unbounded) {
+            return Err(Reason::Unbounded);
+        }
         let components = components.as_ref().map_err(|reason| *reason)?;
         let mut margins = Vec::with_capacity(2 * estimates.len() + 1);
         for (place, (estimate, component)) in estimates.iter().zip(components).enumerate() {
-            let is_unbounded = estimate.is_unbounded();
             let error = SamplingError {
                 degrees_of_freedom: (component.error.degrees_of_freedom / stopping_penalty).max(MIN_DEGREES_OF_FREEDOM),
                 ..component.error
             };
-            let (down, up) =
-                limits(error, typical[place], if is_unbounded { stopping_penalty.powi(2) } else { 0.0 }, extra);
-            let [down, up] = [down, up].map(|limit| limit.hypot(unnoticed_errors * error.variance.sqrt()));
-            let (tails_down, tails_up) = estimate.unseen_tails(row);
-            if (is_unbounded && has_many_groups && typical[place].abs() > MAX_UNBOUNDED_SKEW)
-                || tails_down.max(tails_up) > estimate.value(row).abs().max(down + up)
-            {
-                return Err(Reason::HeavyTail);
-            }
+            let (down, up) = limits(error, typical[place], extra);
             // Two margins for each call: its sampling error, which also moves the calls correlated with it, and the
             // allowance for what the sample has missed, which moves this call alone.
             // A bias is not an independent error, so it is added in full.
             let bias = groups.sample.keys.map_or((0.0, 0.0), |keys| keys.bias(groups, estimate, row));
             margins.push(Margin::along(component.slopes.iter().copied(), down + bias.0, up + bias.1));
             let alone = (0..estimates.len()).map(|other| f64::from(other == place));
-            let rows = estimate.unseen_rows(row).hypot(estimate.unseen_anomalies(row)).hypot(estimate.rounding(row));
-            margins.push(Margin::along(alone, rows.hypot(tails_down), rows.hypot(tails_up)));
+            let (room_down, room_up) = estimate.room_for_unseen(row);
+            let [down, up] =
+                [room_down, room_up].map(|room| room.max(estimate.unseen_rows(row)).hypot(estimate.rounding(row)));
+            margins.push(Margin::along(alone, down, up));
         }
         // The last margin is the error of the expansion factor, which moves all totals in proportion.
-        let scale_error = unlike_blocks.hypot(2.0 * groups.frames[row].scale_error());
+        let scale_error = 2.0 * groups.frames[row].scale_error();
         let totals = estimates.iter().map(|estimate| if estimate.is_total() { estimate.value(row) } else { 0.0 });
         margins.push(Margin::along(totals, scale_error, scale_error));
-        Ok(if estimates.len() == 1 { vec![Margin::joined(&margins)] } else { margins })
+        let [estimate] = estimates else { return Ok(margins) };
+        let mut margin = Margin::joined(&margins);
+        // A sample of rows is not improved by the blocks that follow it, but those may already have added up to more.
+        let excess = estimate.least_possible(row).map_or(0.0, |least| least - estimate.value(row));
+        if excess > margin.up[0] {
+            margin.up[0] = round_to_bits(margin.up[0] + excess, MARGIN_BITS);
+        }
+        Ok(vec![margin])
     };
     components.iter().enumerate().map(of_row).collect()
-}
-
-/// Whether a few blocks dominate some call whose argument has no known bounds. Its intervals may have the right
-/// coverage overall, but the narrow ones, at which a job would stop, are those that have missed a huge value.
-pub(super) fn has_unbounded_tail(
-    estimates: &[CallEstimate<'_>],
-    components: &[Result<Vec<ErrorComponent>, Reason>],
-) -> bool {
-    estimates.iter().enumerate().any(|(place, estimate)| {
-        estimate.is_unbounded()
-            && typical(estimate, components, |components| components[place].error.skew_so_far).abs()
-                > MAX_UNBOUNDED_SKEW_TO_STOP
-    })
 }
 
 impl Margin {
@@ -220,14 +193,11 @@ impl Margin {
 }
 
 /// How far below and above an estimate its 95% limits lie.
-fn limits(error: SamplingError, typical_skew: f64, unbounded_factor: f64, extra: f64) -> (f64, f64) {
+fn limits(error: SamplingError, typical_skew: f64, extra: f64) -> (f64, f64) {
     let standard_error = error.variance.sqrt();
     let skew = if error.skew.abs() > typical_skew.abs() { error.skew } else { typical_skew };
     let short = student_t_quantile(error.degrees_of_freedom) + extra;
-    let for_unbounded = unbounded_factor
-        * (UNBOUNDED_SKEW_WIDENING + UNBOUNDED_SQUARED_SKEW_WIDENING * typical_skew.abs())
-        * typical_skew.abs();
-    let long = short + OWN_SKEW_WIDENING * skew.abs() + TYPICAL_SKEW_WIDENING * typical_skew.powi(2) + for_unbounded;
+    let long = short + OWN_SKEW_WIDENING * skew.abs() + TYPICAL_SKEW_WIDENING * typical_skew.powi(2);
     if skew < 0.0 {
         (long * standard_error, short * standard_error)
     } else {
@@ -235,19 +205,15 @@ fn limits(error: SamplingError, typical_skew: f64, unbounded_factor: f64, extra:
     }
 }
 
-/// The mean of a skew over the groups, weighted by their rows. Weights are capped so that one outlier cannot widen
+/// The mean of the skew of the component at `place` over the groups, weighted by their rows. Weights are capped so that one outlier cannot widen
 /// every interval.
-fn typical(
-    estimate: &CallEstimate<'_>,
-    rows: &[Result<Vec<ErrorComponent>, Reason>],
-    skew_of: impl Fn(&[ErrorComponent]) -> f64,
-) -> f64 {
+fn typical_skew(estimate: &CallEstimate<'_>, rows: &[Result<Vec<ErrorComponent>, Reason>], place: usize) -> f64 {
     let known = || {
         rows.iter().enumerate().filter_map(|(row, components)| Some((estimate.rows(row), components.as_ref().ok()?)))
     };
     let most = known().map(|(rows, _)| rows).sum::<f64>() / 50.0;
     let weight: f64 = known().map(|(rows, _)| rows.min(most)).sum();
-    let skew: f64 = known().map(|(rows, components)| rows.min(most) * skew_of(components)).sum();
+    let skew: f64 = known().map(|(rows, components)| rows.min(most) * components[place].error.skew).sum();
     if weight > 0.0 { skew / weight } else { 0.0 }
 }
 

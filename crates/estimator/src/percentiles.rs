@@ -15,9 +15,10 @@ use super::cell::{CellEstimate, OutputColumn};
 use super::cut_sample::CutSample;
 use super::floats::{failure, floats};
 use super::linearisation::Groups;
-use super::margin::NORMAL_LIMIT;
 use super::reason::Reason;
 
+/// The standard errors on each side of a 95% interval.
+const NORMAL_LIMIT: f64 = 1.96;
 /// The further standard errors that make it a 99.9% interval.
 const FAR_LIMIT: f64 = 1.35;
 

@@ -9,6 +9,7 @@ use firstlight_compute::{Precision, ProgramAnswer};
 use super::cell::{CellEstimate, OutputColumn};
 use super::linearisation::Groups;
 use super::reason::Reason;
+use super::unseen::unseen_blocks;
 
 /// A group counts toward the verdict if it has this share of the rows.
 pub const MIN_GROUP_SHARE: f64 = 0.001;
@@ -124,6 +125,11 @@ impl Grade {
                     && !groups.sample.lacks_outlying_key
                     && (groups.observations.of(row).len() > 1 || groups.frames[row].is_complete)
         });
+        // Blocks that could all have been missed may hold a whole group. Less than one block holds none.
+        let may_lack_groups = groups.is_some_and(|groups| {
+            let most_blocks = (MIN_GROUP_SHARE * f64::from(groups.sample.scan.whole.blocks)).max(1.0);
+            groups.moments.is_none() && !groups.are_known && unseen_blocks(&groups.sample.scan) > most_blocks
+        });
         let rows = groups.map_or(0.0, |groups| groups.totals[0][row] * groups.frames[row].scale()) as f32;
         Grade {
             rows,
@@ -131,7 +137,7 @@ impl Grade {
             narrow_cells: 0,
             sure_cells: 0,
             shortfall_steps: [u8::MAX, 0],
-            is_sufficient: true,
+            is_sufficient: !may_lack_groups,
             can_have_intervals: false,
             is_group_set_stable,
         }
@@ -150,11 +156,11 @@ impl Grade {
         until_error: Option<f64>,
     ) {
         self.can_have_intervals |= !cell.is_err_and(Reason::is_permanent);
-        if cell.is_err_and(|reason| reason.is_permanent() || reason == Reason::NoValue) {
+        if cell.is_err_and(Reason::is_permanent) {
             return;
         }
         let is_within = |error: f64| cell.is_ok_and(|cell| (cell.high - cell.low) / 2.0 <= error * cell.error_scale);
-        self.is_sufficient &= until_error.is_some_and(is_within) && cell.is_ok_and(|cell| cell.may_stop);
+        self.is_sufficient &= until_error.is_some_and(is_within);
         if output.is_decisive && self.cells < u8::MAX {
             self.cells += 1;
             self.narrow_cells += u8::from(is_within(USABLE_ERROR));

@@ -20,14 +20,18 @@ pub enum Reason {
     Paired,
     #[error("An aggregate of aggregates is misleading until its inner groups are whole, so this is the value so far.")]
     Nested,
+    #[error("The sample has few or none of some groups' keys, so their values are those of the rows read so far.")]
+    PartialKey,
     #[error("Only numbers have intervals.")]
     NotANumber,
     #[error("Too little has been read to tell how far off this could be.")]
     FewBlocks,
     #[error("Some blocks hold extreme values, and have not all been read yet.")]
     ExtremeBlocks,
-    #[error("A few huge values decide this, and too little has been read to bound the rest.")]
-    HeavyTail,
+    #[error(
+        "Nothing bounds what one unread row could add: the index has no bounds for the value, or a join is too large."
+    )]
+    Unbounded,
     #[error("The expression turns back, or is undefined, close to this estimate.")]
     Erratic,
     #[error("The group, or what is counted in it, has been seen too seldom.")]
@@ -58,11 +62,11 @@ impl Reason {
 
     /// Whether the cell is no estimate at all, but only a value over the rows that have been read.
     pub fn is_value_so_far(self) -> bool {
-        self <= Reason::Nested
+        self <= Reason::PartialKey
     }
 
-    /// Whether no amount of reading, short of all, will give an interval.
+    /// Whether the cell is of a kind that never has an interval, so that a job may stop without one.
     pub(super) fn is_permanent(self) -> bool {
-        self <= Reason::NotANumber
+        self <= Reason::Nested || self == Reason::NotANumber
     }
 }

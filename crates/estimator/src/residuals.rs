@@ -47,14 +47,11 @@ pub(super) struct SamplingError {
     pub(super) degrees_of_freedom: f64,
     /// The skewness of the error. A value near one means that a single block dominates.
     pub(super) skew: f64,
-    /// The skewness of the sum over the observed blocks. It falls as more are read, unless the variance is infinite.
-    pub(super) skew_so_far: f64,
 }
 
 impl SamplingError {
     /// The error of an exact value.
-    pub(super) const NONE: SamplingError =
-        SamplingError { variance: 0.0, degrees_of_freedom: f64::MAX, skew: 0.0, skew_so_far: 0.0 };
+    pub(super) const NONE: SamplingError = SamplingError { variance: 0.0, degrees_of_freedom: f64::MAX, skew: 0.0 };
 }
 
 impl Slots {
@@ -176,7 +173,7 @@ impl Residuals {
         let variance =
             frame.finite_population_correction() * (of_observed / observed + unexplained / (4.0 * observed * observed));
         let skew_so_far = if squares > 0.0 { cubes / squares / squares.sqrt() } else { 0.0 };
-        SamplingError { variance, degrees_of_freedom, skew: skew_so_far * frame.unread().sqrt(), skew_so_far }
+        SamplingError { variance, degrees_of_freedom, skew: skew_so_far * frame.unread().sqrt() }
     }
 
     /// The variance of the residuals' sum. Once most blocks are read, the error comes from the unread ones, which lie

@@ -5,13 +5,11 @@
 //!
 //! Once the table's own blocks are being read, they are a second and independent sample. It is larger, but may be badly
 //! clustered. It takes over only where its intervals are narrower and agree with the rows', so that an estimate never
-//! gets worse for having read more. Agreement rules out only a large error, so the blocks' intervals leave room for the
-//! small ones that the rows could not have noticed.
+//! gets worse for having read more. A single cell that the rows plainly contradict prevents the handover.
 
 use firstlight_compute::aggregate::{Formula, Moments};
 
 use super::cell::CellEstimate;
-use super::cut_sample::CutSample;
 use super::intervals::Intervals;
 use super::linearisation::{CallEstimate, Gradient, Groups};
 use super::margin::ErrorComponent;
@@ -36,11 +34,8 @@ const MIN_NARROWED_SHARE: f64 = 0.9;
 const MAX_CONTRADICTED_SHARE: f64 = 0.02;
 /// Two estimates contradict each other if they differ by this many times their joint 95% margin: three standard errors.
 const CONTRADICTION: f64 = 1.5;
-/// Blocks that have missed an incident are all off the same way. Their intervals allow for a shift of this many times the
-/// rows' margin over all the groups together, which the test for a [`CONTRADICTION`] notices about five times in six.
-const UNNOTICED_SHIFT: f64 = 2.0;
-/// The least width of a believable interval from blocks, as a share of what as many random rows would give.
-const MIN_WIDTH_RATIO: f64 = 0.4;
+/// Chance gives a few contradictions among many cells, but one of this many margins only once in 100,000.
+const PLAIN_CONTRADICTION: f64 = 2.25;
 
 /// The most, with 95% confidence, that a group can hold of the qualifying rows, if it is in none of those sampled.
 pub fn unseen_share(sampled_rows: u64) -> f64 {
@@ -98,7 +93,7 @@ pub(super) fn components(
         if !variance.is_finite() {
             return Err(Reason::NoValue);
         }
-        let error = SamplingError { variance, degrees_of_freedom, skew, skew_so_far: skew };
+        let error = SamplingError { variance, degrees_of_freedom, skew };
         components.push(ErrorComponent { error, slopes });
     }
     Ok(components)
@@ -129,8 +124,6 @@ fn skew(moments: &Moments<'_>, formula: Formula) -> f64 {
 pub fn blocks_take_over(by_rows: &Intervals, by_blocks: &Intervals) -> bool {
     let mut cells = Vec::new();
     for (rows, blocks) in by_rows.columns.iter().zip(&by_blocks.columns) {
-        let groups = blocks.cells.iter().flatten().count();
-        let expected_ratio = width_ratio(by_blocks.scale, by_rows.scale).hypot(unnoticed_shift(groups));
         let mut deviations = Vec::new();
         for (row, &grade) in by_rows.grades.values().iter().enumerate() {
             let mut cell = Comparison { rows: Grade::from(grade).rows(), is_narrowed: false, is_contradicted: false };
@@ -140,12 +133,11 @@ pub fn blocks_take_over(by_rows: &Intervals, by_blocks: &Intervals) -> bool {
                     let (width, blocks_width) = (by_rows.high - by_rows.low, by_blocks.high - by_blocks.low);
                     let margin = margin_toward(by_rows, by_blocks.value).hypot(margin_toward(by_blocks, by_rows.value));
                     let deviation = (by_blocks.value - by_rows.value) / margin;
-                    // The rows show how much the values vary. With no bounds to vouch for the unread blocks, an interval
-                    // that is far narrower than that allows comes from blocks that have missed the large values.
-                    let is_too_narrow =
-                        by_blocks.is_unbounded && blocks_width < MIN_WIDTH_RATIO * expected_ratio * width;
+                    if deviation.abs() > PLAIN_CONTRADICTION {
+                        return false;
+                    }
                     cell.is_narrowed = blocks_width < width;
-                    cell.is_contradicted = deviation.abs() > CONTRADICTION || is_too_narrow;
+                    cell.is_contradicted = deviation.abs() > CONTRADICTION;
                     deviations.extend(deviation.is_finite().then_some(deviation));
                 }
                 (_, by_blocks) => cell.is_narrowed = by_blocks.is_some(),
@@ -163,23 +155,6 @@ pub fn blocks_take_over(by_rows: &Intervals, by_blocks: &Intervals) -> bool {
             && total(|it| it.is_contradicted) <= MAX_CONTRADICTED_SHARE * total(|_| true)
     };
     !cells.is_empty() && holds_by(|_| 1.0) && holds_by(|it| it.rows)
-}
-
-/// The shift that the rows could fail to notice in a column of so many `groups`, in units of the blocks' own 95% margin.
-/// It is zero unless `blocks` follow a kept sample.
-pub(super) fn allowance_after_rows(blocks: &CutSample<'_>, groups: usize) -> f64 {
-    blocks.scale_of_rows.map_or(0.0, |of_rows| unnoticed_shift(groups) / width_ratio(blocks.scan.scale(), of_rows))
-}
-
-/// The same shift, in units of the rows' margin for one group.
-fn unnoticed_shift(groups: usize) -> f64 {
-    UNNOTICED_SHIFT / (groups as f64).sqrt()
-}
-
-/// How much narrower the blocks' intervals are than the rows', if the blocks are as good as that many random rows. The
-/// arguments are the two expansion factors.
-fn width_ratio(of_blocks: f64, of_rows: f64) -> f64 {
-    ((of_blocks - 1.0) / (of_rows - 1.0)).sqrt()
 }
 
 /// What the blocks' interval for one cell does to the rows'.

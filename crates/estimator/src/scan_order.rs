@@ -24,7 +24,7 @@ const MAX_STRATA: usize = 256;
 pub fn prioritize_scan(scan: Scan, weight: impl Fn(BlockId) -> u64, statistics: &BlockStatistics) -> Scan {
     let is_by_time =
         statistics.expressions.iter().any(|expression| matches!(expression.role, Role::Key(_)) && expression.is_time());
-    if !is_by_time && statistics.inputs.is_empty() {
+    if !is_by_time && statistics.arguments.is_empty() {
         return scan;
     }
     let mut blocks = Vec::from_iter(scan.needed().flatten());

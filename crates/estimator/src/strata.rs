@@ -147,6 +147,11 @@ impl Strata {
         Ok(Some(strata))
     }
 
+    /// Whether each stratum is a span of time that holds just one group, given how many `keys` the aggregation has.
+    pub(super) fn are_groups(&self, keys: usize) -> bool {
+        self.is_by_time && self.stratum_keys.key_count() == keys
+    }
+
     /// Each stratum's totals over the whole scan.
     pub(super) fn block_totals(&self) -> &[BlockTotals] {
         &self.block_totals

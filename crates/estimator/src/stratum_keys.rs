@@ -38,6 +38,11 @@ impl StratumKeys {
         Ok(StratumKeys { keys, converter: RowConverter::new(fields).map_err(failure)?, numbers: HashMap::new() })
     }
 
+    /// How many of the aggregation's keys stratify.
+    pub(super) fn key_count(&self) -> usize {
+        self.keys.len()
+    }
+
     /// How many strata the probes have found so far.
     pub(super) fn count(&self) -> usize {
         self.numbers.len().max(1)
@@ -100,7 +105,7 @@ pub(super) fn is_clustered_by(expression: &ExpressionBounds, needed: &[BlockId])
     let is_unknown =
         |&block: &BlockId| expression.min.is_null(block as usize) || expression.max.is_null(block as usize);
     let has_gaps = expression.min.logical_null_count() + expression.max.logical_null_count() > 0;
-    if matches!(expression.role, Role::Argument(_)) || (has_gaps && needed.iter().any(is_unknown)) {
+    if has_gaps && needed.iter().any(is_unknown) {
         return Ok(false);
     }
     let draw = |salt: u64| -> Vec<BlockId> {

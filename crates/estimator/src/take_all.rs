@@ -10,13 +10,9 @@
 
 use std::collections::BTreeMap;
 
-use arrow::array::{ArrayRef, UInt32Array};
-use arrow::compute::take;
-use firstlight_compute::Result;
 use firstlight_model::BlockId;
 
-use super::block_statistics::{BlockStatistics, Role};
-use super::floats::{failure, to_floats};
+use super::block_statistics::{ArgumentBounds, BlockStatistics};
 
 /// A block is extreme if one of its bounds lies this many typical ranges beyond the median of that bound.
 const MIN_SCORE: f64 = 3.0;
@@ -32,18 +28,9 @@ const MIN_BLOCKS_PER_TAKEN: usize = 8;
 /// The quartiles are computed from about this many evenly spaced blocks.
 const QUARTILE_BLOCKS: usize = 1024;
 
-/// Those of the `needed` blocks that are extreme in an aggregate's argument, or in a column that it depends on. Sorted.
+/// Those of the `needed` blocks that are extreme in an aggregate's argument. Sorted.
 pub(super) fn extreme_blocks(statistics: &BlockStatistics, needed: &[BlockId]) -> Vec<BlockId> {
-    let places = UInt32Array::from(needed.to_vec());
-    let of_needed = |bounds: &ArrayRef| take(bounds, &places, None).map_err(failure);
-    let columns =
-        statistics.inputs.iter().map(|input| Ok([of_needed(&input.bounds[0])?, of_needed(&input.bounds[1])?]));
-    let arguments = statistics.expressions.iter().filter(|expression| matches!(expression.role, Role::Argument(_)));
-    let arguments =
-        arguments.map(|expression| Ok([expression.probe(needed, &[0.0])?, expression.probe(needed, &[1.0])?]));
-
-    // An expression may fail on bounds and still be valid for every row, so one that fails is skipped.
-    let scored = columns.chain(arguments).flat_map(|bounds: Result<_>| scores(&bounds?, needed)).flatten();
+    let scored = statistics.arguments.values().flat_map(|bounds| scores(bounds, needed));
     let mut highest = BTreeMap::<BlockId, f64>::new();
     for (block, score) in scored {
         highest.entry(block).and_modify(|other| *other = other.max(score)).or_insert(score);
@@ -61,26 +48,20 @@ pub(super) fn extreme_blocks(statistics: &BlockStatistics, needed: &[BlockId]) -
     blocks
 }
 
-/// The extreme ones among `blocks`, with their scores, given the value at each one's two bounds.
-fn scores(bounds: &[ArrayRef; 2], blocks: &[BlockId]) -> Result<Vec<(BlockId, f64)>> {
-    let (one, other) = (to_floats(&bounds[0])?, to_floats(&bounds[1])?);
-    // An expression may reverse a column's order, and is NULL at a bound that the query filters out.
-    let ranges = || {
-        one.iter().zip(&other).zip(blocks).filter_map(|((one, other), &block)| {
-            let (one, other) = (one.or(other)?, other.or(one)?);
-            (one.is_finite() && other.is_finite()).then_some((block, one.min(other), one.max(other)))
-        })
-    };
+/// The extreme ones among `blocks`, with their scores. A block with no bound is as extreme as can be.
+fn scores(bounds: &ArgumentBounds, blocks: &[BlockId]) -> Vec<(BlockId, f64)> {
+    let spaced = blocks.iter().step_by(blocks.len().div_ceil(QUARTILE_BLOCKS).max(1)).map(|&block| bounds(block));
     let (lows, highs): (Vec<f64>, Vec<f64>) =
-        ranges().step_by(blocks.len().div_ceil(QUARTILE_BLOCKS).max(1)).map(|(_, low, high)| (low, high)).unzip();
-    let (Some(lows), Some(highs)) = (quartiles(lows), quartiles(highs)) else { return Ok(Vec::new()) };
+        spaced.filter(|range| (range.high - range.low).is_finite()).map(|range| (range.low, range.high)).unzip();
+    let (Some(lows), Some(highs)) = (quartiles(lows), quartiles(highs)) else { return Vec::new() };
 
     // Quartiles, so that the range also covers the drift of a column that the table is sorted by. Where nearly every
     // block is constant the range is zero, and the value's own size stands in for it.
     let typical_range = [highs[2] - lows[0], highs[1].abs(), f64::MIN_POSITIVE].into_iter().find(|&range| range > 0.0);
     let score = |low: f64, high: f64| Some((high - highs[1]).max(lows[1] - low) / typical_range?);
-    let scored = ranges().filter_map(|(block, low, high)| Some((block, score(low, high)?)));
-    Ok(scored.filter(|&(_, score)| score > MIN_SCORE).collect())
+    let ranges = blocks.iter().map(|&block| (block, bounds(block)));
+    let scored = ranges.filter_map(|(block, range)| Some((block, score(range.low, range.high)?)));
+    scored.filter(|&(_, score)| score > MIN_SCORE).collect()
 }
 
 fn quartiles(mut values: Vec<f64>) -> Option<[f64; 3]> {

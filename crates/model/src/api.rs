@@ -388,6 +388,10 @@ pub struct PlanReceipt {
     /// Whether the query also reads the sampled table whole somewhere else.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub also_whole: bool,
+    /// The needed rows (bytes, if `table` is text) of the other branches of a `UNION ALL`, which are read whole before the
+    /// first estimate. Coverage counts them both as covered and as input.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub whole_rows: Option<u64>,
 }
 
 /// Where a block is. `file` is a path below the table's folder.

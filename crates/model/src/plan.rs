@@ -30,7 +30,7 @@ pub struct Plan {
     pub whole: Vec<PinnedTable>,
     /// The job's chunks, and their order.
     pub scan: Scan,
-    /// The rows (bytes, for text) in all the chunks: the denominator of coverage.
+    /// The rows (bytes, for text) in all the chunks.
     pub weight: u64,
     /// How many partitions the keys are hashed into.
     pub reducers: u32,
@@ -47,6 +47,10 @@ pub struct Plan {
     /// A digest of a query's logical plan, which every node derives again from its text. It is 0 if there is none.
     #[serde(deserialize_with = "zero_if_absent")]
     pub digest: u64,
+    /// The needed rows of the other branches of a `UNION ALL`, in the unit of `weight`. They are read whole before the
+    /// first answer, so coverage counts them both as covered and as input.
+    #[serde(deserialize_with = "zero_if_absent")]
+    pub whole_weight: u64,
 }
 
 /// Reads the last field of a record, which ends before that field if an older build stored it.

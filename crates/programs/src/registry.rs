@@ -75,6 +75,7 @@ impl Registry {
             has_long_lists: false,
             gathers_unions: false,
             observed_ranks: 0,
+            whole_weight: 0,
             continuous: None,
             work: Work::Program(Box::new(program)),
         })

@@ -209,6 +209,7 @@ pub fn plan_receipt(plan: &Plan, sampled: &Table) -> PlanReceipt {
         sample: sample.map(|sample| sample.locations()).unwrap_or_default(),
         skipped,
         maps,
+        whole_rows: Some(plan.whole_weight).filter(|&rows| rows > 0),
         also_whole: plan.sampled.as_ref().is_some_and(|table| plan.whole.contains(table)),
     }
 }

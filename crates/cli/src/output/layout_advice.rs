@@ -10,11 +10,13 @@ use serde::de::IgnoredAny;
 
 use super::{View, percent};
 
-/// A well-mixed table gives a usable estimate long before this share of it has been read.
+/// In a well-mixed table, every group has been seen in many blocks long before this share of it has been read.
 const MIN_COVERAGE: f64 = 0.25;
 /// With fewer rows read than this, in all or for each group, a sample of rows might be just as imprecise.
 const MIN_ROWS_READ: f64 = 500_000.0;
 const MIN_ROWS_PER_GROUP: f64 = 1000.0;
+/// Part of the reason why a group that was seen in few blocks has no interval.
+const RARE_GROUP: &str = "seen too seldom";
 /// The rows of a text table are not known until it is read, so they are guessed from its size.
 const TEXT_BYTES_PER_ROW: u64 = 100;
 
@@ -37,7 +39,7 @@ impl LayoutAdvice {
         let rows_read = estimate.coverage * self.table_rows as f64;
         estimate.basis == Some(Basis::Blocks)
             && estimate.coverage >= MIN_COVERAGE
-            && estimate.row_count > 0
+            && estimate.no_interval.values().any(|reason| reason.contains(RARE_GROUP))
             && rows_read >= MIN_ROWS_READ.max(MIN_ROWS_PER_GROUP * estimate.row_count as f64)
     }
 }

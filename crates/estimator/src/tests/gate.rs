@@ -130,20 +130,26 @@ fn query(row: impl FnMut(&mut Rng, f64) -> Option<Row>) -> [TestQuery; 1] {
     [TestQuery::new(log(&EVEN, 1, row), false)]
 }
 
-fn drifting(rng: &mut Rng, at: f64) -> Option<Row> {
+pub fn drifting(rng: &mut Rng, at: f64) -> Option<Row> {
     let row = Row { amount: rng.row(1).amount * (1.0 + at), is_late: rng.unit() < 0.02 + 0.2 * at, ..rng.row(8) };
     (rng.unit() < 0.2 + 0.8 * at * at).then_some(row)
 }
 
 #[test]
-fn independent_rows_need_few_more_blocks_than_theory_says() {
-    // A standard deviation of these amounts is within 5% after 3,100 rows, which a group has in 42 blocks.
-    assert!(check("independent", &query(|rng, _| Some(rng.row(20))), JOB, &usual(), None) <= 64);
+fn independent_rows_pass_and_are_usable_once_unread_blocks_could_add_little() {
+    check("independent", &query(|rng, _| Some(rng.row(20))), JOB, &usual(), None);
+    // After 128 blocks, 2% of the table could be unlike them. That much could move a rate by two points.
+    let ungrouped = query(|rng, _| Some(rng.row(1)));
+    assert!(check("one rate", &ungrouped, JOB, &[plain("n", COUNT), plain("late_rate", LATE_RATE)], None) <= 128);
+    let uniform = query(|rng, _| Some(Row { amount: rng.unit(), ..rng.row(1) }));
+    assert!(check("one sum", &uniform, JOB, &[plain("sum", SUM), plain("mean", MEAN)], None) <= 96);
 }
 
 #[test]
 fn a_drift_costs_little_while_the_cut_is_even() {
-    assert!(check("drift", &query(drifting), JOB, &usual(), None) <= 128);
+    check("drift", &query(drifting), JOB, &usual(), None);
+    let ungrouped = query(|rng, at| drifting(rng, at).map(|row| Row { key: 0, ..row }));
+    assert!(check("drift, one group", &ungrouped, JOB, &[plain("n", COUNT)], None) <= 128);
 }
 
 #[test]
@@ -198,10 +204,9 @@ fn rare_groups_and_rare_events_pass() {
         let row = rng.row(12);
         Some(Row { is_late: rng.unit() < 0.01 * 0.5f64.powi(row.key as i32), ..row })
     };
-    assert!(check("rare events", &query(rare_events), JOB, &[plain("late_rate", LATE_RATE)], None) <= 96);
+    check("rare events", &query(rare_events), JOB, &[plain("late_rate", LATE_RATE)], None);
 }
 
-/// Checks a heavy-tailed distribution, both with block statistics and on a table whose index has no bounds.
 fn check_tail(name: &str, draw: fn(&mut Rng) -> f64) {
     for keys in [3, 40] {
         let row = |rng: &mut Rng, _| Some(Row { amount: draw(rng), ..rng.row(keys) });
@@ -209,7 +214,6 @@ fn check_tail(name: &str, draw: fn(&mut Rng) -> f64) {
         let outputs = [plain("sum", SUM), plain("mean", MEAN)];
         check(&format!("{name} x{keys}"), &queries, JOB, &outputs, None);
         check(&format!("{name} x{keys} sd"), &queries, JOB, &[plain("sd", STDDEV)], None);
-        check(&format!("{name} x{keys} no bounds"), &queries, Job { has_statistics: false, ..JOB }, &outputs, None);
     }
 }
 
@@ -228,12 +232,13 @@ fn a_heavy_lower_tail_passes() {
     check_tail("Pareto 2.5", |rng| -rng.pareto(2.5));
 }
 
-/// With 40 groups this tail misses the gate, as `docs/estimates.md` says: 1.6% of first intervals are far off.
 #[test]
-fn a_tail_with_no_mean_passes_in_a_few_groups() {
-    let row = |rng: &mut Rng, _| Some(Row { amount: rng.pareto(0.5), ..rng.row(16) });
-    let queries = Vec::from_iter((0..8).map(|seed| TestQuery::new(log(&[100; 1000], seed, row), false)));
-    check("Pareto 0.5 x16", &queries, JOB, &[plain("sum", SUM)], None);
+fn a_tail_with_no_mean_passes() {
+    for keys in [16, 40] {
+        let row = |rng: &mut Rng, _| Some(Row { amount: rng.pareto(0.5), ..rng.row(keys) });
+        let queries = Vec::from_iter((0..8).map(|seed| TestQuery::new(log(&[100; 1000], seed, row), false)));
+        check(&format!("Pareto 0.5 x{keys}"), &queries, JOB, &[plain("sum", SUM)], None);
+    }
 }
 
 #[test]
@@ -242,19 +247,12 @@ fn a_lognormal_tail_passes() {
 }
 
 #[test]
-fn a_light_tail_stops_early_even_if_the_index_has_no_bounds() {
-    type Draw = fn(&mut Rng) -> f64;
-    // Each limit is the number of blocks that the case needs when skew is ignored.
-    let (exponential, lognormal): (Draw, Draw) = (|rng| rng.row(1).amount, |rng| rng.normal().exp());
-    for (draw, keys, most) in [(exponential, 3, 32), (exponential, 40, 64), (lognormal, 3, 32), (lognormal, 40, 128)] {
-        let [query] = query(|rng, _| Some(Row { amount: draw(rng), ..rng.row(keys) }));
-        let has_stopped = |&seed: &u64| {
-            let (_, intervals) =
-                query.estimate(Job { seed, has_statistics: false, ..JOB }, most, &[plain("sum", SUM)], None);
-            precision(&intervals.grades, false) == Precision::Sufficient
-        };
-        let stopped = (0..FEW_SEEDS).filter(has_stopped).count() as u64;
-        assert!(2 * stopped >= FEW_SEEDS, "only {stopped} jobs on {keys} keys stop at {most} blocks");
+fn a_sum_gets_no_interval_and_does_not_stop_if_the_index_has_no_bounds() {
+    let ([query], job) = (query(|rng, _| Some(rng.row(3))), Job { has_statistics: false, ..JOB });
+    for chunks in [16, 128, 599] {
+        let (_, intervals) = query.estimate(job, chunks, &[plain("n", COUNT), plain("sum", SUM)], None);
+        assert_eq!(Vec::from_iter(intervals.columns.iter().map(|column| column.low.null_count())), [0, 3]);
+        assert_ne!(precision(&intervals.grades, false), Precision::Sufficient);
     }
 }
 
@@ -265,16 +263,16 @@ fn one_huge_value_that_only_the_index_has_seen_is_allowed_for() {
 }
 
 #[test]
-fn the_index_makes_groups_of_a_day_usable_much_sooner() {
+fn groups_of_a_day_pass_with_or_without_the_index() {
     let stormy = |rng: &mut Rng, at: f64| {
         let row = Row { is_late: rng.unit() < if (0.7..0.8).contains(&at) { 0.3 } else { 0.07 }, ..rng.row(2) };
         (rng.unit() < 0.8).then_some(row)
     };
     let query = [TestQuery::new(log(&[3000; 1000], 1, stormy), true)];
     let outputs = [plain("n", COUNT), plain("late_rate", LATE_RATE)];
-    assert!(check("by day", &query, JOB, &outputs, None) <= 128);
+    check("by day", &query, JOB, &outputs, None);
     check("by day, ragged", &query, Job { lead: 10, ..JOB }, &outputs, None);
-    assert!(check("by day, no index", &query, Job { has_statistics: false, ..JOB }, &outputs, None) >= 450);
+    check("by day, no index", &query, Job { has_statistics: false, ..JOB }, &outputs, None);
 }
 
 #[test]
@@ -382,14 +380,14 @@ fn expressions_with_steps_and_differences_pass() {
 }
 
 #[test]
-fn a_job_does_not_stop_before_it_has_read_a_key_that_the_index_shows() {
+fn a_job_is_not_usable_before_it_has_read_a_key_that_the_index_shows() {
     let short_lived = |rng: &mut Rng, at: f64| Some(rng.row(if (0.4..0.404).contains(&at) { 3 } else { 2 }));
     let [mut query] = query(short_lived);
     query.has_key_bounds = true;
     let outputs = [plain("mean", MEAN)];
     for seed in 0..FEW_SEEDS {
         let mut answers = CUTS.iter().map(|&chunks| query.estimate(Job { seed, ..JOB }, chunks, &outputs, None));
-        let stopped = answers.find(|(_, intervals)| precision(&intervals.grades, false) == Precision::Sufficient);
-        assert!(stopped.is_none_or(|(shown, _)| shown.groups.len() == 3), "seed {seed}");
+        let usable = answers.find(|(_, intervals)| precision(&intervals.grades, false) >= Precision::Usable);
+        assert!(usable.is_none_or(|(shown, _)| shown.groups.len() == 3), "seed {seed}");
     }
 }

@@ -1,6 +1,6 @@
 //! One grouped query over a synthetic log, run as a job would run it.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Float64Array, Int64Array, TimestampSecondArray};
@@ -13,8 +13,8 @@ use firstlight_model::{Cut, Options, Plan, Scan, StageGraph, Work};
 
 use super::log::{Block, DAY_SECONDS, Row};
 use crate::{
-    BlockStatistics, Estimator, ExpressionBounds, InputColumn, Intervals, OutputColumn, Quantity, Role, Selection,
-    prioritize_scan,
+    ArgumentBounds, BlockStatistics, Estimator, ExpressionBounds, Intervals, OutputColumn, Quantity, Role, Selection,
+    ValueRange, prioritize_scan,
 };
 
 pub const MAPS: u32 = 16;
@@ -54,7 +54,7 @@ pub struct TestQuery {
     /// For each block, its page when unobserved and when observed.
     pages: Vec<[Page; 2]>,
     /// The least and the greatest amount of each block.
-    amounts: [ArrayRef; 2],
+    amounts: Arc<[ValueRange]>,
 }
 
 /// Some outputs' values for each group, as `values[output][row]`.
@@ -90,10 +90,7 @@ impl TestQuery {
             [None, Some(Observe::Block(id))].map(|observe| page(&aggregation, &block.rows, by_day, observe))
         };
         let pages = blocks.iter().zip(0..).map(map).collect();
-        let amounts = [f64::min, f64::max].map(|pick| {
-            let bounds = blocks.iter().map(|block| block.rows.iter().map(|(_, row)| row.amount).reduce(pick));
-            Arc::new(bounds.collect::<Float64Array>()) as ArrayRef
-        });
+        let amounts = blocks.iter().map(|block| ValueRange::of(block.rows.iter().map(|(_, row)| row.amount))).collect();
         TestQuery { aggregation, blocks, by_day, has_key_bounds: false, pages, amounts }
     }
 
@@ -131,7 +128,7 @@ impl TestQuery {
     /// The estimator, the coverage and the combined state once `chunks` have been read.
     pub fn run(&self, job: Job, chunks: u32) -> (Estimator, Coverage, Page) {
         let weights: Vec<u64> = self.blocks.iter().map(|block| block.weight).collect();
-        let statistics = if job.has_statistics { self.statistics() } else { BlockStatistics::default() };
+        let statistics = self.statistics(job);
         let scan =
             prioritize_scan(Scan::new(job.seed, MAPS, 0..self.blocks()), |block| weights[block as usize], &statistics);
         let observed_ranks = job.observed_ranks + scan.take_all().len() as u32;
@@ -149,14 +146,16 @@ impl TestQuery {
         (estimator, coverage, self.aggregation.combine(&pages).unwrap())
     }
 
-    pub fn statistics(&self) -> BlockStatistics {
-        let [min, max] = &self.amounts;
-        let mut statistics = Vec::from([SUM, MEAN, STDDEV].map(|call| ExpressionBounds {
-            role: Role::Argument(call),
-            min: min.clone(),
-            max: max.clone(),
-            evaluate: Box::new(|amounts| Ok(amounts.clone())),
-        }));
+    pub fn statistics(&self, job: Job) -> BlockStatistics {
+        // The plan shows that a rate's argument is zero or one.
+        let mut arguments = BTreeMap::from([(LATE_RATE, Arc::new(|_| ValueRange::of([0.0, 1.0])) as ArgumentBounds)]);
+        if !job.has_statistics {
+            return BlockStatistics { arguments, ..BlockStatistics::default() };
+        }
+        let amounts = self.amounts.clone();
+        let amounts: ArgumentBounds = Arc::new(move |block| amounts[block as usize]);
+        arguments.extend([SUM, MEAN, STDDEV].map(|call| (call, amounts.clone())));
+        let mut statistics = Vec::new();
         let times =
             |end: fn(&Block) -> i64| Arc::new(TimestampSecondArray::from_iter_values(self.blocks.iter().map(end)));
         statistics
@@ -171,9 +170,7 @@ impl TestQuery {
             max: keys(i64::max),
             evaluate: Box::new(|keys| Ok(keys.clone())),
         }));
-        let null_counts = self.blocks.iter().map(|_| 0).collect();
-        let amounts = InputColumn { calls: vec![SUM, MEAN, STDDEV], bounds: self.amounts.clone(), null_counts };
-        BlockStatistics { expressions: statistics, inputs: vec![amounts] }
+        BlockStatistics { expressions: statistics, arguments, ..BlockStatistics::default() }
     }
 }
 
@@ -195,6 +192,7 @@ pub fn plan(job: Job, scan: Scan, weight: u64, observed_ranks: u32) -> Plan {
         stage_graph: StageGraph::default(),
         has_long_lists: false,
         gathers_unions: false,
+        whole_weight: 0,
         observed_ranks,
     }
 }

@@ -6,12 +6,12 @@ use firstlight_compute::aggregate::Observe;
 use firstlight_compute::{Coverage, Page, Precision};
 use firstlight_model::{BlockId, Chunk, Cut, Level, SampleLevel, Scan, mix};
 
-use super::gate::{Misses, is_usable, usual};
+use super::gate::{Misses, drifting, is_usable, usual};
 use super::log::{Rng, Row, log};
 use super::query::{
     self, COUNT, Evaluated, JOB, Job, LATE_RATE, MAPS, MEAN, MEDIAN, P99, STDDEV, SUM, TestQuery, formula, plain,
 };
-use crate::{BlockStatistics, CutSample, Estimator, Intervals, OutputColumn, Selection};
+use crate::{CutSample, Estimator, Intervals, OutputColumn, Selection};
 use crate::{blocks_take_over, precision, prioritize_scan};
 
 const SEEDS: u64 = 60;
@@ -48,7 +48,7 @@ impl<'a> SampledJob<'a> {
             }
         }
         let weights = Vec::from_iter(blocks.iter().map(|rows| rows.len() as u64));
-        let statistics = if job.has_statistics { query.statistics() } else { BlockStatistics::default() };
+        let statistics = query.statistics(job);
         let own = Scan::new(job.seed, MAPS, 0..query.blocks());
         let starts = (query.blocks()..blocks.len() as BlockId).step_by(BLOCKS_PER_LEVEL);
         let levels = Vec::from_iter(starts.map(|start| SampleLevel::whole(start..start + BLOCKS_PER_LEVEL as u32, 0)));
@@ -178,14 +178,57 @@ fn a_table_that_is_sorted_by_the_key_needs_no_more_rows_than_a_mixed_one() {
 #[test]
 fn the_tables_blocks_take_over_only_where_they_are_well_mixed() {
     let outputs = [plain("n", COUNT), plain("sum", SUM)];
-    let mixed = check("60 groups, mixed", &table(|rng, _| rng.row(60)), JOB, &outputs);
-    assert!(mixed.blocks_took_over && mixed.usable_at <= 250);
+    check("60 groups, mixed", &table(|rng, _| rng.row(60)), JOB, &outputs);
+    assert!(check("2 groups, mixed", &table(|rng, _| rng.row(2)), JOB, &outputs[..1]).blocks_took_over);
     let sorted = table(|rng, at| Row { key: (at * 60.0) as i64, ..rng.row(1) });
     assert!(!check("60 groups, sorted", &sorted, JOB, &outputs).blocks_took_over);
 }
 
+/// A few unread blocks could hold much of a small group, so blocks alone make such groups usable only near the end.
 #[test]
-fn short_incidents_pass_with_or_without_block_statistics() {
+fn small_groups_are_usable_from_a_sample_of_200_000_rows() {
+    let rare_events = |rng: &mut Rng, _| {
+        let row = rng.row(12);
+        Row { is_late: rng.unit() < 0.01 * 0.5f64.powi(row.key as i32), ..row }
+    };
+    let stormy = |rng: &mut Rng, at| Row {
+        is_late: rng.unit() < if (0.7..0.8).contains(&at) { 0.3 } else { 0.07 },
+        ..rng.row(2)
+    };
+    let drift = |rng: &mut Rng, at| std::iter::repeat_with(|| drifting(rng, at)).flatten().next().unwrap();
+    let (count, rate) = (|| plain("n", COUNT), || plain("late_rate", LATE_RATE));
+    type Draw<'a> = &'a dyn Fn(&mut Rng, f64) -> Row;
+    let cases: [(&str, Draw<'_>, _); 5] = [
+        ("independent", &|rng, _| rng.row(20), usual()),
+        ("drift", &drift, usual()),
+        ("rare events", &rare_events, vec![rate()]),
+        ("by day", &stormy, vec![count(), rate()]),
+        ("40 groups", &|rng, _| rng.row(40), vec![count(), plain("sum", SUM)]),
+    ];
+    for (name, row, outputs) in cases {
+        let query = TestQuery::new(log(&[8000; 400], 1, |rng, at| Some(row(rng, at))), name == "by day");
+        let (answer, _) = SampledJob::new(&query, JOB).answer(SAMPLE_CHUNKS, &outputs);
+        assert!(is_usable(&outputs, &query.exact(&outputs), &answer), "{name}");
+    }
+}
+
+#[test]
+fn one_group_that_the_blocks_have_missed_keeps_the_estimate_of_its_rows() {
+    let query = table(|rng, at| match rng.row(60) {
+        row if (0.5..0.5025).contains(&at) => Row { key: 7, is_late: true, ..row },
+        row => row,
+    });
+    let outputs = [plain("late_rate", LATE_RATE)];
+    let exact = query.exact(&outputs);
+    for seed in 0..10 {
+        let job = SampledJob::new(&query, Job { seed, ..JOB });
+        let misses = CUTS.iter().flat_map(|&cut| Misses::of(&exact, &job.answer(cut, &outputs).0).0);
+        assert!(misses.fold(0.0, f64::max) <= 3.0, "seed {seed}");
+    }
+}
+
+#[test]
+fn short_incidents_pass() {
     let late = table(|rng, at| Row {
         is_late: rng.unit() < if (0.64..0.65).contains(&at) { 0.5 } else { 0.01 },
         ..rng.row(3)
@@ -197,7 +240,6 @@ fn short_incidents_pass_with_or_without_block_statistics() {
     });
     let outputs = [plain("sum", SUM), plain("mean", MEAN)];
     check("0.5% inflated", &inflated, JOB, &outputs);
-    check("0.5% inflated, no bounds", &inflated, Job { has_statistics: false, ..JOB }, &outputs);
 }
 
 #[test]

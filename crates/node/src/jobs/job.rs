@@ -68,8 +68,8 @@ pub(crate) fn coverage_of(commit: &Commit) -> Coverage {
 pub(crate) fn coverage(plan: &Plan, commit: &Commit) -> f64 {
     match (commit.complete, plan.weight) {
         (true, _) => 1.0,
-        (false, 0) => 0.0,
-        (false, weight) => commit.totals.weight as f64 / weight as f64,
+        (false, weight) if weight == 0 || commit.totals.weight == 0 => 0.0,
+        (false, weight) => (commit.totals.weight + plan.whole_weight) as f64 / (weight + plan.whole_weight) as f64,
     }
 }
 

@@ -87,6 +87,7 @@ pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, screen: 
         has_long_lists: false,
         gathers_unions: false,
         observed_ranks: 0,
+        whole_weight: 0,
         continuous: None,
     }
 }
@@ -208,6 +209,8 @@ impl SampleBuild {
                 first += of_block.len();
             }
         }
+        // A build that only merges must still give its writers a tally.
+        entries.extend(Entry::tallies(&self.hashes, &Tally::default()));
         Ok(MapOutput { page: Entry::page_of(entries)?, weight: merged.weight(block), skipped_records: 0 })
     }
 
@@ -243,7 +246,7 @@ impl Program for SampleBuild {
         let mut ranks = self.design.ranks(&self.table, block)?;
         let mut batches = self.table.dictionary_batches(block, &self.columns)?;
         let mut by_level = BTreeMap::<Level, Coalescer>::new();
-        let (mut tally, mut entries) = (Tally::default(), Vec::new());
+        let (mut tally, mut entries) = (Tally::of_keys(&ranks), Vec::new());
         let mut emit = |level: Level, rows: Option<RecordBatch>| {
             rows.map(|rows| self.piece(level, &rows)).transpose().map(|piece| entries.extend(piece))
         };
@@ -276,8 +279,9 @@ impl Program for SampleBuild {
         for page in state {
             for entries in Vec::from_iter(Entry::all_in(&page?)).chunk_by(|a, b| a.level() == b.level()) {
                 let Some(level) = entries[0].level() else {
-                    thresholds = Thresholds::choose(&self.screen, &entries[0].tally()?);
-                    writer.set_thresholds(thresholds.clone());
+                    let tally = entries[0].tally()?;
+                    thresholds = Thresholds::choose(&self.screen, &tally);
+                    writer.set_thresholds(thresholds.clone(), &tally);
                     continue;
                 };
                 if level != their_level {

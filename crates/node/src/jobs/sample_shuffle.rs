@@ -16,13 +16,16 @@ use arrow::datatypes::{Int64Type, UInt8Type, UInt32Type, UInt64Type};
 use bytes::Bytes;
 use firstlight_compute::{HashRange, Page, Result};
 use firstlight_model::{BlockId, EXTREME_LEVEL, Level};
-use firstlight_storage::tables::{BATCH_ROWS, EXAMINED_ROWS, Tally};
+use firstlight_storage::tables::{BATCH_ROWS, EXAMINED_ROWS, Tally, decoded_bytes};
 
 use crate::cluster::wire::{decode, encode};
 use crate::jobs::sample_pieces::{Piece, PieceCodec, batch_of, uncopyable, unpacked};
 
 /// The extreme rows get the lowest hashes, up to this one.
 const EXTREME_HASHES_END: u64 = HashRange::ALL.end / 64;
+
+/// Wide rows are joined only up to this size.
+const COALESCED_BYTES_MAX: usize = 8 << 20;
 
 /// One row of a build's state.
 #[derive(Clone)]
@@ -118,14 +121,16 @@ impl Entry {
 pub(super) struct Coalescer {
     batches: Vec<RecordBatch>,
     rows: usize,
+    bytes: usize,
 }
 
 impl Coalescer {
     /// Adds rows, and gives all that it holds once they are enough.
     pub(super) fn push(&mut self, rows: RecordBatch) -> Result<Option<RecordBatch>> {
         self.rows += rows.num_rows();
+        self.bytes += decoded_bytes(&rows);
         self.batches.extend((rows.num_rows() > 0).then_some(rows));
-        if self.rows >= EXAMINED_ROWS { self.take() } else { Ok(None) }
+        if self.rows >= EXAMINED_ROWS || self.bytes >= COALESCED_BYTES_MAX { self.take() } else { Ok(None) }
     }
 
     /// Gives all that it holds, if anything.

@@ -7,11 +7,18 @@
 //! - [`so_far`]: which columns are no estimates, but only values over the rows read so far.
 //! - [`membership`]: how `HAVING` and `LIMIT` choose groups by their estimates.
 //! - [`block_statistics`]: what the table's index tells the estimator about the blocks that are still unread.
+//! - [`argument_bounds`], [`interval_arithmetic`] and [`joined_tables`]: the most that one unread row can add. Only the
+//!   last reads anything: the small side of a join.
+//! - [`size_limits`]: which tables are small enough for one node to read.
 
+mod argument_bounds;
 pub(crate) mod block_statistics;
+mod interval_arithmetic;
 pub(crate) mod intervals;
+pub(crate) mod joined_tables;
 pub(crate) mod membership;
 mod proportions;
 pub(crate) mod sample_key;
+pub(crate) mod size_limits;
 pub(crate) mod so_far;
 pub(crate) mod split;

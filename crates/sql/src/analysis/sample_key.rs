@@ -39,7 +39,8 @@ impl KeyUse {
     /// `None` unless the query aggregates a table that has a sample of keys.
     pub(crate) fn of(split: &PlanSplit) -> Option<KeyUse> {
         let (path, node) = (&split.path, split.grouping.as_ref()?);
-        let SampleKey { column, heavy_hitters, largest_whole_rows, .. } = path.table.sample()?.design().key.as_ref()?;
+        let sample = path.table.sample()?;
+        let SampleKey { column, heavy_hitters, .. } = sample.design().key.as_ref()?;
         let mut lineage = Lineage::new(&path.schema);
         path.row_wise().iter().for_each(|operator| lineage.pass(operator));
         let is_key = |expr: &Expr| match lineage.origin(expr) {
@@ -56,7 +57,7 @@ impl KeyUse {
         let (nested, inner_groups) = key_place.and_then(|place| Nested::of(split, node, place)).unzip();
         let design = KeyDesign {
             is_grouped_by_key: key_place.is_some(),
-            largest_key_rows: *largest_whole_rows as f64,
+            largest_key_rows: sample.largest_key_rows()? as f64,
             table_rows: path.table_rows() as f64,
             heavy_hitters: heavy_hitters.len(),
             key_counts: key_counts.map(|(place, _)| place).collect(),

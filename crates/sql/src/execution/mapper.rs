@@ -43,6 +43,11 @@ impl Mapper {
         Ok(Mapper { reader, pipeline, limit, grouping, is_nested: keys.inner_groups.is_some() })
     }
 
+    /// The most rows that the joins can make of one of the table's.
+    pub(crate) fn most_copies(&self) -> f64 {
+        self.pipeline.most_copies()
+    }
+
     pub(crate) fn fetch(&self, block: BlockId) -> Option<Fetch> {
         self.reader.fetch(block)
     }

@@ -45,11 +45,12 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
             "This node plans the query differently from the one that took it; run one version everywhere".into(),
         )
     })?;
+    let mapper = Mapper::new(&split, plan)?;
     Ok(Arc::new(SampledProgram {
         schema,
-        mapper: Mapper::new(&split, plan)?,
-        whole_keys: WholeKeys::new(&split, plan, &columns)?,
-        answers: AnswerBuilder::new(&split, plan, columns, result_spill)?,
+        whole_keys: WholeKeys::new(&split, plan, &columns, mapper.most_copies())?,
+        answers: AnswerBuilder::new(&split, plan, columns, result_spill, || Ok(mapper.most_copies()))?,
+        mapper,
     }))
 }
 
@@ -119,13 +120,16 @@ pub(crate) struct AnswerBuilder {
 }
 
 impl AnswerBuilder {
+    /// `most_copies` gives the most rows that joins can make of one of the sampled table's.
     pub(crate) fn new(
         split: &PlanSplit,
         plan: &Plan,
         columns: Vec<Column>,
         result_spill: &ResultSpill,
+        most_copies: impl FnOnce() -> Result<f64>,
     ) -> Result<AnswerBuilder> {
-        let estimator = (split.is_estimated() && !plan.options.blocking).then(|| estimator_for(split, plan));
+        let is_estimated = split.is_estimated() && !plan.options.blocking;
+        let estimator = is_estimated.then(|| estimator_for(split, plan, most_copies()?)).transpose()?;
         let large_result =
             LargeResult::before(&split.on_coordinator, split.reduced_schema(), plan.reducers, result_spill)?;
         // Under a second aggregate reducers send aggregate state, which cannot be merged as sorted rows.
@@ -320,13 +324,13 @@ impl AnswerBuilder {
     }
 }
 
-fn estimator_for(split: &PlanSplit, plan: &Plan) -> Estimator {
-    let statistics = block_statistics_after(split, sample_of(&split.path.table, &plan.scan));
+fn estimator_for(split: &PlanSplit, plan: &Plan, copies: f64) -> Result<Estimator> {
+    let statistics = block_statistics_after(split, sample_of(&split.path.table, &plan.scan), copies)?;
     let estimator = estimator_with(split, plan, statistics);
-    match KeyUse::of(split).filter(|_| plan.scan.has_sample()) {
+    Ok(match KeyUse::of(split).filter(|_| plan.scan.has_sample()) {
         Some(key_use) => estimator.by_keys(key_use.design),
         None => estimator,
-    }
+    })
 }
 
 pub(super) fn estimator_with(split: &PlanSplit, plan: &Plan, statistics: BlockStatistics) -> Estimator {

@@ -21,13 +21,21 @@ pub(crate) struct SampleReader {
     pub scan: SampledScan,
     /// The sample has block statistics of its own, and so its own conditions that need no testing.
     scan_filter: ScanFilter,
+    /// The table's blocks that are wholly in the sample, and that statistics rule out. The plan lists no block of that
+    /// kind, needed or not, so their rows count as covered. But they must not reach a filter that could fail on them.
+    pruned: Vec<BlockId>,
 }
 
 impl SampleReader {
     /// The reader for a scan that starts with the sample. `live` marks the columns that are read after the filter.
     pub(crate) fn new(path: &ScanPath, scan: &Scan, live: &[bool]) -> Result<Option<SampleReader>> {
         let Some(scan) = SampledScan::of(&path.table, scan) else { return Ok(None) };
-        Ok(Some(SampleReader { scan_filter: ScanFilter::new(&over_sample(path, &scan.sample), live)?, scan }))
+        let mut pruned = Vec::from_iter((0..path.table.block_count()).filter(|&block| scan.weight(block) == 0));
+        if !pruned.is_empty() {
+            let needed = path.needed_blocks();
+            pruned.retain(|block| needed.binary_search(block).is_err());
+        }
+        Ok(Some(SampleReader { scan_filter: ScanFilter::new(&over_sample(path, &scan.sample), live)?, scan, pruned }))
     }
 
     /// What a chunk of the sample records for the estimator. Extreme rows count only for themselves.
@@ -64,7 +72,7 @@ impl SampleReader {
     pub(crate) fn read(&self, sample_block: BlockId, sink: Sink<'_>) -> Result<()> {
         let filter = self.scan_filter.for_block(sample_block);
         let batches = self.scan.sample.read(&self.scan.table, sample_block, &filter.columns, &budget::check)?;
-        let (wanted, mut first_row) = (self.scan.needed_rows(sample_block), 0);
+        let (wanted, mut first_row) = (self.scan.needed_rows(sample_block, &self.pruned), 0);
         let units = self.units_by_key(sample_block)?;
         for mut batch in batches {
             let rows = batch.num_rows();

@@ -51,12 +51,13 @@ impl SampledScan {
         (whole * needed_rows).div_ceil(rows.max(1))
     }
 
-    /// Marks the rows of a sample's block that are not from skipped blocks, or gives `None` if that is all of them.
-    pub(crate) fn needed_rows(&self, sample_block: BlockId) -> Option<BooleanArray> {
+    /// Marks the rows of a sample's block that are not from skipped blocks, nor from the sorted `pruned` ones, or
+    /// gives `None` if that is all of them.
+    pub(crate) fn needed_rows(&self, sample_block: BlockId, pruned: &[BlockId]) -> Option<BooleanArray> {
         self.may_skip_rows(sample_block).then(|| {
             let mut needed = BooleanBufferBuilder::new(0);
             for (source, rows) in self.sample.sources(sample_block) {
-                needed.append_n(rows as usize, !self.is_skipped(source));
+                needed.append_n(rows as usize, !self.is_skipped(source) && pruned.binary_search(&source).is_err());
             }
             needed.finish().into()
         })

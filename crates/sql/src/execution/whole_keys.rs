@@ -23,6 +23,7 @@ use super::partial_result::CandidateRows;
 use super::program::{AnswerBuilder, estimator_with};
 use super::sampled_scan::sample_of;
 use super::units::{UnitGrouper, as_read_whole, carrying};
+use crate::analysis::block_statistics::outer_statistics;
 use crate::analysis::sample_key::{KeyUse, Nested};
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
@@ -73,12 +74,13 @@ struct OuterState<T> {
 
 impl WholeKeys {
     /// `None` unless the query counts keys, and its scan starts with a sample of them.
-    pub(super) fn new(split: &PlanSplit, plan: &Plan, columns: &[Column]) -> Result<Option<WholeKeys>> {
+    pub(super) fn new(split: &PlanSplit, plan: &Plan, columns: &[Column], copies: f64) -> Result<Option<WholeKeys>> {
         let key_use = KeyUse::of(split).filter(|it| it.design.counts_keys());
         let Some((KeyUse { design, nested }, sample)) = key_use.zip(sample_of(&split.path.table, &plan.scan)) else {
             return Ok(None);
         };
-        let outer = nested.map(|nested| OuterAggregate::new(split, nested, &design, plan, columns)).transpose()?;
+        let outer =
+            nested.map(|nested| OuterAggregate::new(split, nested, &design, plan, columns, copies)).transpose()?;
         Ok(Some(WholeKeys { design: sample.design().clone(), scan: plan.scan.clone(), outer }))
     }
 
@@ -141,17 +143,25 @@ impl WholeKeys {
 }
 
 impl OuterAggregate {
-    fn new(split: &PlanSplit, nested: Nested, design: &KeyDesign, plan: &Plan, columns: &[Column]) -> Result<Self> {
+    fn new(
+        split: &PlanSplit,
+        nested: Nested,
+        design: &KeyDesign,
+        plan: &Plan,
+        columns: &[Column],
+        copies: f64,
+    ) -> Result<Self> {
         let Nested { key_place, outer, is_grouped_by_totals } = nested;
-        // The table's statistics bound its rows' values, and say nothing of a key's aggregates.
-        let estimator = || estimator_with(split, plan, BlockStatistics::default()).by_keys(design.clone());
+        let estimator = |statistics| estimator_with(split, plan, statistics).by_keys(design.clone());
+        let of_inner_groups =
+            outer_statistics(split, sample_of(&split.path.table, &plan.scan), design.largest_key_rows * copies)?;
         let node = outer.grouping.as_ref().ok_or_else(|| Failure::Permanent("an aggregate is missing".to_owned()))?;
         Ok(OuterAggregate {
             key_place,
-            estimator: estimator(),
+            estimator: estimator(BlockStatistics::default()),
             pipeline: Pipeline::new(&split.on_reducers)?,
             grouping: Grouping::new(node, true)?.with_joint_calls(&outer.joint_calls()),
-            answers: AnswerBuilder::unscaled(&outer, plan, columns.to_vec())?.scaled_by(estimator()),
+            answers: AnswerBuilder::unscaled(&outer, plan, columns.to_vec())?.scaled_by(estimator(of_inner_groups)),
             shows_partial_keys: !is_grouped_by_totals,
             receipt: plan.options.receipt,
         })

@@ -130,9 +130,9 @@ impl BroadcastJoin {
         Ok(BroadcastJoin { kind, probe_is_left, keys, build, index, residual: residual.transpose()?, output, unknown })
     }
 
-    /// Whether a probe row may come out more than once.
-    pub(super) fn may_repeat_rows(&self) -> bool {
-        matches!(self.kind, JoinKind::Inner | JoinKind::Outer) && self.index.has_repeated_keys()
+    /// The most times that a probe row may come out.
+    pub(super) fn most_copies(&self) -> u32 {
+        if matches!(self.kind, JoinKind::Inner | JoinKind::Outer) { self.index.most_matches().max(1) } else { 1 }
     }
 
     /// Marks the probe side's columns that the join reads or passes on.

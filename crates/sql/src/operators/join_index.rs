@@ -97,9 +97,9 @@ impl JoinIndex {
         UInt32Array::from_iter_values(buckets.filter_map(|bucket| self.rows_in(bucket).first().copied()))
     }
 
-    /// Whether some key has more than one row.
-    pub(super) fn has_repeated_keys(&self) -> bool {
-        self.starts.windows(2).any(|bucket| bucket[1] - bucket[0] > 1)
+    /// The most rows that any key has.
+    pub(super) fn most_matches(&self) -> u32 {
+        self.starts.windows(2).map(|bucket| bucket[1] - bucket[0]).max().unwrap_or(0)
     }
 
     pub(super) fn rows_in(&self, bucket: u32) -> &[u32] {

@@ -67,7 +67,13 @@ impl Pipeline {
 
     /// Whether an input row can become several. A join may pair a row with every build row that has its key.
     pub(crate) fn may_repeat_rows(&self) -> bool {
-        self.steps.iter().any(|step| matches!(step, PipelineStep::Join(join) if join.may_repeat_rows()))
+        self.most_copies() > 1.0
+    }
+
+    /// The most rows that one input row can become.
+    pub(crate) fn most_copies(&self) -> f64 {
+        let copies = |step: &PipelineStep| if let PipelineStep::Join(join) = step { join.most_copies() } else { 1 };
+        self.steps.iter().map(|step| f64::from(copies(step))).product()
     }
 
     /// Passes `rows` through the pipeline, and sends `sink` the output in any number of non-empty batches.

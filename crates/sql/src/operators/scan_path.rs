@@ -100,6 +100,15 @@ impl ScanPath {
         self.rows_weighing(self.weight_of(blocks))
     }
 
+    /// The weight of some `blocks` of the table of `other`, as if that had this table's format.
+    pub(crate) fn in_own_unit(&self, other: &ScanPath, blocks: Vec<BlockId>) -> u64 {
+        match (self.is_weighed_in_rows(), other.is_weighed_in_rows()) {
+            (true, _) => other.rows_in(blocks),
+            (false, true) => other.weight_of(blocks) * BYTES_IN_A_TEXT_ROW,
+            (false, false) => other.weight_of(blocks),
+        }
+    }
+
     pub(crate) fn table_rows(&self) -> u64 {
         self.rows_weighing(self.table.total_weight())
     }

@@ -2,6 +2,9 @@
 //!
 //! The last two depend on how large the aggregate state will grow: see [`StateForecast`].
 
+use std::cmp::Reverse;
+
+use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::Request;
 use firstlight_model::{BlockId, Plan, Scan, StageGraph, Work};
 
@@ -15,7 +18,7 @@ use crate::error::Result;
 use crate::execution::mapper::Mapper;
 use crate::language::{Query, Tables};
 use crate::operators::limits::{MAX_ROWS, too_many_rows};
-use crate::operators::{ScanPath, local};
+use crate::operators::{Operator, ScanPath, local};
 
 pub(crate) const MAX_REDUCERS: u32 = 200;
 pub(super) const STATE_BYTES_FOR_A_REDUCER: f64 = (4 << 20) as f64;
@@ -118,6 +121,7 @@ pub(crate) fn base_plan(
     sampled: Option<&ScanPath>,
     broadcast: &[ScanPath],
 ) -> Plan {
+    let whole_weight = sampled.map_or(0, weight_of_other_branches);
     let sampled = sampled.map(|path| &path.name);
     let pin = |name: &String| tables[name].pin(name);
     // A table that the optimiser eliminated is pinned too, because every node plans the text again and must resolve it.
@@ -141,7 +145,23 @@ pub(crate) fn base_plan(
         gathers_unions: false,
         observed_ranks: 0,
         continuous: None,
+        whole_weight,
     }
+}
+
+/// The needed rows of the other branches of each `UNION ALL` on the sampled `path`, in the unit of that path's weights.
+fn weight_of_other_branches(path: &ScanPath) -> u64 {
+    let unions = path.operators.iter().filter(|operator| operator.is_union());
+    unions.flat_map(Operator::other_inputs).map(|branch| weight_of_branch(branch, path)).sum()
+}
+
+/// A join counts for its larger side, as it does in the sampled branch.
+fn weight_of_branch(branch: &LogicalPlan, sampled: &ScanPath) -> u64 {
+    let weight = |path: &ScanPath| sampled.in_own_unit(path, path.needed_blocks());
+    let paths = ScanPath::all_in(branch);
+    let Some(largest) = paths.iter().min_by_key(|path| Reverse(path.table_rows())) else { return 0 };
+    let unions = largest.operators.iter().filter(|operator| operator.is_union());
+    weight(largest) + unions.flat_map(Operator::other_inputs).map(|it| weight_of_branch(it, sampled)).sum::<u64>()
 }
 
 /// Assigns the `needed` blocks to maps, in the random order that the plan's seed gives.

@@ -10,7 +10,6 @@ mod broadcast;
 mod execution;
 pub(crate) mod physical_plan;
 mod planning;
-mod size_limits;
 
 use firstlight_compute::Request;
 use firstlight_model::Plan;

@@ -9,9 +9,13 @@ use serde_json::{Value, json};
 use super::{BLOCKS, ROWS, Warehouse, at, parse, parse_intervals};
 
 fn halfway(sql: &str, reducers: u32) -> ProgramAnswer {
+    after(BLOCKS / 2, sql, reducers)
+}
+
+fn after(blocks: u32, sql: &str, reducers: u32) -> ProgramAnswer {
     let warehouse = Warehouse::new();
     let options = Options { reducers: Some(reducers), receipt: true, ..Options::default() };
-    warehouse.answer(&warehouse.plan(sql, options).unwrap(), BLOCKS / 2).unwrap()
+    warehouse.answer(&warehouse.plan(sql, options).unwrap(), blocks).unwrap()
 }
 
 /// Each row of an answer, paired with its intervals.
@@ -30,10 +34,10 @@ fn brackets(interval: &Value, value: &Value) -> bool {
 
 #[test]
 fn counts_are_scaled_and_the_receipt_is_not() {
-    let answer =
-        halfway("SELECT depot, count(*) AS n, sum(kg) / count(kg) AS mean, max(kg) AS most FROM scans GROUP BY 1", 3);
+    let sql = "SELECT depot, count(*) AS n, sum(kg) / count(kg) AS mean, max(kg) AS most FROM scans GROUP BY 1";
+    let answer = after(BLOCKS * 3 / 4, sql, 3);
     let receipt = parse(answer.unscaled_rows.as_ref().unwrap());
-    assert_eq!(receipt.as_array().unwrap().iter().map(|row| row["n"].as_u64().unwrap()).sum::<u64>(), ROWS / 2);
+    assert_eq!(receipt.as_array().unwrap().iter().map(|row| row["n"].as_u64().unwrap()).sum::<u64>(), ROWS * 3 / 4);
     for (row, intervals) in cells(&answer) {
         assert!(
             brackets(&intervals["n"], &row["n"]) && brackets(&intervals["mean"], &row["mean"]),
@@ -159,6 +163,6 @@ fn outliers_are_also_known_through_products_and_cases() {
     for term in [huge.clone(), format!("{huge} * kg"), format!("CASE WHEN kg > 1 THEN {huge} ELSE 0 END")] {
         assert_intervals_wait_for_the_last_block(&warehouse, &format!("SELECT sum({term}) AS total FROM scans"));
     }
-    let filtered = format!("SELECT sum({huge}) AS total FROM scans WHERE id % {ROWS} <> {}", ROWS - 1);
+    let filtered = format!("SELECT sum({huge}) AS total FROM scans WHERE id < {}", ROWS - 1);
     assert_intervals_ignore_the_last_block(&warehouse, &filtered);
 }

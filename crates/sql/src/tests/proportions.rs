@@ -5,15 +5,15 @@ use firstlight_model::Options;
 
 use super::{BLOCKS, Warehouse};
 
-/// True of 2% of the rows. Half the table gives that to within about 10% of itself, or 1.5% of its standard deviation.
-/// So an `until_error` of 4% is met only by a column that is judged as a proportion.
+/// True of 2% of the rows. Five sixths of the table give that to within about 20% of itself, or 3% of its standard
+/// deviation. So an `until_error` of 4% is met only by a column that is judged as a proportion.
 const RARE: &str = "charge < 0.4";
 
-/// Whether `sql`, with `$` standing for [`RARE`], may stop halfway.
+/// Whether `sql`, with `$` standing for [`RARE`], may stop by then.
 fn stops(warehouse: &Warehouse, sql: &str) -> bool {
     let options = Options { until_error: Some("4%".parse().unwrap()), seed: Some(1), ..Options::default() };
     let plan = warehouse.plan(&sql.replace('$', RARE), options).unwrap();
-    warehouse.answer(&plan, BLOCKS / 2).unwrap().precision == Precision::Sufficient
+    warehouse.answer(&plan, BLOCKS * 5 / 6).unwrap().precision == Precision::Sufficient
 }
 
 #[test]

@@ -10,8 +10,17 @@ const BY_DEPOT: &str = "SELECT depot, count(*) AS n FROM scans GROUP BY 1";
 
 /// The answer halfway through a job that would stop at an error of 20%.
 fn halfway(warehouse: &Warehouse, sql: &str, options: Options) -> ProgramAnswer {
+    after(BLOCKS / 2, warehouse, sql, options)
+}
+
+/// The first answer at which no group can be missing, as one that fills a block could be until then.
+fn near_the_end(warehouse: &Warehouse, sql: &str, options: Options) -> ProgramAnswer {
+    after(BLOCKS * 19 / 20 + 1, warehouse, sql, options)
+}
+
+fn after(blocks: u32, warehouse: &Warehouse, sql: &str, options: Options) -> ProgramAnswer {
     let options = Options { until_error: Some("20%".parse().unwrap()), ..options };
-    warehouse.answer(&warehouse.plan(sql, options).unwrap(), BLOCKS / 2).unwrap()
+    warehouse.answer(&warehouse.plan(sql, options).unwrap(), blocks).unwrap()
 }
 
 #[test]
@@ -48,8 +57,8 @@ fn a_job_stops_only_once_having_is_decided_for_every_group() {
     let (fifth, warehouse) = (at("b"), Warehouse::new());
     let cases = [
         (format!("count(*) > {}", 3 * fifth / 2), true),
-        (format!("count(*) > {}", fifth + 100), false),
-        (format!("{} < count(*)", fifth + 100), false),
+        (format!("count(*) > {}", fifth + 40), false),
+        (format!("{} < count(*)", fifth + 40), false),
         (format!("count(*) > {fifth} AND depot = 'a' OR count(*) < 10"), true),
         (format!("count(*) BETWEEN {fifth} AND {fifth} + 1 OR count(*) > {}", 3 * fifth / 2), false),
         (format!("sum(kg) / count(kg) > 1 AND count(*) > count(kg) AND count(*) > {}", 3 * fifth / 2), true),
@@ -60,7 +69,7 @@ fn a_job_stops_only_once_having_is_decided_for_every_group() {
     for (condition, is_decided) in cases {
         for reducers in [1, 3] {
             let options = Options { reducers: Some(reducers), ..Options::default() };
-            let answer = halfway(&warehouse, &format!("{BY_DEPOT} HAVING {condition}"), options);
+            let answer = near_the_end(&warehouse, &format!("{BY_DEPOT} HAVING {condition}"), options);
             assert_eq!(answer.undecided_groups == 0, is_decided, "{condition}");
             assert_eq!(answer.precision == Precision::Sufficient, is_decided, "{condition}");
         }
@@ -70,7 +79,7 @@ fn a_job_stops_only_once_having_is_decided_for_every_group() {
 #[test]
 fn a_group_that_is_shown_for_being_null_so_far_forbids_stopping() {
     let sql = format!("{BY_DEPOT} HAVING max(id) FILTER (WHERE id % 24000 = 23999) IS NULL");
-    assert_eq!(halfway(&Warehouse::new(), &sql, Options::default()).precision, Precision::Usable);
+    assert_eq!(near_the_end(&Warehouse::new(), &sql, Options::default()).precision, Precision::Usable);
 }
 
 #[test]
@@ -83,12 +92,13 @@ fn a_group_too_rare_for_an_interval_is_still_ruled_out_by_a_high_threshold() {
 fn a_top_k_counts_the_groups_that_could_yet_enter_it() {
     let warehouse = Warehouse::new();
     for reducers in [1, 3] {
-        let top = |sql: &str| halfway(&warehouse, sql, Options { reducers: Some(reducers), ..Options::default() });
+        let top = |sql: &str| near_the_end(&warehouse, sql, Options { reducers: Some(reducers), ..Options::default() });
         assert_eq!(top(&format!("{BY_DEPOT} ORDER BY n DESC LIMIT 1")).undecided_groups, 0);
         // The three groups of equal size may come in any order, but none is better than another by 20%.
-        let among_equals = top(&format!("{BY_DEPOT} ORDER BY n LIMIT 1"));
-        assert!((1..=2).contains(&among_equals.undecided_groups));
-        assert_eq!(among_equals.precision, Precision::Sufficient);
+        let least = format!("{BY_DEPOT} ORDER BY n LIMIT 1");
+        let options = Options { reducers: Some(reducers), ..Options::default() };
+        assert!((1..=2).contains(&halfway(&warehouse, &least, options).undecided_groups));
+        assert_eq!(top(&least).precision, Precision::Sufficient);
         let by_maximum = top("SELECT depot, count(*) AS n FROM scans GROUP BY 1 ORDER BY max(kg) DESC LIMIT 1");
         assert_eq!((by_maximum.undecided_groups, by_maximum.precision), (3, Precision::Usable));
         let by_rank = top(&format!("{BY_DEPOT} QUALIFY rank() OVER (ORDER BY count(*) DESC) = 1"));

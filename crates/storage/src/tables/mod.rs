@@ -61,7 +61,7 @@ use self::inspection::BlockSizes;
 pub use self::names::Format;
 pub use self::sample::{
     EXAMINED_ROWS, Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen, Segment,
-    SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows,
+    SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows, decoded_bytes,
 };
 pub use self::statistics::ColumnStatistics;
 pub(crate) use self::text::JsonColumns;

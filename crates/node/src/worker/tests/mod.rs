@@ -107,6 +107,7 @@ fn plan() -> Plan {
         has_long_lists: false,
         gathers_unions: false,
         observed_ranks: 0,
+        whole_weight: 0,
     }
 }
 

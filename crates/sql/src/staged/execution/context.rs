@@ -5,8 +5,8 @@ use std::sync::Arc;
 use firstlight_compute::{HashRange, Pages, StageInput, Task};
 use firstlight_model::Input;
 
+use crate::analysis::size_limits::SizeLimits;
 use crate::error::{Error, Result};
-use crate::staged::size_limits::SizeLimits;
 
 /// One task of a stage. `inputs` names the task's inputs, in the same order.
 pub(super) struct StageContext {

@@ -14,6 +14,7 @@ use firstlight_model::api::Column;
 use firstlight_model::{Failure, Input, Plan, StageId};
 
 use super::broadcast::fill_broadcasts_from;
+use crate::analysis::joined_tables;
 use crate::analysis::split::PlanSplit;
 use crate::error::{Error, Result};
 use crate::execution::partial_result::CandidateRows;
@@ -83,7 +84,8 @@ impl EstimatingStage {
             operators.push(Operator { plan: fill_broadcasts_from(plan, rows)?, side: *side });
         }
         let split = PlanSplit::through_unions(ScanPath { operators, ..path.clone() })?;
-        let answers = AnswerBuilder::new(&split, &self.plan, self.columns.clone(), &self.result_spill)?;
+        let copies = || joined_tables::most_copies(&split.path);
+        let answers = AnswerBuilder::new(&split, &self.plan, self.columns.clone(), &self.result_spill, copies)?;
         // A cancelled task may have built something incomplete, which must not be cached for other tasks.
         firstlight_compute::budget::check()?;
         Ok(self.answers.get_or_init(|| answers))

@@ -13,6 +13,7 @@ use super::estimating::EstimatingStage;
 use super::mapper::StagedMapper;
 use super::row_finalizer::RowFinalizer;
 use super::stage::SqlStage;
+use crate::analysis::joined_tables;
 use crate::analysis::so_far::columns_so_far;
 use crate::analysis::split::PlanSplit;
 use crate::error::{Error, Result};
@@ -48,7 +49,9 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
                 && let Some(node) = &split.grouping
             {
                 let grouping = Grouping::new(node, true)?.with_joint_calls(&split.joint_calls());
-                estimates = Some((AnswerBuilder::new(&split, plan, query.columns.clone(), result_spill)?, grouping));
+                let copies = || joined_tables::most_copies(&split.path);
+                let answers = AnswerBuilder::new(&split, plan, query.columns.clone(), result_spill, copies)?;
+                estimates = Some((answers, grouping));
             }
             Finalizer::Rows(Box::new(RowFinalizer::new(
                 row_output,

@@ -16,12 +16,12 @@ use super::page_builder::PageBuilder;
 use super::placement::Placement;
 use super::sources::Morsels;
 use super::{chain, sources};
+use crate::analysis::size_limits::SizeLimits;
 use crate::error::{Error, Result};
 use crate::execution::units::as_read_whole;
 use crate::operators::limits::MAX_BYTES;
 use crate::operators::{Grouping, Order, RowBatch};
 use crate::staged::physical_plan::{Cuts, OutputMode, StagePlan};
-use crate::staged::size_limits::SizeLimits;
 
 const ROWS_IN_A_PAGE: usize = 1 << 17;
 const BYTES_IN_A_PAGE: usize = 4 << 20;

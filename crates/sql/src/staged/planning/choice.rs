@@ -12,12 +12,12 @@ use firstlight_model::{Options, Plan};
 
 use super::planner::shared_partition_keys;
 use super::value_lists::{VALUE, counted_values, ranked_values};
+use crate::analysis::size_limits::SizeLimits;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::error::Result;
 use crate::language::count_distinct::may_have_long_lists;
 use crate::operators::{Grouping, Operator, Pipeline, ScanPath, Sink};
 use crate::planning::sample::{PlanningSample, within_time_limit};
-use crate::staged::size_limits::SizeLimits;
 
 /// The most distinct values that one group may list. Capture-recapture overcounts values that recur only in nearby
 /// blocks several times over, so this is generous.

@@ -11,11 +11,11 @@ use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, Projection, Sor
 use firstlight_model::{Input, StageId};
 
 use super::pushdown;
+use crate::analysis::size_limits::SizeLimits;
 use crate::error::Result;
 use crate::operators::{Operator, RowLimit, ScanPath, renaming};
 use crate::staged::broadcast;
 use crate::staged::physical_plan::{Branch, BranchSource, NullKeys, OutputMode, SortSpec, StagePlan};
-use crate::staged::size_limits::SizeLimits;
 
 /// The planned form of a plan node's output.
 #[derive(Clone)]

@@ -9,6 +9,7 @@ use firstlight_model::Options;
 use super::choice::{Choices, may_overload_coordinator, sampled_path};
 use super::planner::{Fragment, Planner, Relation, has_subquery, placeholder, with_inputs};
 use super::sampled_percentiles::add_estimates;
+use crate::analysis::size_limits::SizeLimits;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::error::{Error, Result};
 use crate::operators::limits::MAX_ROWS;
@@ -16,7 +17,6 @@ use crate::operators::{Operator, RowLimit, ScanPath};
 use crate::staged::physical_plan::{
     BranchSource, FinalAggregate, FinalStep, OutputMode, PhysicalPlan, RowOrder, RowOutput, SortSpec,
 };
-use crate::staged::size_limits::SizeLimits;
 
 /// Returns the physical plan of `plan`, and the scan path of the table that it samples, if any.
 pub(crate) fn plan_stages(

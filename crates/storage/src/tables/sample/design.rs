@@ -155,6 +155,11 @@ impl Ranks {
         by_level.concat()
     }
 
+    /// The rank of each of the block's rows that has a whole key.
+    pub(super) fn of_whole_keys(&self) -> impl Iterator<Item = u64> {
+        self.by_key.iter().flatten().copied()
+    }
+
     fn rank_at(&self, position: u64) -> u64 {
         match self.by_key.get((position - self.start) as usize) {
             Some(&Some(rank)) => rank,

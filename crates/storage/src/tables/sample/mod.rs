@@ -11,6 +11,7 @@
 //! Invariant: the sample's blocks, and the [`UnsampledRows`] of the table's blocks, together hold every record
 //! exactly once. The sample is derived data: a block of it that is lost or damaged is made again from the table.
 
+mod census;
 mod checksums;
 mod coverage;
 mod design;
@@ -44,7 +45,7 @@ pub use self::segment::Segment;
 pub use self::thresholds::Thresholds;
 pub use self::unsampled::UnsampledRows;
 use self::writer::RowGroup;
-pub use self::writer::{SampleFile, SampleWriter, StoreFile};
+pub use self::writer::{SampleFile, SampleWriter, StoreFile, decoded_bytes};
 use super::Table;
 
 /// The sample of one version of a table. Its methods number its blocks from zero.

@@ -19,7 +19,8 @@ use firstlight_model::{BlockId, Failure};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::SampleDesign;
+use super::census::Census;
+use super::{Ranks, SampleDesign};
 use crate::tables::{BATCH_ROWS, Format, Table};
 
 /// Every query reads the extreme rows before its first estimate, so there are at most this many...
@@ -71,13 +72,14 @@ pub(super) struct Threshold {
 /// Neither number is ever NaN.
 impl Eq for Threshold {}
 
-/// How many rows were screened, and a histogram of the candidates' distances. It holds only counts, so tallies add up
+/// How many rows were screened, and a histogram of the candidates' distances. Those are counts, so they add up
 /// to the same bits in any order.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
     pub(super) rows: u64,
     /// By column, and then by bucket.
     counts: BTreeMap<(usize, u16), u64>,
+    pub(super) census: Census,
 }
 
 impl Screen {
@@ -89,7 +91,8 @@ impl Screen {
         if numeric.is_empty() || blocks.is_empty() || design.key.is_some() {
             return Ok(Screen::default());
         }
-        let batches = pilot_batches(table, blocks, &numeric)?;
+        // The rows of a file that extends a sample are unusual if they are unlike the table's, however alike they are.
+        let batches = pilot_batches(table, &Vec::from_iter(0..table.block_count()), &numeric)?;
         let mut columns = Vec::new();
         for (place, &column) in numeric.iter().enumerate() {
             columns.extend(ScreenedColumn::of(column, Vec::from_iter(batches.iter().map(|batch| &batch[place]))));
@@ -112,6 +115,7 @@ impl Screen {
         tally: &mut Tally,
     ) -> Result<BooleanBuffer, ArrowError> {
         tally.rows += batch.num_rows() as u64;
+        tally.census.add_rows(table, block, batch)?;
         let mut is_candidate = BooleanBuffer::new_unset(batch.num_rows());
         for ScreenedColumn { usual, .. } in &self.columns {
             if usual.holds_for_block(table, block)? {
@@ -124,7 +128,7 @@ impl Screen {
                 is_candidate = &is_candidate | &is_beyond;
             }
             for value in floats(&filter(values, &is_beyond.into())?)?.values() {
-                let bucket = ((value - usual.centre).abs().to_bits() >> BUCKET_SHIFT) as u16;
+                let bucket = ((value - usual.centre).abs().min(f64::INFINITY).to_bits() >> BUCKET_SHIFT) as u16;
                 *tally.counts.entry((usual.column, bucket)).or_default() += 1;
             }
         }
@@ -159,7 +163,7 @@ impl ScreenedColumn {
 }
 
 impl Threshold {
-    /// Marks the values that lie beyond the threshold. An infinite one does not: no estimate could use it.
+    /// Marks the values that lie beyond the threshold. An infinity and a NaN do: one such row decides a sum.
     pub(super) fn is_exceeded(&self, values: &dyn Array) -> Result<BooleanBuffer, ArrowError> {
         let marks = match values.as_any_dictionary_opt() {
             Some(dictionary) => {
@@ -172,7 +176,7 @@ impl Threshold {
             }
             None => BooleanArray::from_unary(&floats(values)?, |value| {
                 let distance = (value - self.centre).abs();
-                (distance > self.distance) & (distance < f64::INFINITY)
+                (distance > self.distance) | distance.is_nan()
             }),
         };
         Ok(marks.nulls().map_or_else(|| marks.values().clone(), |nulls| marks.values() & nulls.inner()))
@@ -180,7 +184,8 @@ impl Threshold {
 
     /// Whether a block's statistics show that none of its values is beyond the threshold.
     fn holds_for_block(&self, table: &Table, block: BlockId) -> Result<bool, ArrowError> {
-        for bounds in &table.statistics(self.column).loose_bounds {
+        let statistics = table.statistics(self.column);
+        for bounds in [&statistics.min, &statistics.max] {
             let bound = floats(&bounds.slice(block as usize, 1))?;
             if !(bound.is_valid(0) && (bound.value(0) - self.centre).abs() <= self.distance) {
                 return Ok(false);
@@ -191,9 +196,17 @@ impl Threshold {
 }
 
 impl Tally {
+    /// The tally of a block with these `ranks`, before any of its rows is screened.
+    pub fn of_keys(ranks: &Ranks) -> Tally {
+        let mut tally = Tally::default();
+        tally.census.add_keys(ranks);
+        tally
+    }
+
     /// Adds the tally of other rows.
     pub fn add(&mut self, other: &Tally) {
         self.rows += other.rows;
+        self.census.add(&other.census);
         other.counts.iter().for_each(|(&bucket, count)| *self.counts.entry(bucket).or_default() += count);
     }
 

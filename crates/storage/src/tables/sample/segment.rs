@@ -14,6 +14,7 @@ use firstlight_model::{BlockId, Failure, JobId, Level, SegmentId, TableVersion};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::census::Census;
 use super::extremes::{ExtremeRows, note_extreme_rows};
 use super::writer::RowGroup;
 use super::{SampleDesign, SampleFile};
@@ -27,6 +28,8 @@ pub struct Segment {
     pub(super) stored: StoredSegment,
     /// The files of each of [`StoredSegment::levels`], as a table.
     pub(super) files: Vec<Arc<Table>>,
+    /// It is stored after `stored`. An older build stored none.
+    pub(super) census: Option<Census>,
     is_damaged: AtomicBool,
 }
 
@@ -74,25 +77,31 @@ impl Segment {
             *source = blocks.binary_search(source).map_err(|_| not_as_written())? as u32;
             sources[*source as usize].sampled_weight += u64::from(*rows);
         }
+        let scanned = files.iter().find_map(|file| file.census.clone());
         if table.format() != Format::Parquet {
-            // Text is weighed in bytes, and nobody records how many the sampled records took.
-            sources.iter_mut().for_each(|it| it.sampled_weight = it.block.weight / u64::from(design.one_in));
+            weigh_in_bytes(table, blocks, &mut sources, scanned.as_ref().map_or(0, |census| census.rows));
         }
         note_extreme_rows(table, blocks, &files, &mut sources);
+        let of_merged = table.sample().map_or(Some(Census::default()), |merged| merged.census());
+        let census = scanned.zip(of_merged).map(|(scanned, mut all)| {
+            all.add(&scanned);
+            all
+        });
         files.sort_by_key(|file| file.level);
         let levels = files.chunk_by(|a, b| a.level == b.level).map(|files| index_level(table, files));
         let levels = levels.collect::<Result<_, _>>()?;
         let stored = StoredSegment { design, reading_digest: table.reading_digest()?, source_files, sources, levels };
-        let bytes = postcard::to_stdvec(&stored).map_err(unreadable)?;
+        let bytes = postcard::to_stdvec(&(stored, census)).map_err(unreadable)?;
         let id = SegmentId { build, index: TableVersion(xxh3_128(&bytes)) };
         Ok((Segment::from_bytes(id, &bytes)?, bytes.into()))
     }
 
     /// Decodes the bytes that [`Segment::index`] gave. It touches none of the segment's files.
     pub fn from_bytes(id: SegmentId, bytes: &[u8]) -> Result<Segment, Failure> {
-        let stored: StoredSegment = postcard::from_bytes(bytes).map_err(unreadable)?;
+        let (stored, rest) = postcard::take_from_bytes::<StoredSegment>(bytes).map_err(unreadable)?;
+        let census = if rest.is_empty() { None } else { postcard::from_bytes(rest).map_err(unreadable)? };
         let files = stored.levels.iter().map(|level| Table::from_bytes(&level.index_of_files).map(Arc::new));
-        Ok(Segment { id, files: files.collect::<Result<_, _>>()?, stored, is_damaged: AtomicBool::new(false) })
+        Ok(Segment { id, files: files.collect::<Result<_, _>>()?, stored, census, is_damaged: AtomicBool::new(false) })
     }
 
     /// What a job pins it by.
@@ -161,6 +170,21 @@ fn describe_sources(table: &Table, blocks: &[BlockId]) -> (Vec<FileEntry>, Vec<S
         files.push(layout.files[of_file[0].file as usize].clone());
     }
     (files, sources)
+}
+
+/// Turns the sampled rows of each of these `blocks` of text into bytes. Nobody records how many a record took, so each
+/// block gives the share that the sample has of the `scanned_rows`. A block of a merged segment gives what it did.
+fn weigh_in_bytes(table: &Table, blocks: &[BlockId], sources: &mut [Source], scanned_rows: u64) {
+    let merged_weight = |block| {
+        table.sample().filter(|_| table.is_covered_by_sample(block)).map(|merged| merged.weight_taken_from(block))
+    };
+    let scanned = sources.iter().zip(blocks).filter(|&(_, &block)| merged_weight(block).is_none());
+    let share = scanned.map(|(source, _)| source.sampled_weight).sum::<u64>() as f64 / scanned_rows.max(1) as f64;
+    for (source, &block) in sources.iter_mut().zip(blocks) {
+        // A block with no weight left would not be read, though it may still have rows.
+        let most = source.block.weight.saturating_sub(1);
+        source.sampled_weight = merged_weight(block).unwrap_or((share * source.block.weight as f64) as u64).min(most);
+    }
 }
 
 fn index_level(table: &Table, files: &[SampleFile]) -> Result<SegmentLevel, Failure> {

@@ -13,9 +13,10 @@ use firstlight_model::{BlockId, EXTREME_LEVEL, Failure, Level};
 use parquet::arrow::ArrowWriter;
 use serde::{Deserialize, Serialize};
 
+use super::census::Census;
 use super::checksums::Checksums;
 use super::encodings::properties_for;
-use super::{SampleDesign, Thresholds};
+use super::{SampleDesign, Tally, Thresholds};
 use crate::tables::Table;
 
 /// The columns that name the row which was copied.
@@ -30,6 +31,8 @@ const GROUP_ROWS: Range<u64> = 8 << 10..128 << 10;
 const EXTREME_GROUP_ROWS: u64 = 64 << 10;
 /// A row group of wide rows ends early at this size, and a file ends with the row group that takes it past this size.
 const BUFFERED_BYTES_MAX: usize = 16 << 20;
+/// A query decodes a row group whole, so one also ends at this size in memory, however well it compresses.
+const DECODED_BYTES_MAX: usize = 32 << 20;
 /// It affects only how much memory is reserved for a file.
 const GUESSED_VALUE_BYTES: usize = 2;
 
@@ -43,6 +46,8 @@ pub struct SampleFile {
     /// In a file of extreme rows, each row's position in its file of the table, and the thresholds that chose them.
     pub(super) extreme_positions: Vec<u64>,
     pub(super) thresholds: Thresholds,
+    /// The census of all that the build has read. Only the first file of each writer has it.
+    pub(super) census: Option<Census>,
 }
 
 /// One row group of a sample's file, which is one block of the sample.
@@ -63,6 +68,7 @@ pub struct SampleWriter<'a> {
     table: &'a Table,
     design: &'a SampleDesign,
     thresholds: Thresholds,
+    census: Option<Census>,
     schema: SchemaRef,
     store: StoreFile<'a>,
     open: Option<OpenFile>,
@@ -74,6 +80,8 @@ pub struct SampleWriter<'a> {
 struct OpenFile {
     writer: ArrowWriter<Vec<u8>>,
     description: SampleFile,
+    /// What the rows of the open row group take once they are decoded.
+    decoded_bytes: usize,
 }
 
 impl<'a> SampleWriter<'a> {
@@ -89,11 +97,22 @@ impl<'a> SampleWriter<'a> {
         let fields = table.schema().fields().iter().cloned().chain(addresses.map(Arc::new));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
         let thresholds = Thresholds::default();
-        Ok(SampleWriter { table, design, thresholds, schema, store, open: None, last_source: None, files: Vec::new() })
+        Ok(SampleWriter {
+            table,
+            design,
+            thresholds,
+            census: None,
+            schema,
+            store,
+            open: None,
+            last_source: None,
+            files: Vec::new(),
+        })
     }
 
-    /// Notes the thresholds that chose the extreme rows, before any of those is written.
-    pub fn set_thresholds(&mut self, thresholds: Thresholds) {
+    /// Notes the `tally` of the whole build, and the thresholds that chose its extreme rows, before any row is written.
+    pub fn set_thresholds(&mut self, thresholds: Thresholds, tally: &Tally) {
+        self.census = Some(tally.census.clone().within(&thresholds));
         self.thresholds = thresholds;
     }
 
@@ -109,13 +128,18 @@ impl<'a> SampleWriter<'a> {
         if self.open.as_ref().is_some_and(|open| open.description.level != level) {
             self.close_file()?;
         }
-        let mut written = 0;
+        let (mut written, row_bytes) = (0, decoded_bytes(rows).div_ceil(rows.num_rows().max(1)).max(1));
         while written < rows.num_rows() {
             let mut open = self.open.take().map_or_else(|| self.open_file(level, rows), Ok)?;
             let count = (group_rows - open.writer.in_progress_rows()).min(rows.num_rows() - written);
+            let count = count.min((DECODED_BYTES_MAX - open.decoded_bytes).div_ceil(row_bytes));
+            open.decoded_bytes += count * row_bytes;
             self.append(&mut open, &rows.slice(written, count))?;
             written += count;
-            if open.writer.in_progress_rows() >= group_rows || open.writer.in_progress_size() >= BUFFERED_BYTES_MAX {
+            let is_large =
+                open.writer.in_progress_size() >= BUFFERED_BYTES_MAX || open.decoded_bytes >= DECODED_BYTES_MAX;
+            if open.writer.in_progress_rows() >= group_rows || is_large {
+                open.decoded_bytes = 0;
                 open.writer.flush().map_err(unwritable)?;
             }
             let is_full = open.writer.bytes_written() >= BUFFERED_BYTES_MAX;
@@ -147,13 +171,14 @@ impl<'a> SampleWriter<'a> {
             groups: Vec::new(),
             extreme_positions: Vec::new(),
             thresholds: if level == EXTREME_LEVEL { self.thresholds.clone() } else { Thresholds::default() },
+            census: None,
         };
-        Ok(OpenFile { writer, description })
+        Ok(OpenFile { writer, description, decoded_bytes: 0 })
     }
 
     /// Adds rows to the open row group, and notes where they came from.
     fn append(&mut self, open: &mut OpenFile, rows: &RecordBatch) -> Result<(), Failure> {
-        let OpenFile { writer, description } = open;
+        let OpenFile { writer, description, .. } = open;
         let sources = rows.column(0).as_primitive::<UInt32Type>().values();
         let mut starts_group = writer.in_progress_rows() == 0;
         for of_block in sources.chunk_by(|a, b| a == b) {
@@ -191,17 +216,28 @@ impl<'a> SampleWriter<'a> {
     }
 
     fn close_file(&mut self) -> Result<(), Failure> {
-        let Some(OpenFile { mut writer, mut description }) = self.open.take() else { return Ok(()) };
+        let Some(OpenFile { mut writer, mut description, .. }) = self.open.take() else { return Ok(()) };
         writer.flush().map_err(unwritable)?;
         let written = writer.flushed_row_groups().to_vec();
         let bytes = Bytes::from(writer.into_inner().map_err(unwritable)?);
         for (group, metadata) in description.groups.iter_mut().zip(&written) {
             group.checksums = Checksums::of(metadata, &bytes);
         }
+        description.census = self.census.take();
         description.location = (self.store)(bytes)?;
         self.files.push(description);
         Ok(())
     }
+}
+
+/// About how much memory `rows` take with no dictionaries. The rows of a slice count only for themselves.
+pub fn decoded_bytes(rows: &RecordBatch) -> usize {
+    let plain = |array: &ArrayRef| array.to_data().get_slice_memory_size().unwrap_or(array.get_array_memory_size());
+    let of_column = |column: &ArrayRef| match column.as_any_dictionary_opt() {
+        Some(dictionary) => plain(dictionary.values()) / dictionary.values().len().max(1) * column.len(),
+        None => plain(column),
+    };
+    rows.columns().iter().map(of_column).sum()
 }
 
 /// The file is built in memory, so a failure comes from the data, and would recur.

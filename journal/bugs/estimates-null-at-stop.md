@@ -1,0 +1,15 @@
+# `--until-error` stopped with NULL in a cell that has a value
+
+- **Status:** fixed
+- **Class:** 2
+- **Reported as:** samples 3
+- **Tests:** `tests/sql/test_unseen_rows.py::test_until_error_does_not_stop_while_a_cell_is_null_for_lack_of_rows`
+
+**How it showed.** `sum(refund)`, where three rows have one, was NULL in the stopped answer. It is 3,000,000.
+
+**Cause.** A cell with no value was left out of the row's grade, as if it could never have one.
+
+**Fix.** It counts as a cell that is not yet narrow.
+
+**Cost.** A job runs to its exact answer, and may never be called usable, if a large group's cell really is NULL, infinite
+or NaN.

@@ -1,0 +1,15 @@
+# The coverage of a `UNION ALL` left out the branches that were read whole
+
+- **Status:** fixed
+- **Class:** 5
+- **Reported as:** samples 11, batch 6
+- **Tests:** `tests/sql/test_union_coverage.py::test_the_coverage_of_a_union_counts_every_branch`, `tests/sql/test_union_coverage.py::test_a_unions_coverage_is_the_share_of_its_input`
+
+**How it showed.** An answer that held 46% of the rows said 0.2%.
+
+**Cause.** Only the sampled scan had a weight.
+
+**Fix.** The plan has the needed rows of the other branches, which count both as covered and as input. A receipt gives them
+as `whole_rows`.
+
+**Cost.** The plan has one more field at its end, which reads as zero from an older one.

@@ -1,0 +1,24 @@
+# Intervals from a sample were narrow and wrong where a few rare rows or one key decide the answer
+
+- **Status:** fixed
+- **Class:** 2
+- **Reported as:** samples 2, samples 5, samples 7
+- **Tests:** `tests/sql/test_unseen_rows.py::test_rare_rows_that_are_not_kept_as_extreme_do_not_leave_narrow_intervals`, `tests/sql/test_unseen_rows.py::test_one_key_with_large_values_does_not_leave_a_narrow_interval`, `tests/sql/test_unseen_rows.py::test_giant_values_in_a_file_that_extends_the_sample_are_extreme_rows_too`, `tests/sql/test_unseen_rows.py::test_bounded_arguments_stop_early_from_a_sample`, `tests/sql/test_unseen_rows.py::test_an_argument_with_no_bound_has_no_interval_and_forbids_stopping`
+
+**How it showed.** Half or more of first intervals were far off for a mean delay with a few clocks at 1970, a ratio, text
+cast to a number, a joined price, a join with one hot key, and one customer with large values. Giant values in an appended
+file held 84%.
+
+**Cause.** The room for unseen rows was that of *average* rows. Bounds were dropped for differences, quotients and joined
+columns, and a block's maximum was taken for one row, shared among the groups.
+
+**Fix.** One rule, in `estimator/src/unseen.rs`: room for 3.7 unseen rows or keys at a true bound, times a join's most
+matches. The bound comes from interval arithmetic on the index and on joined tables. For text, the sample's build records
+each column's range. With no bound there is no interval and no stop. This replaces the models of tails and anomalies. An
+extension's pilot now reads the whole table, but its budget of extreme rows is still its own, so giants in a tiny file give
+wide intervals until the sample is drawn again.
+
+**Cost.** No intervals for text cast to a number, for functions that the arithmetic does not know, or for a join whose other
+side has over 4 million rows. Times are not screened for extreme rows, so a mean delay stays wide on a table with clocks at
+1970. A joined table is read once more on each node, for its range or, in stages, its most matches. A segment's index gains
+a census after its old fields, so old ones stay readable.

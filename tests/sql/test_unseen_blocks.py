@@ -1,0 +1,161 @@
+"""Estimates from blocks leave room for unread blocks that are unlike the rest, and still tighten.
+
+The cases named `control` take the same steps on a table that is well mixed.
+"""
+
+import math
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from support.binary import Firstlight
+from support.bugs import known_bug
+from support.cluster import Cluster
+from support.seeded_jobs import DRAG, ROWS, SEEDS, JobsGate, add, early, exact, misses, write
+
+
+@pytest.fixture
+def cluster(cluster_on) -> Cluster:
+    return cluster_on("embedded")
+
+
+@pytest.mark.parametrize("sorted_files", [1, 4, 7, 0], ids=["1_of_8", "4_of_8", "7_of_8", "control"])
+def test_intervals_from_blocks_are_honest_when_only_some_files_are_sorted_by_the_key(cluster, tmp_path, sorted_files):
+    """Some files have been compacted and sorted by depot, and the rest are as they arrived."""
+    random = np.random.default_rng(8)
+    for file in range(8):
+        depot = (41 ** random.random(ROWS // 4)).astype("int32")
+        folder = write(tmp_path / "t" / f"{file}.parquet", 4096, k=np.sort(depot) if file < sorted_files else depot)
+    sql = f"SELECT k, count(*) AS n FROM t WHERE {DRAG} GROUP BY k"
+    gate = JobsGate(exact(sql, t=folder))
+    add(cluster, "t", folder, sample="off")
+    for seed in SEEDS:
+        gate.run(cluster, sql, seed)
+    gate.check()
+
+
+def write_burst(folder: Path, blocks: int) -> Path:
+    """In so many blocks of 512, most scans are late, and have a cause that occurs nowhere else."""
+    random, block = np.random.default_rng(9), np.arange(2 * ROWS) // 4096
+    is_burst = (block >= 300) & (block < 300 + blocks) & (random.random(2 * ROWS) < 0.9)
+    late = (is_burst | (random.random(2 * ROWS) < 0.02)).astype("int32")
+    return write(folder / "0.parquet", 4096, k=np.where(is_burst, 1, 2 * random.integers(0, 3, 2 * ROWS)), late=late)
+
+
+@pytest.mark.parametrize("way", ["sample_off", "sql_table"])
+@pytest.mark.parametrize("blocks", [5, 0], ids=["burst", "control"])
+def test_a_burst_between_the_blocks_that_were_read_does_not_leave_a_narrow_interval(cluster, tmp_path, blocks, way):
+    """For 1% of the log nearly every scan is late, which raises the rate from 2.0% to 2.9%."""
+    folder, sql = write_burst(tmp_path / "t", blocks), f"SELECT avg(late) AS late_rate FROM t WHERE {DRAG}"
+    gate = JobsGate(exact(sql, t=folder))
+    add(cluster, "t", folder, sample="off")
+    for seed in SEEDS:
+        if way == "sample_off":
+            gate.run(cluster, sql, seed)
+        else:
+            events = Firstlight().events("sql", sql, table=f"t={folder}", seed=seed, every="10ms", until_error="5%")
+            gate.add("stopped", [it for it in early(events) if it["type"] == "stopped"])
+    gate.check()
+
+
+def test_until_error_does_not_stop_without_a_group_that_is_confined_to_a_burst(cluster, tmp_path):
+    """The group has 0.9% of the rows, and its key sorts among the others. 95% of stopped answers must have it."""
+    add(cluster, "t", write_burst(tmp_path / "t", 5), sample="off")
+    sql = f"SELECT k, count(*) AS n FROM t WHERE {DRAG} GROUP BY k"
+    last = [cluster.api.run(sql, seed=seed, every="10ms", until_error="5%")[-1] for seed in SEEDS]
+    lacking = [f"{it['coverage']:.0%}" for it in last if len(it["rows"]) < 4]
+    assert len(lacking) <= 1, f"{len(lacking)} of {len(last)} runs stopped without the group, at {lacking}"
+
+
+@pytest.mark.parametrize(
+    ("groups", "index"), [(40, 0.5), (100, 0.5), (40, 2.5)], ids=["40_groups", "100_groups", "control"]
+)
+def test_intervals_from_blocks_are_honest_on_a_tail_with_no_mean(cluster, tmp_path, groups, index):
+    """Sums of a Pareto tail of index 0.5, over eight tables."""
+    sql, pooled = f"SELECT k, sum(v) AS total FROM t WHERE {DRAG} GROUP BY k", JobsGate({})
+    for table in range(8):
+        random = np.random.default_rng(table)
+        values = (1 - random.random(ROWS)) ** (-1 / index)
+        folder = write(tmp_path / str(table) / "0.parquet", 512, k=random.integers(0, groups, ROWS), v=values)
+        pooled.truth = exact(sql, t=folder)
+        add(cluster, "t", folder, sample="off")
+        for seed in range(5):
+            pooled.run(cluster, sql, 5 * table + seed, until_error=None)
+    pooled.check()
+
+
+BY_DEPOT = "SELECT depot, count(*) AS n, sum(cents) AS cents FROM {} GROUP BY depot ORDER BY depot"
+
+
+def slow(hashes: int) -> str:
+    """A filter that passes every row, and takes about a quarter of a microsecond for each hash."""
+    depths = [min(20, hashes - done) for done in range(0, hashes, 20)]
+    return " AND ".join(f"length({'md5(' * n}CAST(id + {i} AS VARCHAR){')' * n}) = 32" for i, n in enumerate(depths))
+
+
+def write_table(folder: Path, files: int, rows: int = 150_000, sorted_files=()) -> Path:
+    folder.mkdir()
+    random = np.random.default_rng(1)
+    for n in range(files):
+        depot, cents = random.integers(0, 200, rows), random.integers(1, 2000, rows)
+        columns = {"id": np.arange(rows) + n * rows, "depot": np.sort(depot) if n in sorted_files else depot}
+        pq.write_table(pa.table(columns | {"cents": cents}), folder / f"{n}.parquet", row_group_size=8192)
+    return folder
+
+
+@pytest.mark.parametrize("sorted_files", [pytest.param([3], id="one_of_eight"), pytest.param([], id="control")])
+def test_intervals_hold_when_only_some_files_are_sorted_by_the_key(tmp_path, sorted_files):
+    """Over twenty seeds, at least 90% of the 95% intervals must hold the exact value. Giving none is fair too."""
+    table, held = write_table(tmp_path / "t", 8, sorted_files=sorted_files), []
+    for seed in range(20):
+        sql = BY_DEPOT.format(f"t WHERE {slow(2)}")
+        events = Firstlight().events("sql", sql, table=f"t={table}", seed=seed, every="20ms")
+        exact = {row["depot"]: row for row in events[-1]["rows"]}
+        for estimate in (event for event in events if event["type"] == "estimate"):
+            for row, intervals in zip(estimate["rows"], estimate["intervals"], strict=True):
+                held += [low <= exact[row["depot"]][name] <= high for name, (low, high) in intervals.items()]
+    assert held or sorted_files
+    assert sum(held) >= 0.9 * len(held), f"{sum(held) / len(held):.1%} of {len(held)} intervals held"
+
+
+def test_a_sum_and_a_rate_of_a_well_mixed_table_tighten_and_stop(cluster, tmp_path):
+    random = np.random.default_rng(13)
+    columns = {"k": random.integers(0, 20, 2 * ROWS), "charge": random.uniform(10, 100, 2 * ROWS)}
+    folder = write(tmp_path / "t" / "0.parquet", 1024, **columns)
+    sql = f"SELECT sum(charge) AS total, avg((k = 0)::INT) AS rate FROM t WHERE {DRAG.replace('6', '40')}"
+    add(cluster, "t", folder, sample="off")
+    stopped = cluster.api.run(sql, seed=1, every="10ms", until_error="5%")[-1]
+    assert stopped["type"] == "stopped"
+    assert stopped["coverage"] < 0.5
+    assert max(misses(stopped, exact(sql.split("WHERE")[0], t=folder)))[0] <= 3
+
+
+def test_a_group_with_one_odd_block_gets_no_narrow_interval(cluster, tmp_path):
+    """One depot of 200 uploads a block of late scans. Pooled with the other depots, its misses would pass the gate."""
+    random, block = np.random.default_rng(1), np.arange(ROWS) // 4096
+    depot = np.where(block == 100, 7, random.integers(0, 200, ROWS))
+    late = (random.random(ROWS) < np.where(block == 100, 0.95, 0.05)).astype("int32")
+    folder = write(tmp_path / "t" / "0.parquet", 4096, k=depot, late=late)
+    sql = f"SELECT k, count(*) AS n, avg(late) AS late_rate FROM t WHERE {DRAG} GROUP BY k"
+    truth, far_off = exact(sql, t=folder), []
+    add(cluster, "t", folder, sample="off")
+    for seed in SEEDS[:10]:
+        # Past 95% an unread block is itself as unlikely as an interval's miss.
+        answers = [it for it in early(cluster.api.run(sql, seed=seed, every="10ms")) if it["coverage"] < 0.9]
+        far_off += [words for answer in answers for miss, words in misses(answer, truth) if miss > 3]
+    assert not far_off
+
+
+@known_bug("estimates-nan-in-an-unread-block")
+def test_a_nan_in_an_unread_block_leaves_no_finite_interval(cluster, tmp_path):
+    """Parquet's statistics leave a NaN out, so nothing shows it until its block is read."""
+    random = np.random.default_rng(4)
+    values = np.where(np.arange(ROWS) == 123_456, math.nan, random.random(ROWS))
+    folder = write(tmp_path / "t" / "0.parquet", 2048, k=random.integers(0, 20, ROWS), v=values)
+    sql = f"SELECT sum(v) AS total FROM t WHERE {DRAG.replace('6', '20')}"
+    add(cluster, "t", folder, sample="off")
+    for seed in SEEDS[:10]:
+        assert cluster.api.run(sql, seed=seed, every="10ms", until_error="20%")[-1]["type"] == "final"
