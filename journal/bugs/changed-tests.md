@@ -27,3 +27,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/estimator/src/tests/gate.rs` (independent rows, drift, rare events, days) and `rows.rs` (60 mixed groups): the demands that small groups be usable from blocks moved to `small_groups_are_usable_from_a_sample_of_200_000_rows`. Blocks must make one group usable, and take over for two. Every honesty gate stays, and Pareto 0.5 has its 40 groups again. The job that must wait for a key in the index is judged when it is usable, which is sooner than when it stops.
 - `crates/estimator/src/tests` (the cases with no bounds, and `an_outlier_among_the_unobserved_blocks_widens_the_interval`): they demanded intervals where nothing bounds a value. One test now demands that there be none, and no stop.
 - `crates/estimator/src/tests/cases.rs`, `crates/sql/src/tests/{early,proportions,unknowns}.rs`: the same verdicts are asked at later cuts, where unread blocks allow them. A zero rate leaves room for three blocks, not three rows. The precision that rises is a count's. The threshold that must be undecided is 40 rows away, not 100. An outlier is filtered out by `<`, which bounds can prove, not by `%`.
+- `tests/faults/test_stream_damage.py::test_one_damaged_batch_in_the_log_does_not_take_the_later_ones_with_it`: waits its 15 s for the rows themselves, not for the stream's counts, which leave out salvaged records; and also demands the note of the loss.
+- `tests/faults/test_stream_damage.py::test_a_damaged_page_of_decisions_does_not_silently_stop_a_stream_for_ever`: gains a case with both copies damaged, and checks the warning.
+- `tests/api/test_stored_answers.py::test_a_finished_answer_outlives_the_tables_sample`: reads the events over HTTP, with no retry and the same 20 s, and adds a job with a receipt.
+- `tests/streams/test_failed_windows.py::test_a_continuous_query_outlives_another_users_large_job`: both jobs are one user's, which the budget does not look at. The ceiling of 1 GiB is checked against the node's peak, and no window may have an error.

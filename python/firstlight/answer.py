@@ -8,12 +8,13 @@ from __future__ import annotations
 
 from datetime import datetime
 from functools import cached_property
+from html import escape
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple
 from warnings import warn
 
 from firstlight import display
 from firstlight.job import Pair
-from firstlight.nodes import Json
+from firstlight.nodes import FirstlightError, Json
 from firstlight.pairs import decode_key, decode_value
 
 # Nodes import this package to run a job's functions, and may have none of these.
@@ -160,13 +161,36 @@ class Answer:
 
 
 class Window(Answer):
-    """A continuous job's result over the records from `start` until just before `end`. It is exact, and final."""
+    """A continuous job's result over the records from `start` until just before `end`. It is exact, and final.
+
+    If the window's own records made it impossible to compute, `error` says why, and asking for its rows raises that.
+    """
 
     def __init__(self, columns: list[Column], event: Json) -> None:
         super().__init__(columns, event)
         self.start, self.end = datetime.fromisoformat(event["start"]), datetime.fromisoformat(event["end"])
         #: How many records were found to be late, and so are in no window, since the window before this one.
         self.late_records: int = event.get("late_records", 0)
+        self.error: str | None = event.get("error")
+        if self.error is not None:
+            self.event = _FailedWindowEvent(event)
+
+    def __repr__(self) -> str:
+        return super().__repr__() if self.error is None else _failure_of(self.event)
+
+    def _repr_html_(self) -> str:
+        return super()._repr_html_() if self.error is None else f"<pre>{escape(_failure_of(self.event))}</pre>"
+
+
+class _FailedWindowEvent(dict[str, Any]):
+    """A window's event that has no rows. Every way to read them comes here, so none can take it for an empty window."""
+
+    def __missing__(self, key: str) -> Any:
+        raise FirstlightError(_failure_of(self)) if key == "rows" else KeyError(key)
+
+
+def _failure_of(event: Json) -> str:
+    return f"window {event['seq']}, from {event['start']} to {event['end']}, could not be computed: {event['error']}"
 
 
 _NULLABLE = {"bool": "boolean"} | {

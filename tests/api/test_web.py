@@ -228,6 +228,16 @@ def test_an_open_window_is_marked_and_an_idle_stream_has_no_lag(tab, cluster):
     cluster.run("stream", "drop", "seen_in_a_browser")
 
 
+def test_a_window_that_could_not_be_computed_shows_its_error(tab, cluster):
+    streams.create(cluster, "failed_in_a_browser", lateness="1s", partitions=1)
+    tab.run("SELECT sum(depot::INT) AS n FROM TUMBLE(failed_in_a_browser, scan_time, INTERVAL '1 second')")
+    tab.wait_for("No windows yet")
+    streams.post(cluster.api, "failed_in_a_browser", [streams.scan(1, time.time() + 2)])
+    tab.wait_for("This window could not be computed")
+    expect(tab.page.locator(".notice")).to_contain_text("Cannot cast string 'D1'")
+    cluster.run("stream", "drop", "failed_in_a_browser")
+
+
 def test_the_demo_stays_up_with_a_continuous_query(new_tab, firstlight, tmp_path):
     with Terminal(firstlight.with_variables(TMPDIR=str(tmp_path)), "demo", rows=1_000_000, stay=True) as terminal:
         try:

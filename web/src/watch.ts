@@ -105,7 +105,7 @@ export class Watch {
     } else if (event.type === "status") {
       this.recovery.value = event.state === "recovering" ? `Recovering: ${event.message}` : "";
     } else if (event.type === "window") {
-      const windows = [...this.windows.value, event];
+      const windows = [...this.windows.value, event.error === undefined ? event : { ...event, rows: [] }];
       while (isTooMany(windows, WINDOWS_MAX)) windows.shift();
       this.windows.value = windows;
       this.openWindows.value = this.openWindows.value.filter(

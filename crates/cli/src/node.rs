@@ -78,7 +78,8 @@ async fn start_in(folder: &Path, token: &str) -> Result<Node> {
 
 fn prepare_process(default_log_level: &str) -> Result<()> {
     let filter = EnvFilter::try_from_env("FIRSTLIGHT_LOG").unwrap_or_else(|_| EnvFilter::new(default_log_level));
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    // A line that cannot be written, as on a full disk, is dropped. Reporting that would panic in the thread that logged.
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
     // Log text for a person at a terminal, and JSON for a log collector otherwise.
     if io::stderr().is_terminal() {
         logger.with_ansi(console::colors_enabled_stderr()).init();

@@ -89,9 +89,9 @@ impl<Rows> Event<Rows> {
             Event::Estimate(answer) => Event::Estimate(answer.try_map_rows(convert)?),
             Event::Final(answer) => Event::Final(answer.try_map_rows(convert)?),
             Event::Stopped(answer) => Event::Stopped(answer.try_map_rows(convert)?),
-            Event::Window(Window { job, seq, start, end, late_records, row_count, rows, counters }) => {
-                let rows = convert(rows, RowsKind::Values)?;
-                Event::Window(Window { job, seq, start, end, late_records, row_count, rows, counters })
+            Event::Window(Window { job, seq, start, end, late_records, row_count, rows, error, counters }) => {
+                let rows = rows.map(|rows| convert(rows, RowsKind::Values)).transpose()?;
+                Event::Window(Window { job, seq, start, end, late_records, row_count, rows, error, counters })
             }
             Event::Provisional(Provisional { job, published, offsets, records, watermark, windows }) => {
                 let windows = windows.into_iter().map(|OpenWindow { start, end, row_count, rows }| {
@@ -307,8 +307,12 @@ pub struct Window<Rows> {
     pub late_records: u64,
     /// How many rows the window has.
     pub row_count: u64,
-    /// All of the window's rows.
-    pub rows: Rows,
+    /// All of the window's rows, unless it has an `error`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rows: Option<Rows>,
+    /// Why the window's own records made it impossible to compute, as by a bad cast. That is as final as rows are.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<String>,
     /// What a user's program has counted in it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, BTreeMap<String, i64>>)]

@@ -20,6 +20,7 @@ mod sampling;
 mod scan;
 mod stage_graph;
 pub mod stream;
+pub mod vital;
 mod windows;
 
 pub use cut::Cut;

@@ -214,6 +214,11 @@ impl Settings {
         self.memory.as_u64().saturating_sub(ByteSize::gib(1).as_u64()) / 3
     }
 
+    /// How much of the memory may hold tables' indexes. Samples' indexes, and Parquet footers, each get half as much.
+    pub(crate) fn index_bytes(&self) -> u64 {
+        (self.memory.as_u64() / 16).min(ByteSize::mib(512).as_u64())
+    }
+
     /// How much of the memory may hold streams' latest chunks.
     pub(crate) fn stream_bytes(&self) -> u64 {
         (self.memory.as_u64() / 8).min(ByteSize::mib(512).as_u64())
@@ -227,8 +232,12 @@ impl Settings {
     /// The prefix of this cluster's keys, which keeps clusters that share an etcd apart. It is derived from the shared
     /// store, since sharing one is what makes nodes one cluster.
     pub(crate) fn etcd_namespace(&self) -> String {
+        format!("firstlight/{:016x}", xxhash_rust::xxh3::xxh3_64(self.store_name().as_bytes()))
+    }
+
+    /// The shared store, as this node's options spell it.
+    pub(crate) fn store_name(&self) -> String {
         let embedded = self.cluster_dir.as_ref().map(|dir| dir.to_string_lossy());
-        let store = self.store.as_deref().or(embedded.as_deref()).unwrap_or_default();
-        format!("firstlight/{:016x}", xxhash_rust::xxh3::xxh3_64(store.trim_end_matches('/').as_bytes()))
+        self.store.as_deref().or(embedded.as_deref()).unwrap_or_default().trim_end_matches('/').to_owned()
     }
 }

@@ -39,7 +39,8 @@ pub(super) fn defer_failure(failure: Failure, is_exact: bool) -> Result<Counters
     Ok(counters)
 }
 
-pub(super) fn schema() -> SchemaRef {
+/// The columns of the answer of any job of commands.
+pub fn schema() -> SchemaRef {
     Arc::new(Schema::new(["key", "value"].map(|name| Field::new(name, DataType::Utf8, true)).to_vec()))
 }
 

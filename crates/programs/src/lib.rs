@@ -31,6 +31,7 @@ mod steps;
 mod tests;
 mod watchdog;
 
+pub use self::answer::schema as schema_of_commands;
 pub use self::host::{Files, Host, Setup};
 pub use self::input::{Batches, Reader};
 pub use self::registry::Registry;

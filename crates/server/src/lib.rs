@@ -44,8 +44,8 @@ pub async fn start_with(settings: Settings, programs: Registry) -> anyhow::Resul
     let (api, tokens) = (node.api(), Arc::new(tokens));
 
     let postgres = postgres::Server::new(&api, tokens.clone(), quotas.clone(), listeners.tls.clone());
-    api.tasks.spawn(postgres.serve(listeners.postgres));
+    api.tasks.spawn_vital("the PostgreSQL port", postgres.serve(listeners.postgres));
     let routes = http::routes(&api, tokens, quotas, ingest_bytes);
-    api.tasks.spawn(http::serve(api.tasks.clone(), listeners.http, listeners.tls, routes));
+    api.tasks.spawn_vital("the HTTP port", http::serve(api.tasks.clone(), listeners.http, listeners.tls, routes));
     Ok(node)
 }

@@ -5,6 +5,7 @@
 //! pane belongs to many windows but is mapped only once, with the bounds of window zero. The keys that hold those
 //! bounds are shifted when a particular window is reduced.
 
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, TimestampMicrosecondArray};
@@ -16,9 +17,10 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use firstlight_compute::Request;
 use firstlight_compute::windows::PaneProgram;
 use firstlight_compute::{Coverage, MapOutput, Page, Pages, Program, ProgramAnswer};
-use firstlight_model::{Chunk, Failure, Pane, Plan, Windowing};
+use firstlight_model::{BlockId, Chunk, Failure, Pane, Plan, Windowing};
 use firstlight_storage::tables::Table;
 
+use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::split::{PlanSplit, broadcast_paths, can_be_sampled};
 use crate::error::{Error, Result};
 use crate::execution::mapper::Mapper;
@@ -28,6 +30,9 @@ use crate::operators::limits::MAX_ROWS;
 use crate::operators::lineage::{Lineage, Origin};
 use crate::operators::{ScanPath, local};
 use crate::planning::{sample, sizing};
+
+/// Marks a column that identifies a row of an open window, and so will not change.
+pub const KEY_COLUMN: &str = "key";
 
 const BOUNDS: [&str; 2] = ["window_start", "window_end"];
 
@@ -50,9 +55,44 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, windowing:
     }
     let mut plan = sizing::base_plan(request, query, tables, None, &broadcast);
     plan.whole.retain(|table| table.name != WINDOWED);
+    // Joined tables are read whole, so the job must not depend on their samples.
+    plan.whole.iter_mut().for_each(|table| table.sample.clear());
     // Compile the program once, so that a query that cannot run is refused now rather than at its first record.
     sample::within_time_limit(|| WindowProgram::new(query, &plan, windowing))?;
     Ok(plan)
+}
+
+/// The answer's columns. Those that depend on no aggregate have [`KEY_COLUMN`] in their metadata.
+pub(super) fn answer_schema(query: &Query) -> Result<SchemaRef> {
+    let analysis = IntervalAnalysis::new(&split_of(&query.plan)?, &query.columns)?;
+    let is_aggregated = |name| analysis.no_interval.contains_key(name) || analysis.estimated().any(|it| it == name);
+    let schema = query.answer_schema();
+    let marked = schema.fields().iter().map(|field| {
+        let mark = (!is_aggregated(field.name())).then(|| (KEY_COLUMN.to_owned(), String::new()));
+        Field::clone(field).with_metadata(HashMap::from_iter(mark))
+    });
+    Ok(Arc::new(Schema::new(marked.collect::<Vec<_>>())))
+}
+
+/// The part of a table that a continuous query reads.
+pub struct JoinedRows {
+    /// The table, at the version that the plan pins.
+    pub table: Arc<Table>,
+    /// The blocks that the query's filters do not rule out.
+    pub blocks: BTreeSet<BlockId>,
+    /// The columns that the query reads.
+    pub columns: BTreeSet<usize>,
+}
+
+pub(super) fn joined_rows(query: &Query) -> Result<Vec<JoinedRows>> {
+    let mut by_version = BTreeMap::new();
+    for path in broadcast_paths(&query.plan, Some(&split_of(&query.plan)?.path))? {
+        let nothing = || JoinedRows { table: path.table.clone(), blocks: BTreeSet::new(), columns: BTreeSet::new() };
+        let joined = by_version.entry(path.table.pin(&path.name).version.0).or_insert_with(nothing);
+        joined.blocks.extend(path.needed_blocks());
+        joined.columns.extend(&path.columns);
+    }
+    Ok(by_version.into_values().collect())
 }
 
 /// Splits the plan along the path of the windowed scan, which takes the role of the sampled table.
@@ -91,7 +131,7 @@ impl WindowProgram {
             moving_keys: if windowing.hops() { keys_that_are_bounds(&split, first_bound)? } else { Vec::new() },
             mapper: Mapper::new(&split, plan)?,
             answers: AnswerBuilder::unscaled(&split, plan, query.columns.clone())?,
-            schema: query.answer_schema(),
+            schema: answer_schema(query)?,
             windowing,
             first_bound,
         })
@@ -138,10 +178,6 @@ impl PaneProgram for WindowProgram {
 impl Program for WindowProgram {
     fn schema(&self) -> SchemaRef {
         self.schema.clone()
-    }
-
-    fn key_columns(&self) -> Option<Vec<String>> {
-        Some(self.answers.key_columns())
     }
 
     fn map(&self, chunk: &Chunk) -> firstlight_compute::Result<MapOutput> {

@@ -70,7 +70,7 @@ use firstlight_storage::tables::Table;
 
 use self::analysis::sample_key::grouped_by_key_first;
 pub use self::bad_records::skipped_in_whole_tables;
-pub use self::continuous::table_of_a_window;
+pub use self::continuous::{JoinedRows, KEY_COLUMN, table_of_a_window};
 use self::execution::program;
 use self::execution::sampled_scan::SampledScan;
 use self::language::{Query, Syntax};
@@ -111,9 +111,30 @@ pub fn parameter_types(request: &Request, tables: &Tables) -> Result<HashMap<Str
 
 /// Plans a query. If a table does not exist, leave it out of `tables`: the error then points at its name in the text.
 pub fn plan(request: &Request, tables: &Tables) -> Result<Plan> {
-    Query::new(&request.sql, tables, request.submitted)
-        .and_then(|query| plan_of(request, &query, tables))
-        .map_err(|error| error.pointing_into(&request.sql))
+    plan_in_full(request, tables).map(|planned| planned.plan)
+}
+
+/// A job's plan, with what is stored beside it.
+pub struct Planned {
+    /// The plan itself.
+    pub plan: Plan,
+    /// The columns of the answer, if they are known before the job is loaded.
+    pub answer_schema: Option<SchemaRef>,
+    /// What a continuous query reads of each table that it joins to.
+    pub joined: Vec<JoinedRows>,
+}
+
+/// Like [`plan`], with all else that a submit needs to know of the query.
+pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
+    let planned = Query::new(&request.sql, tables, request.submitted).and_then(|query| {
+        let plan = plan_of(request, &query, tables)?;
+        let (schema, joined) = match query.window_call {
+            Some(_) => (continuous::answer_schema(&query)?, continuous::joined_rows(&query)?),
+            None => (query.answer_schema(), Vec::new()),
+        };
+        Ok(Planned { plan, answer_schema: Some(schema), joined })
+    });
+    planned.map_err(|error| error.pointing_into(&request.sql))
 }
 
 /// Chooses among the three kinds of plan: continuous, multi-stage and single-stage.

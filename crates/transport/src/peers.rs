@@ -11,7 +11,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::NodeId;
+use firstlight_model::{NodeId, vital};
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -85,7 +85,7 @@ impl Peers {
             table: Mutex::default(),
             silence_timeout: SilenceTimeout::default(),
         });
-        peers.spawn(peers.clone().listen(listener));
+        peers.spawn(vital::task("the port for other nodes", peers.clone().listen(listener)));
         (peers, closed.drop_guard())
     }
 

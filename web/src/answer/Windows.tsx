@@ -21,6 +21,7 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
   const [start, setStart] = useState("");
   const [published, open] = [watch.windows.value, watch.isRunning ? watch.openWindows.value : []];
   const windows = [...published, ...open];
+  const failed = published.filter(({ error }) => error);
   // A program's rows are a key and a value.
   const keyNames = watch.started.value!.keys ?? ["key"];
   const changing = columns.filter(({ name }) => !keyNames.includes(name));
@@ -41,16 +42,25 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
 
   function save() {
     const bounds = ["window_start", "window_end"].filter((name) => !columns.some((column) => column.name === name));
-    const lines = published.flatMap(({ start, end, rows }) =>
-      rows.map((row) => ({ row: { window_start: start, window_end: end, ...row } })),
+    const lines = published.flatMap(({ start, end, rows, error }) =>
+      (error ? [{ window_error: error }] : rows).map((row) => ({
+        row: { window_start: start, window_end: end, ...row },
+      })),
     );
     const all = [...bounds.map((name) => ({ name, type: "TIMESTAMP" })), ...columns];
+    if (failed.length > 0) all.push({ name: "window_error", type: "VARCHAR" });
     download(`${watch.started.value!.job}-windows.csv`, toCsv({ columns: all, lines, inexact: new Set() }));
   }
 
   return (
     <>
       <Intake watch={watch} name={stream} />
+      {failed.length > 0 && (
+        <p class="notice">
+          {counted(failed.length, "window")} could not be computed, and the chart leaves that out. The latest began at{" "}
+          {label(failed.at(-1)!.start)}: {failed.at(-1)!.error}
+        </p>
+      )}
       {!shown ? (
         <Empty title="No windows yet">The first appears as soon as a record arrives in {stream}.</Empty>
       ) : (
@@ -63,22 +73,31 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
           <div class="toolbar">
             <select aria-label="Window" value={start} onChange={(event) => setStart(event.currentTarget.value)}>
               <option value="">The latest window</option>
-              {windows.toReversed().map(({ start, seq }) => (
+              {windows.toReversed().map(({ start, seq, error }) => (
                 <option key={start} value={start}>
                   {label(start)}
-                  {seq ? "" : " (open)"}
+                  {error ? " (failed)" : seq ? "" : " (open)"}
                 </option>
               ))}
             </select>
-            <span class={`badge ${shown.seq ? "exact" : "estimate"}`}>{shown.seq ? "Final" : "Still open"}</span>
+            {shown.error ? (
+              <span class="badge failed">Failed</span>
+            ) : (
+              <span class={`badge ${shown.seq ? "exact" : "estimate"}`}>{shown.seq ? "Final" : "Still open"}</span>
+            )}
             <span class="quiet">
               {label(shown.start)} to {label(shown.end)} UTC
             </span>
           </div>
-          <Grid sheet={{ columns, lines, inexact }} sort={sort} onSort={setSort} />
+          {shown.error ? (
+            <Empty title="This window could not be computed">{shown.error}</Empty>
+          ) : (
+            <Grid sheet={{ columns, lines, inexact }} sort={sort} onSort={setSort} />
+          )}
           <footer>
             <p class="notes">
-              {counted(shown.row_count, "row")}. The CSV file has the last {counted(published.length, "final window")}.
+              {!shown.error && `${counted(shown.row_count, "row")}. `}The CSV file has the last{" "}
+              {counted(published.length, "final window")}.
             </p>
             <button onClick={save}>Download CSV</button>
           </footer>

@@ -24,8 +24,8 @@ export interface Answer {
   output?: string;
 }
 
-/** A window of a continuous job. It has no `seq` while it is still open. */
-export type TimeWindow = { seq?: number; start: string; end: string; row_count: number; rows: Row[] };
+/** A window of a continuous job. It has no `seq` while it is still open, and an `error` if it could not be computed. */
+export type TimeWindow = { seq?: number; start: string; end: string; row_count: number; rows: Row[]; error?: string };
 export type Started = { type: "started"; job: string; columns: Column[]; stream?: string; keys?: string[] };
 
 export type JobEvent =

@@ -11,7 +11,7 @@ use serde_json::value::RawValue;
 
 use super::answer::{self, JsonValue};
 use super::piped::csv_record;
-use super::{Cell, PrintFormat, Screen, Table, View, counted, print};
+use super::{Cell, PrintFormat, Screen, Table, View, counted, note, print};
 
 /// The open window takes little of the screen, so that the last final one stays in view.
 const OPEN_ROWS: usize = 8;
@@ -57,17 +57,28 @@ impl WindowsView {
     fn print_window(&mut self, window: &Window<JsonRows>) -> Result<()> {
         self.screen.clear()?;
         self.open = None;
+        let span = format!("{} to {}", rfc3339(window.start), rfc3339(window.end));
+        let Some(window_rows) = &window.rows else {
+            let error =
+                window.error.as_deref().unwrap_or_default().replace(|it: char| it.is_control() && it != '\n', " ");
+            if self.is_csv {
+                note(format!("error: window {}, from {span}, could not be computed: {error}", window.seq));
+                return Ok(());
+            }
+            let banner = style(format!("Window {}", window.seq)).red().bold();
+            return print([format!("{banner} · {span} · FAILED"), error, String::new()]);
+        };
         if self.is_csv {
             let start = || self.adds_start().then(|| JsonValue::Text(rfc3339(window.start))).into_iter();
             let record = |row: &Box<_>| Ok(csv_record(start().chain(answer::values(row, &self.columns)?)));
-            return print(window.rows.iter().map(record).collect::<Result<Vec<_>>>()?);
+            return print(window_rows.iter().map(record).collect::<Result<Vec<_>>>()?);
         }
         let (banner, rows) = (style(format!("Window {}", window.seq)).green().bold(), counted(window.row_count, "row"));
-        let mut heading = format!("{banner} · {} to {} · {rows}", rfc3339(window.start), rfc3339(window.end));
+        let mut heading = format!("{banner} · {span} · {rows}");
         if window.late_records > 0 {
             heading += &format!(" · {} left out", counted(window.late_records, "late record"));
         }
-        let table = self.table(&window.rows)?;
+        let table = self.table(window_rows)?;
         print([heading].into_iter().chain(table.lines().filter(|_| window.row_count > 0)).chain([String::new()]))
     }
 

@@ -91,6 +91,10 @@ impl Drop for Alarm {
 }
 
 impl Alarms {
+    pub(super) fn owner(&self) -> Option<Owner> {
+        self.owner.get().copied()
+    }
+
     /// Raises an alarm, and blocks until it is recorded. This polls, since a signal handler cannot wait on a lock.
     fn raise_and_hold(&self, cause: Cause) {
         if self.owner.get().is_none() {

@@ -15,6 +15,7 @@
 //! So a query may use whatever the node has free, and none is blamed for a heap that something else has filled.
 
 mod alarm;
+mod continuous;
 mod cpu_limit;
 mod heap;
 pub mod runaway;
@@ -32,6 +33,8 @@ use parking_lot::Mutex;
 
 use self::alarm::Alarms;
 pub use self::alarm::{Alarm, Cause, HOLD_MAX, Owner, on_fault};
+use self::continuous::Spender;
+pub use self::continuous::for_one_window;
 pub use self::cpu_limit::{thread_time, within, within_time_and_memory};
 pub use self::heap::Counting;
 pub(crate) use self::heap::disown;
@@ -68,6 +71,7 @@ struct Charges {
     /// Once this is set, every task of the account fails with it.
     failure: OnceLock<Failure>,
     alarms: Alarms,
+    spender: Spender,
 }
 
 impl Charges {
@@ -85,7 +89,11 @@ impl Budget {
 
     /// Opens an account, which lasts as long as any clone of it.
     pub fn account(&self) -> Account {
-        let charges = Arc::default();
+        self.open(Charges::default())
+    }
+
+    fn open(&self, charges: Charges) -> Account {
+        let charges = Arc::new(charges);
         let mut accounts = self.0.accounts.lock();
         accounts.retain(|account| account.strong_count() > 0);
         accounts.push(Arc::downgrade(&charges));
@@ -105,8 +113,9 @@ impl Budget {
         }
         // The lock is held throughout, so that two threads do not each fail a query for the same excess.
         let accounts = accounts.lock();
-        let (failed, live): (Vec<_>, Vec<_>) =
-            accounts.iter().filter_map(Weak::upgrade).partition(|account| account.failure.get().is_some());
+        // Failing a continuous job would not free its program, which so counts as something else that fills the heap.
+        let working = accounts.iter().filter_map(Weak::upgrade).filter(|it| it.spender != Spender::ContinuousJob);
+        let (failed, live): (Vec<_>, Vec<_>) = working.partition(|account| account.failure.get().is_some());
         // What failed queries hold is about to be freed, and what they reserved will never be allocated. The heap is
         // read after their accounts, so that memory which they free meanwhile is not taken for someone else's.
         let failed_bytes: u64 = failed.iter().map(|account| account.held_bytes.load(Relaxed)).sum();
@@ -117,11 +126,12 @@ impl Budget {
             && let Some(largest) = live.iter().max_by_key(|account| account.bytes())
         {
             let (needed, limit) = (ByteSize(largest.bytes()), ByteSize(*limit_bytes));
-            _ = largest.failure.set(Failure::Permanent(format!(
+            let why = format!(
                 "This query ran out of memory: it needs at least {needed} at once on one node, more than is free of that \
                  node's {limit}. Look for a join, a window or a function whose output is far larger than its input, and \
                  filter or aggregate before it; or give the nodes more --memory"
-            )));
+            );
+            _ = largest.failure.set(continuous::failure_of(largest, &live, *limit_bytes, why));
         }
     }
 }

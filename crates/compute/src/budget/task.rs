@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use firstlight_model::Failure;
 
-use super::{Account, Owner, heap, runaway};
+use super::{Account, Owner, Spender, heap, runaway};
 use crate::error::Result;
 
 /// Charges are rounded down to this, so that most checks write nothing that other threads read.
@@ -48,13 +48,13 @@ struct Unwinding;
 impl Account {
     /// Runs `work` on this thread, and charges this account for what it holds meanwhile. Each [`check`] calls `pause`.
     pub fn run<T>(&self, pause: Pause, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        self.run_task(pause, work).map(|(value, _)| value)
+        self.for_task(Spender::Task).run_task(pause, work).map(|(value, _)| value)
     }
 
     /// Like [`run`](Self::run), but the account stays charged for what `work` leaves allocated. This is for a result
     /// that lives as long as the account, such as a program with its joins' hash tables.
     pub fn run_and_keep<T>(&self, pause: Pause, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        let (value, kept_bytes) = self.run_task(pause, work)?;
+        let (value, kept_bytes) = self.for_task(Spender::Step).run_task(pause, work)?;
         self.charges.held_bytes.fetch_add(kept_bytes, Relaxed);
         Ok(value)
     }

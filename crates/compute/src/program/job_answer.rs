@@ -85,8 +85,9 @@ impl ProgramAnswer {
 /// The answers of a continuous job at one cut.
 #[derive(Debug, Default)]
 pub struct WindowAnswers {
-    /// The exact answers of the closed windows, in order. An empty window has none.
-    pub closed: Vec<(WindowId, ProgramAnswer)>,
+    /// The exact answers of the closed windows, in order. An empty window has none, and one that its own
+    /// records made impossible to compute has the reason.
+    pub closed: Vec<(WindowId, Result<ProgramAnswer, String>)>,
     /// The results so far of the first few open windows.
     pub open: Vec<(WindowId, ProgramAnswer)>,
     /// The last window that has any state.

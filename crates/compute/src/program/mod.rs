@@ -37,11 +37,6 @@ pub trait Program: Send + Sync {
     /// The columns of the answer.
     fn schema(&self) -> SchemaRef;
 
-    /// Those of them that identify a row of an open window, and so will not change, if the program knows.
-    fn key_columns(&self) -> Option<Vec<String>> {
-        None
-    }
-
     /// A prefetch of a chunk's input, if `map` would otherwise wait for a remote store. This must not block, and must
     /// be `None` for all of a job's chunks or for none.
     fn fetch(&self, _chunk: &Chunk) -> Option<Fetch> {

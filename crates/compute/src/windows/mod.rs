@@ -3,6 +3,7 @@
 //!
 //! Invariant: a window's rows are what the program gives over just that window's records, as if they were a table. The
 //! program never sees two windows at once, so a top-k, a rank or a user's reducer needs to know nothing of them.
+//! If the program fails for good over a window's records, that failure is the window's result, and no other's.
 //!
 //! ```text
 //! map      chunk -> its records, by pane -> the program's page for each -> one page, with a last column of panes
@@ -16,6 +17,7 @@ mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
@@ -26,9 +28,11 @@ use firstlight_storage::streams::Stream;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
+use self::panes::PaneState;
 pub use self::panes::forget_before;
 use self::records::OnTimeRecords;
 pub use self::table::TableFile;
+use crate::budget;
 use crate::error::Result;
 use crate::page::{HashRange, Page, Pages};
 use crate::program::{Coverage, MapOutput, Program, ProgramAnswer, WindowAnswers};
@@ -36,6 +40,9 @@ use crate::runs::{Purpose, Run, RunStore, RunWriter, Snapshot};
 
 /// An estimate shows this many of the open windows, from the oldest.
 const OPEN_WINDOWS_SHOWN: usize = 4;
+
+/// An error may quote a value of any length, and is kept with its window.
+const ERROR_CHARS_MAX: usize = 2000;
 
 /// A program that can be given its input, rather than read a table's blocks.
 pub trait PaneProgram: Program {
@@ -57,7 +64,7 @@ pub struct Windowed {
 /// One partition's partial results at a cut, for each window that is shown.
 #[derive(Default, Serialize, Deserialize)]
 struct WindowPartials {
-    by_window: BTreeMap<WindowId, Bytes>,
+    by_window: BTreeMap<WindowId, Result<Bytes, String>>,
     last_held: Option<WindowId>,
 }
 
@@ -73,33 +80,84 @@ impl Windowed {
         Windowed { inner, records: OnTimeRecords { stream, runtime }, windowing, run_store }
     }
 
-    /// Splits the state by pane in one pass, into runs that can spill.
-    fn runs_by_pane(&self, state: Pages<'_>) -> Result<BTreeMap<Pane, Run>> {
-        let mut writers = BTreeMap::new();
-        for page in state {
-            for (pane, page) in panes::split(&page?)? {
-                writers.entry(pane).or_insert_with(|| RunWriter::new(&self.run_store, Purpose::Reducing)).push(page)?;
+    fn combine_pane(&self, parts: Vec<PaneState>) -> Result<PaneState> {
+        let (mut pages, mut failures) = (Vec::new(), Vec::new());
+        for part in parts {
+            match part {
+                PaneState::Rows(page) => pages.push(page),
+                PaneState::Failed { hash, why } => failures.push((why, hash)),
             }
         }
-        writers.into_iter().map(|(pane, writer)| Ok((pane, writer.finish()?))).collect()
+        match failures.into_iter().min() {
+            Some((why, hash)) => Ok(PaneState::Failed { hash, why }),
+            None => state_of(pages[0].hashes()[0], || self.inner.combine(&pages)),
+        }
     }
 
-    fn reduce_window(&self, window: WindowId, runs: &BTreeMap<Pane, Run>, coverage: &Coverage) -> Result<Bytes> {
-        let mut panes = runs.range(self.windowing.panes_of(window));
-        // Panes hold different records of the same chunks, so they are joined under empty labels, which cannot overlap.
-        let join = |all: Snapshot, (_, run): (_, &Run)| all.join(&Snapshot::new(Label::default(), run.clone()));
-        let state = panes.try_fold(Snapshot::default(), join)?;
-        self.inner.reduce(state.read(HashRange::ALL, &*self.inner), &coverage_of_window(coverage, window))
+    /// Splits the state by pane in one pass, into runs that can spill. A pane that has failed has its error instead.
+    fn runs_by_pane(&self, state: Pages<'_>) -> Result<BTreeMap<Pane, Result<Run, String>>> {
+        let (mut writers, mut errors) = (BTreeMap::new(), BTreeMap::<Pane, String>::new());
+        for page in state {
+            for (pane, state) in panes::split(&page?)? {
+                let new_writer = || RunWriter::new(&self.run_store, Purpose::Reducing);
+                match state {
+                    PaneState::Rows(page) => writers.entry(pane).or_insert_with(new_writer).push(page)?,
+                    PaneState::Failed { why, .. } => _ = errors.entry(pane).or_insert(why),
+                }
+            }
+        }
+        let runs = writers.into_iter().map(|(pane, writer)| Ok((pane, Ok(writer.finish()?))));
+        let mut runs: BTreeMap<_, _> = runs.collect::<Result<_>>()?;
+        runs.extend(errors.into_iter().map(|(pane, why)| (pane, Err(why))));
+        Ok(runs)
     }
+
+    fn reduce_window(
+        &self,
+        window: WindowId,
+        runs: &BTreeMap<Pane, Result<Run, String>>,
+        coverage: &Coverage,
+    ) -> Result<Result<Bytes, String>> {
+        let mut state = Snapshot::default();
+        for (_, run) in runs.range(self.windowing.panes_of(window)) {
+            // Panes hold different records of the same chunks, so they are joined under empty labels, which cannot
+            // overlap.
+            state = match run {
+                Ok(run) => state.join(&Snapshot::new(Label::default(), run.clone()))?,
+                Err(why) => return Ok(Err(why.clone())),
+            };
+        }
+        attempt(|| self.inner.reduce(state.read(HashRange::ALL, &*self.inner), &coverage_of_window(coverage, window)))
+    }
+}
+
+/// Runs the inner program over one window's or one pane's data. A failure that would recur is the inner error. One
+/// that may pass is the outer error, and only delays the window.
+fn attempt<T>(work: impl FnOnce() -> Result<T>) -> Result<Result<T, String>> {
+    let crashed = |_| Err(Failure::Permanent("the query crashed; this is a bug, please report it".to_owned()));
+    match catch_unwind(AssertUnwindSafe(|| budget::for_one_window(work))).unwrap_or_else(crashed) {
+        Ok(value) => Ok(Ok(value)),
+        Err(Failure::Permanent(why)) => Ok(Err(shortened(&why))),
+        Err(failure) => Err(failure),
+    }
+}
+
+fn state_of(hash: u32, work: impl FnOnce() -> Result<Page>) -> Result<PaneState> {
+    Ok(attempt(work)?.map_or_else(|why| PaneState::Failed { hash, why }, PaneState::Rows))
+}
+
+/// Cuts the middle out of a long message. A program's error ends with its most useful lines.
+fn shortened(why: &str) -> String {
+    let (count, half) = (why.chars().count(), ERROR_CHARS_MAX / 2);
+    if count <= ERROR_CHARS_MAX {
+        return why.to_owned();
+    }
+    why.chars().take(half).chain(['…']).chain(why.chars().skip(count - half)).collect()
 }
 
 impl Program for Windowed {
     fn schema(&self) -> SchemaRef {
         self.inner.schema()
-    }
-
-    fn key_columns(&self) -> Option<Vec<String>> {
-        self.inner.key_columns()
     }
 
     fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
@@ -114,7 +172,8 @@ impl Program for Windowed {
                 by_pane.entry(pane).or_default().push(part);
             }
         }
-        let pages = by_pane.iter().map(|(&pane, batches)| Ok((pane, self.inner.map_pane(pane, batches)?)));
+        let pages =
+            by_pane.iter().map(|(&pane, batches)| Ok((pane, state_of(0, || self.inner.map_pane(pane, batches))?)));
         Ok(MapOutput { page: panes::join(pages, &*self.inner)?, weight, skipped_records: 0 })
     }
 
@@ -123,11 +182,11 @@ impl Program for Windowed {
     }
 
     fn combine(&self, pages: &[Page]) -> Result<Page> {
-        let mut by_pane = BTreeMap::<Pane, Vec<Page>>::new();
+        let mut by_pane = BTreeMap::<Pane, Vec<PaneState>>::new();
         for page in pages {
             panes::split(page)?.into_iter().for_each(|(pane, part)| by_pane.entry(pane).or_default().push(part));
         }
-        panes::join(by_pane.iter().map(|(&pane, parts)| Ok((pane, self.inner.combine(parts)?))), &*self.inner)
+        panes::join(by_pane.into_iter().map(|(pane, parts)| Ok((pane, self.combine_pane(parts)?))), &*self.inner)
     }
 
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {
@@ -161,13 +220,14 @@ impl Program for Windowed {
         // A window among the first few open ones overall is also among the first few on each partition that holds any
         // of it, so none of its partial results is missing.
         for window in shown(held.range(coverage.windows.start..).copied(), &coverage.windows) {
-            let by_window: Vec<Bytes> =
+            let by_window: Result<Vec<Bytes>, String> =
                 partitions_partials.iter().filter_map(|partials| partials.by_window.get(&window).cloned()).collect();
-            match (
-                self.inner.finish(&by_window, &coverage_of_window(coverage, window)),
-                coverage.windows.contains(&window),
-            ) {
-                (answer, true) => answers.closed.push((window, answer?)),
+            let answer = match by_window {
+                Ok(partials) => attempt(|| self.inner.finish(&partials, &coverage_of_window(coverage, window)))?,
+                Err(why) => Err(why),
+            };
+            match (answer, coverage.windows.contains(&window)) {
+                (answer, true) => answers.closed.push((window, answer)),
                 (Ok(answer), false) => answers.open.push((window, answer)),
                 // An open window may fail where the closed one will not, as when a divisor is zero so far.
                 (Err(_), false) => {}

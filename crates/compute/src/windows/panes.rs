@@ -1,12 +1,18 @@
-//! A continuous job's pages: the inner program's pages, with a last column that holds each row's pane.
+//! A continuous job's pages: the inner program's pages, with two last columns that hold each row's error and pane.
+//!
+//! A row with an error is no state. It says that some of its pane's records could not be mapped or combined, and it
+//! travels to a reducer as any row does, so that the failure is committed with exactly the chunks that caused it.
 //!
 //! Invariant: rows that share a hash are in the order of their panes, and otherwise as the program left them. So a
 //! pane's rows, taken out again, are the very page that the program made.
 
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BooleanArray, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array};
-use arrow::compute::{filter_record_batch, take};
+use arrow::array::{
+    ArrayData, ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch, RecordBatchOptions, StringArray, UInt32Array,
+    make_array,
+};
+use arrow::compute::{filter_record_batch, min_string, take};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema};
 use arrow::error::ArrowError;
 use firstlight_model::{Failure, Pane};
@@ -25,23 +31,56 @@ pub fn forget_before(first: Pane, page: Page) -> Result<Page> {
     filter_record_batch(page.batch(), &remaining).map(Page::new).map_err(failure)
 }
 
-/// Splits a page into the inner program's page for each pane.
-pub(super) fn split(page: &Page) -> Result<Vec<(Pane, Page)>> {
-    let mut batch = page.batch().clone();
-    batch.remove_column(batch.num_columns() - 1);
-    Ok(group(&batch, panes_of(page), |pane| pane)?.into_iter().map(|(pane, part)| (pane, Page::new(part))).collect())
+/// What a page holds of one pane.
+pub(super) enum PaneState {
+    /// The inner program's page.
+    Rows(Page),
+    /// The pane has no result. `hash` says which reducer is to know that.
+    Failed { hash: u32, why: String },
+}
+
+/// Splits a page into its state for each pane. Of several errors in one pane, the least stands for all.
+pub(super) fn split(page: &Page) -> Result<Vec<(Pane, PaneState)>> {
+    let state_of = |(pane, mut part): (Pane, RecordBatch)| {
+        part.remove_column(part.num_columns() - 1);
+        let (errors, page) = (part.remove_column(part.num_columns() - 1), Page::new(part));
+        match min_string(errors.as_string::<i32>()) {
+            Some(why) => (pane, PaneState::Failed { hash: page.hashes()[0], why: why.to_owned() }),
+            None => (pane, PaneState::Rows(page)),
+        }
+    };
+    Ok(group(page.batch(), panes_of(page), |pane| pane)?.into_iter().map(state_of).collect())
 }
 
 /// The reverse of [`split`], given the panes in order.
-pub(super) fn join(pages: impl Iterator<Item = Result<(Pane, Page)>>, program: &dyn Program) -> Result<Page> {
-    let mut pages: Vec<Page> =
-        pages.map(|page| page.and_then(|(pane, page)| tag(pane, &page))).collect::<Result<_>>()?;
+pub(super) fn join(states: impl Iterator<Item = Result<(Pane, PaneState)>>, program: &dyn Program) -> Result<Page> {
+    let page_of = |(pane, state)| match state {
+        PaneState::Rows(page) => tag(pane, None, &page),
+        PaneState::Failed { hash, why } => tag(pane, Some(&why), &placeholder(hash, program)?),
+    };
+    let mut pages: Vec<Page> = states.map(|state| state.and_then(page_of)).collect::<Result<_>>()?;
     match pages.len() {
         // An empty page still needs the right schema.
-        0 => tag(0, &program.combine(&[])?),
+        0 => tag(0, None, &program.combine(&[])?),
         1 => Ok(pages.remove(0)),
         _ => Page::interleave(&pages),
     }
+}
+
+/// One row in the schema of `program`'s pages, whose values mean nothing.
+fn placeholder(hash: u32, program: &dyn Program) -> Result<Page> {
+    fn zeroed(nulls: ArrayData) -> Result<ArrayData, ArrowError> {
+        if matches!(nulls.data_type(), DataType::Null | DataType::Dictionary(..)) {
+            return Ok(nulls);
+        }
+        let children = nulls.child_data().iter().cloned().map(zeroed).collect::<Result<_, _>>()?;
+        nulls.into_builder().nulls(None).child_data(children).build()
+    }
+    let schema = program.combine(&[])?.batch().schema();
+    let zeros = schema.fields().iter().skip(1).map(|it| zeroed(ArrayData::new_null(it.data_type(), 1)).map(make_array));
+    let columns = [Ok(Arc::new(UInt32Array::from(vec![hash])) as ArrayRef)].into_iter().chain(zeros);
+    let columns = columns.collect::<Result<_, _>>().map_err(failure)?;
+    RecordBatch::try_new(schema, columns).map(Page::new).map_err(failure)
 }
 
 /// Splits rows by the pane of each one's key, keeping their order otherwise. `pane_of` must be non-decreasing.
@@ -65,9 +104,11 @@ pub(super) fn group(
     rows.chunk_by(|one, other| one.0 == other.0).map(part).collect::<Result<_, _>>().map_err(failure)
 }
 
-fn tag(pane: Pane, page: &Page) -> Result<Page> {
+fn tag(pane: Pane, error: Option<&str>, page: &Page) -> Result<Page> {
     let (schema, mut columns, rows) = page.batch().clone().into_parts();
-    let fields = schema.fields().iter().cloned().chain([Arc::new(Field::new("pane", DataType::Int64, false))]);
+    let added = [Field::new("error", DataType::Utf8, true), Field::new("pane", DataType::Int64, false)];
+    let fields = schema.fields().iter().cloned().chain(added.map(Arc::new));
+    columns.push(Arc::new(error.map_or_else(|| StringArray::new_null(rows), |why| vec![why; rows].into())));
     columns.push(Arc::new(Int64Array::from_value(pane, rows)));
     RecordBatch::try_new(Arc::new(Schema::new(fields.collect::<Vec<_>>())), columns).map(Page::new).map_err(failure)
 }

@@ -5,7 +5,7 @@
 use std::fmt::Display;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Int64Array, TimestampMicrosecondArray};
+use arrow::array::{ArrayRef, AsArray, Int64Array, StringArray, TimestampMicrosecondArray, new_null_array};
 use arrow::compute::cast;
 use arrow::datatypes::{
     DataType, DurationNanosecondType, Field, FieldRef, IntervalMonthDayNanoType, IntervalUnit, Schema, SchemaRef,
@@ -15,7 +15,7 @@ use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::api::Window;
-use firstlight_storage::tables::TIMESTAMP;
+use firstlight_storage::tables::{TIMESTAMP, finish_sealed};
 use parquet::arrow::ArrowWriter;
 use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
@@ -27,6 +27,8 @@ use crate::error::Result;
 /// The columns that every row gets from its window, unless the job has a column of the same name.
 const ADDED: [(&str, DataType); 3] =
     [("window_seq", DataType::Int64), ("window_start", TIMESTAMP), ("window_end", TIMESTAMP)];
+
+const ROW_GROUP_ROWS: usize = 128 << 10;
 
 /// One file of a table of windows.
 pub struct TableFile {
@@ -46,16 +48,34 @@ impl TableFile {
         for field in own.fields() {
             fields.push(storable(field)?);
         }
+        fields.push(Field::new(TableFile::error_column(own), DataType::Utf8, true).into());
         let schema = Arc::new(Schema::new(fields));
-        let properties = WriterProperties::builder().set_compression(Compression::SNAPPY).build();
+        let properties = WriterProperties::builder()
+            .set_compression(Compression::SNAPPY)
+            .set_max_row_group_row_count(Some(ROW_GROUP_ROWS))
+            .build();
         let writer = ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties)).map_err(failure)?;
         Ok(TableFile { added, schema, writer })
     }
 
-    /// Adds the rows of a window.
+    /// The name of the last column, which holds a failed window's error. It is none of the job's `own`.
+    pub fn error_column(own: &Schema) -> String {
+        let mut name = "window_error".to_owned();
+        while own.fields().iter().any(|field| field.name().eq_ignore_ascii_case(&name)) {
+            name.push('_');
+        }
+        name
+    }
+
+    /// Adds the rows of a window. A failed window is one row, with its error, and nulls in the job's own columns.
     pub fn add(&mut self, window: &Window<ArrowRows>) -> Result<()> {
-        let own = window.rows.decode()?;
-        let count = own.num_rows();
+        let (own, count) = match &window.rows {
+            Some(rows) => rows.decode().map(|rows| (rows.columns().to_vec(), rows.num_rows()))?,
+            None => {
+                let own = &self.schema.fields()[self.added.len()..self.schema.fields().len() - 1];
+                (own.iter().map(|field| new_null_array(field.data_type(), 1)).collect(), 1)
+            }
+        };
         if count == 0 {
             return Ok(());
         }
@@ -65,13 +85,14 @@ impl TableFile {
             Arc::new(TimestampMicrosecondArray::from_value(window.end.timestamp_micros(), count)),
         ];
         let added = self.added.iter().map(|&place| &of_window[place]);
-        let columns = added.chain(own.columns()).map(interval_as_duration).collect::<Result<Vec<_>>>()?;
+        let error: ArrayRef = Arc::new(StringArray::from(vec![window.error.as_deref(); count]));
+        let columns = added.chain(&own).chain([&error]).map(interval_as_duration).collect::<Result<Vec<_>>>()?;
         self.writer.write(&conform(&columns, &self.schema).map_err(failure)?).map_err(failure)
     }
 
     /// Ends the file, and returns its bytes.
     pub fn finish(self) -> Result<Bytes> {
-        self.writer.into_inner().map(Bytes::from).map_err(failure)
+        finish_sealed(self.writer).map_err(failure)
     }
 }
 

@@ -23,8 +23,7 @@ use crate::coordinator::Subscription;
 use crate::jobs::event::Delivery;
 use crate::jobs::job::{Job, Jobs, short_summary};
 use crate::jobs::loader::ProgramLoader;
-use crate::jobs::output;
-use crate::jobs::{hosting, result, sample_build};
+use crate::jobs::{hosting, output, result, sample_build};
 use crate::operations::follow::{Followers, Start};
 use crate::operations::planning::Planner;
 use crate::operations::submit::{Accepted, SubmitError, Submitter};
@@ -201,6 +200,8 @@ impl JobHandle {
             None => JobOutcome::Running,
             Some(Ending::Failed(why)) => JobOutcome::Failed(why),
             Some(Ending::Finished | Ending::Stopped) => {
+                // The coordinator may have died between storing the ending and publishing the output.
+                output::finalize(&self.job.plan, &job_state).await?;
                 JobOutcome::Answered(result::load(&self.api.records, &self.job, job_state.epoch).await?)
             }
         })

@@ -91,4 +91,9 @@ impl Tasks {
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.0.spawn(task);
     }
+
+    /// The same for a task that the node cannot do without. A panic in it ends the process.
+    pub fn spawn_vital(&self, what: &'static str, task: impl Future<Output = ()> + Send + 'static) {
+        self.0.spawn_vital(what, task);
+    }
 }

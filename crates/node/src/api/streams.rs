@@ -10,7 +10,9 @@ use futures::future::try_join_all;
 
 use crate::cluster::catalog::Catalog;
 use crate::cluster::membership::Membership;
+use crate::cluster::records::JobRecords;
 use crate::metrics::Metrics;
+use crate::streams::continuous::refuse_name_in_use;
 use crate::streams::ingest::{Appended, Ingest};
 use crate::streams::status::{columns_of, status_of};
 
@@ -19,6 +21,7 @@ use crate::streams::status::{columns_of, status_of};
 pub struct StreamsApi {
     pub(crate) streams: Arc<Streams>,
     pub(crate) catalog: Arc<Catalog>,
+    pub(crate) records: Arc<JobRecords>,
     pub(crate) ingest: Arc<Ingest>,
     pub(crate) membership: Membership,
     pub(crate) metrics: Arc<Metrics>,
@@ -27,6 +30,7 @@ pub struct StreamsApi {
 impl StreamsApi {
     /// Creates a stream, unless the same one exists.
     pub async fn create(&self, name: &str, definition: StreamDefinition) -> Result<StreamStatus, Failure> {
+        refuse_name_in_use(&self.records, name).await?;
         let stream = self.catalog.add_stream(name, definition).await?;
         status_of(&self.membership, &stream).await
     }

@@ -9,6 +9,7 @@ use futures::future::try_join_all;
 use crate::cluster::catalog::Catalog;
 use crate::cluster::records::JobRecords;
 use crate::jobs::job::coverage;
+use crate::streams::continuous::refuse_name_in_use;
 
 /// The cluster's tables.
 #[derive(Clone)]
@@ -20,6 +21,7 @@ pub struct CatalogApi {
 impl CatalogApi {
     /// Indexes a table's files, and registers it under `name`. Its sample is built afterwards.
     pub async fn add_table(&self, name: &str, table: NewTable) -> Result<TableSummary, Failure> {
+        refuse_name_in_use(&self.records, name).await?;
         self.catalog.add(name, table).await
     }
 

@@ -1,5 +1,6 @@
 //! Ties background tasks to the life of their node, so that stopping the node stops them all.
 
+use firstlight_model::vital;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -20,7 +21,14 @@ impl Lifecycle {
     }
 
     /// Runs `task` on the network runtime until it ends or the node stops. Compute threads may call this too.
+    ///
+    /// A panic ends only the task, so this is for work whose loss somebody notices, such as one client's request.
     pub(crate) fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.runtime.spawn(self.stopping.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Like [`Lifecycle::spawn`], for a task that the node cannot do without. A panic in it ends the process.
+    pub(crate) fn spawn_vital(&self, what: &'static str, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawn(vital::task(what, task));
     }
 }

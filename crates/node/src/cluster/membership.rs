@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::api::NodeSummary;
-use firstlight_model::{Failure, NodeId, Placement};
+use firstlight_model::{Failure, NodeId, Placement, vital};
 use firstlight_storage::meta::{Lease, Listing, MetaStore, Put};
 use firstlight_storage::retry::retry_transient;
 use firstlight_transport::Exchange;
@@ -124,9 +124,9 @@ impl Membership {
             Arc::new(members)
         };
         let (sender, members) = watch::channel(publish(&listings.borrow_and_update()));
-        tokio::spawn(async move {
+        tokio::spawn(vital::task("the watch on the members", async move {
             while listings.changed().await.is_ok() && sender.send(publish(&listings.borrow_and_update())).is_ok() {}
-        });
+        }));
         Ok((Membership { meta: meta.clone(), me: Arc::new(me.clone()), members, lease_time }, lease))
     }
 

@@ -1,12 +1,14 @@
-//! Detects that the metadata store has gone back in time, as when it is restored from a backup.
+//! Detects that the metadata store or the shared store has gone back in time, as when one is restored from a backup.
 //!
-//! Such a store would hand out epochs a second time, and has forgotten windows and records that clients were told of,
+//! Such a metadata store would hand out epochs a second time, and has forgotten windows and records that clients were told of,
 //! so no node may run on it. The shared store keeps the evidence, as a high-water mark of a heartbeat counter.
+//! A shared store that is behind, or is not the cluster's at all, lacks records that the log has already trimmed.
 //!
 //! | Where | Key | Holds |
 //! | --- | --- | --- |
-//! | metadata | `cluster` | the cluster's id, which its first node draws, and a count of heartbeats |
+//! | metadata | `cluster` | the cluster's id, which its first node draws, a count of heartbeats, and the last one seen marked |
 //! | shared | `cluster-ID/` | everything that this cluster stores, so clusters may share a `--store` |
+//! | shared | `cluster-ID/id` | the `--store` that the cluster began with. It is written before the id is, so every node must find it |
 //! | shared | `cluster-ID/heartbeats/COUNT` | nothing: the key is a marker that the count has been reached |
 //!
 //! Invariant: a marker is written only after its count is durable in the metadata store, and the count is raised only
@@ -19,22 +21,31 @@ use firstlight_model::Failure;
 use firstlight_storage::meta::{MetaStore, Put, Version};
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::shared::SharedStore;
+use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::membership::Membership;
-use crate::cluster::wire::{decode, encode};
+use crate::cluster::wire::{decode, decode_with_rest, encode};
 
 const CLUSTER_KEY: &str = "cluster";
 const MARKERS: &str = "heartbeats";
 
-/// A restore that loses less history than this may go unnoticed, if every node was killed before it.
+/// A restore that loses less history than this may go unnoticed, unless a window was published meanwhile.
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 struct ClusterRecord {
     id: u64,
     heartbeats: u64,
+}
+
+/// The cluster's record, as it was read.
+struct StoredCluster {
+    record: ClusterRecord,
+    /// A heartbeat whose marker has been seen. It follows the record in the same value, unless an older release wrote that.
+    marked: Option<u64>,
+    version: Version,
 }
 
 /// Compares one cluster's metadata store with its shared store.
@@ -45,12 +56,18 @@ pub(crate) struct RollbackDetector {
 }
 
 impl RollbackDetector {
-    /// Finds this cluster's part of the store at `root`. Fails if the metadata store has gone back in time.
-    pub(crate) async fn open(meta: &MetaStore, root: &SharedStore) -> Result<RollbackDetector, Failure> {
-        let (cluster, _) = retry_transient(|| read_or_create(meta)).await?;
-        let detector =
-            RollbackDetector { meta: meta.clone(), store: root.below(&format!("cluster-{:016x}", cluster.id))? };
-        retry_transient(|| detector.check()).await?;
+    /// Finds this cluster's part of the store at `root`. Fails if either store has gone back in time, or if `root` is
+    /// not the store that the cluster has been using. `name` is what this node calls the store.
+    pub(crate) async fn open(meta: &MetaStore, root: &SharedStore, name: &str) -> Result<RollbackDetector, Failure> {
+        let drawn_id = rand::random();
+        let cluster = retry_transient(|| read_or_create(meta, root, name, drawn_id)).await?;
+        let store = part_of(root, cluster.record.id)?;
+        // An older release left no id. Its markers show as well that this is the store which it used.
+        if cluster.marked.is_none() && !retry_transient(|| store.list(MARKERS)).await?.is_empty() {
+            retry_transient(|| store.write_identity(name)).await?;
+        }
+        let detector = RollbackDetector { meta: meta.clone(), store: store.identified() };
+        retry_transient(|| detector.store.check_identity().and_then(|()| detector.check())).await?;
         Ok(detector)
     }
 
@@ -81,44 +98,90 @@ impl RollbackDetector {
         }
     }
 
-    /// Raises the count in the metadata store, and only then writes its marker.
+    /// Marks all that the metadata store holds now, so that no backup which lacks any of it passes for the present.
+    /// Returns the markers that there were before.
+    pub(crate) async fn mark(&self) -> Result<Vec<String>, Failure> {
+        let (markers, StoredCluster { mut record, version, .. }) = self.check().await?;
+        record.heartbeats += 1;
+        // A conflict means that another node has raised the count since it was read here, which serves as well.
+        let _raised = self.meta.put_if(CLUSTER_KEY, Some(version), encode(&(&record, last_of(&markers)))).await?;
+        self.store.put_file(&marker_key(record.heartbeats), Bytes::new()).await.map(|()| markers)
+    }
+
     async fn beat(&self) -> Result<(), Failure> {
-        let (markers, mut cluster, version) = self.check().await?;
-        cluster.heartbeats += 1;
-        // A conflict means that another node has just recorded a heartbeat, which serves as well.
-        if self.meta.put_if(CLUSTER_KEY, Some(version), encode(&cluster)).await? == Put::Conflict {
-            return Ok(());
-        }
-        self.store.put_file(&format!("{MARKERS}/{:020}", cluster.heartbeats), Bytes::new()).await?;
         // The previous marker stays too, since a listing that is under way may miss the new one.
-        for stale in markers.iter().rev().skip(1) {
+        for stale in self.mark().await?.iter().rev().skip(1) {
             self.store.delete(stale).await?;
         }
         Ok(())
     }
 
-    /// Fails if a marker is ahead of the count. The markers are read first, so a heartbeat between the two reads cannot
-    /// make the count seem to be behind.
-    async fn check(&self) -> Result<(Vec<String>, ClusterRecord, Version), Failure> {
+    /// Fails if a marker is ahead of the count, or one that was seen has gone with no successor. The markers are read
+    /// first, so a heartbeat between the two reads cannot make the count seem to be behind.
+    async fn check(&self) -> Result<(Vec<String>, StoredCluster), Failure> {
         let markers = self.store.list(MARKERS).await?;
-        let marked = markers.iter().filter_map(|key| key.rsplit('/').next()?.parse::<u64>().ok()).max();
-        let (cluster, version) = read_or_create(&self.meta).await?;
-        match marked.filter(|&marked| marked > cluster.heartbeats) {
-            Some(marked) => Err(self.meta.report_rollback(&format!(
-                "it is at heartbeat {}, and the shared store has seen heartbeat {marked}",
-                cluster.heartbeats
-            ))),
-            None => Ok((markers, cluster, version)),
+        let lost = || self.meta.report_rollback("it has lost the cluster's id");
+        let cluster = read(&self.meta).await?.ok_or_else(lost)?;
+        let (last, count, seen) = (last_of(&markers), cluster.record.heartbeats, cluster.marked.unwrap_or(0));
+        if last > count {
+            let how = format!("it is at heartbeat {count}, and the shared store has seen heartbeat {last}");
+            return Err(self.meta.report_rollback(&how));
         }
+        if last < seen && last_of(&self.store.list(MARKERS).await?) < seen {
+            return Err(Failure::Transient(format!(
+                "the shared store has gone back in time: it is at heartbeat {last}, and was once at {seen}. Put the \
+                 current one back; or, to go on without all that was stored since, create the empty file {}",
+                self.store.location_of(&marker_key(seen))
+            )));
+        }
+        Ok((markers, cluster))
     }
 }
 
-async fn read_or_create(meta: &MetaStore) -> Result<(ClusterRecord, Version), Failure> {
+/// The id of the cluster that `meta` holds, as the name of its folder in the shared store. `None` before its first node.
+pub(crate) async fn cluster_folder(meta: &MetaStore) -> Result<Option<String>, Failure> {
+    Ok(read(meta).await?.map(|cluster| folder_of(cluster.record.id)))
+}
+
+fn part_of(root: &SharedStore, id: u64) -> Result<SharedStore, Failure> {
+    root.below(&folder_of(id))
+}
+
+fn folder_of(id: u64) -> String {
+    format!("cluster-{id:016x}")
+}
+
+fn marker_key(heartbeat: u64) -> String {
+    format!("{MARKERS}/{heartbeat:020}")
+}
+
+fn last_of(markers: &[String]) -> u64 {
+    markers.iter().filter_map(|key| key.rsplit('/').next()?.parse().ok()).max().unwrap_or(0)
+}
+
+async fn read(meta: &MetaStore) -> Result<Option<StoredCluster>, Failure> {
+    let Some(entry) = meta.get(CLUSTER_KEY).await? else { return Ok(None) };
+    let (record, rest) = decode_with_rest(&entry.value)?;
+    Ok(Some(StoredCluster { record, marked: decode(rest).ok(), version: entry.version }))
+}
+
+/// Reads the cluster's record. If there is none, founds a cluster with `drawn_id`, unless another node is quicker.
+async fn read_or_create(
+    meta: &MetaStore,
+    root: &SharedStore,
+    name: &str,
+    drawn_id: u64,
+) -> Result<StoredCluster, Failure> {
     loop {
-        if let Some(entry) = meta.get(CLUSTER_KEY).await? {
-            return Ok((decode(&entry.value)?, entry.version));
+        if let Some(cluster) = read(meta).await? {
+            return Ok(cluster);
         }
-        let cluster = ClusterRecord { id: rand::random(), heartbeats: 0 };
-        let _whoever_was_first = meta.put_if(CLUSTER_KEY, None, encode(&cluster)).await?;
+        part_of(root, drawn_id)?.write_identity(name).await?;
+        let record = encode(&(ClusterRecord { id: drawn_id, heartbeats: 0 }, 0_u64));
+        if meta.put_if(CLUSTER_KEY, None, record).await? == Put::Conflict
+            && read(meta).await?.is_some_and(|cluster| cluster.record.id != drawn_id)
+        {
+            root.delete_prefix(&folder_of(drawn_id)).await?;
+        }
     }
 }

@@ -1,8 +1,8 @@
 //! Keeps different builds, and different formats of stored records, apart.
 //!
-//! Invariant: all of a job's chunks are made by one build. A rerun must give the very same bytes, and any change to the
+//! Invariant: all the chunks of an answer are made by one build. A rerun must give the very same bytes, and any change to the
 //! code or its libraries could break that unseen, so no two builds are taken to be compatible. A node does not start
-//! beside another build, sees only its own build as members, and fails a job that another build planned.
+//! beside another build, sees only its own build as members, and fails a batch job that another build planned.
 //!
 //! What is stored outlives builds, and has versions: indexes and stored objects each carry their own, and all other
 //! records share [`FORMAT`].

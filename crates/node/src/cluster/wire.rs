@@ -69,7 +69,12 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
-    postcard::from_bytes(bytes).map_err(|error| {
+    decode_with_rest(bytes).map(|(value, _)| value)
+}
+
+/// Also gives the bytes after the value. A stored record gains data there, so that its older form can still be read.
+pub(crate) fn decode_with_rest<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Failure> {
+    postcard::take_from_bytes(bytes).map_err(|error| {
         let what = std::any::type_name::<T>();
         Failure::Transient(format!("cannot decode a {what}: {error}; check that all nodes run the same build"))
     })

@@ -153,7 +153,7 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
     let mut driver = CoordinatorDriver {
         runner: runner.clone(),
         claim,
-        window_driver: WindowDriver::new(&runner.streams, &runner.records, &runner.loader, &job),
+        window_driver: WindowDriver::new(&runner, &job),
         provisional: (0, None),
         job,
         coordinator,
@@ -385,12 +385,8 @@ impl CoordinatorDriver {
             }
             CoordinatorAction::EmitWindows { commit, partial_results, first_seq } => {
                 let (seq, epoch) = (commit.seq, self.coordinator.job_state().epoch);
-                let file_check = self.file_check.clone();
-                let emitting = self.window_driver.clone().map(|window_driver| async move {
-                    // Published windows are final, so none may be computed from files that have changed.
-                    file_check.await?;
-                    window_driver.emit_windows(commit, partial_results, first_seq, epoch).await
-                });
+                let emitting =
+                    self.window_driver.clone().map(|it| it.emit_windows(commit, partial_results, first_seq, epoch));
                 self.pending_actions.extend(
                     emitting.map(|it| it.map(move |outcome| ActionOutcome::WindowsEmitted(seq, outcome)).boxed()),
                 );

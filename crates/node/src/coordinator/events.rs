@@ -7,6 +7,7 @@ use firstlight_model::Failure;
 use firstlight_model::api::{self, Basis, Column, Event, Receipt, Started, Stats, StopReason};
 use firstlight_protocol::{Commit, Ending, JobState};
 use firstlight_sql as sql;
+use firstlight_storage::shared::is_damage;
 use firstlight_storage::tables::sql_type_name;
 
 use crate::jobs::event::EncodedEvent;
@@ -29,12 +30,18 @@ pub(crate) async fn started_event(
     let columns =
         fields.map(|field| Column { name: field.name().clone(), sql_type: sql_type_name(field.data_type()) }).collect();
     let stream = job.plan.continuous.as_ref().map(|continuous| continuous.name.clone());
-    let keys = if stream.is_some() { loader.program(job).await?.key_columns() } else { None };
+    let keys = schema.fields().iter().filter(|field| field.metadata().contains_key(sql::KEY_COLUMN));
+    let keys = (stream.is_some() && !job.plan.work.is_user_code()).then(|| keys.map(|it| it.name().clone()).collect());
     let mut started = Started { job: job.id.to_string(), coordinator, columns, stream, keys, plan: None };
     let Some(sampled) = job.plan.sampled.as_ref().filter(|_| job.plan.options.receipt) else {
         return Ok(EncodedEvent::new(Event::Started(started)));
     };
-    let (plan, tables) = (job.plan.clone(), loader.catalog.pinned(vec![sampled.clone()]).await?);
+    let (plan, tables) = match loader.catalog.pinned(vec![sampled.clone()]).await {
+        Ok(tables) => (job.plan.clone(), tables),
+        Err(failure @ Failure::Transient(_)) if !is_damage(&failure) => return Err(failure),
+        // An index is lost, and the receipt with it. The job's answer is not.
+        Err(_) => return Ok(EncodedEvent::new(Event::Started(started))),
+    };
     // The receipt's size grows with the table, so it is built and encoded on the compute pool.
     let task = async move {
         started.plan = tables.values().next().map(|table| sql::plan_receipt(&plan, table));

@@ -27,6 +27,8 @@ use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
+use crate::cluster::rollback::RollbackDetector;
+use crate::cluster::versions::BUILD;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of, state_of};
 use crate::jobs::loader::ProgramLoader;
@@ -52,12 +54,13 @@ pub(crate) struct CoordinatorRunner {
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) clock: MonotonicClock,
     pub(crate) lifecycle: Lifecycle,
+    pub(crate) rollback_detector: RollbackDetector,
     /// The largest result that is stored with its job state.
     pub(crate) inline_result_bytes: u64,
 }
 
 /// The check that the tables' files have not changed since they were indexed. It gives a warning for each table that has
-/// gained files. The exact answer and windows wait for it, and so does an estimate that meets `until_error`, unless a
+/// gained files. The exact answer waits for it, and so does an estimate that meets `until_error`, unless a
 /// store is away. Other estimates do not.
 pub(super) type FileCheck = Shared<BoxFuture<'static, Result<Vec<String>, Failure>>>;
 
@@ -180,22 +183,26 @@ impl CoordinatorRunner {
         retry_outages(|| outlasting_outages(self.records.store().address(), || retry_transient(&attempt))).await
     }
 
-    /// Verifies that the job's tables still have the files that were indexed.
+    /// Verifies that a batch job's tables still have the files that were indexed, or that a continuous job can run.
     pub(super) async fn check_files(
         self: Arc<Self>,
         job: Arc<Job>,
         has_published: bool,
     ) -> Result<Vec<String>, Failure> {
-        // A published window proves that an earlier coordinator's check passed. A continuous query keeps the tables
-        // that it began with, so a takeover must not fail it over files that changed later.
-        if has_published {
-            return Ok(Vec::new());
-        }
-        let pins = || job.plan.sampled.iter().chain(&job.plan.whole).cloned().collect();
+        let check = || async {
+            if job.plan.continuous.is_none() {
+                let pins = job.plan.sampled.iter().chain(&job.plan.whole).cloned().collect();
+                return self.catalog.check_files(pins).await;
+            }
+            // A continuous job has its own copy of its tables. A published window proves that its build can load it.
+            let is_proven = has_published
+                && self.records.plan_and_build(job.id).await?.is_some_and(|(planned_by, _)| planned_by == BUILD);
+            if is_proven { Ok(Vec::new()) } else { self.loader.try_program(&job).await.map(|_| Vec::new()) }
+        };
         // An outage says nothing about the files, so retry without limit. The driver drops this future when the job
         // ends.
         loop {
-            match retry_transient(|| self.catalog.check_files(pins())).await {
+            match retry_transient(check).await {
                 Err(Failure::Transient(why)) => {
                     tracing::warn!(job = %job.id, why, "cannot check the tables' files yet")
                 }

@@ -205,8 +205,9 @@ impl Takeover {
         }
         tracing::info!(%job, reason = reason.map(Reason::name), "taking a job over");
         self.metrics.jobs_taken_over.inc();
-        // This build cannot run the job. The coordinator still starts, in order to store the failure.
-        if let Some(why) = versions::build_mismatch(&build) {
+        // This build cannot finish another's batch job. The coordinator still starts, in order to store the failure. A
+        // continuous job goes on: every chunk of its unpublished windows is mapped again, by this build.
+        if let Some(why) = versions::build_mismatch(&build).filter(|_| plan.continuous.is_none()) {
             self.registry.tell(job, CoordinatorInput::Fail(why));
         }
         self.runner.take_over(claim, self.jobs.share(job, Arc::new(plan)), job_state, reason);

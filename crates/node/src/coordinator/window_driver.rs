@@ -27,7 +27,8 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::late_records::LateRecords;
-use crate::cluster::records::JobRecords;
+use super::runner::CoordinatorRunner;
+use crate::cluster::rollback::RollbackDetector;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of};
 use crate::jobs::loader::ProgramLoader;
@@ -56,6 +57,7 @@ pub(super) struct WindowDriver {
     streams: Arc<Streams>,
     store: SharedStore,
     loader: ProgramLoader,
+    rollback_detector: RollbackDetector,
     job: Arc<Job>,
     continuous: Continuous,
     /// The stream, and a watch on each partition's progress. The node tracks a partition only while a watch is held.
@@ -87,20 +89,16 @@ struct PartitionCursor {
 
 impl WindowDriver {
     /// A driver for `job`, or `None` if the job is not continuous.
-    pub(super) fn new(
-        streams: &Arc<Streams>,
-        records: &Arc<JobRecords>,
-        loader: &ProgramLoader,
-        job: &Arc<Job>,
-    ) -> Option<Arc<WindowDriver>> {
+    pub(super) fn new(runner: &CoordinatorRunner, job: &Arc<Job>) -> Option<Arc<WindowDriver>> {
         Some(Arc::new(WindowDriver {
             continuous: job.plan.continuous.clone()?,
-            streams: streams.clone(),
-            store: records.store().clone(),
-            loader: loader.clone(),
+            streams: runner.streams.clone(),
+            store: runner.records.store().clone(),
+            loader: runner.loader.clone(),
+            rollback_detector: runner.rollback_detector.clone(),
             job: job.clone(),
             followed: OnceCell::new(),
-            late_records: LateRecords::new(records, job),
+            late_records: LateRecords::new(&runner.records, job),
             pinned_at: Instant::now().into(),
             epoch_start_saved: OnceCell::new(),
         }))
@@ -159,6 +157,8 @@ impl WindowDriver {
         if emitted.saved > 0 {
             let save = || window_store::save_epoch_start(store, job, EpochStart { seq: first_seq, epoch });
             self.epoch_start_saved.get_or_try_init(|| self.retry_for_ever(save)).await?;
+            // A backup of the metadata store that lacks the decisions behind these windows could give them other rows.
+            self.retry_for_ever(|| self.rollback_detector.mark()).await?;
         }
         let ends =
             Vec::from_iter(answers.closed.iter().map(|&(window, _)| self.continuous.windowing.bounds(window).end));
@@ -168,7 +168,9 @@ impl WindowDriver {
         let late_records = self.retry_for_ever(count_late).await?;
         // Each event is encoded once, outside the retry loop. A write that seemed to fail but lands late therefore has
         // the same bytes as the one that succeeded.
-        let save = async |((window, finished), seq): ((WindowId, ProgramAnswer), u64)| {
+        let save = async |((window, finished), seq): ((WindowId, Result<ProgramAnswer, String>), u64)| {
+            let error = finished.as_ref().err().cloned();
+            let finished = finished.unwrap_or_else(|_| ProgramAnswer::empty());
             let (OpenWindow { start, end, row_count, rows }, counters) = self.with_bounds(window, finished);
             let window = Window {
                 job: job.id.to_string(),
@@ -177,7 +179,8 @@ impl WindowDriver {
                 end,
                 late_records: late_records[(seq - first_seq) as usize],
                 row_count,
-                rows,
+                rows: error.is_none().then_some(rows),
+                error,
                 counters,
             };
             let event = EncodedEvent::new(Event::Window(window));

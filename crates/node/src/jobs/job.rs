@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak};
 
+use arrow::datatypes::SchemaRef;
 use firstlight_compute::budget::Account;
 use firstlight_compute::{Coverage, Program};
 use firstlight_model::api::JobSummary;
@@ -12,9 +13,11 @@ use firstlight_storage::output::Output;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::cluster::membership::Members;
 use crate::cluster::records::checkpoints_prefix;
+use crate::cluster::versions::BUILD;
 
 /// One job on this node. Get it from [`Jobs::share`].
 pub(crate) struct Job {
@@ -24,6 +27,8 @@ pub(crate) struct Job {
     pub(crate) spec: Arc<JobSpec>,
     /// Cancelled once this node's worker knows that the job is over.
     pub(crate) ended: CancellationToken,
+    /// The columns of the job's answer, once this node has planned the job or looked them up.
+    pub(crate) answer_schema: OnceCell<SchemaRef>,
     /// The memory account and the program are made when they are first needed, by the loader.
     pub(super) account: OnceLock<Account>,
     pub(super) program: OnceCell<Arc<dyn Program>>,
@@ -31,9 +36,10 @@ pub(crate) struct Job {
 
 impl Job {
     /// Where a partition's checkpoints are in the shared store. The plan's nonce is part of it, so what an earlier plan
-    /// with the same job id left behind is never read.
+    /// with the same job id left behind is never read. Nor is another build's state, if the job outlives an upgrade.
     pub(crate) fn checkpoint_prefix(&self, partition: Partition) -> String {
-        format!("{}/{partition}-{:016x}", checkpoints_prefix(self.id), self.plan.nonce)
+        let lineage = xxh3_64_with_seed(BUILD.as_bytes(), self.plan.nonce);
+        format!("{}/{partition}-{lineage:016x}", checkpoints_prefix(self.id))
     }
 
     /// Where the rows of a large exact answer are spilled. It is among the checkpoints, and so is deleted with them.
@@ -134,6 +140,7 @@ impl Jobs {
             spec: Arc::new(JobSpec::from(&*plan)),
             plan,
             ended: CancellationToken::new(),
+            answer_schema: OnceCell::new(),
             account: OnceLock::new(),
             program: OnceCell::new(),
         });

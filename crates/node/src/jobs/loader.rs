@@ -19,10 +19,11 @@ use tokio::runtime::Handle;
 
 use crate::cluster::catalog::Catalog;
 use crate::cluster::quarantine::Statement;
-use crate::cluster::records::rows_prefix;
+use crate::cluster::records::{JobRecords, rows_prefix};
 use crate::jobs::hosting::Hosting;
 use crate::jobs::job::Job;
-use crate::jobs::sample_build::{self, SampleBuild};
+use crate::jobs::joined;
+use crate::jobs::sample_build::SampleBuild;
 use crate::scheduler::{Pool, Priority};
 
 /// What is needed to load a job's program, and the threads that will run it. It is cheap to clone.
@@ -30,6 +31,7 @@ use crate::scheduler::{Pool, Priority};
 pub(crate) struct ProgramLoader {
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) streams: Arc<Streams>,
+    pub(crate) records: Arc<JobRecords>,
     pub(crate) store: SharedStore,
     pub(crate) run_store: RunStore,
     /// The threads that run SQL. Users' programs run on those of `hosting`.
@@ -39,26 +41,37 @@ pub(crate) struct ProgramLoader {
 
 impl ProgramLoader {
     /// The job's program. The first call on this node loads it, and a failed load is tried again by the next.
+    ///
+    /// A continuous job waits for whatever keeps it from loading, unless its stream has been dropped.
     pub(crate) async fn program(&self, job: &Job) -> Result<Arc<dyn Program>, Failure> {
+        match (self.try_program(job).await, &job.plan.continuous) {
+            (Err(Failure::Permanent(why)), Some(continuous)) => {
+                self.streams.get(continuous.stream).await.and(Err(Failure::Transient(why)))
+            }
+            (loaded, _) => loaded,
+        }
+    }
+
+    /// Like [`Self::program`], but says if the failure is permanent, whatever the kind of job.
+    pub(crate) async fn try_program(&self, job: &Job) -> Result<Arc<dyn Program>, Failure> {
         job.program.get_or_try_init(|| self.load(job)).await.cloned()
     }
 
-    /// The columns of the job's answer. A batch query is not loaded for this, because loading runs its subqueries,
-    /// which may never end: a client must learn the job's id to cancel it, and must be able to watch a job that was
-    /// cancelled.
-    pub(crate) async fn schema(&self, job: &Job) -> Result<SchemaRef, Failure> {
-        if let Work::Sample { .. } = job.plan.work {
-            return Ok(sample_build::answer_schema());
-        }
-        if job.program.initialized() || job.plan.work.is_user_code() || job.plan.continuous.is_some() {
-            return Ok(self.program(job).await?.schema());
+    /// Works out the columns of the job's answer from its inputs. A batch query is not loaded for this, because loading
+    /// runs its subqueries, which may never end: a client must be able to watch a job that was cancelled.
+    pub(super) async fn derive_schema(&self, job: &Job) -> Result<SchemaRef, Failure> {
+        if job.plan.work.is_user_code() || job.plan.continuous.is_some() {
+            return Ok(self.try_program(job).await?.schema());
         }
         self.schema_of_query(job).await
     }
 
     /// The account to which the job's working memory on this node is charged.
     pub(crate) fn account(&self, job: &Job) -> Account {
-        let open = || Statement::new(&job.plan.user, &job.plan.work.to_string()).account(&self.pool, Some(job.id));
+        let open = || {
+            let account = Statement::new(&job.plan.user, &job.plan.work.to_string()).account(&self.pool, Some(job.id));
+            if job.plan.continuous.is_some() { account.for_continuous_job() } else { account }
+        };
         job.account.get_or_init(open).clone()
     }
 
@@ -119,9 +132,10 @@ impl ProgramLoader {
         let stream = self.streams.get(stream).await?;
         let per_window = match &job.plan.work {
             Work::Sql(sql) => {
+                let may_wait = !tables.is_empty();
+                tables.values_mut().for_each(|table| *table = joined::reading_copy(&self.store, &job.plan, table));
                 tables.insert(WINDOWED.to_owned(), sql::table_of_a_window(stream.schema())?);
                 let (sql, plan) = (sql.clone(), job.plan.clone());
-                let may_wait = tables.values().any(|table| table.is_remote());
                 let load = move || sql::load_per_window(&sql, &plan, &tables, windowing);
                 self.pool.run_reading(Priority::Answer(job.id), self.account(job), may_wait, load).await?
             }

@@ -4,6 +4,8 @@
 //! | --- | --- |
 //! | `job` | one shared copy of each job's plan and program |
 //! | `loader` | builds a job's program from its plan |
+//! | `answer_schema` | the columns of a job's answer, which are known without its program |
+//! | `joined` | a continuous query's own copy of the tables that it joins to |
 //! | `hosting` | plans and loads users' programs, and keeps their files and logs |
 //! | `sample_build` | the plan and the program of the job that builds a table's sample |
 //! | `sample_shuffle` | how a sample's rows travel from that job's mappers to its reducers |
@@ -11,9 +13,11 @@
 //! | `result` | a job's final result in the shared store |
 //! | `output` | commits the files that a job writes |
 
+pub(crate) mod answer_schema;
 pub(crate) mod event;
 pub(crate) mod hosting;
 pub(crate) mod job;
+pub(crate) mod joined;
 pub(crate) mod loader;
 pub(crate) mod output;
 pub(crate) mod result;

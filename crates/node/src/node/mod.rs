@@ -27,6 +27,7 @@ use firstlight_storage::objects::{self, DiskCache};
 use firstlight_storage::output::AllowedOutputs;
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::streams::Streams;
+use firstlight_storage::tables::limit_cached_footers;
 use firstlight_transport::Exchange;
 
 use self::drain::Drainer;
@@ -90,7 +91,8 @@ impl Node {
         store_root.check_access().await?;
         let timeouts = settings.timeouts();
         versions::check(&meta, timeouts.lease).await?;
-        let rollback_detector = RollbackDetector::open(&meta, &store_root).await?;
+        stores::refuse_other_spelling(&settings, &meta, &store_root).await?;
+        let rollback_detector = RollbackDetector::open(&meta, &store_root, &settings.store_name()).await?;
         let store = rollback_detector.store().clone();
 
         // Then claim this machine's ports and folders, so that a mistake in them fails before any peer sees the node.
@@ -130,8 +132,10 @@ impl Node {
         let streams = Arc::new(Streams::new(meta.clone(), store.clone(), logs, settings.stream_bytes()));
         let stream_listings = retry_transient(|| streams.watch()).await?;
         let clock = MonotonicClock::start();
+        let (decoded_bytes, index_bytes) = (settings.decoded_bytes(), settings.index_bytes());
+        limit_cached_footers(index_bytes / 2);
         let catalog =
-            Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), settings.decoded_bytes(), cache));
+            Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), decoded_bytes, index_bytes, cache));
         let records = Arc::new(JobRecords::open(meta, store.clone(), membership.id()).await?);
         let pool = Pool::start(limits.threads, budget.clone()).context("cannot start the compute threads")?;
         if settings.has_room_for_a_shuffle_thread() {
@@ -144,6 +148,7 @@ impl Node {
             loader: ProgramLoader {
                 catalog: catalog.clone(),
                 streams: streams.clone(),
+                records: records.clone(),
                 store,
                 run_store: run_store.clone(),
                 pool: pool.clone(),
@@ -154,6 +159,7 @@ impl Node {
             metrics: Arc::new(Metrics::new(&settings)),
             jobs: Arc::default(),
             coordinators: Arc::default(),
+            rollback_detector: rollback_detector.clone(),
             inline_result_bytes: settings.inline_results.as_u64(),
             lifecycle: lifecycle.clone(),
             pool: pool.clone(),
@@ -165,7 +171,7 @@ impl Node {
             records,
             run_store,
         };
-        wiring.start_upkeep(&rollback_detector, budget, settings.retention);
+        wiring.start_upkeep(budget, settings.retention);
         let (api, drainer) = wiring.start_parts(incoming, stream_listings, limits.threads);
 
         tracing::info!(

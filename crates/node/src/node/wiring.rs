@@ -60,40 +60,47 @@ pub(super) struct Wiring {
     pub(super) loader: ProgramLoader,
     pub(super) outputs: Outputs,
     pub(super) coordinators: Arc<CoordinatorRegistry>,
+    pub(super) rollback_detector: RollbackDetector,
     pub(super) inline_result_bytes: u64,
 }
 
 impl Wiring {
     /// Starts the tasks that watch over the node and its stores, whether or not it has any job.
-    pub(super) fn start_upkeep(&self, rollback_detector: &RollbackDetector, budget: Budget, retention: Duration) {
-        let Wiring { lifecycle, membership, records, .. } = self;
+    pub(super) fn start_upkeep(&self, budget: Budget, retention: Duration) {
+        let Wiring { lifecycle, membership, records, rollback_detector, .. } = self;
         let (detector, stopping) = (rollback_detector.clone(), lifecycle.stopping.clone());
-        lifecycle.spawn(async move {
+        lifecycle.spawn_vital("the watch for a rollback", async move {
             detector.detected().await;
             stopping.cancel();
         });
-        lifecycle.spawn(rollback_detector.clone().send_heartbeats(membership.clone()));
+        lifecycle.spawn_vital("the heartbeat", rollback_detector.clone().send_heartbeats(membership.clone()));
 
         let alarms = AlarmRecorder { records: records.clone(), budget, node_name: membership.name().to_owned() };
-        lifecycle.spawn(alarms.run(lifecycle.clone()));
-        lifecycle.spawn(self.health.clone().run(self.pool.clone(), self.metrics.clone()));
+        lifecycle.spawn_vital("the recorder of alarms", alarms.run(lifecycle.clone()));
+        lifecycle.spawn_vital("the failure detector", self.health.clone().run(self.pool.clone(), self.metrics.clone()));
         let probe_timeout = self.health.current().timeouts().store_probe;
-        lifecycle
-            .spawn(StoreWatch { membership: membership.clone(), exchange: self.exchange.clone(), probe_timeout }.run());
+        lifecycle.spawn_vital(
+            "the watch on the stores",
+            StoreWatch { membership: membership.clone(), exchange: self.exchange.clone(), probe_timeout }.run(),
+        );
 
         let collector = GarbageCollector {
             records: records.clone(),
             catalog: self.catalog.clone(),
+            streams: self.streams.clone(),
             membership: membership.clone(),
             metrics: self.metrics.clone(),
             cluster_clock: self.cluster_clock.clone(),
             retention,
         };
-        lifecycle.spawn(collector.run());
-        lifecycle.spawn(coordinator::collect_job_garbage(membership.clone(), records.clone()));
+        lifecycle.spawn_vital("the garbage collector", collector.run());
+        lifecycle.spawn_vital(
+            "the collector of jobs' leftovers",
+            coordinator::collect_job_garbage(membership.clone(), records.clone()),
+        );
 
         let (catalog, membership) = (self.catalog.clone(), membership.clone());
-        lifecycle.spawn(async move { catalog.preload(membership).await });
+        lifecycle.spawn_vital("the preloader of samples", async move { catalog.preload(membership).await });
     }
 
     /// Starts the parts that run jobs and streams. Returns the handles for the server, and the means to drain.
@@ -119,9 +126,9 @@ impl Wiring {
             exchange: self.exchange.clone(),
             lifecycle: self.lifecycle.clone(),
         };
-        self.lifecycle.spawn(router.run(incoming));
-        self.lifecycle.spawn(workers.clone().tick());
-        self.lifecycle.spawn(takeover.take_over_orphans());
+        self.lifecycle.spawn_vital("the router", router.run(incoming));
+        self.lifecycle.spawn_vital("the workers' timer", workers.clone().tick());
+        self.lifecycle.spawn_vital("the watch for orphaned jobs", takeover.take_over_orphans());
 
         let jobs = self.jobs_api(runner, workers.clone());
         let sample_keeper = SampleKeeper {
@@ -130,7 +137,7 @@ impl Wiring {
             membership: self.membership.clone(),
             submitter: jobs.submitter.clone(),
         };
-        self.lifecycle.spawn(sample_keeper.run());
+        self.lifecycle.spawn_vital("the keeper of samples", sample_keeper.run());
 
         let api = NodeApi {
             jobs,
@@ -168,6 +175,7 @@ impl Wiring {
     fn coordinator_runner(&self) -> Arc<CoordinatorRunner> {
         Arc::new(CoordinatorRunner {
             inline_result_bytes: self.inline_result_bytes,
+            rollback_detector: self.rollback_detector.clone(),
             membership: self.membership.clone(),
             health: self.health.clone(),
             records: self.records.clone(),
@@ -221,8 +229,8 @@ impl Wiring {
             metrics: self.metrics.clone(),
             lifecycle: self.lifecycle.clone(),
         });
-        self.lifecycle.spawn(sequencing.clone().run(listings));
-        self.lifecycle.spawn(sequencing.collect_garbage());
+        self.lifecycle.spawn_vital("the placement of sequencers", sequencing.clone().run(listings));
+        self.lifecycle.spawn_vital("the collector of streams' garbage", sequencing.collect_garbage());
 
         let ingest = Arc::new(Ingest {
             streams: self.streams.clone(),
@@ -235,6 +243,7 @@ impl Wiring {
         StreamsApi {
             streams: self.streams.clone(),
             catalog: self.catalog.clone(),
+            records: self.records.clone(),
             ingest,
             membership: self.membership.clone(),
             metrics: self.metrics.clone(),

@@ -12,8 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
+use firstlight_model::api::JobSummary;
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_storage::objects::{Priority, with_urgency};
+use firstlight_storage::streams::Streams;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::blobs;
@@ -21,7 +23,7 @@ use crate::cluster::catalog::{self, Catalog, SampledTable};
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::{EndedJob, JobRecords, PlanRecord, Stored, TEXTS};
-use crate::jobs::{hosting, output};
+use crate::jobs::{hosting, joined, output};
 use crate::metrics::Metrics;
 use crate::streams::continuous;
 
@@ -41,6 +43,7 @@ const COMPACTION_PERIOD_MAX: Duration = Duration::from_secs(60);
 pub(crate) struct GarbageCollector {
     pub(crate) records: Arc<JobRecords>,
     pub(crate) catalog: Arc<Catalog>,
+    pub(crate) streams: Arc<Streams>,
     pub(crate) membership: Membership,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) cluster_clock: ClusterClock,
@@ -99,7 +102,7 @@ struct Pass<'a> {
 
 impl Pass<'_> {
     async fn run(&mut self) -> Result<(), Failure> {
-        let GarbageCollector { records, catalog, membership, metrics, cluster_clock, retention } = self.collector;
+        let GarbageCollector { records, catalog, membership, metrics, cluster_clock, retention, .. } = self.collector;
         let now = cluster_clock.date().await?;
         let is_older = |moment: DateTime<Utc>, age| (now - moment).to_std().is_ok_and(|elapsed| elapsed > age);
         // Blobs are listed before what pins them, so one that is stored meanwhile is not taken to be unpinned.
@@ -108,6 +111,7 @@ impl Pass<'_> {
         stored.extend(records.store().list(hosting::FILES).await?);
         stored.extend(records.store().list(TEXTS).await?);
         let sample_folders = records.store().list_prefixes(catalog::SAMPLES).await?;
+        let mut unneeded_copies = HashSet::<_>::from_iter(records.store().list_prefixes(joined::JOINED).await?);
         let mut pinned: HashSet<String> = catalog.indexes_in_use().await?.into_iter().collect();
         let mut needed_builds = HashSet::new();
         for SampledTable { sample, .. } in catalog.sampled_tables().await? {
@@ -120,6 +124,9 @@ impl Pass<'_> {
         let running = records.running_plans().await?;
         let hinted = records.hints().await?;
         for (&job, record) in &ended {
+            if self.keeps_windows_of(job, &record.value.summary).await? {
+                continue;
+            }
             // A running query may be reading this job's windows as a table.
             let is_read = running.iter().any(|plan| continuous::reads_windows_of(plan, &record.value.summary));
             if self.has_outlived_grace(format!("ended {job}")) && is_older(record.value.at, *retention) && !is_read {
@@ -135,6 +142,7 @@ impl Pass<'_> {
                 match record.value {
                     PlanRecord::Planned { plan, .. } | PlanRecord::WithoutText { plan, .. } => {
                         pinned.extend(pins_of(&plan));
+                        unneeded_copies.remove(&joined::folder_of(&plan));
                         // A job keeps its sample for as long as the job itself is kept, since its receipt names the
                         // files. A build has no more need of the segments that it has merged.
                         if !(plan.work.is_upkeep() && ended.contains_key(&job)) {
@@ -161,8 +169,26 @@ impl Pass<'_> {
                 blobs::delete(records.store(), copy).await?;
             }
         }
+        for prefix in unneeded_copies.iter().map(|folder| format!("{}/{folder}", joined::JOINED)) {
+            if self.has_outlived_grace(prefix.clone()) {
+                records.store().delete_prefix(&prefix).await?;
+            }
+        }
         self.remove_unneeded_samples(sample_folders, needed_builds).await?;
         self.remove_abandoned_outputs(&ended).await
+    }
+
+    /// Whether this is a continuous job that failed, and whose windows must stay. Nobody chose to end it, so its
+    /// retention begins only once it is cancelled, or its stream is dropped.
+    async fn keeps_windows_of(&mut self, job: JobId, summary: &JobSummary) -> Result<bool, Failure> {
+        let GarbageCollector { records, streams, retention, .. } = self.collector;
+        if summary.state != "failed" || summary.windows.unwrap_or(0) == 0 {
+            return Ok(false);
+        }
+        let Some(continuous) = records.plan(job).await?.and_then(|plan| plan.continuous) else { return Ok(false) };
+        let has_stream = streams.list().await?.iter().any(|stream| stream.id() == continuous.stream);
+        let is_wanted = has_stream && !records.is_cancelled(job).await?;
+        Ok(is_wanted || self.time_as_garbage(format!("windows {job}")) < *retention)
     }
 
     /// Deletes those of the segments' `folders` that are not of `needed` builds, and that no running job writes to.
@@ -202,13 +228,17 @@ impl Pass<'_> {
 
     /// Notes that something seems to be garbage, and says whether it has at every pass for the whole grace period.
     fn has_outlived_grace(&mut self, name: String) -> bool {
+        self.time_as_garbage(name) >= self.collector.retention.min(GRACE_MAX)
+    }
+
+    fn time_as_garbage(&mut self, name: String) -> Duration {
         let since = self.earlier_candidates.get(&name).copied().unwrap_or_else(Instant::now);
         self.candidates.insert(name, since);
-        since.elapsed() >= self.collector.retention.min(GRACE_MAX)
+        since.elapsed()
     }
 }
 
-/// The blobs that a plan keeps alive. An ended job pins them too, since its columns are worked out from them for
+/// The blobs that a plan keeps alive. An ended job pins them too, since its receipt is worked out from them for
 /// whoever watches it.
 fn pins_of(plan: &Plan) -> impl Iterator<Item = String> {
     let tables = plan.sampled.iter().chain(&plan.whole);

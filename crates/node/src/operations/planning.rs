@@ -10,8 +10,9 @@ use std::time::Duration;
 use chrono::Utc;
 use firstlight_compute::budget;
 use firstlight_model::api::{Column, Submission};
-use firstlight_model::{Failure, JobId, Options, Plan, mix};
-use firstlight_sql::{self as sql, Request, Tables};
+use firstlight_model::{Code, Failure, JobId, Options, Plan, mix};
+use firstlight_programs::schema_of_commands;
+use firstlight_sql::{self as sql, JoinedRows, Planned, Request, Tables};
 use firstlight_storage::objects;
 use futures::future::OptionFuture;
 use tokio::time::sleep;
@@ -23,6 +24,7 @@ use crate::cluster::membership::Membership;
 use crate::cluster::quarantine::Statement;
 use crate::cluster::records::JobRecords;
 use crate::jobs::hosting::Hosting;
+use crate::jobs::joined;
 use crate::jobs::output::Outputs;
 use crate::scheduler::{Pool, Priority};
 use crate::streams::continuous::{ContinuousPlanner, WindowRequest};
@@ -85,19 +87,21 @@ impl Planner {
     }
 
     /// The plan for a submission, with its tables pinned. A continuous job's stream is pinned in the name of `job`.
-    pub(super) async fn plan(&self, job: JobId, user: &str, mut submission: Submission) -> Result<Plan, Failure> {
+    pub(super) async fn plan(&self, job: JobId, user: &str, mut submission: Submission) -> Result<Planned, Failure> {
         if let Some(target) = &mut submission.options.output {
             *target = self.outputs.admit(target).await?;
         }
-        let (plan, windows) = match submission {
+        let (mut planned, windows) = match submission {
             Submission { sql: Some(sql), program: None, options, .. } => {
-                self.with_tables(self.request(user, sql, options)?, sql::plan).await?
+                self.with_tables(self.request(user, sql, options)?, sql::plan_in_full).await?
             }
             Submission { sql: None, program: Some(program), files, options } => {
                 let request = self.request(user, String::new(), options)?;
                 let windows = self.continuous.windows_of_program(&program.input).await?;
                 let stream = windows.as_ref().map(|windows| &*windows.stream);
-                (self.hosting.plan(&self.catalog, program, files, request, stream).await?, windows)
+                let answer_schema = matches!(program.code, Code::Commands(_)).then(schema_of_commands);
+                let plan = self.hosting.plan(&self.catalog, program, files, request, stream).await?;
+                (Planned { plan, answer_schema, joined: Vec::new() }, windows)
             }
             _ => {
                 return Err(Failure::Permanent(
@@ -106,10 +110,26 @@ impl Planner {
             }
         };
         match windows {
-            Some(windows) => self.continuous.make_continuous(windows, job, plan).await,
-            None if plan.options.name.is_none() && plan.options.since.is_none() => Ok(plan),
+            Some(windows) => {
+                planned.plan = self.continuous.make_continuous(windows, job, planned.plan).await?;
+                self.copy_joined(&planned.plan, std::mem::take(&mut planned.joined)).await.map(|()| planned)
+            }
+            None if planned.plan.options.name.is_none() && planned.plan.options.since.is_none() => Ok(planned),
             None => Err(Failure::Permanent("only a job over a stream's windows takes a name or since".to_owned())),
         }
+    }
+
+    /// Gives a continuous query its own copy of the rows that it joins to.
+    async fn copy_joined(&self, plan: &Plan, joined: Vec<JoinedRows>) -> Result<(), Failure> {
+        let statement = Statement::new(&plan.user, &plan.work.to_string());
+        for rows in joined {
+            let (store, plan) = (self.records.store().clone(), plan.clone());
+            let copy = move || joined::copy(&store, &plan, &rows);
+            let copying = self.pool.run_reading(Priority::Quick, statement.account(&self.pool, None), true, copy);
+            statement.unless_quarantined(&self.records, copying).await?;
+        }
+        // Blocks were left out on the strength of their statistics, which hold only if no file has changed.
+        self.catalog.check_files(plan.whole.clone()).await.map(drop)
     }
 
     /// What a planner needs to know of a submit, and of the cluster.
@@ -155,7 +175,7 @@ impl Planner {
 
         let look_up = || async {
             let mut tables = self.catalog.latest(names.clone()).await?;
-            self.continuous.add_tables(&names, &mut tables).await.map(|()| tables)
+            self.continuous.add_tables(&request, &names, &mut tables).await.map(|()| tables)
         };
         let mut tables = Box::pin(retry_briefly(look_up)).await?;
         let windows = window_call.map(|call| self.continuous.windows_of_query(call));

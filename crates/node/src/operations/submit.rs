@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use firstlight_model::api::Submission;
 use firstlight_model::{Failure, JobId, Plan};
+use firstlight_sql::Planned;
 use firstlight_transport::Exchange;
 use futures::future::try_join;
 use tokio::time::{Instant, sleep};
@@ -22,6 +23,7 @@ use crate::cluster::membership::Membership;
 use crate::cluster::records::{Halt, JobRecords, RequestDigest};
 use crate::cluster::wire::{Message, encode};
 use crate::coordinator::{Claim, CoordinatorRegistry, CoordinatorRunner, Subscription};
+use crate::jobs::answer_schema;
 use crate::jobs::job::{Job, Jobs};
 use crate::jobs::output::{self, Outputs};
 use crate::metrics::Metrics;
@@ -120,11 +122,11 @@ impl Submitter {
         let planning = async {
             // Boxed, or the future nests deeper than the compiler allows in a user's Rust program that embeds a node.
             let planned = abandoned.run_until_cancelled(Box::pin(self.planner.plan(id, user, submission))).await;
-            let plan = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;
-            self.outputs.prepare(id, &plan).await.map(|()| plan)
+            let planned = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;
+            self.outputs.prepare(id, &planned.plan).await.map(|()| planned)
         };
-        let mut plan = match planning.await {
-            Ok(plan) => plan,
+        let Planned { mut plan, answer_schema, .. } = match planning.await {
+            Ok(planned) => planned,
             // A repeat may be refused only because the first attempt succeeded: that job has since made the output,
             // or was planned before a file was lost. The client is owed that job, not the refusal.
             Err(refusal) if key.is_some() => {
@@ -146,7 +148,11 @@ impl Submitter {
         // Register as the job's coordinator before the hint is stored. Otherwise this node could see a hint that names
         // it for a job that it does not coordinate, and begin a takeover.
         let claim = Claim::new(&self.coordinators, id);
-        if !self.store(id, &plan, request).await? {
+        if !self.store(id, &plan, request, &answer_schema::encode(&plan, answer_schema.as_ref())).await? {
+            // This submit may have been so slow that another has taken its name, perhaps for the same query.
+            if let Some((id, plan)) = self.continuous.claim_name(id, &mut Plan::clone(&plan)).await? {
+                return Ok(Accepted { job: self.jobs.share(id, Arc::new(plan)), updates: None });
+            }
             let vanished = || Failure::Transient(format!("job {id} was collected just now; submit it again"));
             let stored = self.records.plan_and_request(id).await?.ok_or_else(vanished)?;
             // If the stored plan is this very one, then its output's hidden folder belongs to the job.
@@ -157,6 +163,9 @@ impl Submitter {
         }
         self.metrics.jobs_submitted.inc();
         let job = self.jobs.share(id, plan);
+        if let Some(schema) = answer_schema {
+            let _known_already = job.answer_schema.set(schema);
+        }
         let updates = claim.and_then(|claim| {
             // Subscribing before the coordinator starts means that the client misses no event.
             let updates = self.coordinators.subscribe(id);
@@ -169,7 +178,7 @@ impl Submitter {
     /// Starts a job that the cluster has planned for itself, unless there is one with this id already.
     pub(super) async fn submit_planned(&self, id: JobId, plan: Plan) -> Result<(), Failure> {
         let claim = Claim::new(&self.coordinators, id);
-        if self.store(id, &plan, RequestDigest::default()).await? {
+        if self.store(id, &plan, RequestDigest::default(), &[]).await? {
             self.metrics.jobs_submitted.inc();
             if let Some(claim) = claim {
                 self.runner.start(claim, self.jobs.share(id, Arc::new(plan)));
@@ -207,9 +216,9 @@ impl Submitter {
 
     /// Stores the plan and its hint, and says whether this call created the job. An attempt that seemed to fail may
     /// have created it, and the submit is then handled like any repeat.
-    async fn store(&self, id: JobId, plan: &Plan, request: RequestDigest) -> Result<bool, Failure> {
+    async fn store(&self, id: JobId, plan: &Plan, request: RequestDigest, schema: &[u8]) -> Result<bool, Failure> {
         let me = self.membership.id();
-        let store = || try_join(self.records.create_plan(id, plan, request), self.records.hint(id, None, me));
+        let store = || try_join(self.records.create_plan(id, plan, request, schema), self.records.hint(id, None, me));
         retry_briefly(store).await.map(|(created, ())| created)
     }
 

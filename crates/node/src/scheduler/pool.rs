@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use async_task::{Runnable, Task};
 use chrono::DateTime;
 use firstlight_compute::budget::{self, Budget};
-use firstlight_model::{Failure, JobId, Plan};
+use firstlight_model::{Failure, JobId, Plan, vital};
 use firstlight_protocol::MapPriority;
 use futures::FutureExt;
 use parking_lot::{Condvar, Mutex, MutexGuard};
@@ -97,7 +97,7 @@ impl Pool {
         let work = move || {
             // Tasks use the runtime's timers and files.
             let _entered = pool.0.runtime.enter();
-            pool.work();
+            vital::run("a compute thread", || pool.work());
         };
         std::thread::Builder::new().name("compute".to_owned()).stack_size(STACK_BYTES).spawn(work).map(drop)
     }

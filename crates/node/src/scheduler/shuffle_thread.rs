@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use firstlight_model::vital;
+
 use super::pool::{Pool, STACK_BYTES, run_item};
 
 /// The shuffle thread steps in once no compute thread has started a work item for this long.
@@ -18,7 +20,7 @@ impl Pool {
         let thread =
             std::thread::Builder::new().name("shuffle thread".to_owned()).stack_size(STACK_BYTES).spawn(move || {
                 let _entered = runtime.enter();
-                pool.run_tasks();
+                vital::run("the shuffle thread", || pool.run_tasks());
             });
         thread.map(drop)
     }

@@ -161,14 +161,6 @@ impl AnswerBuilder {
         AnswerBuilder { estimator: Some(estimator), known_count: None, ..self }
     }
 
-    /// The names of the columns that depend on no aggregate.
-    pub(crate) fn key_columns(&self) -> Vec<String> {
-        let is_aggregated = |name: &String| {
-            self.analysis.no_interval.contains_key(name) || self.analysis.estimated().any(|other| other == name)
-        };
-        self.columns.iter().map(|column| column.name.clone()).filter(|name| !is_aggregated(name)).collect()
-    }
-
     /// Turns one partition's state into its encoded partial result.
     pub(crate) fn reduce(
         &self,

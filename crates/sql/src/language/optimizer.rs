@@ -3,10 +3,13 @@
 
 use std::sync::{Arc, LazyLock};
 
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{NullEquality, Result};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
+
+use super::WINDOWED;
+use crate::semantics::CatalogTable;
 
 const UNWANTED: [&str; 3] =
     ["single_distinct_aggregation_to_group_by", "extract_leaf_expressions", "push_down_leaf_projections"];
@@ -14,7 +17,9 @@ const UNWANTED: [&str; 3] =
 pub(super) static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
     let rules = Optimizer::new().rules.into_iter().filter(|rule| !UNWANTED.contains(&rule.name()));
     let guarded = rules.map(|rule| match rule.name() {
-        "push_down_filter" => Arc::new(Except { rule, at: filters_a_total }),
+        "push_down_filter" => Arc::new(Except { rule, at: |it| filters_a_total(it) || filters_groups_of_windows(it) }),
+        // Under `max` of a joined column, the windows would become the inner side of a semi-join.
+        "eliminate_join" => Arc::new(Except { rule, at: reads_windows }),
         "extract_equijoin_predicate" => Arc::new(Except { rule, at: matches_nulls }),
         _ => rule,
     });
@@ -28,6 +33,19 @@ fn filters_a_total(node: &LogicalPlan) -> bool {
         LogicalPlan::Aggregate(aggregate) => matches!(aggregate.group_expr[..], [] | [Expr::GroupingSet(_)]),
         input => filters_a_total(input),
     }
+}
+
+/// A `HAVING` on a key would become a `WHERE`, and a window whose groups all fail it would be left out as if empty.
+fn filters_groups_of_windows(node: &LogicalPlan) -> bool {
+    let LogicalPlan::Filter(filter) = node else { return false };
+    match &*filter.input {
+        aggregate @ LogicalPlan::Aggregate(_) => reads_windows(aggregate),
+        input => filters_groups_of_windows(input),
+    }
+}
+
+fn reads_windows(plan: &LogicalPlan) -> bool {
+    plan.exists(|node| Ok(CatalogTable::of(node).is_some_and(|table| table.name == WINDOWED))).unwrap_or(false)
 }
 
 /// An `=` would be added to the keys of the join, and so be true of two NULLs.

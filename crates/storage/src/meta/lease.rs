@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use firstlight_model::Failure;
+use firstlight_model::{Failure, vital};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 
@@ -32,7 +32,8 @@ impl Lease {
     ) -> Result<Self, Failure> {
         let lease = with_timeout("announce", &key, backend.lease(&key, value.clone(), ttl)).await?;
         let (stop, stopped) = oneshot::channel();
-        Ok(Self { stop, renewer: tokio::spawn(Renewer { backend, key, value, ttl, lease }.run(stopped)) })
+        let renewing = Renewer { backend, key, value, ttl, lease }.run(stopped);
+        Ok(Self { stop, renewer: tokio::spawn(vital::task("the renewal of a lease", renewing)) })
     }
 
     /// Removes the key now. If the store cannot be reached in time, the key is left to expire.

@@ -27,6 +27,8 @@ pub(crate) struct ObjectVersion {
     address: Address,
     size_bytes: u64,
     fingerprint: i128,
+    /// See [`ObjectVersion::immutable`].
+    is_immutable: bool,
     key: RangeKey,
     cache: Option<Arc<DiskCache>>,
 }
@@ -58,7 +60,13 @@ pub(crate) fn without_waiting_for_outages<T>(read: impl FnOnce() -> T) -> T {
 impl ObjectVersion {
     pub fn new(address: Address, size_bytes: u64, fingerprint: i128, cache: Option<Arc<DiskCache>>) -> ObjectVersion {
         let key = xxh3_128(format!("{size_bytes} {fingerprint} {address}").as_bytes());
-        ObjectVersion { address, size_bytes, fingerprint, key, cache }
+        ObjectVersion { address, size_bytes, fingerprint, is_immutable: false, key, cache }
+    }
+
+    /// Says whether the object's name is never used for other bytes. If so, a new ETag, as after a restore or a repeated
+    /// write, is no change.
+    pub fn immutable(self, is_immutable: bool) -> ObjectVersion {
+        ObjectVersion { is_immutable, ..self }
     }
 
     /// The bytes of these ranges, which must be in order. It blocks if some are not in the cache.
@@ -184,6 +192,7 @@ impl ObjectVersion {
             Some(now) if (now.size, fingerprint_of(now) as u64) == (self.size_bytes, self.fingerprint as u64) => {
                 return Ok(());
             }
+            Some(now) if self.is_immutable && now.size == self.size_bytes => return Ok(()),
             Some(_) => format!("{address} has changed since its table was added: {again}"),
             None => format!("cannot read {address}, which is gone: restore it, or {again}"),
         }))

@@ -6,18 +6,17 @@
 
 use std::io::ErrorKind;
 use std::pin::Pin;
-use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
 use firstlight_model::Failure;
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
-use object_store::{GetResult, GetResultPayload, ObjectStore};
+use object_store::{GetResult, GetResultPayload};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio_util::io::StreamReader;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::failed;
+use super::{SharedStore, failed};
 
 const DAMAGED: &str = "in the shared store is damaged";
 
@@ -40,15 +39,17 @@ const READ_AHEAD_BYTES: u64 = 1 << 20;
 
 /// Writes one object, frame by frame. If it is dropped unfinished, the key's old value stays.
 pub struct FrameWriter {
+    store: SharedStore,
     path: Path,
     sink: BufWriter,
     last_checksum: u64,
 }
 
 impl FrameWriter {
-    pub(super) fn new(objects: Arc<dyn ObjectStore>, path: Path) -> Self {
+    pub(super) fn new(store: SharedStore, path: Path) -> Self {
+        let objects = store.objects.clone();
         let sink = BufWriter::with_capacity(objects, path.clone(), PART_BYTES).with_max_concurrency(PARTS_AT_ONCE);
-        Self { path, sink, last_checksum: LAYOUT }
+        Self { store, path, sink, last_checksum: LAYOUT }
     }
 
     /// Adds a frame. After an error, drop the writer.
@@ -60,7 +61,9 @@ impl FrameWriter {
     /// Makes the object durable and visible.
     pub async fn finish(mut self) -> Result<(), Failure> {
         self.write_header(END_MARK, 0).await?;
-        self.sink.shutdown().await.map_err(|error| failed("write", &self.path, error))
+        self.store.check_mounted().await?;
+        self.sink.shutdown().await.map_err(|error| failed("write", &self.path, error))?;
+        self.store.check_mounted().await
     }
 
     async fn write_header(&mut self, length: u64, checksum: u64) -> Result<(), Failure> {

@@ -30,11 +30,15 @@ pub use frames::{FrameReader, FrameWriter, is_damage};
 
 use crate::objects::{Address, found};
 
+const IDENTITY: &str = "id";
+
 /// A handle on the shared store. Cloning it is cheap.
 #[derive(Clone, Debug)]
 pub struct SharedStore {
     objects: Arc<dyn ObjectStore>,
     root: Location,
+    /// Whether the store must hold the object [`IDENTITY`]. See [`SharedStore::identified`].
+    is_identified: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -53,13 +57,13 @@ impl SharedStore {
             folder.ok_or_else(|| unusable(&"give a folder's full path"))?
         } else if let Some(address) = Address::parse(location)? {
             let objects = Arc::new(PrefixStore::new(address.store().clone(), address.key().clone()));
-            return Ok(Self { objects, root: Location::Store(address) });
+            return Ok(Self { objects, root: Location::Store(address), is_identified: false });
         } else {
             location.into()
         };
         crate::durable::create_folder(&folder).map_err(|error| unusable(&error))?;
         let files = LocalFileSystem::new_with_prefix(&folder).map_err(|error| unusable(&error))?;
-        Ok(Self { objects: Arc::new(files.with_fsync(true)), root: Location::Folder(folder) })
+        Ok(Self { objects: Arc::new(files.with_fsync(true)), root: Location::Folder(folder), is_identified: false })
     }
 
     /// The part of this store that is below `prefix`, as a store of its own.
@@ -68,7 +72,44 @@ impl SharedStore {
             Location::Folder(folder) => Location::Folder(folder.join(prefix)),
             Location::Store(address) => Location::Store(address.join(prefix)?),
         };
-        Ok(Self { objects: Arc::new(PrefixStore::new(self.objects.clone(), path_of(prefix)?)), root })
+        Ok(Self {
+            objects: Arc::new(PrefixStore::new(self.objects.clone(), path_of(prefix)?)),
+            root,
+            is_identified: false,
+        })
+    }
+
+    /// Marks this as the place where a cluster keeps its objects. `name` is what its nodes call the store.
+    pub async fn write_identity(&self, name: &str) -> Result<(), Failure> {
+        self.put(IDENTITY, name.to_owned().into()).await
+    }
+
+    /// The name that [`SharedStore::write_identity`] was given, if it has been called.
+    pub async fn identity(&self) -> Result<Option<String>, Failure> {
+        Ok(self.get(IDENTITY).await?.map(|name| String::from_utf8_lossy(&name).into_owned()))
+    }
+
+    /// The same store, but one that trusts no write and no absence unless [`SharedStore::write_identity`]'s mark is
+    /// there. A folder whose file system has been unmounted takes writes that no other node sees, and seems empty.
+    pub fn identified(self) -> Self {
+        Self { is_identified: true, ..self }
+    }
+
+    /// Fails unless the store holds [`SharedStore::write_identity`]'s mark.
+    pub async fn check_identity(&self) -> Result<(), Failure> {
+        let mark = found(self.objects.head(&path_of(IDENTITY)?).await).map_err(|it| failed("read", IDENTITY, it))?;
+        mark.map(drop).ok_or_else(|| {
+            Failure::of_store(format!(
+                "there is no {}, so this is not the cluster's shared store: check that --store is mounted, and is the \
+                 one that the other nodes use",
+                self.location_of(IDENTITY)
+            ))
+        })
+    }
+
+    /// An object store cannot be swapped under a running node, so it is spared a request for each write.
+    async fn check_mounted(&self) -> Result<(), Failure> {
+        if self.is_identified && self.address().is_none() { self.check_identity().await } else { Ok(()) }
     }
 
     /// Where the store is, unless it is a folder.
@@ -107,7 +148,9 @@ impl SharedStore {
 
     /// Stores `bytes` without frames, for a format such as Parquet that is read from [`SharedStore::location_of`].
     pub async fn put_file(&self, key: &str, bytes: Bytes) -> Result<(), Failure> {
-        self.objects.put(&path_of(key)?, bytes.into()).await.map(drop).map_err(|error| failed("write", key, error))
+        self.check_mounted().await?;
+        self.objects.put(&path_of(key)?, bytes.into()).await.map_err(|error| failed("write", key, error))?;
+        self.check_mounted().await
     }
 
     /// The time by the store's own clock, which it gives to an empty object written at `key`. It may be rounded down to
@@ -140,7 +183,7 @@ impl SharedStore {
 
     /// Starts an object that is too large to hold in memory. Nothing is visible until [`FrameWriter::finish`].
     pub fn writer(&self, key: &str) -> Result<FrameWriter, Failure> {
-        Ok(FrameWriter::new(self.objects.clone(), path_of(key)?))
+        Ok(FrameWriter::new(self.clone(), path_of(key)?))
     }
 
     /// Opens an object, to read its frames one by one.
@@ -153,7 +196,10 @@ impl SharedStore {
                 opened => opened,
             },
         };
-        Ok(object?.map(FrameReader::new))
+        match object? {
+            Some(object) => Ok(Some(FrameReader::new(object))),
+            None => self.check_mounted().await.map(|()| None),
+        }
     }
 
     /// The full keys of the objects at any depth below `prefix`, in order.
@@ -161,7 +207,7 @@ impl SharedStore {
         let keys = self.objects.list(Some(&path_of(prefix)?)).map_ok(|object| object.location.to_string());
         let mut keys: Vec<String> = keys.try_collect().await.map_err(|error| failed("list", prefix, error))?;
         keys.sort_unstable();
-        Ok(keys)
+        self.check_mounted().await.map(|()| keys)
     }
 
     /// The names of the folders directly below `prefix`. Some may hold only unfinished objects.

@@ -134,6 +134,11 @@ impl ChunkBuilder<'_> {
         })
     }
 
+    /// Notes among the rejected lines that the message at `offset` is lost.
+    pub(super) fn note_loss(&mut self, offset: u64, why: String) {
+        self.rejected.push(Rejected { arrival: Micros::MAX, offset, line: 0, record: String::new(), why });
+    }
+
     /// Whether any message has had a record.
     pub fn has_rows(&self) -> bool {
         self.rows > 0

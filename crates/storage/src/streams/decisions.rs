@@ -3,6 +3,7 @@
 //! The latest decisions are in the partition's [`Head`], in the metadata store, where one conditional write both stores
 //! a decision and fences every other sequencer. A full page of decisions is copied to the shared store before the head
 //! drops it. A page holds only decisions that have taken effect, so any node that writes it writes the same bytes.
+//! It is stored twice, since nothing else remembers its idempotency keys, and the partition cannot go on without them.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use firstlight_model::stream::{Decision, Head, Micros, PAGE_DECISIONS, Position, StreamId};
-use firstlight_model::{Cut, Failure};
+use firstlight_model::{Cut, Failure, vital};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -86,7 +87,7 @@ impl Stream {
         let view = &self.views[partition as usize];
         let receiver = view.progress.subscribe();
         if !view.is_polled.swap(true, SeqCst) {
-            self.stores.runtime.spawn(self.clone().poll(partition));
+            self.stores.runtime.spawn(vital::task("the watch on a stream", self.clone().poll(partition)));
         }
         receiver
     }
@@ -179,27 +180,33 @@ impl Stream {
         view.learn(head);
         // The next head will drop this page, so it must be in the shared store first.
         if head.page.len() as u64 == PAGE_DECISIONS {
-            let key = self.page_key(partition, head.page[0].from.seq / PAGE_DECISIONS);
-            self.stores.store.put(&key, encode(&head.page)).await?;
+            let (keys, page) = (self.page_keys(partition, head.page[0].from.seq / PAGE_DECISIONS), encode(&head.page));
+            try_join_all(keys.iter().map(|key| self.stores.store.put(key, page.clone()))).await?;
         }
         Ok(version)
     }
 
     /// Reads a page of decisions that is no longer in the head.
     pub async fn page(&self, partition: u32, page: u64) -> Result<Arc<[Decision]>, Failure> {
-        let key = self.page_key(partition, page);
+        let [key, copy] = self.page_keys(partition, page);
         let fetch = async {
-            let bytes = self.stores.store.get(&key).await?.ok_or_else(|| {
-                let advice = "the stream has been dropped, or the shared store has lost it";
-                Failure::Permanent(format!("{key}, of the stream {}, is gone: {advice}", self.name()))
-            })?;
-            decode::<Vec<Decision>>(&bytes).map(Arc::from)
+            // The first is tried again, since the damage may have been done on the way here.
+            for key in [&key, &copy, &key] {
+                match self.stores.store.get(key).await {
+                    Ok(Some(bytes)) => return decode::<Vec<Decision>>(&bytes).map(Arc::from),
+                    Err(failure) if !is_damage(&failure) => return Err(failure),
+                    _ => {}
+                }
+            }
+            let advice = "the stream has been dropped, or the shared store has lost it";
+            Err(Failure::Permanent(format!("{key}, of the stream {}, is gone or damaged: {advice}", self.name())))
         };
         self.stores.cache.pages.get_or_insert_async(&key, fetch).await
     }
 
-    pub(super) fn page_key(&self, partition: u32, page: u64) -> String {
-        format!("streams/{}/decisions/{partition}/{page:012}", self.id())
+    /// The keys of a page, and of its copy.
+    pub(super) fn page_keys(&self, partition: u32, page: u64) -> [String; 2] {
+        ["", ".copy"].map(|suffix| format!("streams/{}/decisions/{partition}/{page:012}{suffix}", self.id()))
     }
 
     /// Tells this node's watchers that the stream has ended.

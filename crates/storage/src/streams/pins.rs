@@ -94,7 +94,7 @@ impl Stream {
             Ok(pins.floors[at])
         };
         for page in floor / PAGE_DECISIONS..self.change_pins(raise).await? / PAGE_DECISIONS {
-            self.stores.store.delete(&self.page_key(partition, page)).await?;
+            try_join_all(self.page_keys(partition, page).iter().map(|key| self.stores.store.delete(key))).await?;
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ use firstlight_model::{BlockId, Failure};
 use super::decoded::{ColumnKey, DecodedColumns, Lookup};
 use super::decoder::{BATCH_ROWS, Decoder};
 use super::files::OpenFile;
-use super::{Format, Table, fetching, parquet, partitions, text};
+use super::{Format, Table, fetching, parquet, partitions, seal, text};
 
 /// The batch size for [`Form::Dictionary`], if every column has a small fixed width. Most blocks are then one batch.
 const DICTIONARY_BATCH_ROWS: usize = 1 << 17;
@@ -62,7 +62,11 @@ enum ColumnSource {
 
 impl BlockBatches {
     pub(super) fn open(table: &Table, id: BlockId, columns: &[usize], form: Form) -> Result<BlockBatches, Failure> {
-        BlockBatches::open_verified(table, id, columns, form, |_, _| Ok(()))
+        let layout = &table.index.layout;
+        BlockBatches::open_verified(table, id, columns, form, |file, columns| match layout.folder.is_managed() {
+            true => seal::verify(file, layout.blocks[id as usize], columns),
+            false => Ok(()),
+        })
     }
 
     /// Like [`BlockBatches::open`], but `verify` is first shown the file and the columns that must be decoded from it.

@@ -50,8 +50,8 @@ impl Folder {
     /// A program can set the modification time back, as `cp -p` and `rsync -t` do, but not the ctime. The inode tells
     /// apart two files that were created in one clock tick and then swapped by renaming their folders.
     ///
-    /// A managed file is never overwritten and cannot be added again, so a mere `chown` must not invalidate it. Only
-    /// its modification time is used.
+    /// A managed file is never overwritten and cannot be added again, so a `chown`, or a restore from a backup, must not
+    /// invalidate it. It is known by its name and size, and its checksums show any damage.
     pub(super) fn fingerprint_of(&self, file: &Metadata) -> i128 {
         let parts = [file.mtime(), file.mtime_nsec(), file.ctime(), file.ctime_nsec(), file.ino() as i64];
         let parts = parts.map(i64::to_le_bytes);
@@ -82,7 +82,7 @@ impl Folder {
         let FileEntry { size_bytes, fingerprint, .. } = *entry;
         let source = match Address::parse(&path.to_string_lossy())? {
             Some(address) => FileSource::Store(RemoteFile::new(
-                ObjectVersion::new(address, size_bytes, fingerprint, cache.cloned()),
+                ObjectVersion::new(address, size_bytes, fingerprint, cache.cloned()).immutable(self.is_managed),
                 size_bytes,
             )),
             None => {
@@ -90,7 +90,8 @@ impl Folder {
             }
         };
         let identity = FileIdentity { path, size_bytes, fingerprint };
-        let file = OpenFile(Arc::new(Opened { source, identity, read_failure: OnceLock::new() }));
+        let file =
+            OpenFile(Arc::new(Opened { source, identity, is_managed: self.is_managed, read_failure: OnceLock::new() }));
         file.check_unchanged()?;
         Ok(file)
     }
@@ -111,6 +112,7 @@ pub struct OpenFile(Arc<Opened>);
 struct Opened {
     source: FileSource,
     identity: FileIdentity,
+    is_managed: bool,
     /// The first read error. Decoders flatten I/O errors into their own messages, so [`OpenFile::failure`] finds the
     /// cause here.
     read_failure: OnceLock<Failure>,
@@ -146,8 +148,12 @@ impl OpenFile {
     pub fn check_unchanged(&self) -> Result<(), Failure> {
         let (FileSource::Disk(file, folder), listed) = (&self.0.source, self.identity()) else { return Ok(()) };
         let now = file.metadata().map_err(|error| unreadable(&listed.path, &error))?;
-        let is_unchanged = (now.len(), folder.fingerprint_of(&now)) == (listed.size_bytes, listed.fingerprint);
-        if is_unchanged { Ok(()) } else { Err(changed(&listed.path)) }
+        match (now.len() == listed.size_bytes, folder.is_managed) {
+            (true, true) => Ok(()),
+            (true, false) if folder.fingerprint_of(&now) == listed.fingerprint => Ok(()),
+            (false, true) => Err(damaged(&listed.path, "its size has changed")),
+            _ => Err(changed(&listed.path)),
+        }
     }
 
     /// Reads exactly `length` bytes. A corrupt file may name any range, so the range is checked before allocating.
@@ -173,6 +179,9 @@ impl OpenFile {
     pub fn failure(&self, symptom: impl Display) -> Failure {
         let cause = self.check_unchanged().err().or_else(|| self.0.read_failure.get().cloned());
         cause.unwrap_or_else(|| {
+            if self.0.is_managed {
+                return damaged(&self.identity().path, symptom);
+            }
             let path = self.path();
             Failure::Permanent(format!("{path} is corrupt ({symptom}): replace or remove it, and run {ADD_AGAIN}"))
         })
@@ -223,6 +232,14 @@ impl Read for FileStream {
 }
 
 const ADD_AGAIN: &str = "`firstlight table add` again";
+
+/// The failure of a managed file, which no user can add again.
+fn damaged(path: &Path, symptom: impl Display) -> Failure {
+    Failure::Permanent(format!(
+        "{} is corrupt ({symptom}): restore it from a backup. If it is below windows/, delete it, and it is made again",
+        path.display()
+    ))
+}
 
 pub(super) fn changed(path: &Path) -> Failure {
     Failure::Permanent(format!("{} has changed since its table was added: run {ADD_AGAIN}", path.display()))

@@ -1,8 +1,9 @@
 //! Concatenates indexes, so that a table which grows file by file, as a stream's does, is never indexed again.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use arrow::datatypes::Schema;
 use bytes::Bytes;
 use firstlight_model::api::TableDefinition;
 use firstlight_model::{Failure, TableVersion};
@@ -12,7 +13,7 @@ use super::build;
 use super::files::{FileEntry, Folder};
 use super::index::{Block, Index, Layout};
 use super::inspection::BlockSizes;
-use super::{ColumnStatistics, Format, Table};
+use super::{ColumnStatistics, Format, Table, seal};
 
 impl Table {
     /// Indexes one Parquet file that Firstlight itself wrote to the shared store.
@@ -22,9 +23,33 @@ impl Table {
         let thread = thread.map_err(|error| Failure::Transient(format!("cannot start a thread to index: {error}")))?;
         let index = || {
             let listed = Folder::list_managed(&definition.path)?;
+            // The footer's statistics decide which blocks a query skips.
+            listed.1.iter().try_for_each(|file| seal::verify_footer(&listed.0.open(file)?))?;
             build::index(None, &definition, listed, Some(Format::Parquet), BlockSizes::USUAL)
         };
         Table::from_bytes(&thread.install(index)?.encode()?)
+    }
+
+    /// Decodes the index of files that Firstlight wrote into one folder, which is now at `folder`. The shared store may
+    /// have been moved since the index was made.
+    pub(crate) fn from_bytes_in(bytes: &[u8], folder: String) -> Result<Table, Failure> {
+        let mut table = Table::from_bytes(bytes)?;
+        let layout = &mut Arc::get_mut(&mut table.index).expect("the index was decoded just now").layout;
+        layout.folder.path = PathBuf::from(&folder);
+        layout.definition.path = format!("{folder}/");
+        Ok(table)
+    }
+
+    /// This table of Parquet files, less its last column if that is null in every row.
+    pub fn without_last_column_if_null(self) -> Result<Table, Failure> {
+        let last = self.schema().fields().len() - 1;
+        if self.statistics(last).null_counts != self.row_counts {
+            return Ok(self);
+        }
+        let mut index = Index::decode(&self.encoded)?;
+        index.statistics.truncate(last);
+        index.schema = Arc::new(Schema::new(&index.schema.fields()[..last]));
+        Table::from_bytes(&index.encode()?)
     }
 
     /// Builds one table from the blocks of all `parts`, in order. They must be Parquet, in one store, with one schema.
@@ -78,6 +103,7 @@ impl Table {
             decoded: None,
             is_read_once: false,
             cache: None,
+            copy: None,
             last_check: Arc::default(),
         })
     }

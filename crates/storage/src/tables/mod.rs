@@ -30,6 +30,7 @@ mod partitions;
 mod refresh;
 mod remote;
 mod sample;
+mod seal;
 mod statistics;
 #[cfg(test)]
 mod tests;
@@ -59,14 +60,19 @@ use self::files::Folder;
 use self::index::Index;
 use self::inspection::BlockSizes;
 pub use self::names::Format;
+pub use self::parquet::limit_cached_footers;
 pub use self::sample::{
     EXAMINED_ROWS, Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen, Segment,
     SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows, decoded_bytes,
 };
+pub use self::seal::finish_sealed;
 pub use self::statistics::ColumnStatistics;
 pub(crate) use self::text::JsonColumns;
 pub use self::types::{TIMESTAMP, parse_schema, sql_type_name};
 use crate::objects::DiskCache;
+
+/// What the arrays of one column's statistics take in memory even if they are empty.
+const COLUMN_OVERHEAD_BYTES: usize = 2 << 10;
 
 /// Threads that index a table in an object store mostly wait for the network, so there are many.
 const STORE_THREADS: usize = 128;
@@ -98,9 +104,14 @@ pub struct Table {
     /// See [`Table::for_one_pass`].
     is_read_once: bool,
     cache: Option<Arc<DiskCache>>,
+    /// See [`Table::with_copy`].
+    copy: Option<Arc<CopyReader>>,
     /// The latest successful [`Table::check_files`].
     last_check: Arc<tokio::sync::Mutex<Option<freshness::PassedCheck>>>,
 }
+
+/// Reads these columns of a block from a copy of it, or gives `None` if the copy lacks any of them.
+pub type CopyReader = dyn Fn(BlockId, &[usize]) -> Result<Option<BlockRows>, Failure> + Send + Sync;
 
 /// The decoded contents of one block.
 #[derive(Debug)]
@@ -175,6 +186,7 @@ impl Table {
             decoded: None,
             is_read_once: false,
             cache: None,
+            copy: None,
             last_check: Arc::default(),
         })
     }
@@ -190,6 +202,11 @@ impl Table {
     /// but adds none: they would cost fresh memory, and evict those that queries need.
     pub fn for_one_pass(&self) -> Table {
         Table { is_read_once: true, ..self.clone() }
+    }
+
+    /// The same table, for which [`Table::read`] tries `copy` before the files. Nothing is prefetched from the files.
+    pub fn with_copy(&self, copy: Arc<CopyReader>) -> Table {
+        Table { copy: Some(copy), cache: None, ..self.clone() }
     }
 
     /// The digest of [`Table::to_bytes`], and of the sample if there is one. Indexing unchanged files again gives the same version.
@@ -257,7 +274,9 @@ impl Table {
     pub fn memory_bytes(&self) -> u64 {
         let Index { layout, statistics, .. } = &*self.index;
         let files = layout.files.iter().map(|file| size_of_val(file) + file.path.len());
-        let columns = statistics.iter().map(|column| 3 * column.min.to_data().get_slice_memory_size().unwrap_or(0));
+        let columns = statistics
+            .iter()
+            .map(|column| COLUMN_OVERHEAD_BYTES + 3 * column.min.to_data().get_slice_memory_size().unwrap_or(0));
         (self.encoded.len() + size_of_val(&layout.blocks[..]) + files.chain(columns).sum::<usize>()) as u64
     }
 
@@ -308,6 +327,9 @@ impl Table {
 
     /// Collects [`Table::batches`]. Prefer that where a block may be large: a compressed text file is one block.
     pub fn read(&self, block: BlockId, columns: &[usize]) -> Result<BlockRows, Failure> {
+        if let Some(rows) = self.copy.as_ref().map_or(Ok(None), |copy| copy(block, columns))? {
+            return Ok(rows);
+        }
         let mut reader = self.batches(block, columns)?;
         let batches = reader.by_ref().collect::<Result<_, _>>()?;
         if self.definition().skip_bad_records {

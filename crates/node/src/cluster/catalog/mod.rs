@@ -11,6 +11,7 @@ mod sample_record;
 mod samples;
 
 use std::collections::HashSet;
+use std::hash::Hash;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,11 +23,11 @@ use firstlight_storage::meta::{MetaStore, Put};
 use firstlight_storage::objects::DiskCache;
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::{Stream, StreamTable, Streams, TableSnapshot};
-use firstlight_storage::tables::{DecodedColumns, Segment, Table};
+use firstlight_storage::tables::{DecodedColumns, Sample, Segment, Table};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use quick_cache::{Options, OptionsBuilder, Weighter};
+use quick_cache::{OptionsBuilder, Weighter};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::pinned_indexes::{PINNED_INDEXES, pinned_index_name};
@@ -41,8 +42,7 @@ const PREFIX: &str = "tables/";
 pub(crate) const INDEXES: &str = "indexes";
 const REJECTED_SUFFIX: &str = "_rejected";
 const CACHED_INDEXES: usize = 256;
-const CACHED_SEGMENTS: usize = 512;
-const CACHED_INDEX_BYTES: u64 = 512 << 20;
+const COPIED_SEGMENTS: usize = 512;
 /// How long records that were just acknowledged get to reach a stream's table. They usually take two or three seconds.
 const TABLING_TIMEOUT: Duration = Duration::from_secs(5);
 const NAME_BYTES_MAX: usize = 63;
@@ -78,7 +78,7 @@ pub(crate) struct Catalog {
     /// By the version of a table's files, and the segments of its sample. A table with a sample shares its own index
     /// with the same table without one.
     indexes: Cache<IndexKey, Arc<Table>, IndexSize>,
-    segments: Cache<SegmentId, Arc<Segment>>,
+    segments: Cache<SegmentId, Arc<Segment>, IndexSize>,
     /// The segments whose indexes this node has found to be lost.
     lost_segments: Mutex<HashSet<SegmentId>>,
     /// The segments whose indexes this node has copied for jobs, or found copied.
@@ -94,16 +94,17 @@ impl Catalog {
         store: SharedStore,
         streams: Arc<Streams>,
         decoded_bytes: u64,
+        index_bytes: u64,
         cache: Arc<DiskCache>,
     ) -> Catalog {
         Catalog {
             meta,
             store,
             streams,
-            indexes: Cache::with_options(cache_options(), IndexSize, Default::default(), Default::default()),
-            segments: Cache::new(CACHED_SEGMENTS),
+            indexes: IndexSize(index_bytes).cache(),
+            segments: IndexSize(index_bytes / 2).cache(),
             lost_segments: Mutex::default(),
-            copied_segments: Cache::new(CACHED_SEGMENTS),
+            copied_segments: Cache::new(COPIED_SEGMENTS),
             decoded: Arc::new(DecodedColumns::new(decoded_bytes)),
             cache,
         }
@@ -226,10 +227,15 @@ impl Catalog {
     }
 
     /// Indexes Parquet files that are in one folder and have one schema, as a table with a version and no name.
-    pub(crate) async fn files(&self, paths: Vec<String>) -> Result<Arc<Table>, Failure> {
+    /// `adjust` may change the table first.
+    pub(crate) async fn files(
+        &self,
+        paths: Vec<String>,
+        adjust: impl FnOnce(Table) -> Result<Table, Failure> + Send + 'static,
+    ) -> Result<Arc<Table>, Failure> {
         let index = move || {
             let parts = paths.into_iter().map(|path| Table::index_file(path).map(Arc::new));
-            Table::join(&parts.collect::<Result<Vec<_>, _>>()?, None)
+            adjust(Table::join(&parts.collect::<Result<Vec<_>, _>>()?, None)?)
         };
         self.store_index(run_blocking(index).await?).await
     }
@@ -369,19 +375,37 @@ pub(crate) fn is_plain(name: &str) -> bool {
         && name.chars().all(|letter| letter.is_ascii_alphanumeric() || letter == '_')
 }
 
-fn cache_options() -> Options {
-    let mut options = OptionsBuilder::new();
-    options.shards(1).estimated_items_capacity(CACHED_INDEXES).weight_capacity(CACHED_INDEX_BYTES);
-    options.build().expect("the options are complete")
+/// Weighs indexes for a cache of so many bytes. Every query of a stream, and every extension of its sample, makes new
+/// ones that are larger than the last, so a bound on their number would not do.
+#[derive(Clone)]
+struct IndexSize(u64);
+
+impl IndexSize {
+    fn cache<Key: Eq + Hash, Index: Clone>(self) -> Cache<Key, Index, IndexSize>
+    where
+        IndexSize: Weighter<Key, Index>,
+    {
+        let mut options = OptionsBuilder::new();
+        options.shards(1).estimated_items_capacity(CACHED_INDEXES).weight_capacity(self.0);
+        let options = options.build().expect("the options are complete");
+        Cache::with_options(options, self, Default::default(), Default::default())
+    }
+
+    /// The weight is capped, so that even a huge index is cached: loading it for every job would cost more.
+    fn capped(&self, bytes: u64) -> u64 {
+        bytes.clamp(self.0 / CACHED_INDEXES as u64, self.0 / 3)
+    }
 }
 
-#[derive(Clone)]
-struct IndexSize;
-
 impl Weighter<IndexKey, Arc<Table>> for IndexSize {
-    /// The weight is capped, so that even a huge index is cached: loading it for every job would cost more.
     fn weight(&self, _: &IndexKey, table: &Arc<Table>) -> u64 {
-        table.memory_bytes().clamp(CACHED_INDEX_BYTES / CACHED_INDEXES as u64, CACHED_INDEX_BYTES / 3)
+        self.capped(table.memory_bytes() + table.sample().map_or(0, Sample::memory_bytes))
+    }
+}
+
+impl Weighter<SegmentId, Arc<Segment>> for IndexSize {
+    fn weight(&self, _: &SegmentId, segment: &Arc<Segment>) -> u64 {
+        self.capped(segment.memory_bytes())
     }
 }
 

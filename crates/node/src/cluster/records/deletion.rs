@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use chrono::{DateTime, Utc};
 use firstlight_model::api::JobSummary;
 use firstlight_model::{Failure, JobId, Plan, Work};
-use firstlight_storage::meta::{Put, Version};
+use firstlight_storage::meta::{Entry, Put, Version};
 use serde::{Deserialize, Serialize};
 
 use super::jobs::{JobRecords, NameRecord, PlanRecord, Stored, by_job, log_prefix, result_prefix, rows_prefix};
@@ -38,9 +38,12 @@ impl JobRecords {
     /// that cannot be read is an error, since the indexes that it pins are then unknown.
     pub(crate) async fn plans_starting_with(&self, digit: u8) -> Result<BTreeMap<JobId, Stored<PlanRecord>>, Failure> {
         let listing = self.meta.list(&format!("plans/{digit:x}")).await?;
-        let plans = by_job(&listing);
+        let read = |(key, entry): (&String, &Entry)| {
+            let (value, _) = PlanRecord::decode(&entry.value).ok()?;
+            Some((key.rsplit('/').next()?.parse().ok()?, Stored { value, version: entry.version }))
+        };
         let unreadable = || Failure::Transient(format!("a plan below plans/{digit:x} cannot be read"));
-        (plans.len() == listing.len()).then_some(plans).ok_or_else(unreadable)
+        listing.iter().map(read).collect::<Option<_>>().ok_or_else(unreadable)
     }
 
     /// Deletes an ended job, and leaves a tombstone in place of its plan. Says whether this call completed that.
@@ -48,7 +51,7 @@ impl JobRecords {
         let key = format!("plans/{job}");
         // The tombstone comes first: from then on no client finds the job, so none sees it half deleted.
         if let Some(Stored { value: PlanRecord::Planned { .. } | PlanRecord::WithoutText { .. }, version }) =
-            self.get(&key).await?
+            self.stored_plan(job).await?
         {
             let has_ended = self.job_state(job).await?.is_some_and(|job_state| job_state.value.ending.is_some());
             let tombstone = encode(&PlanRecord::Tombstone(Utc::now()));
@@ -62,7 +65,7 @@ impl JobRecords {
 
     /// Whether a tombstone has taken the place of the job's plan.
     pub(crate) async fn is_collected(&self, job: JobId) -> Result<bool, Failure> {
-        Ok(matches!(self.get(&format!("plans/{job}")).await?, Some(Stored { value: PlanRecord::Tombstone(_), .. })))
+        Ok(matches!(self.stored_plan(job).await?, Some(Stored { value: PlanRecord::Tombstone(_), .. })))
     }
 
     /// Frees a job's id. Its data is deleted again first, since a node that was frozen may have written more.

@@ -7,7 +7,7 @@
 //!
 //! | Key | Means | Deleted |
 //! | --- | --- | --- |
-//! | `halts/cancelled/JOB` | a client cancelled the job | once the job has ended |
+//! | `halts/cancelled/JOB` | a client cancelled the job | once the job has ended; with the job, if it is continuous and failed |
 //! | `halts/crashed/job/JOB` | the job brought a node down | once the job has ended |
 //! | `halts/crashed/statement/DIGEST` | this user's statement brought a node down | after [`QUARANTINE`] |
 
@@ -15,11 +15,12 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use firstlight_model::{Failure, JobId};
+use firstlight_protocol::Ending;
 use firstlight_storage::meta::Snapshot;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-use super::jobs::JobRecords;
+use super::jobs::{JobRecords, Stored};
 use crate::cluster::wire::{decode, encode};
 
 const HALTS_PREFIX: &str = "halts/";
@@ -107,7 +108,11 @@ impl JobRecords {
             let is_obsolete = match halt {
                 Halt::Statement(_) => (Utc::now() - written).to_std().is_ok_and(|age| age > QUARANTINE),
                 Halt::Cancelled(job) | Halt::Fatal(job) => match self.job_state(job).await? {
-                    Some(job_state) => job_state.value.ending.is_some(),
+                    Some(Stored { value, .. }) => match (halt, value.ending) {
+                        // The cancel of a continuous job that has failed is what lets its windows be collected.
+                        (Halt::Cancelled(_), Some(Ending::Failed(_))) => value.window_progress.is_none(),
+                        (_, ending) => ending.is_some(),
+                    },
                     // A job with a plan has yet to begin. One without has been garbage collected.
                     None => self.plan(job).await?.is_none(),
                 },

@@ -22,7 +22,7 @@ use super::halts::CRASHES_PREFIX;
 use super::hints::{RunningCount, referrals_prefix};
 use crate::cluster::blobs;
 use crate::cluster::versions::BUILD;
-use crate::cluster::wire::{decode, encode};
+use crate::cluster::wire::{decode, decode_with_rest, encode};
 
 pub(super) const READS_AT_ONCE: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -51,6 +51,9 @@ pub(crate) struct NameRecord {
     pub(crate) since: DateTime<Utc>,
     /// How many windows earlier jobs published under the name.
     pub(crate) windows_before: u64,
+    /// The job that had the name before, and answers to it until `job` has a plan. It is stored after the record.
+    #[serde(skip)]
+    pub(crate) previous: Option<JobId>,
 }
 
 /// What is stored under a job's id: its plan, or a tombstone that keeps the id from being used.
@@ -69,6 +72,27 @@ pub(crate) enum PlanRecord {
         request: RequestDigest,
         text: String,
     },
+}
+
+/// Starts a stored plan. A record that starts otherwise is a tombstone, or is from a release whose plans had no digest.
+const PLAN_LAYOUT: u8 = 0xff;
+
+impl PlanRecord {
+    /// Decodes a stored record. Also gives the schema that follows it, which may be empty.
+    pub(super) fn decode(stored: &[u8]) -> Result<(PlanRecord, &[u8]), Failure> {
+        let (mut record, schema) = match (stored, stored.split_last_chunk::<{ blake3::OUT_LEN }>()) {
+            ([PLAN_LAYOUT, rest @ ..], _) => decode_with_rest(rest)?,
+            ([0, ..], Some((head, request))) => (decode(&[head, &encode(&0_u64), request].concat())?, &[][..]),
+            _ => (decode(stored)?, &[][..]),
+        };
+        // Another build may derive another logical plan from the same text.
+        if let PlanRecord::Planned { build, plan, .. } | PlanRecord::WithoutText { build, plan, .. } = &mut record
+            && build != BUILD
+        {
+            plan.digest = 0;
+        }
+        Ok((record, schema))
+    }
 }
 
 /// A small result, which follows the job state that ends its job, in the same value. A reader that wants only the job
@@ -112,8 +136,15 @@ impl JobRecords {
         &self.store
     }
 
-    /// Stores a plan unless the id is taken, and says whether this call created the job.
-    pub(crate) async fn create_plan(&self, job: JobId, plan: &Plan, request: RequestDigest) -> Result<bool, Failure> {
+    /// Stores a plan unless the id is taken, and says whether this call created the job. The schema of the job's answer
+    /// follows the plan, in the same value. It is empty if it is not known.
+    pub(crate) async fn create_plan(
+        &self,
+        job: JobId,
+        plan: &Plan,
+        request: RequestDigest,
+        answer_schema: &[u8],
+    ) -> Result<bool, Failure> {
         let (build, mut plan) = (BUILD.to_owned(), Box::new(plan.clone()));
         let record = match &mut plan.work {
             Work::Sql(sql) if sql.len() > INLINE_TEXT_BYTES_MAX => {
@@ -123,7 +154,21 @@ impl JobRecords {
             }
             _ => PlanRecord::Planned { build, plan, request },
         };
-        Ok(self.meta.put_if(&format!("plans/{job}"), None, encode(&record)).await? != Put::Conflict)
+        let value = [&[PLAN_LAYOUT][..], &encode(&record), answer_schema].concat();
+        Ok(self.meta.put_if(&format!("plans/{job}"), None, value.into()).await? != Put::Conflict)
+    }
+
+    /// The encoded schema that was stored with a job's plan, if one was.
+    pub(crate) async fn answer_schema(&self, job: JobId) -> Result<Option<Bytes>, Failure> {
+        let Some(entry) = self.meta.get(&format!("plans/{job}")).await? else { return Ok(None) };
+        let (_, rest) = PlanRecord::decode(&entry.value)?;
+        Ok((!rest.is_empty()).then(|| Bytes::copy_from_slice(rest)))
+    }
+
+    /// What is stored under a job's id.
+    pub(super) async fn stored_plan(&self, job: JobId) -> Result<Option<Stored<PlanRecord>>, Failure> {
+        let entry = self.meta.get(&format!("plans/{job}")).await?;
+        entry.map(|entry| Ok(Stored { value: PlanRecord::decode(&entry.value)?.0, version: entry.version })).transpose()
     }
 
     /// A job's plan. `None` if it has none, or has been garbage collected.
@@ -141,7 +186,7 @@ impl JobRecords {
 
     /// What is stored under a job's id, with a long query's text back in its plan.
     async fn plan_record(&self, job: JobId) -> Result<Option<PlanRecord>, Failure> {
-        let record = self.get(&format!("plans/{job}")).await?.map(|stored| stored.value);
+        let record = self.stored_plan(job).await?.map(|stored| stored.value);
         let Some(PlanRecord::WithoutText { build, mut plan, request, text }) = record else { return Ok(record) };
         let gone = || Failure::Transient(format!("the text of job {job} is gone from the shared store"));
         let sql = Box::pin(blobs::get(&self.store, &text)).await?.ok_or_else(gone)?;
@@ -175,7 +220,12 @@ impl JobRecords {
 
     /// Who has this lower-case name, if anyone ever had it.
     pub(crate) async fn name(&self, name: &str) -> Result<Option<Stored<NameRecord>>, Failure> {
-        self.get(&format!("names/{name}")).await
+        let Some(entry) = self.meta.get(&format!("names/{name}")).await? else { return Ok(None) };
+        let (record, rest) = decode_with_rest(&entry.value)?;
+        Ok(Some(Stored {
+            value: NameRecord { previous: decode(rest).unwrap_or(None), ..record },
+            version: entry.version,
+        }))
     }
 
     /// Gives a name to `holder`, and says whether the name was still at version `previous`.
@@ -185,7 +235,8 @@ impl JobRecords {
         previous: Option<Version>,
         holder: &NameRecord,
     ) -> Result<bool, Failure> {
-        Ok(self.meta.put_if(&format!("names/{name}"), previous, encode(holder)).await? != Put::Conflict)
+        Ok(self.meta.put_if(&format!("names/{name}"), previous, encode(&(holder, holder.previous))).await?
+            != Put::Conflict)
     }
 
     /// The jobs that have a hint and a job state: those that are running, or have only just ended.

@@ -5,7 +5,7 @@
 //!
 //! | Key in the metadata store | Holds | Written |
 //! | --- | --- | --- |
-//! | `plans/JOB` | the plan, its build and a digest of its request; in the end, a tombstone | once each |
+//! | `plans/JOB` | the plan, its build, a digest of its request and its answer's schema; in the end, a tombstone | once each |
 //! | `job_states/JOB` | the job state; in the end, with a small result | by the coordinator, in place of the version that it knows |
 //! | `running/JOB` | a [hint](hints) of who coordinates the job | at the submit, and at each takeover |
 //! | `referrals/NODE/JOB` | nothing: it asks that node to look at the job | before a hint that names another node than its writer |

@@ -11,12 +11,24 @@ use crate::cluster::catalog::is_plain;
 use crate::cluster::records::{JobRecords, NameRecord};
 
 /// A name is claimed just before its job's plan is stored. A claim that has had no plan for this long is abandoned.
-const CLAIM_TIMEOUT: TimeDelta = TimeDelta::minutes(1);
+const CLAIM_TIMEOUT: TimeDelta = TimeDelta::seconds(5);
 
-/// The job that holds this name, or held it last.
+/// The job that holds this name, or held it last. A job that has claimed the name counts once its plan is stored.
 pub(crate) async fn job_named(records: &JobRecords, name: &str) -> Result<Option<JobId>, Failure> {
     let holder = if is_plain(name) { records.name(&name.to_lowercase()).await? } else { None };
-    Ok(holder.and_then(|holder| holder.value.job))
+    let Some(NameRecord { job: Some(job), previous, .. }) = holder.map(|holder| holder.value) else { return Ok(None) };
+    Ok(if previous.is_none() || records.plan(job).await?.is_some() { Some(job) } else { previous })
+}
+
+/// Refuses to give a table the name of a running query, whose windows the table would hide.
+pub(crate) async fn refuse_name_in_use(records: &JobRecords, name: &str) -> Result<(), Failure> {
+    let Some(job) = job_named(records, name).await? else { return Ok(()) };
+    match records.job_state(job).await? {
+        Some(job_state) if job_state.value.ending.is_none() => Err(Failure::Permanent(format!(
+            "{name} is the table of a running query's windows: choose another name, or run `firstlight cancel {name}`"
+        ))),
+        _ => Ok(()),
+    }
 }
 
 impl ContinuousPlanner {
@@ -35,14 +47,21 @@ impl ContinuousPlanner {
         }
         let stored = records.name(&name).await?;
         let mut windows_before = stored.as_ref().map_or(0, |stored| stored.value.windows_before);
+        let mut previous = stored.as_ref().and_then(|stored| stored.value.previous);
         let busy = || Failure::Transient(format!("another query is being given the name {name}; try again"));
         if let Some(NameRecord { job: Some(holder), since, .. }) = stored.as_ref().map(|stored| &stored.value)
             && *holder != job
         {
+            let holder_plan = match records.plan(*holder).await? {
+                None if (Utc::now() - since).abs() < CLAIM_TIMEOUT => return Err(busy()),
+                // The tombstone keeps a submit that is only slow from starting a second job under the name.
+                None => records.plan_or_tombstone(*holder).await?,
+                plan => plan,
+            };
+            previous = holder_plan.as_ref().map(|_| *holder).or(previous);
             let job_state = records.job_state(*holder).await?.map(|job_state| job_state.value);
             let has_ended = job_state.as_ref().is_some_and(|job_state| job_state.ending.is_some());
-            match records.plan(*holder).await? {
-                None if Utc::now() - since < CLAIM_TIMEOUT => return Err(busy()),
+            match holder_plan {
                 Some(holder_plan)
                     if !has_ended && (&holder_plan.work, &holder_plan.user) == (&plan.work, &plan.user) =>
                 {
@@ -52,17 +71,19 @@ impl ContinuousPlanner {
                     let advice = format!("choose another name, or run `firstlight cancel {name}` first");
                     return Err(Failure::Permanent(format!("another query called {name} is running: {advice}")));
                 }
-                // { => The holder has ended or was abandoned. Continue the numbering after its windows.
+                // The holder has ended or was abandoned. Continue the numbering after its windows.
                 _ => {
                     windows_before +=
                         job_state.and_then(|job_state| job_state.window_progress).map_or(0, |it| it.published.count())
                 }
             }
         }
+        // This fails if the job's id has a tombstone, and so can never have a plan.
+        records.plan_and_request(job).await?;
         if let Some(continuous) = &mut plan.continuous {
             continuous.windows_before = windows_before;
         }
-        let holder = NameRecord { job: Some(job), since: Utc::now(), windows_before };
+        let holder = NameRecord { job: Some(job), since: Utc::now(), windows_before, previous };
         let is_claimed = records.replace_name(&name, stored.map(|stored| stored.version), &holder).await?;
         if is_claimed { Ok(None) } else { Err(busy()) }
     }

@@ -7,10 +7,12 @@ use std::sync::Arc;
 use chrono::DateTime;
 use firstlight_model::stream::{MIN_TIME, micros};
 use firstlight_model::{Continuous, Failure, JobId, Plan, Scan, Since, Source, TargetFrontier, Windowing};
+use firstlight_protocol::Ending;
 use firstlight_sql::{Tables, WindowCall};
 use firstlight_storage::streams::Stream;
 
 use super::ContinuousPlanner;
+use super::names::job_named;
 use super::window_tables::job_behind;
 use crate::cluster::catalog::is_plain;
 
@@ -63,12 +65,15 @@ impl ContinuousPlanner {
         let requested_start = match options.since {
             Some(Since::Time(time)) => Some(time.timestamp_micros()),
             Some(Since::Ago(span)) => Some(plan.submitted.timestamp_micros().saturating_sub(micros(span))),
-            Some(Since::Start) | None => None,
+            Some(Since::Start) => None,
+            None => self.resumption(&plan, &stream, windowing).await?,
         };
-        // With no `since`, start at the stream's watermark: that is, with the windows that are still open.
+        // By default, start at the stream's watermark: that is, with the windows that are still open.
         let time = match options.since {
-            None => stream.positions().await?.iter().map(|position| position.watermark).min(),
-            Some(_) => requested_start,
+            None if requested_start.is_none() => {
+                stream.positions().await?.iter().map(|position| position.watermark).min()
+            }
+            _ => requested_start,
         };
         let mut first_open = windowing.first_open_at(time.unwrap_or(MIN_TIME));
         let first_start = windowing.bounds(first_open).start;
@@ -101,6 +106,18 @@ impl ContinuousPlanner {
             windows_before: 0,
         });
         Ok(plan)
+    }
+
+    /// If the last job of this name failed, over the same windows, the time at which its first unpublished window is the
+    /// first open one. The new job numbers its windows on from there, so it must not leave any out.
+    async fn resumption(&self, plan: &Plan, stream: &Stream, windowing: Windowing) -> Result<Option<i64>, Failure> {
+        let Some(name) = &plan.options.name else { return Ok(None) };
+        let Some(job) = job_named(&self.records, name).await? else { return Ok(None) };
+        let (former, job_state) = tokio::try_join!(self.records.plan(job), self.records.job_state(job))?;
+        let is_same = |former: Continuous| (former.stream, former.windowing) == (stream.id(), windowing);
+        let failed = job_state.map(|stored| stored.value).filter(|it| matches!(it.ending, Some(Ending::Failed(_))));
+        let progress = failed.filter(|_| former.and_then(|plan| plan.continuous).is_some_and(is_same));
+        Ok(progress.and_then(|it| it.window_progress).map(|it| windowing.bounds(it.first_unpublished).end - 1))
     }
 
     /// Refuses a join to a table that is still growing. A continuous job sees its `tables` as they were at the submit,

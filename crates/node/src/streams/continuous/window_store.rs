@@ -11,7 +11,8 @@
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_protocol::{EpochStart, Published};
-use firstlight_storage::shared::SharedStore;
+use firstlight_storage::retry::{attempts, retry_transient_with};
+use firstlight_storage::shared::{SharedStore, is_damage};
 use futures::{Stream, StreamExt, TryFutureExt};
 
 use crate::jobs::event::EncodedEvent;
@@ -62,8 +63,15 @@ pub(crate) fn windows_after<'a>(
 ) -> impl Stream<Item = Result<EncodedEvent, Failure>> + 'a {
     let read = move |(seq, author): (u64, Option<u32>)| async move {
         let gone = || Failure::Permanent(format!("window {seq} of job {} is gone from the shared store", job.id));
-        let stored = store.get(&event_key(job, seq, author.ok_or_else(gone)?)).await?;
-        EncodedEvent::from_bytes(&stored.ok_or_else(gone)?)
+        let key = event_key(job, seq, author.ok_or_else(gone)?);
+        // A second read tells damage in the store from damage on the way here. No other node would do better with that.
+        match retry_transient_with(attempts(2), || store.get(&key)).await {
+            Err(failure) if is_damage(&failure) => Err(Failure::Permanent(format!(
+                "window {seq} of job {} is damaged in the shared store; restore {key}, or read on after it",
+                job.id
+            ))),
+            stored => EncodedEvent::from_bytes(&stored?.ok_or_else(gone)?),
+        }
     };
     let events = async move {
         let first = seen.saturating_add(1);

@@ -1,6 +1,6 @@
 //! Exposes a continuous job's published windows as a table, called by the job's name or `windows_JOB`.
 //!
-//! The table's files, `windows/JOB/table/NONCE/FIRST-LAST-RANDOM.parquet` in the shared store, are written by the first
+//! The table's files, `windows/JOB/table/NONCE-LAYOUT/FIRST-LAST-RANDOM.parquet` in the shared store, are written by the first
 //! query that needs them.
 //!
 //! Invariant: a file is derived only from published windows, which never change. Any node may write one, with no fence.
@@ -14,7 +14,7 @@ use firstlight_compute::windows::TableFile;
 use firstlight_model::api::{Event, JobSummary};
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::Published;
-use firstlight_sql::Tables;
+use firstlight_sql::{Request, Tables};
 use firstlight_storage::tables::Table;
 use futures::{StreamExt, TryStreamExt};
 
@@ -30,13 +30,21 @@ use crate::scheduler::Priority;
 /// compaction. So a query reuses most of the files that earlier queries wrote.
 const WINDOWS_IN_A_FILE: [u64; 3] = [256, 16, 1];
 
+/// Raise this when the files' columns change, so that files of an earlier release are not mixed with new ones.
+const LAYOUT: u32 = 2;
+
 impl ContinuousPlanner {
     /// Adds to `tables` the windows published so far by each continuous job in `names`. An ordinary table of the same
     /// name takes precedence.
-    pub(crate) async fn add_tables(&self, names: &[String], tables: &mut Tables) -> Result<(), Failure> {
+    pub(crate) async fn add_tables(
+        &self,
+        request: &Request,
+        names: &[String],
+        tables: &mut Tables,
+    ) -> Result<(), Failure> {
         for name in names.iter().filter(|name| !tables.contains_key(*name)).cloned().collect::<Vec<_>>() {
             if let Some(job) = job_behind(&self.records, &name).await?
-                && let Some(table) = self.table_of(job, &name).await?
+                && let Some(table) = self.table_of(job, request).await?
             {
                 tables.insert(name, table);
             }
@@ -45,21 +53,20 @@ impl ContinuousPlanner {
     }
 
     /// The table of job `id`'s published windows, whose missing files are written now.
-    async fn table_of(&self, id: JobId, name: &str) -> Result<Option<Arc<Table>>, Failure> {
+    async fn table_of(&self, id: JobId, request: &Request) -> Result<Option<Arc<Table>>, Failure> {
         let (plan, job_state) = tokio::try_join!(self.records.plan(id), self.records.job_state(id))?;
-        // A program may read data that analysts cannot, so its windows are visible only under a name its author gave.
-        let is_visible = |plan: &Plan| {
-            !plan.work.is_user_code() || plan.options.name.as_ref().is_some_and(|it| it.eq_ignore_ascii_case(name))
-        };
+        // A program may read data that analysts cannot, so others see its windows only if its author gave them a name.
+        let is_visible =
+            |plan: &Plan| !plan.work.is_user_code() || plan.options.name.is_some() || plan.user == request.user;
         let Some(plan) = plan.filter(|plan| plan.continuous.is_some() && is_visible(plan)) else { return Ok(None) };
         let published = job_state
             .and_then(|job_state| job_state.value.window_progress)
             .map(|window_progress| window_progress.published)
             .unwrap_or_default();
         let job = self.jobs.share(id, Arc::new(plan));
-        let schema = self.loader.program(&job).await?.schema();
+        let schema = self.loader.schema(&job).await?;
 
-        let (store, folder) = (self.records.store(), format!("windows/{id}/table/{:016x}", job.plan.nonce));
+        let (store, folder) = (self.records.store(), format!("windows/{id}/table/{:016x}-{LAYOUT}", job.plan.nonce));
         let (stored, mut paths) = (store.list(&folder).await?, Vec::new());
         for seqs in files_for(published.count()) {
             let prefix = format!("{folder}/{}-{}-", seqs.start(), seqs.end());
@@ -72,7 +79,13 @@ impl ContinuousPlanner {
             }
             paths.push(store.location_of(&key));
         }
-        self.catalog.files(paths).await.map(Some)
+        // The last column is for failed windows' errors. It is left out while it is empty, unless the query asks for it.
+        let error_column = TableFile::error_column(&schema);
+        let is_named = request.sql.to_lowercase().contains(&error_column);
+        self.catalog
+            .files(paths, move |table| if is_named { Ok(table) } else { table.without_last_column_if_null() })
+            .await
+            .map(Some)
     }
 
     /// Encodes the windows numbered `seqs` as one Parquet file.

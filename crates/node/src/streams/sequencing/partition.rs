@@ -2,10 +2,11 @@
 //!
 //! Invariant: neither thread keeps state that matters across a failure. Each restarts from the stored head or manifest.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use firstlight_model::Failure;
+use firstlight_model::{Failure, vital};
 use firstlight_storage::streams::{ReaderBackoff, Stream};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -57,13 +58,14 @@ impl OwnedPartition {
         })
     }
 
-    /// Runs `work` on a dedicated thread, restarting it whenever it fails.
+    /// Runs `work` on a dedicated thread, restarting it whenever it fails or panics.
     pub(super) fn run(self: &Arc<Self>, role: &'static str, work: fn(&OwnedPartition) -> Result<(), Failure>) {
         let owned = self.clone();
         let started = std::thread::Builder::new().name(role.to_owned()).spawn(move || {
             let _runtime = owned.runtime.enter();
             let mut warned_at: Option<Instant> = None;
-            while let Err(failure) = work(&owned)
+            let crashed = |_| Err(Failure::Transient("it crashed; this is a bug, please report it".to_owned()));
+            while let Err(failure) = catch_unwind(AssertUnwindSafe(|| work(&owned))).unwrap_or_else(crashed)
                 && !owned.released.is_cancelled()
             {
                 // The failure is probably a fenced write, because the owner is back. Retrying would contend with it.
@@ -78,7 +80,7 @@ impl OwnedPartition {
             }
         });
         if let Err(error) = started {
-            tracing::error!(stream = self.stream.name(), self.partition, %error, "cannot start the {role}");
+            vital::abort(&format!("the {role} of the stream {} cannot start ({error})", self.stream.name()));
         }
     }
 

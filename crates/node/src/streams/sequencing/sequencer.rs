@@ -74,7 +74,20 @@ async fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), Failu
     // Reload the decisions whose idempotency keys are still remembered, so that resends are still recognised.
     let last_page = head.page.first().map_or(0, |first| first.from.seq / PAGE_DECISIONS);
     let pages = futures::stream::iter(head.keys_from / PAGE_DECISIONS..last_page);
-    let pages: Vec<_> = pages.map(|page| stream.page(*partition, page)).buffered(PAGES_AT_ONCE).try_collect().await?;
+    let pages = pages.map(|page| stream.page(*partition, page)).buffered(PAGES_AT_ONCE);
+    let pages: Vec<_> = match pages.try_collect().await {
+        // Without those keys, a batch that is sent again could count twice.
+        Err(Failure::Permanent(why)) => {
+            let why = format!(
+                "{why}. The stream has stopped: its table can still be queried, and gets all that is in the log"
+            );
+            tracing::error!(stream = stream.name(), partition, why, "the partition has stopped");
+            let head = Head { halted: head.halted.or(Some(why)), ..head };
+            let version = stream.store_head(*partition, Some(version), &head, None).await?;
+            return Ok((Sequencer::resume(stream.rules(), head, [].iter()), version));
+        }
+        pages => pages?,
+    };
     Ok((Sequencer::resume(stream.rules(), head, pages.iter().flat_map(|page| page.iter())), version))
 }
 

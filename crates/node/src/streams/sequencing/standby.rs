@@ -20,7 +20,7 @@ impl Sequencing {
     pub(super) fn stand_by(self: &Arc<Self>, stream: &Arc<Stream>, partition: u32) -> DropGuard {
         let (node, stream, released) = (self.clone(), stream.clone(), self.lifecycle.stopping.child_token());
         let guard = released.clone().drop_guard();
-        self.lifecycle.spawn(async move {
+        self.lifecycle.spawn_vital("a sequencer's standby", async move {
             let mut timeout = node.stall_timeout;
             while let Some(is_stalled) = released.run_until_cancelled(is_stalled(&stream, partition, timeout)).await {
                 // If one fetch takes longer than the timeout, the two sequencers must not fence each other for ever.

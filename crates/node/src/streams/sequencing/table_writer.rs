@@ -7,8 +7,8 @@
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
-use firstlight_model::stream::Decision;
-use firstlight_storage::streams::{Replay, TableWriter};
+use firstlight_storage::streams::{Replay, Salvage, TableWriter};
+use futures::FutureExt;
 
 use super::partition::OwnedPartition;
 
@@ -41,14 +41,29 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         let advanced = tokio::time::timeout(POLL_PERIOD, progress.wait_for(|progress| progress.position.seq > next));
         let decisions = owned.wait(async {
             if advanced.await.is_ok() { stream.decisions(*partition, next..u64::MAX).await } else { Ok(Vec::new()) }
-        })?;
+        });
+        let decisions = match decisions {
+            Err(failure @ Failure::Permanent(_)) => {
+                report_data_loss(owned, next, &failure);
+                return salvage(owned, &mut writer).and(Err(failure));
+            }
+            decisions => decisions?,
+        };
         if decisions.is_empty() {
             period = COMMIT_PERIOD;
         }
+        let is_at_end = decisions.first().is_none_or(|first| first.from.offset != writer.position().offset);
+        if is_at_end && progress.borrow().halted.is_some() {
+            salvage(owned, &mut writer)?;
+        }
         for decision in decisions {
-            let rows = stream
-                .rows(*partition, &decision, &mut replay)
-                .inspect_err(|why| report_data_loss(owned, &decision, why))?;
+            let rows = match stream.rows(*partition, &decision, &mut replay) {
+                Err(failure @ Failure::Permanent(_)) => {
+                    report_data_loss(owned, decision.from.seq, &failure);
+                    return salvage(owned, &mut writer).and(Err(failure));
+                }
+                rows => rows?,
+            };
             writer.add(&decision, &rows)?;
             owned.chunks_written.send_replace(decision.to.seq);
             period = if rows.is_full { BACKLOG_COMMIT_PERIOD } else { COMMIT_PERIOD };
@@ -74,9 +89,15 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
             let (node, stream, partition) = (node.clone(), stream.clone(), *partition);
             let has_advanced = std::mem::replace(&mut trimmed, in_table.offset) < in_table.offset;
             // Trim in the background, so that an unreachable broker does not hold up the table.
-            node.lifecycle.spawn(async move {
-                let trimming =
-                    async { if has_advanced { stream.log(partition).trim(in_table.offset).await } else { Ok(()) } };
+            node.lifecycle.clone().spawn(async move {
+                let trimming = async {
+                    if has_advanced {
+                        // The table's files are the only copy from here on, so the store must still be the cluster's.
+                        node.records.store().check_identity().await?;
+                        stream.log(partition).trim(in_table.offset).await?;
+                    }
+                    Ok(())
+                };
                 if let Err(failure) = trimming.await.and(stream.forget(partition, in_table.seq, now).await) {
                     tracing::warn!(stream = stream.name(), partition, %failure, "cannot trim; will try again");
                 }
@@ -85,13 +106,43 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
     }
 }
 
+/// If the partition has halted, moves whatever its log still holds to the table, until the partition is released. The
+/// log is not trimmed from then on. Returns at once if there is nothing to salvage from: a new stream can read an
+/// existing topic, and a topic that was made again holds other records.
+fn salvage(owned: &OwnedPartition, writer: &mut TableWriter) -> Result<(), Failure> {
+    let OwnedPartition { node, stream, partition, .. } = owned;
+    if stream.definition().topic.is_some() {
+        return Ok(());
+    }
+    let Some((head, _)) = owned.wait(stream.head(*partition))?.filter(|(head, _)| head.halted.is_some()) else {
+        return Ok(());
+    };
+    if owned.wait(stream.check_topic())?.is_some() {
+        return Ok(());
+    }
+    let mut salvage = Salvage::start(stream.clone(), *partition, &head, writer.position())?;
+    loop {
+        let now = owned.wait(node.cluster_clock.now())?;
+        let next = salvage.next(now)?;
+        if let Some((rows, offset)) = &next {
+            writer.add_salvaged(rows, *offset)?;
+        }
+        if (next.is_none() || writer.is_full()) && writer.position() != writer.committed() {
+            writer.commit(now)?;
+        }
+        if next.is_none() {
+            owned.wait(tokio::time::sleep(COMMIT_PERIOD).map(Ok))?;
+        }
+    }
+}
+
 /// Asks the sequencer to halt the partition if a chunk is gone from the log, unless another writer has already put it
 /// in the table.
-fn report_data_loss(owned: &OwnedPartition, decision: &Decision, failure: &Failure) {
+fn report_data_loss(owned: &OwnedPartition, seq: u64, failure: &Failure) {
     if let Failure::Permanent(why) = failure
         && owned
             .wait(owned.stream.table_positions())
-            .is_ok_and(|in_table| in_table[owned.partition as usize].seq <= decision.from.seq)
+            .is_ok_and(|in_table| in_table[owned.partition as usize].seq <= seq)
     {
         *owned.data_loss.lock() = Some(why.clone());
     }

@@ -10,13 +10,17 @@ mod actions;
 mod chunks;
 mod drain;
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use firstlight_compute::runs::Usage;
+use firstlight_model::vital;
 use firstlight_protocol::{Assignment, Health, Time, Worker};
+use firstlight_storage::retry::retry_transient;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
@@ -33,7 +37,7 @@ use super::table::WorkerTable;
 use super::transfer::PageTransfer;
 use crate::cluster::records::Halt;
 use crate::jobs::job::Job;
-use crate::scheduler::Demand;
+use crate::scheduler::{Demand, failure_of_panic};
 
 /// How often a worker whose assignment has not changed asks the metadata store whether its job has ended or been
 /// cancelled. A coordinator that is heard changes it more often than this, so most workers never ask.
@@ -214,10 +218,20 @@ impl WorkerDriver {
         self.step(|_, _| ());
     }
 
-    /// Runs `task` until it ends or the job does.
+    /// Runs `task` until it ends or the job does. A panic halts the job, which would otherwise wait for ever for the
+    /// task's outcome.
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         let task = self.scope.ended.clone().run_until_cancelled_owned(task);
-        self.services.lifecycle.spawn(async { task.await.unwrap_or_default() });
+        let (records, job) = (self.services.records.clone(), self.scope.job.id);
+        self.services.lifecycle.spawn(async move {
+            let Err(why) = AssertUnwindSafe(task).catch_unwind().await.map_err(|it| failure_of_panic(&*it).to_string())
+            else {
+                return;
+            };
+            if let Err(failure) = retry_transient(|| records.store_halt(Halt::Fatal(job), &why)).await {
+                vital::abort(&format!("a task of job {job} has crashed, and that cannot be recorded ({failure})"));
+            }
+        });
     }
 
     /// Does the periodic work. Returns whether the job has a chunk that waits for a thread.

@@ -63,7 +63,7 @@ impl TestCluster {
         }
         let api = self.first();
         let claim = Claim::new(&api.submitter.coordinators, id).unwrap();
-        api.records.create_plan(id, &plan, Default::default()).await.unwrap();
+        api.records.create_plan(id, &plan, Default::default(), &[]).await.unwrap();
         api.records.hint(id, None, api.membership.id()).await.unwrap();
         api.submitter.runner.start(claim, api.jobs.share(id, plan));
         id

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use firstlight_model::Failure;
+use firstlight_model::{Failure, vital};
 use tokio::sync::watch;
 
 use super::{Entry, LeaseId, Listing, MetaBackend, Put, Snapshot, Version};
@@ -76,7 +76,8 @@ impl MetaBackend for EmbeddedStore {
 
     fn follow(self: Arc<Self>, prefix: String, snapshots: watch::Sender<Snapshot>) -> Result<(), Failure> {
         let thread = std::thread::Builder::new().name("meta-watch".to_owned());
-        let started = thread.spawn(move || follow::follow(&self.files, &prefix, &snapshots));
+        let follow = move || follow::follow(&self.files, &prefix, &snapshots);
+        let started = thread.spawn(|| vital::run("a watch on the metadata store", follow));
         started.map(drop).map_err(|error| Failure::Transient(format!("cannot start a thread for a watch: {error}")))
     }
 

@@ -21,7 +21,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use firstlight_gate::Priority;
-use firstlight_model::Failure;
+use firstlight_model::{Failure, vital};
 use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 use tokio::sync::watch;
@@ -224,7 +224,7 @@ impl MetaBackend for Etcd {
     }
 
     fn follow(self: Arc<Self>, prefix: String, snapshots: watch::Sender<Snapshot>) -> Result<(), Failure> {
-        tokio::spawn(async move { follow::follow(&self, &prefix, &snapshots).await });
+        tokio::spawn(vital::task("a watch on etcd", async move { follow::follow(&self, &prefix, &snapshots).await }));
         Ok(())
     }
 

@@ -137,6 +137,7 @@ pub trait Reader: Send {
 fn lost(place: &str, offset: u64, why: &str) -> Failure {
     Failure::Permanent(format!(
         "{place} has lost offset {offset}, which had not been read ({why}). The stream has stopped rather than skip \
-         records: its table can still be queried, and a new stream can read what is left"
+         records: its table can still be queried. What is left of a stream's own log still goes there, and a new \
+         stream can read what is left of an existing topic"
     ))
 }

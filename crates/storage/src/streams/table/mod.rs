@@ -88,9 +88,10 @@ impl Streams {
         let keys = snapshot.indexes.iter().map(|name| snapshot.kind.key(snapshot.stream, name));
         let mut parts = self.stores.parts(keys.collect()).await?;
         let files = snapshot.index_of_files.clone();
+        let folder = self.stores.folder_of(&snapshot.kind.key(snapshot.stream, FIRST_FILE));
         let bytes = [SNAPSHOT_MAGIC, &encode(snapshot)].concat().into();
         off_the_runtime(move || {
-            parts.push(Arc::new(Table::from_bytes(&files)?));
+            parts.push(Arc::new(Table::from_bytes_in(&files, folder)?));
             Table::join(&parts, Some(bytes))
         })
         .await
@@ -98,6 +99,11 @@ impl Streams {
 }
 
 impl Stores {
+    /// Where the folder that holds a part is now.
+    fn folder_of(&self, key: &str) -> String {
+        self.store.location_of(key.rsplit_once('/').map_or(key, |(folder, _)| folder))
+    }
+
     async fn parts(&self, keys: Vec<String>) -> Result<Vec<Arc<Table>>, Failure> {
         futures::stream::iter(keys).map(|key| self.part(key)).buffered(PARTS_AT_ONCE).try_collect().await
     }
@@ -110,7 +116,8 @@ impl Stores {
             }
             let gone = || Failure::Permanent(format!("{key} is gone from the shared store: restore it"));
             let bytes = self.store.get(&key).await?.ok_or_else(gone)?;
-            off_the_runtime(move || Table::from_bytes(&bytes)).await.map(Arc::new)
+            let folder = self.folder_of(&key);
+            off_the_runtime(move || Table::from_bytes_in(&bytes, folder)).await.map(Arc::new)
         };
         self.cache.parts.get_or_insert_async(&key, load).await
     }

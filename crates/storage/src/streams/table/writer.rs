@@ -23,7 +23,7 @@ use super::StreamTable;
 use super::manifest::{FULL_BYTES, Manifest, Merge, TablePart, merged, next_merge};
 use crate::meta::Version;
 use crate::streams::{ChunkRows, Stream, decode, encode, fenced_put};
-use crate::tables::Table;
+use crate::tables::{Table, finish_sealed};
 
 /// Each row group becomes one block of the table.
 const ROW_GROUP_ROWS: usize = 128 << 10;
@@ -33,6 +33,10 @@ const DICTIONARY_BYTES: usize = 64 << 10;
 
 /// How long a retired part is kept for a job that is still being planned, whose pin on it is not yet visible.
 const GRACE: Duration = Duration::from_secs(90);
+
+/// A claim adds no names to a list of retired parts that is this long. In an outage a writer is restarted without end,
+/// and stores nothing, and its manifest must not outgrow what the metadata store takes. At worst a file is left behind.
+const RETIRED_MAX: usize = 128;
 
 /// This many chunks stay in memory after they reach the table. A query that keeps up may pause for 5 s, or 25 chunks.
 const CHUNKS_HELD: u64 = 32;
@@ -60,8 +64,9 @@ impl TableWriter {
         let (position, version) = (manifest.position, stored.map(|stored| stored.version));
         let mut writer =
             TableWriter { stream, partition, manifest, version, position, buffers: [None, None], is_in_backlog: false };
+        let has_room = writer.manifest.retired.len() < RETIRED_MAX;
         // The previous writer may have stored these files without committing them, so schedule their deletion.
-        for kind in StreamTable::BOTH {
+        for kind in StreamTable::BOTH.into_iter().filter(|_| has_room) {
             let names = ["parquet", "index"].map(|extension| writer.next_name(extension));
             writer.manifest.retired.extend(names.map(|name| (kind, name, now)));
         }
@@ -93,6 +98,20 @@ impl TableWriter {
     /// Adds the next chunk to what the next commit will hold.
     pub fn add(&mut self, decision: &Decision, rows: &ChunkRows) -> Result<(), Failure> {
         assert_eq!(decision.from.seq, self.position.seq, "a table takes each chunk once, in order");
+        self.buffer(rows)?;
+        self.position = decision.to;
+        self.is_in_backlog = rows.is_full;
+        Ok(())
+    }
+
+    /// Adds what a [`Salvage`](crate::streams::Salvage) has read up to `offset`. Those rows are of no chunk, so only the
+    /// position's offset moves, and no chunk can follow.
+    pub fn add_salvaged(&mut self, rows: &ChunkRows, offset: u64) -> Result<(), Failure> {
+        self.position.offset = offset;
+        self.buffer(rows)
+    }
+
+    fn buffer(&mut self, rows: &ChunkRows) -> Result<(), Failure> {
         let batches = rows.batches().map(|batch| (StreamTable::Records, batch));
         for (kind, batch) in batches.chain([(StreamTable::Rejected, Ok(rows.rejected.clone()))]) {
             let batch = batch?;
@@ -102,8 +121,6 @@ impl TableWriter {
                 none => none.insert(ParquetBuffer::new(self.stream.schema_of(kind))?).write(&batch)?,
             }
         }
-        self.position = decision.to;
-        self.is_in_backlog = rows.is_full;
         Ok(())
     }
 
@@ -125,7 +142,14 @@ impl TableWriter {
         self.stream.stores.cache.forget_before(self.stream.id(), self.partition, held_from);
         for kind in StreamTable::BOTH {
             while let Some(merge) = next_merge(&self.manifest.parts[kind as usize]) {
-                self.merge(kind, merge, now)?;
+                match self.merge(kind, &merge, now) {
+                    Err(Failure::Permanent(why)) => {
+                        tracing::error!(stream = self.stream.name(), why, "cannot merge some of the table's files");
+                        self.leave_unmerged(kind, &merge)?;
+                        break;
+                    }
+                    merged => merged?,
+                }
             }
         }
         Ok(())
@@ -151,9 +175,19 @@ impl TableWriter {
         self.store_manifest()
     }
 
-    fn merge(&mut self, kind: StreamTable, merge: Merge, now: Micros) -> Result<(), Failure> {
+    /// Keeps a damaged file out of all later merges of files, which would fail too, by counting it as full. A merge of
+    /// indexes takes only the last few parts, and so leaves a damaged one behind by itself.
+    fn leave_unmerged(&mut self, kind: StreamTable, merge: &Merge) -> Result<(), Failure> {
+        let Merge::Files(range) = merge else { return Ok(()) };
+        for part in self.manifest.parts[kind as usize][..range.end].iter_mut().filter(|part| !part.is_full) {
+            (part.is_full, part.level) = (true, 0);
+        }
+        self.store_manifest()
+    }
+
+    fn merge(&mut self, kind: StreamTable, merge: &Merge, now: Micros) -> Result<(), Failure> {
         let stream = self.stream.clone();
-        let (Merge::Files(range) | Merge::Indexes(range)) = &merge;
+        let (Merge::Files(range) | Merge::Indexes(range)) = merge;
         let old = &self.manifest.parts[kind as usize][range.clone()];
         let keys = old.iter().map(|part| kind.key(stream.id(), &part.name)).collect();
         let tables = stream.stores.runtime.block_on(stream.stores.parts(keys))?;
@@ -236,7 +270,7 @@ impl ParquetBuffer {
     }
 
     pub(super) fn finish(self) -> Result<Bytes, Failure> {
-        self.writer.into_inner().map(Bytes::from).map_err(unwritable)
+        finish_sealed(self.writer).map_err(unwritable)
     }
 }
 

@@ -42,6 +42,11 @@ impl Weighter<FooterKey, ArrowReaderMetadata> for ByMemory {
     }
 }
 
+/// Keeps the cache of footers within `bytes`. A stream writes new files for ever, and so fills whatever room there is.
+pub fn limit_cached_footers(bytes: u64) {
+    CACHE.set_capacity(bytes.min(CACHE_BYTES));
+}
+
 /// Reads the footer with its statistics and page counts. Indexing needs these once, so they are not cached.
 pub fn for_indexing(file: &OpenFile, with_page_index: bool) -> Result<ArrowReaderMetadata, ParquetError> {
     let footer = ArrowReaderMetadata::load(

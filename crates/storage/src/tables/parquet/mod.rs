@@ -21,6 +21,7 @@ use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 
 pub use self::decode::{batch_rows_max, open, read_dictionary};
+pub use self::footer::limit_cached_footers;
 pub use self::inspect::inspect;
 pub use self::ranges::ranges;
 use super::files::{FileStream, OpenFile};

@@ -211,6 +211,11 @@ impl Sample {
         files.map(|file| layout.folder.path_of(file).display().to_string()).collect()
     }
 
+    /// About how much memory its index keeps alive.
+    pub fn memory_bytes(&self) -> u64 {
+        self.files.memory_bytes() + self.index.segments.iter().map(|segment| segment.memory_bytes()).sum::<u64>()
+    }
+
     /// The size of its files.
     pub fn bytes(&self) -> u64 {
         self.files.index.layout.files.iter().map(|file| file.size_bytes).sum()

@@ -31,6 +31,7 @@ pub struct Segment {
     /// It is stored after `stored`. An older build stored none.
     pub(super) census: Option<Census>,
     is_damaged: AtomicBool,
+    encoded_bytes: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -101,7 +102,14 @@ impl Segment {
         let (stored, rest) = postcard::take_from_bytes::<StoredSegment>(bytes).map_err(unreadable)?;
         let census = if rest.is_empty() { None } else { postcard::from_bytes(rest).map_err(unreadable)? };
         let files = stored.levels.iter().map(|level| Table::from_bytes(&level.index_of_files).map(Arc::new));
-        Ok(Segment { id, files: files.collect::<Result<_, _>>()?, stored, census, is_damaged: AtomicBool::new(false) })
+        Ok(Segment {
+            id,
+            files: files.collect::<Result<_, _>>()?,
+            stored,
+            census,
+            is_damaged: AtomicBool::new(false),
+            encoded_bytes: bytes.len() as u64,
+        })
     }
 
     /// What a job pins it by.
@@ -122,6 +130,11 @@ impl Segment {
     /// The size of its files.
     pub fn bytes(&self) -> u64 {
         self.files.iter().flat_map(|files| &files.index.layout.files).map(|file| file.size_bytes).sum()
+    }
+
+    /// About how much memory this index takes. Most of it is small numbers, which take more room once decoded.
+    pub fn memory_bytes(&self) -> u64 {
+        4 * self.encoded_bytes + self.files.iter().map(|files| files.memory_bytes()).sum::<u64>()
     }
 
     /// Whether this process has found one of its blocks lost or damaged.

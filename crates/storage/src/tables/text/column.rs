@@ -9,6 +9,7 @@ use arrow::compute::cast;
 use arrow::compute::kernels::cast_utils::{Parser, parse_decimal, string_to_datetime};
 use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Time64MicrosecondType};
 use arrow::error::ArrowError;
+use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, as_date};
 use chrono::{NaiveDate, Utc};
 
 pub const DATE_BYTES: usize = "2026-12-01".len();
@@ -152,8 +153,13 @@ pub fn parse_integer(data_type: &DataType, text: &str) -> Option<i64> {
         DataType::UInt8 => text.parse::<u8>().ok().map(i64::from),
         DataType::UInt16 => text.parse::<u16>().ok().map(i64::from),
         DataType::UInt32 => text.parse::<u32>().ok().map(i64::from),
-        DataType::Date32 => Date32Type::parse(text).map(i64::from),
-        DataType::Time64(_) if text.contains(':') => Time64MicrosecondType::parse(text),
+        // A date beyond the calendar, or a leap second, could be stored but never shown.
+        DataType::Date32 => {
+            Date32Type::parse(text).map(i64::from).filter(|&days| as_date::<Date32Type>(days).is_some())
+        }
+        DataType::Time64(_) if text.contains(':') => {
+            Time64MicrosecondType::parse(text).filter(|&time| time < MICROSECONDS_IN_DAY)
+        }
         DataType::Timestamp(..) => usual_timestamp(text.as_bytes())
             .or_else(|| string_to_datetime(&Utc, text).ok().map(|time| time.timestamp_micros())),
         _ => None,

@@ -1,0 +1,14 @@
+# A damaged window makes its readers reconnect for ever, with no error
+
+- **Status:** fixed
+- **Class:** 3
+- **Reported as:** new
+- **Tests:** `tests/faults/test_stream_damage.py::test_a_damaged_window_gives_its_readers_an_error_and_later_ones_can_be_read`
+
+**How it showed.** Found by reading, beside the damaged page of decisions.
+
+**Cause.** Damage in the shared store counted as temporary, so each node gave up the reader's stream for another to try.
+
+**Fix.** The reader is told which window is damaged, and can read on after it.
+
+**Cost.** None.

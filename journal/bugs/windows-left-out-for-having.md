@@ -1,0 +1,17 @@
+# A window with records is left out if a HAVING on its group key removes them all
+
+- **Status:** fixed
+- **Class:** 5
+- **Reported as:** windows 8
+- **Tests:** `tests/streams/test_window_names.py::test_a_window_with_records_is_not_left_out_for_its_having`
+
+**How it showed.** A count over such groups never said 0.
+
+**Cause.** The optimiser turned the `HAVING` into a `WHERE`.
+
+**Fix.** No filter is pushed below an aggregate of windows.
+
+Seen beside it: `max` of a joined column was refused, because the optimiser made the windows the inner side of a
+semi-join. That rule now leaves continuous queries alone; `tests/streams/test_joined_tables.py` has the case.
+
+**Cost.** Such a query holds the groups that it will drop.

@@ -1,0 +1,62 @@
+"""An ended job is served from what was stored, whatever has become of its inputs."""
+
+import os
+import shutil
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from support.binary import Firstlight
+from support.cluster import running_cluster
+from support.processes import kill
+
+BY_DEPOT = "SELECT depot, count(*) AS n, sum(cents) AS cents FROM t GROUP BY depot ORDER BY depot"
+FIRST_ANSWER_S = 20
+
+
+def write_table(folder: Path, files: int, rows: int = 150_000, sorted_files=()) -> Path:
+    folder.mkdir()
+    random = np.random.default_rng(1)
+    for n in range(files):
+        depot, cents = random.integers(0, 200, rows), random.integers(1, 2000, rows)
+        columns = {"id": np.arange(rows) + n * rows, "depot": np.sort(depot) if n in sorted_files else depot}
+        pq.write_table(pa.table(columns | {"cents": cents}), folder / f"{n}.parquet", row_group_size=8192)
+    return folder
+
+
+def add_with_sample(cluster, table: Path, list_store) -> list:
+    """Adds table `t`, and gives the objects that its sample added to the store."""
+    cluster.add_table("t", table, sample="off")
+    folders = {Path(path).parent for path in list_store()}
+    cluster.add_table("t", table, sample=None)
+    cluster.run("table", "wait", "t")
+    added = [path for path in list_store() if Path(path).parent not in folders and "heartbeats" not in str(path)]
+    assert added
+    return added
+
+
+def restart_with_empty_folders(cluster) -> None:
+    for node in cluster.nodes:
+        kill(node.pid)
+    for node in cluster.nodes:
+        shutil.rmtree(node.dir)
+    cluster.up()
+
+
+@pytest.mark.parametrize("damage", ["deleted", "truncated", "control"])
+def test_a_finished_answer_outlives_the_tables_sample(tmp_path, damage):
+    """A sample is derived data. Losing it after a job has ended must not turn its exact answer into an error."""
+    table = write_table(tmp_path / "t", 4)
+    with running_cluster(Firstlight(), tmp_path, nodes=2, threads=2, memory="768MiB") as cluster:
+        sample = add_with_sample(cluster, table, lambda: [p for p in cluster.store_folder.rglob("*") if p.is_file()])
+        finals = [cluster.sql(BY_DEPOT, receipt=receipt)[-1] for receipt in (False, True)]
+        for path in sample if damage != "control" else []:
+            path.unlink() if damage == "deleted" else os.truncate(path, path.stat().st_size // 2)
+        restart_with_empty_folders(cluster)
+        for final in finals:
+            *_, again = replace(cluster.api, silence_s=FIRST_ANSWER_S).watch(final["job"])
+            assert (again["type"], again.get("rows")) == ("final", final["rows"]), again

@@ -1,0 +1,235 @@
+"""Acknowledged records outlast a full disk, a missing mount, a long outage, a backup and a restore."""
+
+import base64
+import os
+import re
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from faults.chaos import sandbox
+from support.binary import Firstlight
+from support.bugs import known_bug
+from support.cluster import Cluster, running_cluster
+from support.etcd import running_etcd
+from support.machines import SMALL, Nodes, away, run_in_sandbox
+from support.processes import kill, wait_until
+from support.scans import PER_SECOND, answer, create, deliver, status, tabled, windows, within
+from support.streams import post, scan
+
+
+@pytest.mark.parametrize("node_log", ["on_the_full_disk", "control"])
+def test_a_stream_carries_on_once_a_full_disk_has_room_again(tmp_path, node_log):
+    """A cluster's disk is full for eight seconds, and its node's log is on that disk, where `cluster up` puts it.
+    Afterwards an acknowledged record must reach the table, and its window must be published."""
+    run_in_sandbox(on_a_disk_that_fills, tmp_path, node_log)
+
+
+def on_a_disk_that_fills(folder: Path, node_log: str) -> None:
+    disk = sandbox.mount_disk(folder / "disk", 32)
+    log = disk / "cluster" / "logs" / "node0.log"
+    if node_log == "control":
+        log.parent.mkdir(parents=True)
+        log.symlink_to(folder / "elsewhere.log")
+    with running_cluster(Firstlight(), disk, nodes=1, **SMALL) as cluster:
+        api = cluster.api
+        create(api, "1s", partitions=1)
+        job = api.submit(PER_SECOND)
+        post(api, "scans", [scan(0, time.time() + 1)])
+        assert len(windows(api, job, 1)[0]) == 1
+        # The log's last block would have room for a few more lines.
+        with log.open("ab") as padded:
+            padded.write(b"\n" * (-log.stat().st_size % 4096))
+        sandbox.fill(disk)
+        time.sleep(8)
+        shutil.rmtree(disk / sandbox.BALLAST)
+
+        time.sleep(2)
+        # If the node has exited, it is started again, as a supervisor would start it.
+        cluster.up()
+        assert post(api, "scans", [scan(1, time.time() + 1)])["accepted"] == 1
+        within(20, lambda: tabled(api) == 2)
+        found = {"tabled": tabled(api), "windows": len(windows(api, job, 2, 10)[0])}
+        assert found == {"tabled": 2, "windows": 2}, f"{found}; /readyz: {api.text('GET', '/readyz')}"
+
+
+@pytest.mark.parametrize("store", ["unmounted", "control"])
+def test_a_node_whose_shared_store_is_not_mounted_loses_no_acknowledged_record(tmp_path, store):
+    """One node comes back from a reboot before its shared folder is mounted, so its `--store` is an empty local folder.
+    It must refuse to start, or at least must not move records from the log to where no other node can see them."""
+    with running_etcd(tmp_path / "etcd") as etcd, Nodes(tmp_path, etcd=etcd.endpoints, store=tmp_path / "mnt") as nodes:
+        api, _ = nodes.start("a"), nodes.start("b")
+        create(api, partitions=2)
+        deliver(api, [scan(0, time.time())], "0")
+        assert within(30, lambda: tabled(api) == 1)
+
+        nodes.stop("b")
+        # In a mount namespace of its own, the same path leads to an empty folder.
+        (local := tmp_path / "local_disk").mkdir()
+        seen = local if store == "unmounted" else tmp_path / "mnt"
+        mount = f'mount --bind "{seen}" "{tmp_path}/mnt" && exec "$@"'
+        nodes.start(
+            "b", wrapper=["unshare", "--mount", *["--map-root-user"] * (os.geteuid() > 0), "sh", "-c", mount, "-"]
+        )
+        for number in range(1, 40):
+            deliver(api, [scan(number, time.time())], str(number))
+            time.sleep(0.05)
+        within(30, lambda: tabled(api) == 40 and not list(tmp_path.glob("shared/log/*/*/messages/*")))
+        nodes.stop("b")
+        nodes.start("b")
+
+        within(20, lambda: tabled(api) == 40)
+        in_log = len(list(tmp_path.glob("shared/log/*/*/messages/*")))
+        assert answer(api, "SELECT count(*) AS n FROM scans") == [{"n": 40}], f"the log holds {in_log} batches"
+
+
+def test_a_store_that_is_unmounted_under_a_running_node_takes_no_record_and_ends_no_query(tmp_path):
+    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
+        api, store = cluster.api, cluster.store_folder.parent
+        create(api, "1s", partitions=1)
+        job = api.submit(PER_SECOND)
+        deliver(api, [scan(0, time.time() + 30)], "0")
+        assert within(60, lambda: tabled(api) == 1)
+
+        mounted = store.rename(tmp_path / "elsewhere")
+        store.mkdir()
+        post(api, "scans", [scan(1, time.time() + 30)])
+        assert not within(5, lambda: tabled(api) == 2), "the table took a file that only this node can see"
+        shutil.rmtree(store)
+        mounted.rename(store)
+
+        assert within(60, lambda: tabled(api) == 2)
+        assert answer(api, "SELECT count(*) AS n FROM scans") == [{"n": 2}]
+        assert api.json("GET", f"/v1/jobs/{job}")["state"] == "running"
+
+
+def test_no_node_starts_on_an_old_copy_of_the_shared_store_until_it_is_told_to(tmp_path):
+    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
+        store = cluster.store_folder
+        cluster.down()
+        backup = shutil.copytree(store, tmp_path / "backup")
+        cluster.up()
+        time.sleep(2)
+        cluster.down()
+        shutil.rmtree(store)
+        backup.rename(store)
+
+        refusal = cluster.firstlight.fail("cluster", "up", dir=cluster.folder)
+        assert "the shared store has gone back in time" in refusal
+        Path(re.search(r"create the empty file (\S+)", refusal)[1]).touch()
+        cluster.up()
+
+
+@pytest.mark.parametrize("outage_s", [30, pytest.param(2, id="control")])
+def test_a_streams_table_carries_on_after_a_long_outage(tmp_path, monkeypatch, outage_s):
+    """Each retry of a table writer makes its manifest longer, until etcd refuses it for good. Records must reach the
+    table once the outage is over. etcd's limit is lowered from 1.5 MiB to 10 KiB, so that this takes seconds."""
+    monkeypatch.setenv("ETCD_MAX_REQUEST_BYTES", str(10 << 10))
+    with running_cluster(Firstlight(), tmp_path, store="etcd", nodes=1, **SMALL) as cluster:
+        api = cluster.api
+        create(api, partitions=1)
+        with away(next(cluster.store_folder.glob("streams/*/table"))):
+            deliver(api, [scan(0, time.time())], "0")
+            assert within(20, lambda: sum(status(api)["records"].values()) == 1)
+            kill(cluster.nodes[0].pid)
+        with away(next(cluster.folder.glob("shared/log/*"))):
+            cluster.up()
+            time.sleep(outage_s)
+        cluster.down()
+        cluster.up()
+        deliver(api, [scan(1, time.time())], "1")
+        within(15, lambda: tabled(api) == 2)
+        assert answer(api, "SELECT count(*) AS n FROM scans") == [{"n": 2}], f"warnings: {status(api)['warnings']}"
+
+
+@pytest.mark.parametrize("backup", ["restored_from_tar", "moved", "control"])
+def test_a_large_stream_survives_a_backup_or_a_move_of_its_stopped_cluster(tmp_path, backup):
+    """A stopped cluster's folder is restored from a tar file, or is renamed. A stream of a few hundred megabytes must
+    still be readable, as a small one is."""
+    cluster = Cluster(Firstlight(), tmp_path / "cluster", nodes=1, threads=2, memory="1GiB")
+    try:
+        cluster.up()
+        api, sent = cluster.api, 0
+        create(api, partitions=1)
+        while sent < 400_000 and not list(cluster.store_folder.glob("streams/*/table/*.index")):
+            noise = [base64.b64encode(os.urandom(1500)).decode() for _ in range(4000)]
+            deliver(api, [scan(0, time.time()) | {"depot": text} for text in noise], str(sent))
+            sent += len(noise)
+        assert within(60, lambda: tabled(api) == sent)
+        counting = "SELECT count(*) AS n FROM scans WHERE id = 0"
+        assert answer(api, counting) == [{"n": sent}]
+        cluster.down()
+
+        if backup == "moved":
+            cluster.folder = cluster.folder.rename(tmp_path / "moved")
+        elif backup == "restored_from_tar":
+            shutil.rmtree(cluster.nodes[0].dir)
+            subprocess.run(
+                "tar cf backup.tar cluster && rm -r cluster && tar xf backup.tar", shell=True, cwd=tmp_path, check=True
+            )
+        cluster.up()
+        assert answer(api, counting) == [{"n": sent}]
+    finally:
+        cluster.down()
+        shutil.rmtree(tmp_path)
+
+
+def test_a_restore_of_etcd_that_loses_under_a_second_does_not_change_a_published_window(tmp_path):
+    """A window is published just after etcd's backup, and the node dies before its next heartbeat. On the restored
+    etcd the node must refuse to start, or must show the same window."""
+    with (
+        running_etcd(tmp_path / "etcd") as etcd,
+        running_cluster(Firstlight(), tmp_path, nodes=1, etcd=etcd.endpoints, **SMALL) as cluster,
+    ):
+        api = cluster.api
+        create(api, "0s", partitions=1, idle="0s")
+        job = api.submit(PER_SECOND.replace("1 second", "100 milliseconds"))
+
+        def wait_for_a_heartbeat() -> None:
+            def last() -> str:
+                return max(file.name for file in cluster.store_folder.glob("heartbeats/*") if file.name.isdigit())
+
+            before = last()
+            wait_until(lambda: last() > before, "there is a heartbeat")
+
+        time.sleep(2)
+        wait_for_a_heartbeat()
+        time.sleep(0.6)
+        at_s = time.time() + 0.05
+        post(api, "scans", [scan(0, at_s)])
+        wait_for_a_heartbeat()
+        etcd.control("snapshot", "save", tmp_path / "backup")
+        published, _ = windows(api, job, 1)
+        post(api, "scans", [scan(1, at_s)])
+        kill(cluster.nodes[0].pid)
+
+        etcd.restore(tmp_path / "backup")
+        if cluster.firstlight.attempt("cluster", "up", dir=cluster.folder).returncode == 0:
+            assert windows(api, job, 1)[0] == published
+
+
+def test_a_node_that_spells_the_store_otherwise_founds_no_second_cluster(tmp_path):
+    with running_etcd(tmp_path / "etcd") as etcd, Nodes(tmp_path, etcd=etcd.endpoints, store=tmp_path / "mnt") as nodes:
+        assert nodes.start("a")
+        (tmp_path / "alias").symlink_to("mnt")
+        nodes.options["store"] = tmp_path / "alias"
+        assert nodes.start("b") is None
+        assert f"call the store {tmp_path}/mnt" in (tmp_path / "b.log").read_text()
+
+
+@known_bug("streams-lost-etcd-abandons-records")
+def test_a_streams_records_can_be_salvaged_once_each_after_etcd_is_lost(tmp_path):
+    """The guide's advice is to read the stream's folder as a table. The last record is only in the log."""
+    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
+        api = cluster.api
+        create(api, partitions=1)
+        deliver(api, [scan(0, time.time())], "0")
+        assert within(60, lambda: tabled(api) == 1)
+        with away(folder := next(cluster.store_folder.glob("streams/*/table"))):
+            deliver(api, [scan(1, time.time())], "1")
+            kill(cluster.nodes[0].pid)
+    *_, final = Firstlight().events("sql", "SELECT id FROM old ORDER BY id", table=f"old={folder}")
+    assert final["rows"] == [{"id": 0}, {"id": 1}]

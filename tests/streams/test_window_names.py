@@ -1,0 +1,70 @@
+"""How a continuous job and its windows are found: by name, by id, as a table, and with none left out."""
+
+import threading
+from collections import Counter
+
+import pytest
+
+from support.api import RefusedError
+from support.live_stream import SECONDS, eventually, send_live, state, stream, windows
+from support.streams import rows
+
+
+def test_a_programs_windows_are_a_table_under_its_id(tmp_path):
+    """The windows of a continuous job are the table `windows_JOB`. For a program with no name, that is the only one."""
+    with stream(tmp_path, lateness="1s") as cluster:
+        steps = [{"mapper": "sed s/.*/a/", "reducer": "uniq -c"}]
+        program = {"input": {"windows": {"stream": "s", "size": "1s"}}, "code": {"commands": {"steps": steps}}}
+        job = cluster.api.json("POST", "/v1/jobs", {"program": program})["job"]
+        send_live(cluster, 1)
+        assert eventually(lambda: windows(cluster, job))
+        assert rows(cluster, f'SELECT count(*) AS n FROM "windows_{job}"')[0]["n"] > 0
+
+
+@pytest.mark.parametrize("having", ["count(*) > 1000", "code = 'x'"], ids=["control", "on_the_key"])
+def test_a_window_with_records_is_not_left_out_for_its_having(tmp_path, having):
+    """Only a window in which no record passed the WHERE is left out. This query has no WHERE, so it must say 0."""
+    with stream(tmp_path, lateness="1s") as cluster:
+        job = cluster.api.submit(
+            f"SELECT count(*) AS n FROM (SELECT code FROM {SECONDS} GROUP BY code HAVING {having})"
+        )
+        send_live(cluster, 2)
+        assert [it["rows"] for it in eventually(lambda: windows(cluster, job))][:1] == [[{"n": 0}]]
+
+
+def test_a_name_is_never_unknown_while_it_is_used_again(tmp_path):
+    """A query is cancelled and submitted again under its name, thirty times, while readers keep attaching by that name.
+    None may get 404, which is final, and tells a reader that the query is gone."""
+    with stream(tmp_path, cluster_options={"nodes": 1}) as cluster:
+        sql, done, statuses = f"SELECT count(*) AS n FROM {SECONDS}", threading.Event(), Counter()
+        job = cluster.api.submit(sql, name="q")
+
+        def attach() -> None:
+            while not done.is_set():
+                try:
+                    with cluster.api.open("GET", "/v1/jobs/q/events?after=0"):
+                        statuses[200] += 1
+                except RefusedError as refusal:
+                    statuses[refusal.status] += 1
+
+        readers = [threading.Thread(target=attach) for _ in range(3)]
+        [it.start() for it in readers]
+        try:
+            for _ in range(30):
+                cluster.api.cancel(job)
+                job = cluster.api.submit(sql, name="q")
+        finally:
+            done.set()
+            [it.join() for it in readers]
+        assert statuses[404] == 0, statuses
+
+
+def test_no_table_or_stream_hides_the_windows_of_a_running_query(tmp_path):
+    with stream(tmp_path, cluster_options={"nodes": 1}) as cluster:
+        job = cluster.api.submit(f"SELECT count(*) AS n FROM {SECONDS}", name="q")
+        assert state(cluster, job)[0] == "running"
+        (path := tmp_path / "q.csv").write_text("n\n1\n")
+        assert "running query" in cluster.fail("table", "add", "Q", path)
+        assert "running query" in cluster.fail("stream", "create", "q", schema="ts TIMESTAMP", time="ts", lateness="1s")
+        cluster.api.cancel(job)
+        cluster.add_table("q", path)
