@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** clients 2
-- **Tests:** `tests/external/test_ray_control.py::test_cluster_down_ends_a_node_whose_machine_was_away_for_a_while`, `tests/external/test_ray_control.py::test_cluster_down_without_ray_ends_a_node_that_is_between_two_starts`
+- **Tests:** `tests/external/test_ray_control.py::test_cluster_down_ends_a_node_whose_machine_was_away_for_a_while`, `tests/external/test_ray_control.py::test_cluster_down_without_ray_ends_a_node_that_is_between_two_starts`, `tests/external/test_ray_control.py::test_cluster_down_names_a_machine_that_it_cannot_reach`
 
 **How it showed.** A machine dropped out of Ray while its node was frozen. The node rejoined, and `down` did not end it.
 With Ray's head gone, a node whose port was closed between two starts was taken for ended.
@@ -13,6 +13,7 @@ once, at the manifest alone.
 
 **Fix.** Such a node is kept under `departed` in `cluster.json`, and is listed again when it rejoins. `down` also ends
 departed nodes that answer, and every member. If Ray did not stop a node's supervisor, all ports must stay closed for 5
-s. A machine that is cut off during `down` still cannot be told from one that is dead.
+s. A machine that is cut off during `down` still cannot be told from one that is dead, so
+`down` names it, and ends its node if it is run again later.
 
 **Cost.** `down` takes 5 s longer when Ray cannot reach every node.

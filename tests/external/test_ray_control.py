@@ -4,6 +4,7 @@ import fcntl
 import json
 import os
 import signal
+import socket
 import sys
 import time
 from contextlib import contextmanager, suppress
@@ -142,3 +143,13 @@ def test_cluster_down_without_ray_ends_a_node_that_is_between_two_starts(tmp_pat
             os.kill(supervisor, signal.SIGCONT)
             assert down.wait() == 0
         assert eventually(lambda: not is_running(supervisor), 30)
+
+
+def test_cluster_down_names_a_machine_that_it_cannot_reach(tmp_path):
+    """A port whose backlog is full ignores connections, as a machine that is cut off does."""
+    with socket.create_server(("127.0.0.1", 0), backlog=0) as port, socket.create_connection(port.getsockname()):
+        node = {"id": "far", "pid": 1, "dir": "/", "url": f"http://127.0.0.1:{port.getsockname()[1]}"}
+        settings = {"ray": "127.0.0.1:1", "allow_output": [], "node_options": []}
+        (tmp_path / "cluster.json").write_text(json.dumps({"token": "t", "nodes": [node], "settings": settings}))
+        down = Firstlight().with_variables(FIRSTLIGHT_PYTHON="false").attempt("cluster", "down", dir=tmp_path)
+    assert "Could not reach far" in down.stderr

@@ -6,8 +6,9 @@ mod launcher;
 mod monitor;
 mod variables;
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs::{self, File};
+use std::io::ErrorKind;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
@@ -168,9 +169,26 @@ pub async fn down(folder: &ClusterFolder) -> Result<usize> {
             join_all(left.iter().map(|node| timeout(REPLY_TIMEOUT, client.drain(node)))).await;
             last_seen_alive = Instant::now();
         } else if last_seen_alive.elapsed() >= quiet {
+            note_unreachable(manifest.nodes.iter().filter(|node| has_supervisor(node)).chain(&manifest.departed)).await;
             return Ok(count);
         }
         sleep(POLL).await;
+    }
+}
+
+/// Names the nodes whose machines neither accept a connection nor refuse it. Such a machine may be gone, or only cut off.
+async fn note_unreachable(nodes: impl Iterator<Item = &NodeEntry>) {
+    let probes = nodes.map(async |node| {
+        let connected = timeout(REPLY_TIMEOUT, TcpStream::connect(node.address().ok()?)).await;
+        let is_refused = matches!(connected, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused);
+        (!is_refused).then_some(node.id.as_str())
+    });
+    let unreachable: BTreeSet<&str> = join_all(probes).await.into_iter().flatten().collect();
+    if !unreachable.is_empty() {
+        let ids = Vec::from_iter(unreachable).join(", ");
+        output::note(format!(
+            "Could not reach {ids}. If such a machine is only cut off, its node still runs: run this again once it is back."
+        ));
     }
 }
 
