@@ -1,6 +1,6 @@
 # A job with 2,000 reducers on few nodes keeps them from answering anybody
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** security 10
 - **Tests:** `tests/faults/test_fair_shares.py::test_a_job_with_many_reducers_does_not_freeze_its_node`
@@ -11,7 +11,9 @@ over 10 s.
 **Cause.** A profile showed it on the network threads. Every event polled the worker, every poll went through each stage
 input, and each input through all its sources: cubic in the reducers.
 
-**Tried.** A stage input works out its pulls only after a reply or a move. In a job of over 256 reducers, events share
+**Fix.** A stage input works out its pulls only after a reply or a move. In a job of over 256 reducers, events share
 polls, which are spaced to take a quarter of the time.
+That alone let the job reach its 2,000 pulls of 2,000 sources each, which passed twice the budget. So such pulls are
+served one for each thread at a time, and wait 200 ms between looks.
 
-**Cost.** In such a job an action may start up to 100 ms later.
+**Cost.** In such a job an action may start up to 200 ms later.

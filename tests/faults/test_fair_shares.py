@@ -15,7 +15,6 @@ import pytest
 
 from support import data, endless
 from support.api import RefusedError
-from support.bugs import known_bug
 from support.guarded import (
     cases,
     ending,
@@ -126,7 +125,7 @@ def test_one_users_planning_does_not_stop_all_mapping(tmp_path, endless_tables, 
         assert has_answer, f"no estimate in 20 s, while {chunks:.0f} chunks were mapped"
 
 
-@cases(control=20, most_allowed=pytest.param(2000, marks=known_bug("security-many-reducers")))
+@cases(control=20, most_allowed=2000)
 def test_a_job_with_many_reducers_does_not_freeze_its_node(tmp_path, case):
     """Two allowed options on a join of 20,000 rows keep the node from answering anybody."""
     with guarded(tmp_path) as cluster:

@@ -10,6 +10,7 @@ use firstlight_compute::runs::Purpose;
 use firstlight_model::{JobId, NodeId, Plan};
 use firstlight_protocol::{Assignment, Gathered, Pull, Slice, TICK};
 use firstlight_transport::Call;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::data::Data;
@@ -25,6 +26,11 @@ const LONG_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// How often a pull looks for a worker whose first assignment has not yet arrived.
 const WORKER_POLL_PERIOD: Duration = Duration::from_millis(5);
+
+/// A pull from more of this node's reducers than this is *wide*. There are about as many such pulls as sources, so only
+/// a few are served at a time, and each looks again only after a pause, not whenever one of its sources ends.
+const WIDE_PULL_SOURCES: u64 = 256;
+const WIDE_PULL_PAUSE: Duration = Duration::from_millis(200);
 
 /// This node's workers, one for each job that it takes part in.
 pub(crate) struct Workers {
@@ -91,7 +97,7 @@ impl Workers {
     /// Sends `reader` a stage's output as soon as it exists, or an empty reply if it does not yet.
     pub(crate) async fn serve_pull(self: Arc<Self>, job: JobId, reader: NodeId, pull: Pull, mut call: Call) {
         match timeout(LONG_POLL_TIMEOUT, self.wait_for_stage_output(job, &pull)).await {
-            Ok((driver, output)) => driver.serve_stage_output(reader, pull, output, call).await,
+            Ok((driver, output, _permit)) => driver.serve_stage_output(reader, pull, output, call).await,
             Err(_) => call.finish(),
         }
     }
@@ -120,18 +126,28 @@ impl Workers {
         None
     }
 
-    async fn wait_for_stage_output(&self, job: JobId, pull: &Pull) -> (Arc<WorkerDriver>, Gathered<Data>) {
+    async fn wait_for_stage_output(
+        &self,
+        job: JobId,
+        pull: &Pull,
+    ) -> (Arc<WorkerDriver>, Gathered<Data>, Option<OwnedSemaphorePermit>) {
+        let is_wide = pull.wanted.len() > WIDE_PULL_SOURCES;
         loop {
             let Some(driver) = self.get(job) else {
                 sleep(WORKER_POLL_PERIOD).await;
                 continue;
             };
+            let permit = if is_wide { driver.wide_pulls.clone().acquire_owned().await.ok() } else { None };
             // Subscribing before looking means that a stage that ends in between is not missed.
             let stage_ended = driver.next_stage_end();
             if let Some(output) = driver.step(|worker, _| worker.output(pull)).flatten() {
-                return (driver.clone(), output);
+                return (driver.clone(), output, permit);
             }
+            drop(permit);
             stage_ended.await;
+            if is_wide {
+                sleep(WIDE_PULL_PAUSE).await;
+            }
         }
     }
 }

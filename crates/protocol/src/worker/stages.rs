@@ -105,6 +105,10 @@ impl<D: Clone> Worker<D> {
 
     /// What a pull requests for, once all of it has been made here.
     pub fn output(&self, pull: &Pull) -> Option<Gathered<D>> {
+        // Runs end in about the order of their reducers, so one that is unfinished is soonest found from the back.
+        if self.stages.runs.iter().rev().any(|(run, state)| state.output.is_none() && is_wanted_by(pull, run)) {
+            return None;
+        }
         let pieces: Vec<D> = self.stages.outputs(pull).map(|(_, data)| data.clone()).collect();
         (pieces.len() as u64 == pull.wanted.len()).then(|| Gathered { label: pull.wanted.clone(), pieces })
     }
@@ -117,6 +121,10 @@ impl<D: Clone> Worker<D> {
     fn give_up_reduce_tasks(&mut self, reduce_tasks: Vec<ReduceTask>, failure: &Failure) {
         reduce_tasks.into_iter().for_each(|reduce_task| self.give_up(Task::ReduceTask(reduce_task), failure.clone()));
     }
+}
+
+fn is_wanted_by(pull: &Pull, run: &StageRun) -> bool {
+    run.stage_output == pull.slice.stage_output && pull.wanted.covers(&run.label())
 }
 
 impl<D: Clone> StageRunner<D> {
@@ -142,8 +150,7 @@ impl<D: Clone> StageRunner<D> {
 
     /// The outputs here that `pull` requests for.
     fn outputs<'a>(&'a self, pull: &'a Pull) -> impl Iterator<Item = (StageRun, &'a D)> {
-        let asked_for =
-            |(run, _): &(&StageRun, _)| run.stage_output == pull.slice.stage_output && pull.wanted.covers(&run.label());
+        let asked_for = |(run, _): &(&StageRun, _)| is_wanted_by(pull, run);
         self.runs.iter().filter(asked_for).filter_map(|(&run, state)| Some((run, state.output.as_ref()?)))
     }
 

@@ -22,8 +22,8 @@ use firstlight_protocol::{Assignment, Health, Time, Worker};
 use firstlight_storage::retry::retry_transient;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::sync::futures::Notified;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::sleep;
 
 use super::checkpointer::Checkpointer;
@@ -66,6 +66,8 @@ pub(crate) struct WorkerDriver {
     stage_runner: StageRunner,
     /// Wakes the pulls that are waiting for a stage's output.
     stage_ended: Notify,
+    /// A permit for each pull of very many sources that may be served at once.
+    pub(super) wide_pulls: Arc<Semaphore>,
     is_loading_program: AtomicBool,
     /// Whether a user has cancelled the job. It then maps no new chunks, though it has not ended yet.
     is_cancelled: AtomicBool,
@@ -129,6 +131,7 @@ impl WorkerDriver {
             stage_runner: StageRunner::new(threads),
             scope,
             stage_ended: Notify::new(),
+            wide_pulls: Arc::new(Semaphore::new(threads)),
             is_loading_program: AtomicBool::new(false),
             is_cancelled: AtomicBool::new(false),
         });
