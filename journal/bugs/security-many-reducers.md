@@ -14,6 +14,7 @@ input, and each input through all its sources: cubic in the reducers.
 **Fix.** A stage input works out its pulls only after a reply or a move. In a job of over 256 reducers, events share
 polls, which are spaced to take a quarter of the time.
 That alone let the job reach its 2,000 pulls of 2,000 sources each, which passed twice the budget. So such pulls are
-served one for each thread at a time, and wait 200 ms between looks.
+served one for each thread at a time, and wait 200 ms between looks. Each action's future is boxed: nested by
+value, they took hundreds of megabytes.
 
 **Cost.** In such a job an action may start up to 200 ms later.

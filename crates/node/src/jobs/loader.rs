@@ -54,7 +54,8 @@ impl ProgramLoader {
 
     /// Like [`Self::program`], but says if the failure is permanent, whatever the kind of job.
     pub(crate) async fn try_program(&self, job: &Job) -> Result<Arc<dyn Program>, Failure> {
-        job.program.get_or_try_init(|| self.load(job)).await.cloned()
+        // Boxed, or every future that may have to load the program would have room for all that this takes.
+        job.program.get_or_try_init(|| Box::pin(self.load(job))).await.cloned()
     }
 
     /// Works out the columns of the job's answer from its inputs. A batch query is not loaded for this, because loading

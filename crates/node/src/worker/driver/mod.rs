@@ -224,7 +224,8 @@ impl WorkerDriver {
     /// Runs `task` until it ends or the job does. A panic halts the job, which would otherwise wait for ever for the
     /// task's outcome.
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let task = self.scope.ended.clone().run_until_cancelled_owned(task);
+        // Each future that wraps another holds two copies of it, and a job may have thousands of these at once.
+        let task = self.scope.ended.clone().run_until_cancelled_owned(Box::pin(task));
         let (records, job) = (self.services.records.clone(), self.scope.job.id);
         self.services.lifecycle.spawn(async move {
             let Err(why) = AssertUnwindSafe(task).catch_unwind().await.map_err(|it| failure_of_panic(&*it).to_string())
