@@ -111,7 +111,9 @@ def test_a_statement_that_ends_one_node_is_refused_by_the_others(firstlight, tmp
         with killed_above(2 * SMALL_BUDGET, cluster.nodes):
             with pytest.raises((RefusedError, psycopg.Error, OSError, HTTPException)):
                 send(first, BLOATED)
-            wait_until(lambda: not is_running(first.pid), "the first node is dead")
+            log = cluster.folder / "logs" / f"{first.id}.log"
+            wait_until(lambda: not is_running(first.pid) or "node restarts" in log.read_text(), "the first node ends")
+            kill(first.pid)
             cluster.up()
             for node in [*others, cluster.nodes[0]]:
                 with pytest.raises((RefusedError, psycopg.Error), match=f"took node {first.id} far past its budget"):
