@@ -1,14 +1,17 @@
-# A cast in a filter can skip blocks that match, or be optimised away
+# A cast to `BOOLEAN`, or a `TRY_CAST`, in a filter selects the wrong rows
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 17
-- **Tests:** `tests/sql/test_values.py::test_a_cast_in_a_filter_is_honoured`
+- **Tests:** `tests/sql/test_values.py::test_a_cast_in_a_filter_is_honoured`, `tests/sql/test_conversions.py::test_casts_have_their_usual_values`
 
-**How it showed.** Each of the test's queries gives a value that DuckDB or PostgreSQL does not, with no error.
+**How it showed.** `WHERE i::BOOLEAN IS FALSE` skipped a block from -170 to 170 that held zeros. `TRY_CAST(i AS
+DECIMAL(3,1)) > 2` kept 170, whose cast is NULL.
 
-**Cause.** Not confirmed yet.
+**Cause.** Pruning cast a block's bounds, though these casts do not keep order. The optimiser removes any cast to a decimal
+from a comparison.
 
-**Tried.** Nothing yet.
+**Fix.** A condition with such a cast prunes nothing. A `TRY_CAST` to a decimal becomes a call, which the optimiser leaves
+alone.
 
-**Cost.** None.
+**Cost.** A filter with a `TRY_CAST` reads every block that its other conditions allow.

@@ -1,14 +1,20 @@
 # Some functions give a wrong value, such as `extract(minute FROM a - b)`
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 14
-- **Tests:** `tests/sql/test_values.py::test_functions_give_their_usual_values`
+- **Tests:** `tests/sql/test_values.py::test_functions_give_their_usual_values`, `tests/sql/test_conversions.py::test_functions_of_times_have_their_usual_values`, `tests/sql/test_conversions.py::test_other_functions_have_their_usual_values`, `tests/sql/test_conversions.py::test_a_null_inside_a_list_sorts_as_the_greatest_item`
 
-**How it showed.** Each of the test's queries gives a value that DuckDB or PostgreSQL does not, with no error.
+**How it showed.** The minutes of 2 days 05:30:10 were 3210. `$5` in a replacement vanished. `x ISNULL` and `lag(x, NULL)`
+were `x`. A year had 360 days, series ended in 2262, summer time ended in 2099, and NULL matched NULL in `list_has_any`. A
+series of dates dropped the hours of its step, and a NULL inside a list sorted as the least item under `DESC`.
+`RANGE 29 PRECEDING` over dates counted months, and `list_sort` put NULLs first.
 
-**Cause.** Not confirmed yet.
+**Cause.** DataFusion and Arrow define these otherwise than DuckDB and PostgreSQL do. `date_diff` went through a float that
+could not hold the microseconds.
 
-**Tried.** Nothing yet.
+**Fix.** `language/times.rs` and `functions.rs` rewrite each call, or replace it with a function of our own. For a year
+after 2099, `AT TIME ZONE` uses the rules of a listed year with the same calendar.
 
-**Cost.** None.
+**Cost.** `$1` in `regexp_replace` is now plain text: write `\1`. A query that relied on `extract(hour FROM a - b)` for all
+the hours needs `epoch(a - b) / 3600`.

@@ -1,14 +1,17 @@
-# A PostgreSQL parameter can be ranked as text, lose digits, or lose its escapes
+# On the PostgreSQL port, some parameters and patterns change their meaning
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 15
-- **Tests:** `tests/sql/test_values.py::test_postgres_parameter_keeps_its_meaning`
+- **Tests:** `tests/sql/test_values.py::test_postgres_parameter_keeps_its_meaning`, `tests/sql/test_postgres_dialect.py::test_a_parameter_selects_postgresqls_rows`, `tests/sql/test_postgres_dialect.py::test_a_constant_cast_to_numeric_keeps_its_digits`, `tests/sql/test_postgres_dialect.py::test_a_uuid_has_one_spelling`
 
-**How it showed.** Each of the test's queries gives a value that DuckDB or PostgreSQL does not, with no error.
+**How it showed.** `x > ANY($1)` ranked `{8,100}` as text. `LIKE $1` took a driver's `\_` for two characters. `$1::numeric`
+kept 12 places. A `uuid` sent as text kept the driver's spelling.
 
-**Cause.** Not confirmed yet.
+**Cause.** The port passed these to the engine as they were, and the engine's dialect differs.
 
-**Tried.** Nothing yet.
+**Fix.** The items of `ANY` and `ALL` are cast to the other side's type. The port adds `ESCAPE '\'` to each pattern that has
+none, sizes a `numeric` by the constant that is cast to it (`postgres/respelling.rs`), and spells a UUID in the standard
+way.
 
-**Cost.** None.
+**Cost.** On this port a backslash in a pattern must now be doubled to match itself, as in PostgreSQL.

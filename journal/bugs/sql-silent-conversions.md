@@ -1,14 +1,21 @@
-# Some conversions silently change a value, as when `dt > 2024-01-01` lacks its quotes
+# A value changes silently when it is converted, as in `WHERE dt > 2024-01-01`
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 12
-- **Tests:** `tests/sql/test_values.py::test_conversions_do_not_change_a_value_silently`
+- **Tests:** `tests/sql/test_values.py::test_conversions_do_not_change_a_value_silently`, `tests/sql/test_conversions.py::test_a_number_is_not_a_time`, `tests/sql/test_conversions.py::test_a_string_literal_takes_the_type_of_its_peers`, `tests/sql/test_conversions.py::test_a_float_does_not_become_a_decimal`, `tests/sql/test_conversions.py::test_casts_have_their_usual_values`
 
-**How it showed.** Each of the test's queries gives a value that DuckDB or PostgreSQL does not, with no error.
+**How it showed.** A date with its quotes forgotten was a day in 1975. `max(CASE ... THEN x ELSE '5' END)` ranked numbers as
+text. An offset moved a `DATE` to the next day. `VALUES (0.1), (1e-20)` lost the float, as did `ANY`, `ALL` and lists.
+`[2.6]::INT[]` truncated, and `1e300::FLOAT` was infinity.
 
-**Cause.** Not confirmed yet.
+**Cause.** Arrow's casts, and DataFusion's choice of a common type, are not SQL's.
 
-**Tried.** Nothing yet.
+**Fix.** Casts between numbers and times are refused, written or implied (`casts.rs`). A string literal among the
+alternatives of a `CASE`, `coalesce` or the like takes their type, and other text there is refused. Floats win over decimals
+in `VALUES`, lists and quantifiers (`common_type.rs`). After type coercion, `conversion.rs` replaces each cast that Arrow
+would get wrong, at any depth of lists and structs.
 
-**Cost.** None.
+**Cost.** Queries that cast times to or from integers, or that mix text and numbers in a `CASE`, are now refused, as they
+are by DuckDB and PostgreSQL. A cast of a text column to a date or a timestamp makes one more pass over the text; that was
+not measured.

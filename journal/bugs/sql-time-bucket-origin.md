@@ -1,14 +1,16 @@
-# `time_bucket` starts its buckets on the wrong day when its width is a parameter or an alias
+# `time_bucket` starts weeks on Saturday, or months on the 3rd, unless its width is a plain literal
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 11
-- **Tests:** `tests/sql/test_values.py::test_time_bucket_of_a_parameter_starts_weeks_on_monday`
+- **Tests:** `tests/sql/test_values.py::test_time_bucket_of_a_parameter_starts_weeks_on_monday`, `tests/sql/test_conversions.py::test_functions_of_times_have_their_usual_values`
 
-**How it showed.** Each of the test's queries gives a value that DuckDB or PostgreSQL does not, with no error.
+**How it showed.** With `timedelta(days=7)` as a parameter, weeks began on Saturday. With `INTERVAL '1 yr'`, or a month
+given through an alias, buckets began on the 3rd.
 
-**Cause.** Not confirmed yet.
+**Cause.** A macro chose the origin by looking for "mon" or "year" in the text of the width.
 
-**Tried.** Nothing yet.
+**Fix.** `time_bucket` is a function of our own (`language/times.rs`), which looks at the width's value. The width may now
+be a column, and the time may be after 2262.
 
-**Cost.** None.
+**Cost.** The result is in microseconds, as in DuckDB, and not in nanoseconds. Its speed was not measured.

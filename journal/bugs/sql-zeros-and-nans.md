@@ -1,14 +1,17 @@
-# Inside a list or a row, the two zeros differ and NaN is not NaN
+# Zeros and NaNs inside lists compare by their bits, and -0.0 loses its sign
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 18
-- **Tests:** `tests/sql/test_values.py::test_zeros_and_nans_keep_their_meaning`
+- **Tests:** `tests/sql/test_values.py::test_zeros_and_nans_keep_their_meaning`, `tests/sql/test_conversions.py::test_floats_inside_lists_compare_as_floats`
 
-**How it showed.** Each of the test's queries gives a value that DuckDB or PostgreSQL does not, with no error.
+**How it showed.** `[-0.0]` and `[0.0]` were two groups and did not join, and `[NaN] = [0/0]` was false. A stored -0.0
+reached a window as 0.0.
 
-**Cause.** Not confirmed yet.
+**Cause.** Only floats at the top of a value were made canonical. Plain rows travel to the reducers as the keys of a count,
+and keys were always made canonical.
 
-**Tried.** Nothing yet.
+**Fix.** `comparable` descends into lists and structs, and is used for keys, comparisons, joins, sorts and the list
+functions that compare. Rows that are only carried keep their bits.
 
-**Cost.** None.
+**Cost.** The partial results of a query with no aggregate hold floats in another form. They do not outlive a job.

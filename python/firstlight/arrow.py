@@ -147,7 +147,7 @@ def _decoder(sql_type: str) -> Decoder | None:
         return partial(_lists, items) if items else None
     if size := re.fullmatch(r"DECIMAL\((\d+),(-?\d+)\)", sql_type):
         digits, scale = map(int, size.groups())
-        return _each(Decimal, pa.decimal128(digits, scale) if digits <= 38 else pa.decimal256(digits, scale))
+        return partial(_decimals, digits, scale)
     if listed := re.fullmatch(r"STRUCT\((.+)\)", sql_type, re.DOTALL):
         fields = _fields(listed[1])
         return partial(_structs, fields) if fields else None
@@ -168,6 +168,13 @@ def _fields(text: str) -> dict[str, Decoder] | None:
 
 def _each(convert: Callable[[Any], Any], type_: pa.DataType) -> Decoder:
     return lambda values: pa.array([None if value is None else convert(value) for value in values], type_)
+
+
+def _decimals(digits: int, scale: int, values: list[Any]) -> pa.Array[Any]:
+    """Decodes decimals, in a wider type if need be: `x + x` of a `DECIMAL(38,0)` may have 39 digits."""
+    numbers = [None if value is None else Decimal(value) for value in values]
+    digits = max([digits, *(number.adjusted() + 1 + scale for number in numbers if number)])
+    return pa.array(numbers, pa.decimal128(digits, scale) if digits <= 38 else pa.decimal256(digits, scale))
 
 
 def _as_sent(type_: pa.DataType) -> Decoder:

@@ -6,11 +6,9 @@ from datetime import datetime, timedelta
 import psycopg
 import pytest
 
-from support.bugs import known_bug
 from support.judge import cases
 
 
-@known_bug("sql-silent-conversions")
 @cases(
     unquoted_date="SELECT id FROM t WHERE dt > 2024-01-01",
     number_as_date="SELECT id FROM t WHERE dt > 20240101",
@@ -27,7 +25,6 @@ def test_conversions_do_not_change_a_value_silently(judge, sql):
     judge.check(sql, may_refuse=True)
 
 
-@known_bug("sql-function-values")
 @cases(
     minute="SELECT extract(minute FROM TIMESTAMP '2026-01-03 05:30:10' - TIMESTAMP '2026-01-01')",
     long_difference="SELECT extract(second FROM TIMESTAMP '2126-01-01' - TIMESTAMP '2026-01-01') IS NULL",
@@ -44,34 +41,31 @@ def test_conversions_do_not_change_a_value_silently(judge, sql):
     null_in_lists="SELECT list_has_any([1, NULL], [2, NULL])",
 )
 def test_functions_give_their_usual_values(judge, sql):
-    """Each of these gives a wrong value, or NULL, with no error."""
+    """None of these may give a wrong value, or NULL."""
     judge.check(sql, may_refuse=True)
 
 
-@known_bug("sql-overflow-wraps")
 @cases(
     subquery="SELECT x * 2 FROM (SELECT 9223372036854775807 x)",
     coalesce="SELECT coalesce(9223372036854775807, id) + 1 FROM t",
     window="SELECT sum(repeat('9', 38)::DECIMAL(38, 0)) OVER () FROM t WHERE id < 3",
 )
 def test_overflow_is_an_error(judge, sql):
-    """The guide promises that integer overflow is an error. These wrap around to negative numbers. The true sum of
+    """The guide promises that integer overflow is an error. None may wrap around to a negative one. The true sum of
     the decimals, which has 39 digits, is right too."""
     if "OVER" not in sql or judge.ask(sql) != [(2 * int("9" * 38),)] * 2:
         judge.check(sql)
 
 
-@known_bug("sql-casts-in-filters")
 @cases(
     pruned="SELECT count(*) FROM signs WHERE i::BOOLEAN IS FALSE",
     try_cast="SELECT count(*) FROM signs WHERE TRY_CAST(i AS DECIMAL(3, 1)) > 2",
 )
 def test_a_cast_in_a_filter_is_honoured(judge, sql):
-    """A block from -170 to 170 is skipped though it holds zeros, and a TRY_CAST that gives NULL is optimised away."""
+    """A block from -170 to 170 holds zeros and must be read, and a TRY_CAST that gives NULL must stay in the plan."""
     judge.check(sql)
 
 
-@known_bug("sql-zeros-and-nans")
 @cases(
     list_key="SELECT count(*) FROM (SELECT [f] FROM zeros GROUP BY 1)",
     row_key="SELECT count(DISTINCT (f, 1)) FROM zeros",
@@ -79,12 +73,11 @@ def test_a_cast_in_a_filter_is_honoured(judge, sql):
     lost_sign="SELECT 1 / f FROM (SELECT f, row_number() OVER (ORDER BY id) n FROM zeros) WHERE n = 1",
 )
 def test_zeros_and_nans_keep_their_meaning(judge, sql):
-    """Inside a list or a row, -0.0 and 0.0 are two groups and NaN is not NaN. And a stored -0.0 becomes 0.0 on its way
-    to a window, so that dividing by it gives the other infinity."""
+    """Inside a list or a row too, -0.0 and 0.0 are one group and NaN is NaN. And a stored -0.0 keeps its sign on its
+    way to a window."""
     judge.check(sql, may_refuse=True)
 
 
-@known_bug("sql-postgres-parameters")
 @pytest.mark.parametrize(
     ("sql", "parameter", "wanted"),
     [
@@ -97,8 +90,8 @@ def test_zeros_and_nans_keep_their_meaning(judge, sql):
     ids=["any", "all", "case", "numeric", "like"],
 )
 def test_postgres_parameter_keeps_its_meaning(judge, sql, parameter, wanted):
-    """A parameter of no stated type is ranked as text among numbers, a `numeric` is cut to 12 places, and the backslash
-    with which drivers escape a LIKE pattern is taken for a letter. `wanted` is PostgreSQL's answer."""
+    """A parameter of no stated type is a number among numbers, a `numeric` keeps its digits, and a backslash escapes in
+    a LIKE pattern. `wanted` is PostgreSQL's answer."""
     with (
         judge.postgres() as connection,
         suppress(psycopg.ProgrammingError, psycopg.NotSupportedError, psycopg.DataError),
@@ -106,10 +99,8 @@ def test_postgres_parameter_keeps_its_meaning(judge, sql, parameter, wanted):
         assert connection.execute(sql, [parameter]).fetchall() == wanted
 
 
-@known_bug("sql-time-bucket-origin")
 def test_time_bucket_of_a_parameter_starts_weeks_on_monday(judge):
-    """The origin is chosen by looking for "mon" in the width's text, and every interval parameter is spelt "0 months
-    ...". So weekly buckets start on Saturday."""
+    """An interval parameter is spelt "0 months 7 days", which must not be taken for a width in months."""
     with judge.postgres() as connection:
         sql = "SELECT time_bucket(%s, ts), time_bucket(INTERVAL '7 days', ts) FROM t WHERE id = 1"
         monday = datetime(2024, 2, 26)

@@ -14,6 +14,7 @@ use arrow::row::{RowConverter, SortField};
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use firstlight_model::Failure;
 
+use super::comparable;
 use super::error::failure;
 use crate::error::Result;
 
@@ -25,6 +26,8 @@ const WORD_DIGITS: u8 = 18;
 pub(super) struct Encoding {
     data_type: DataType,
     scheme: Scheme,
+    /// Whether floats inside lists and structs keep their bits, rather than being made canonical.
+    is_verbatim: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,7 +43,7 @@ enum Scheme {
     Float,
     /// The unscaled integer of a 128-bit decimal with few digits.
     ShortDecimal,
-    /// Arrow's row format, for wide decimals, intervals and nested types. Floats inside these are compared by bits.
+    /// Arrow's row format, for wide decimals, intervals and nested types.
     Row,
     /// The row format in Arrow's own order, which is not SQL's. It is only for keys.
     KeyRow,
@@ -67,7 +70,7 @@ impl Encoding {
                 )));
             }
         };
-        Ok(Encoding { data_type: data_type.clone(), scheme })
+        Ok(Encoding { data_type: data_type.clone(), scheme, is_verbatim: false })
     }
 
     /// The encoding of a key, which is matched and hashed but never ranked. A key's bytes choose its reducer, so they
@@ -78,6 +81,16 @@ impl Encoding {
             encoding.scheme = Scheme::KeyRow;
         }
         Ok(encoding)
+    }
+
+    /// An encoding that gives back every bit of a float, and so tells apart values that SQL groups together.
+    pub fn verbatim(self) -> Encoding {
+        let scheme = match plain(&self.data_type) {
+            DataType::Float32 => Scheme::Retype(DataType::Int32),
+            DataType::Float64 => Scheme::Retype(DataType::Int64),
+            _ => self.scheme,
+        };
+        Encoding { data_type: self.data_type, scheme, is_verbatim: true }
     }
 
     /// `Int32`, `Int64` or `Binary`.
@@ -107,7 +120,8 @@ impl Encoding {
                 Arc::new(typed()?.as_primitive::<Decimal128Type>().try_unary::<_, Int64Type, _>(narrow)?)
             }
             Scheme::Row | Scheme::KeyRow => {
-                let rows = self.converter()?.convert_columns(&self.row_columns(typed()?)).map_err(failure)?;
+                let values = if self.is_verbatim { typed()? } else { comparable(typed()?) };
+                let rows = self.converter()?.convert_columns(&self.row_columns(values)).map_err(failure)?;
                 let (offsets, bytes, _) = rows.try_into_binary().map_err(failure)?.into_parts();
                 Arc::new(BinaryArray::new(offsets, bytes, array.logical_nulls()))
             }

@@ -23,6 +23,7 @@ mod encoding;
 mod error;
 mod evaluation;
 mod exact;
+mod floats;
 mod grouper;
 mod grouping;
 mod hash;
@@ -50,6 +51,7 @@ pub use self::call::{Argument, Call, Function};
 pub use self::distribution::Distributions;
 use self::encoding::Encoding;
 use self::error::failure;
+pub use self::floats::{comparable, has_floats};
 pub use self::grouper::Grouper;
 use self::layout::Layout;
 pub use self::measures::{Formula, Measure, Observation, Observations, Observe};
@@ -83,6 +85,11 @@ impl Aggregation {
     /// Drops the observations column, for an aggregation that will never be estimated.
     pub fn without_observations(self) -> Aggregation {
         Aggregation::assemble(self.keys, self.layout, false)
+    }
+
+    /// Keeps the bits of floats in keys, for an aggregation that only carries rows: -0.0 must not arrive as 0.0.
+    pub fn with_verbatim_keys(self) -> Aggregation {
+        Aggregation::assemble(self.keys.into_iter().map(Encoding::verbatim).collect(), self.layout, self.observable)
     }
 
     /// Records fewer moments, given that calls are combined in one expression only within each of the `joint` sets.

@@ -21,6 +21,7 @@ mod catalog;
 mod command;
 mod error;
 mod parameters;
+mod respelling;
 mod rows;
 mod session;
 mod settings;

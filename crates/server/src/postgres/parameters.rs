@@ -54,7 +54,8 @@ fn scalar(text: &str, pg_type: Type) -> Option<String> {
     let word = text.trim();
     let text = match pg_type.entry.scalar {
         // Bare, since some functions take only a plain string, such as the name of a unit.
-        Scalar::Text | Scalar::Json | Scalar::Uuid => return Some(quoted(text)),
+        Scalar::Text | Scalar::Json => return Some(quoted(text)),
+        Scalar::Uuid => return uuid(word).as_deref().map(quoted),
         Scalar::Bytea => return Some(format!("decode({}, 'hex')", quoted(word.strip_prefix("\\x")?))),
         Scalar::Numeric => return decimal(word),
         Scalar::Int2 | Scalar::Int4 | Scalar::Int8 => word.parse::<i64>().ok()?.to_string(),
@@ -78,21 +79,30 @@ fn is_common_era<T>((_, rest): &(T, &str)) -> bool {
     !rest.contains("BC")
 }
 
+/// A UUID in its standard spelling, from any that PostgreSQL reads.
+fn uuid(text: &str) -> Option<String> {
+    let digits = text.trim_start_matches('{').trim_end_matches('}').replace('-', "").to_lowercase();
+    let is_valid = digits.len() == 32 && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
+    is_valid.then(|| [0..8, 8..12, 12..16, 16..20, 20..32].map(|group| &digits[group]).join("-"))
+}
+
 /// A cast to the smallest decimal type that holds `text`. NaN and the infinities become doubles.
 fn decimal(text: &str) -> Option<String> {
-    let lowered = text.to_lowercase();
-    let (digits, power) = lowered.split_once('e').unwrap_or((&lowered, "0"));
-    let (digits, power) = (digits.trim_start_matches(['+', '-']), i64::from(power.parse::<i16>().ok()?));
-    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
-    let whole = (whole.len() as i64 + power).max(1);
-    let scale = (fraction.len() as i64 - power).max(0);
-    let is_finite = digits.ends_with(|last: char| last.is_ascii_digit() || last == '.');
     text.parse::<f64>().ok()?;
-    match is_finite {
-        true if (whole + scale) as usize > DECIMAL_DIGITS_MAX => None,
-        true => Some(format!("CAST({} AS DECIMAL({},{scale}))", quoted(text), whole + scale)),
-        false => Some(format!("CAST({} AS DOUBLE)", quoted(text))),
+    if !text.contains(|letter: char| letter.is_ascii_digit()) {
+        return Some(format!("CAST({} AS DOUBLE)", quoted(text)));
     }
+    let (whole, scale) = digits_of(text).filter(|(whole, scale)| whole + scale <= DECIMAL_DIGITS_MAX)?;
+    Some(format!("CAST({} AS DECIMAL({},{scale}))", quoted(text), whole + scale))
+}
+
+/// How many digits a number has before and after its point, once its exponent is written out.
+pub(crate) fn digits_of(text: &str) -> Option<(usize, usize)> {
+    text.parse::<f64>().ok()?;
+    let (digits, power) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let (digits, power) = (digits.trim_start_matches(['+', '-']), isize::from(power.parse::<i16>().ok()?));
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    Some((whole.len().saturating_add_signed(power).max(1), fraction.len().saturating_add_signed(-power)))
 }
 
 fn list(items: Vec<Option<String>>, item: Type) -> Option<String> {

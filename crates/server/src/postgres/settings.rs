@@ -64,6 +64,8 @@ pub(crate) struct SessionSettings {
     /// What `RESET` goes back to.
     initial: BTreeMap<String, String>,
     current: Overrides,
+    /// The overrides as the last transaction left them. The statements of one message are an implicit transaction.
+    committed: Overrides,
     /// The overrides as they were at `BEGIN`, and then at each named savepoint. Empty outside a transaction.
     savepoints: Vec<(String, Overrides)>,
     has_failed: bool,
@@ -83,6 +85,7 @@ impl SessionSettings {
         let mut settings = SessionSettings {
             initial: initial.collect(),
             current: Overrides::default(),
+            committed: Overrides::default(),
             savepoints: Vec::new(),
             has_failed: false,
         };
@@ -180,22 +183,27 @@ impl SessionSettings {
     /// Notes that a statement has failed.
     pub(crate) fn fail(&mut self) {
         self.has_failed = !self.savepoints.is_empty();
+        if !self.has_failed {
+            self.end(false);
+        }
     }
 
     /// Opens a transaction, unless one is open.
     pub(crate) fn begin(&mut self) {
         if self.savepoints.is_empty() {
-            self.savepoints.push((String::new(), self.current.clone()));
+            self.savepoints.push((String::new(), self.committed.clone()));
         }
     }
 
     /// Ends the transaction, and returns whether it was committed. A failed one is rolled back even on `COMMIT`.
     pub(crate) fn end(&mut self, commit: bool) -> bool {
         let is_committed = !std::mem::take(&mut self.has_failed) && commit;
-        if let Some((_, before)) = self.savepoints.drain(..).next().filter(|_| !is_committed) {
-            self.current = before;
-        }
+        self.savepoints.clear();
         self.current.local.clear();
+        match is_committed {
+            true => self.committed = self.current.clone(),
+            false => self.current = self.committed.clone(),
+        }
         is_committed
     }
 

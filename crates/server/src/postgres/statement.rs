@@ -14,13 +14,11 @@ use super::catalog;
 use super::command::{Command, is_word, word_of};
 use super::error::{Error, Result, code};
 use super::parameters::quoted;
+use super::respelling::{self, TypeName};
 use super::types::Type;
 
 /// The largest query, with its parameters in place: the same limit as over HTTP.
 const SQL_BYTES_MAX: usize = 2 << 20;
-
-/// Stands for a `numeric` of any precision. A product of two still has 14 digits before the point.
-const NUMERIC: &str = "DECIMAL(38,12)";
 
 /// What a statement asks for.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,7 +48,12 @@ pub(crate) struct Statement {
 #[derive(Debug)]
 enum Fragment {
     Sql(String),
-    Parameter { index: usize, is_list: bool },
+    Parameter {
+        index: usize,
+        is_list: bool,
+    },
+    /// The type `numeric`, in a cast of the parameter with this index.
+    NumericFor(usize),
 }
 
 /// A statement with its parameters bound.
@@ -101,6 +104,9 @@ impl Statement {
         let mut fragments = Vec::new();
         let mut copied_to = None;
         let mut brackets = Vec::new();
+        // The catalog's own rewriting sees to its patterns.
+        let pattern_ends =
+            if catalog::is_catalog_query(&words) { Default::default() } else { respelling::pattern_ends(&words) };
         while let Some(&index) = indexes.get(next) {
             // There is one database, with one schema of tables and one of functions, so those qualifiers are dropped.
             let is_implied = |schema| matches!(words[next..], [name, Token::Period, ..] if is_word(name, schema));
@@ -112,11 +118,12 @@ impl Statement {
             }
             // A parameter in `ANY($1)` or `ALL($1)` is an array.
             let is_list = next >= 2 && ["any", "all"].iter().any(|word| is_word(words[next - 2], word));
-            let mut engine_type = respelled_type(&words, next, &mut brackets);
+            let mut engine_type = respelling::type_name(&words, next, &mut brackets);
             next += 1;
             for lexeme in &lexemes[index..indexes.get(next).copied().unwrap_or(index + 1)] {
                 let fragment = match engine_type.take() {
-                    Some(name) => Fragment::Sql(name.to_owned()),
+                    Some(TypeName::Fixed(name)) => Fragment::Sql(name),
+                    Some(TypeName::NumericFor(parameter)) => Fragment::NumericFor(parameter),
                     None => fragment_for(lexeme, is_list)?,
                 };
                 // Adjacent text that is copied unchanged joins one fragment, within which offsets map one to one.
@@ -128,6 +135,10 @@ impl Statement {
                     _ => fragments.push((lexeme.start, fragment)),
                 }
                 copied_to = is_copy.then(|| lexeme.start + lexeme.text.chars().count());
+            }
+            if pattern_ends.contains(&(next - 1)) {
+                fragments.push((lexemes[index].start, Fragment::Sql(r" ESCAPE '\' ".to_owned())));
+                copied_to = None;
             }
         }
         Ok(Statement { kind, fragments })
@@ -152,6 +163,9 @@ impl Statement {
         for (origin, fragment) in &self.fragments {
             let text = match fragment {
                 Fragment::Sql(text) => text,
+                Fragment::NumericFor(index) => {
+                    &respelling::numeric_for(literals.get(*index).map_or("", String::as_str))
+                }
                 Fragment::Parameter { index, .. } => &match literals.get(*index) {
                     Some(literal) => format!(" {literal} "),
                     None => format!("${}", index + 1),
@@ -188,27 +202,6 @@ impl Bound {
         };
         located().unwrap_or(error)
     }
-}
-
-/// The engine's name for the type at `index`, if the same name would be narrower in the engine than in PostgreSQL: a
-/// bare `float` would have single precision, and a bare `numeric` three decimal places.
-///
-/// This must be called for each word in turn. `brackets` records, for each open parenthesis, whether it is a `CAST`'s.
-fn respelled_type(words: &[&Token], index: usize, brackets: &mut Vec<bool>) -> Option<&'static str> {
-    let (before, after) = (index.checked_sub(1).map(|before| words[before]), words.get(index + 1));
-    let follows = |wanted| before.is_some_and(|before| is_word(before, wanted));
-    match words[index] {
-        Token::LParen => brackets.push(follows("cast") || follows("try_cast")),
-        Token::RParen => drop(brackets.pop()),
-        _ => {}
-    }
-    let is_type = before == Some(&Token::DoubleColon)
-        || (follows("as") && brackets.last() == Some(&true))
-        || matches!(after, Some(Token::SingleQuotedString(_)));
-    let has_precision = after == Some(&&Token::LParen);
-    let respellings = [("float", "FLOAT8"), ("numeric", NUMERIC), ("decimal", NUMERIC), ("dec", NUMERIC)];
-    let found = respellings.into_iter().find(|(theirs, _)| is_type && !has_precision && is_word(words[index], theirs));
-    found.map(|(_, engine_types)| engine_types)
 }
 
 fn fragment_for(lexeme: &Lexeme, is_list: bool) -> Result<Fragment> {

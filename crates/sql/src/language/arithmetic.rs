@@ -1,32 +1,30 @@
 //! Arithmetic and type coercion that follow DuckDB.
 //!
-//! Left to itself, DataFusion truncates when it divides integers or casts to them, turns a float into a decimal when
-//! the two meet (which fails on NaN and on large values), wraps when it folds constants that overflow, orders any
-//! number of hours below one day, and drops the hours that are added to a date.
+//! Left to itself, DataFusion truncates when it divides integers or casts to them, orders any number of hours below one
+//! day, and drops the hours that are added to a date.
 
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrowNativeTypeOp, AsArray};
 use arrow::datatypes::{
-    DataType, DurationMicrosecondType, Field, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType,
-    IntervalUnit, TimeUnit,
+    DataType, DurationMicrosecondType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit,
+    TimeUnit,
 };
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
-use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions::math::expr_fn::round;
-use datafusion::logical_expr::expr::InSubquery;
+use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::{
-    Between, BinaryExpr, Cast, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, Projection, ScalarUDF,
-    TryCast, Union, Volatility, cast, create_udf,
+    Between, BinaryExpr, Cast, ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ScalarUDF, TryCast,
+    Volatility, cast, create_udf,
 };
-use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
+use super::common_type::{self, coerce_alternatives, has_floats, literal_type, promote_to_float};
 use super::functions::conform;
-use super::{casts, intervals};
-use crate::operators::{Expression, RowBatch};
+use super::{casts, intervals, nested};
 use crate::semantics::rewrite::rewrite_expressions;
 
 pub(super) const HUGEINT: DataType = DataType::Decimal128(38, 0);
@@ -54,6 +52,14 @@ impl ExprPlanner for Division {
             BinaryOperator::Divide | BinaryOperator::DuckIntegerDivide if floats => {
                 PlannerResult::Planned(cast(expr.left, DataType::Float64) / cast(expr.right, DataType::Float64))
             }
+            // DataFusion would take the NULL for an item, and append it.
+            BinaryOperator::StringConcat if both(|found| found.is_list() || found.is_null()) => {
+                match [&expr.left, &expr.right].map(|side| side.get_type(schema).is_ok_and(|found| found.is_null())) {
+                    [false, true] => PlannerResult::Planned(expr.left),
+                    [true, false] => PlannerResult::Planned(expr.right),
+                    _ => PlannerResult::Original(expr),
+                }
+            }
             BinaryOperator::BitwiseXor => {
                 return plan_err!("^ means different things in different databases; use power()");
             }
@@ -67,7 +73,8 @@ pub(super) fn coerce_like_duckdb(plan: LogicalPlan) -> Result<LogicalPlan> {
     let coerced = plan.transform_up_with_subqueries(|node| {
         let node = rewrite_expressions(node, |expr, schema| conform(coerce(expr, schema)?, schema))?;
         let node = match node {
-            LogicalPlan::Union(union) => coerce_union(union)?,
+            LogicalPlan::Union(union) => common_type::coerce_union(union)?,
+            LogicalPlan::Values(values) => common_type::coerce_values(values)?,
             LogicalPlan::Join(mut join) => {
                 for (left, right) in &mut join.on {
                     let types = [left.get_type(join.left.schema())?, right.get_type(join.right.schema())?];
@@ -77,6 +84,7 @@ pub(super) fn coerce_like_duckdb(plan: LogicalPlan) -> Result<LogicalPlan> {
             }
             LogicalPlan::Sort(mut sort) => {
                 intervals::sort_by_length(&mut sort.expr, sort.input.schema());
+                nested::sort_with_nulls_greatest(&mut sort.expr, sort.input.schema());
                 LogicalPlan::Sort(sort)
             }
             other => other.recompute_schema()?,
@@ -84,35 +92,6 @@ pub(super) fn coerce_like_duckdb(plan: LogicalPlan) -> Result<LogicalPlan> {
         Ok(Transformed::yes(node))
     });
     Ok(coerced?.data)
-}
-
-/// Casts a decimal to the widest float type among its `peers`, if any of them is a float.
-fn promote_to_float(expr: &mut Expr, own: &DataType, peers: &[DataType]) {
-    let float = [DataType::Float64, DataType::Float32].into_iter().find(|float| peers.contains(float));
-    if let Some(float) = float.filter(|_| own.is_decimal()) {
-        *expr = cast(std::mem::take(expr), float);
-    }
-}
-
-/// Coerces a union's types now, because until DataFusion's analyzer runs it reports those of its first branch.
-fn coerce_union(mut union: Union) -> Result<LogicalPlan> {
-    let schemas: Vec<_> = union.inputs.iter().map(|input| input.schema().clone()).collect();
-    for input in &mut union.inputs {
-        let columns = input.schema().iter().enumerate().map(|(place, (table, field))| {
-            let mut column = Expr::Column((table, field).into());
-            let peers = Vec::from_iter(schemas.iter().map(|schema| schema.field(place).data_type().clone()));
-            promote_to_float(&mut column, field.data_type(), &peers);
-            if matches!(column, Expr::Cast(_)) { column.alias_qualified(table.cloned(), field.name()) } else { column }
-        });
-        *input = Arc::new(LogicalPlan::Projection(Projection::try_new(columns.collect(), input.clone())?));
-    }
-    let types = union.inputs[0].schema().fields().iter().map(|field| field.data_type().clone());
-    let fields =
-        union.schema.iter().zip(types).map(|((table, field), data_type)| {
-            (table.cloned(), Arc::new(Field::clone(field).with_data_type(data_type)))
-        });
-    union.schema = Arc::new(DFSchema::new_with_metadata(fields.collect(), union.schema.metadata().clone())?);
-    TypeCoercionRewriter::coerce_union(union)
 }
 
 /// Adds DuckDB's implicit casts to the operands of one expression node.
@@ -125,7 +104,7 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     };
     // Brings operands that are compared or combined to a common type, where DuckDB's differs from DataFusion's.
     let unify = |peers: Vec<&mut Expr>| {
-        if peers.iter().any(|peer| is(peer, DataType::is_floating)) {
+        if peers.iter().any(|peer| is(peer, has_floats)) {
             let types = Vec::from_iter(peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)));
             peers.into_iter().zip(&types).for_each(|(peer, own)| promote_to_float(peer, own, &types));
         } else if peers.iter().any(|peer| is(peer, is_duration)) && peers.iter().any(|peer| is(peer, is_interval)) {
@@ -136,6 +115,26 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
                 *date = cast(std::mem::take(date), time.clone());
             }
         }
+    };
+    let compare = |mut peers: Vec<&mut Expr>| {
+        let mut types = peers.iter().filter_map(|peer| peer.get_type(schema).ok());
+        if let Some(other) = types.find(|found| found.is_numeric() || found.is_temporal()) {
+            for text in peers.iter_mut().filter(|peer| is(peer, DataType::is_string)) {
+                match &mut **text {
+                    // DataFusion would read it in nanoseconds, which overflow in the year 2262.
+                    Expr::Literal(..) if is_timestamp(&other) => {
+                        **text = cast(std::mem::take(*text), literal_type(&other))
+                    }
+                    // `ANY` and `ALL` of a list are planned with these, which would rank its items as text.
+                    Expr::ScalarFunction(call) if matches!(call.name(), "array_max" | "array_min") => {
+                        let items = DataType::new_list(literal_type(&other), true);
+                        call.args[0] = cast(std::mem::take(&mut call.args[0]), items);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        unify(peers);
     };
     match &mut expr {
         Expr::BinaryExpr(BinaryExpr { left, op, right })
@@ -152,16 +151,9 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             }
             unify(vec![left, right]);
         }
-        Expr::InSubquery(InSubquery { expr: value, subquery, .. }) => {
-            let member = Expr::Column(subquery.subquery.schema().qualified_field(0).into());
-            match subquery.subquery.schema().field(0).data_type() {
-                members if members.is_floating() && is(value, DataType::is_decimal) => to_float(value),
-                members if members.is_decimal() && is(value, DataType::is_floating) => {
-                    let floats = Projection::try_new(vec![cast(member, DataType::Float64)], subquery.subquery.clone())?;
-                    subquery.subquery = Arc::new(LogicalPlan::Projection(floats));
-                }
-                _ => {}
-            }
+        Expr::InSubquery(InSubquery { expr: value, subquery, .. })
+        | Expr::SetComparison(SetComparison { expr: value, subquery, .. }) => {
+            common_type::coerce_subquery(value, subquery, schema)?;
         }
         // DataFusion would shift it as a BIGINT, by the count modulo 64.
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::BitwiseShiftLeft | Operator::BitwiseShiftRight, .. })
@@ -169,16 +161,35 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         {
             return plan_err!("A DECIMAL or HUGEINT cannot be shifted; multiply or divide it by a power of two");
         }
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => compare(vec![left, right]),
         Expr::BinaryExpr(BinaryExpr { left, right, .. }) => unify(vec![left, right]),
-        Expr::Between(Between { expr, low, high, .. }) => unify(vec![expr, low, high]),
-        Expr::InList(list) => unify(list.list.iter_mut().chain([&mut *list.expr]).collect()),
+        Expr::Between(Between { expr, low, high, .. }) => compare(vec![expr, low, high]),
+        Expr::InList(list) => compare(list.list.iter_mut().chain([&mut *list.expr]).collect()),
         Expr::Case(case) => {
             let (mut whens, mut thens): (Vec<_>, Vec<_>) =
                 case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
             whens.extend(case.expr.as_deref_mut());
             thens.extend(case.else_expr.as_deref_mut());
             unify(whens);
+            coerce_alternatives(&mut thens, schema)?;
             unify(thens);
+        }
+        Expr::ScalarFunction(call) if matches!(call.name(), "coalesce" | "nvl" | "nvl2" | "greatest" | "least") => {
+            let tests = usize::from(call.name() == "nvl2");
+            let mut alternatives = Vec::from_iter(call.args.iter_mut().skip(tests));
+            coerce_alternatives(&mut alternatives, schema)?;
+            unify(alternatives);
+        }
+        // Each argument of these keeps its own type.
+        Expr::ScalarFunction(call)
+            if matches!(call.name(), "struct" | "named_struct" | "map" | "concat" | "concat_ws") => {}
+        // DataFusion would convert the default by Arrow's rules, with no cast in the plan for us to correct.
+        Expr::WindowFunction(call) if matches!(call.fun.name(), "lag" | "lead") => {
+            if let [value, _, default] = &mut call.params.args[..]
+                && is(value, |found| found.is_integer() || found.is_temporal())
+            {
+                *default = coerce(cast(std::mem::take(default), value.get_type(schema)?), schema)?;
+            }
         }
         Expr::ScalarFunction(call) if matches!(call.name(), "power" | "log") => {
             call.args.iter_mut().filter(|argument| is(argument, DataType::is_numeric)).for_each(to_float);
@@ -239,21 +250,3 @@ static ROUND_TO_EVEN: LazyLock<ScalarUDF> = LazyLock::new(|| {
     };
     create_udf("round_to_even", vec![DataType::Float64], DataType::Float64, Volatility::Immutable, Arc::new(round))
 });
-
-/// Fails if arithmetic on constants overflows. This must run before the optimiser, whose constant folding wraps.
-pub(super) fn check_constant_arithmetic(plan: &LogicalPlan) -> Result<()> {
-    let nothing = DFSchema::empty();
-    let check = |expr: &Expr| {
-        if matches!(expr, Expr::BinaryExpr(BinaryExpr { op, .. }) if op.is_numerical_operators())
-            && !expr.any_column_refs()
-            && let Ok(constant) = Expression::compile(expr, &nothing)
-            && let Err(error) = constant.evaluate(&RowBatch::new(Vec::new(), 1))
-            && error.to_string().contains("overflow")
-        {
-            return Err(error);
-        }
-        Ok(TreeNodeRecursion::Continue)
-    };
-    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(check)))?;
-    Ok(())
-}

@@ -48,12 +48,24 @@ fn advice_against(from: &DataType, to: &DataType) -> Option<&'static str> {
             _ if from.is_nested() && to.is_string() => Some("cast its members one by one"),
             // Arrow would give the bytes that hold the number in memory.
             _ if from.is_numeric() && to.is_binary() => Some("cast it to VARCHAR first"),
+            // Arrow would count days or fractions of a second, and so take `2024-01-01` with no quotes for a day in 1975.
+            _ if from.is_numeric() && is_point_in_time(to) => {
+                Some("put a date in quotes, as in '2024-01-31', or convert seconds with to_timestamp()")
+            }
+            // Not a TIME, which DataFusion adds to a date by way of an integer.
+            (DataType::Date32 | DataType::Date64 | DataType::Timestamp(..), _) if to.is_numeric() => {
+                Some("use epoch() for its seconds")
+            }
             _ => None,
         },
     }
 }
 
-fn item_of(data_type: &DataType) -> Option<&DataType> {
+fn is_point_in_time(data_type: &DataType) -> bool {
+    data_type.is_temporal() && !matches!(data_type, DataType::Duration(_) | DataType::Interval(_))
+}
+
+pub(super) fn item_of(data_type: &DataType) -> Option<&DataType> {
     use DataType::*;
     match data_type {
         List(item) | LargeList(item) | ListView(item) | LargeListView(item) | FixedSizeList(item, _) => {

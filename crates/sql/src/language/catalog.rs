@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_storage::tables::Table;
 
-use super::{aggregates, arithmetic, formats, generators, match_count, plan_limits};
+use super::{aggregates, arithmetic, formats, generators, match_count, plan_limits, times};
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable};
 
@@ -45,6 +45,7 @@ impl Functions {
         let mut scalar = SessionStateDefaults::default_scalar_functions();
         // These parse a type from a string by unbounded recursion, bypassing every limit on types.
         scalar.retain(|function| !["arrow_cast", "arrow_try_cast"].contains(&function.name()));
+        scalar.push(times::time_bucket());
         let scalar = scalar
             .into_iter()
             .map(generators::with_size_check)

@@ -2,18 +2,20 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{AsArray, Float64Array};
+use arrow::array::{ArrayRef, AsArray, Float64Array, StringArray};
 use arrow::compute::binary;
-use arrow::datatypes::{DataType, Float64Type, Int64Type, TimeUnit};
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::functions::expr_fn::{character_length, replace, round};
+use datafusion::functions_nested::expr_fn::array_compact;
 use datafusion::logical_expr::{
     Between, BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ScalarUDF, TryCast, Volatility, cast,
     create_udf, lit, try_cast, when,
 };
 
-use super::nested;
+use super::kernel::kernel;
+use super::{nested, times};
 
 /// Rewrites one expression node to have DuckDB's meaning. Its children must have been rewritten already.
 pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -66,24 +68,61 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             let arguments = vec![cast(value.clone(), DataType::Float64), cast(digits.clone(), DataType::Int64)];
             cast(ROUND_FLOAT.call(arguments), type_of(value))
         }
-        // DataFusion counts nanoseconds, and would put every time after the year 2262 in that year.
-        Expr::ScalarFunction(ref call)
-            if let ("to_timestamp", [seconds]) = (call.name(), &call.args[..])
-                && type_of(seconds).is_floating()
-                && let DataType::Timestamp(_, zone) = type_of(&expr) =>
-        {
-            let micros = round(vec![cast(seconds.clone(), DataType::Float64) * lit(1e6)]);
-            cast(cast(micros, DataType::Int64), DataType::Timestamp(TimeUnit::Microsecond, zone))
+        Expr::ScalarFunction(mut call) if call.name() == "regexp_replace" && call.args.len() > 2 => {
+            call.args[2] = match std::mem::take(&mut call.args[2]) {
+                Expr::Literal(ScalarValue::Utf8(Some(text)), _) => lit(regex_template(&text)),
+                texts => {
+                    kernel("regex_template", DataType::Utf8, regex_templates).call(vec![cast(texts, DataType::Utf8)])
+                }
+            };
+            Expr::ScalarFunction(call)
         }
-        // `AT TIME ZONE` gives an instant. Its hour and its day are then those of UTC, like any other's.
-        Expr::ScalarFunction(ref call)
-            if call.name() == "timezone"
-                && let DataType::Timestamp(unit, Some(_)) = type_of(&expr) =>
-        {
-            cast(expr, DataType::Timestamp(unit, Some("UTC".into())))
+        // A NULL item matches nothing.
+        Expr::ScalarFunction(mut call) if call.name() == "array_has_any" && call.args.len() == 2 => {
+            call.args[1] = array_compact(std::mem::take(&mut call.args[1]));
+            Expr::ScalarFunction(call)
         }
-        other => other,
+        Expr::ScalarFunction(mut call) if call.name() == "array_sort" && matches!(call.args.len(), 1 | 2) => {
+            let given = call.args.len() - 1;
+            call.args.extend(["ASC", "NULLS LAST"].into_iter().skip(given).map(lit));
+            Expr::ScalarFunction(call)
+        }
+        Expr::WindowFunction(mut call) => {
+            times::spell_out_offsets(&mut call.params, schema)?;
+            nested::sort_with_nulls_greatest(&mut call.params.order_by, schema);
+            // DataFusion would take an offset of NULL for 0. The offset is a constant, so the test is folded away.
+            if let ("lag" | "lead", [value, offset, default @ ..]) = (call.fun.name(), &mut call.params.args[..])
+                && offset.as_literal().is_none_or(ScalarValue::is_null)
+            {
+                for result in default.iter_mut().chain([value]) {
+                    *result = when(offset.clone().is_not_null(), std::mem::take(result)).end()?;
+                }
+            }
+            Expr::WindowFunction(call)
+        }
+        other => times::conform(other, schema)?,
     })
+}
+
+/// Translates the replacement of `regexp_replace`, in which `\1` is a group and `\\` a backslash, to the `regex` crate's
+/// syntax, in which a `$` would start a group too.
+fn regex_template(replacement: &str) -> String {
+    let (mut template, mut letters) = (String::new(), replacement.chars().peekable());
+    while let Some(letter) = letters.next() {
+        match letter {
+            '$' => template.push_str("$$"),
+            '\\' if let Some(group) = letters.next_if(char::is_ascii_digit) => template += &format!("${{{group}}}"),
+            // DataFusion looks for a backslash before a digit, so a group that no pattern has keeps the two apart.
+            '\\' if letters.next_if_eq(&'\\').is_some() => template.push_str(r"\${-}"),
+            _ => template.push(letter),
+        }
+    }
+    template
+}
+
+fn regex_templates(replacements: &[ArrayRef]) -> Result<ArrayRef> {
+    let templates = replacements[0].as_string::<i32>().iter().map(|text| text.map(regex_template));
+    Ok(Arc::new(templates.collect::<StringArray>()))
 }
 
 /// Our own `round(x, digits)`. DataFusion's returns infinity or NaN when scaling by the digits overflows, as in

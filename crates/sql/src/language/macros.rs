@@ -30,9 +30,6 @@ fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
         ("date", [_]) => "CAST($1 AS DATE)",
         // SQLite has the format first, and DuckDB takes either order.
         ("strftime", [format, time]) if is_format(format) && !is_format(time) => "strftime($2, $1)",
-        // DuckDB's buckets start on the first of a month, or else on a Monday.
-        ("time_bucket", [width, _]) if is_in_months(width) => "date_bin($1, $2, TIMESTAMP '2000-01-01')",
-        ("time_bucket", [_, _]) => "date_bin($1, $2, TIMESTAMP '2000-01-03')",
         ("date_diff" | "datediff", [Expr::Value(unit), _, _]) => return date_diff(&unit.value.clone().into_string()?),
         ("sign", [_]) => "CASE WHEN isnan($1) OR $1 = 0 THEN 0 WHEN $1 > 0 THEN 1 WHEN $1 < 0 THEN -1 END",
         ("regexp_matches", [_, _]) => "regexp_like($1, $2)",
@@ -46,15 +43,12 @@ fn is_format(argument: &Expr) -> bool {
     matches!(argument, Expr::Value(literal) if matches!(&literal.value, Value::SingleQuotedString(text) if text.contains('%')))
 }
 
-fn is_in_months(interval: &Expr) -> bool {
-    let text = interval.to_string().to_lowercase();
-    ["mon", "year", "decade", "centur"].iter().any(|unit| text.contains(unit))
-}
-
 /// The definition of `date_diff`: the number of `unit` boundaries between two times.
 fn date_diff(unit: &str) -> Option<String> {
     let months = "date_part('year', $) * 12 + date_part('month', $)";
-    let whole = |seconds: u32| format!("CAST(floor(date_part('epoch', CAST($ AS TIMESTAMP)) / {seconds}) AS BIGINT)");
+    // A float holds whole seconds exactly, but would round the last microsecond of a distant day up.
+    let epoch = "date_part('epoch', date_trunc('second', CAST($ AS TIMESTAMP)))";
+    let whole = |seconds: u32| format!("CAST(floor({epoch} / {seconds}) AS BIGINT)");
     let position = match unit.to_lowercase().trim_end_matches('s') {
         "year" => "date_part('year', $)".to_owned(),
         "month" => months.to_owned(),
@@ -101,7 +95,7 @@ pub(super) fn any_in_list(value: &Expr, comparison: &BinaryOperator, list: &Expr
 }
 
 /// Puts the arguments in the places of `$1`, `$2` and so on.
-fn substitute(mut expansion: Expr, arguments: &[&Expr]) -> Expr {
+pub(super) fn substitute(mut expansion: Expr, arguments: &[&Expr]) -> Expr {
     let _: ControlFlow<()> = visit_expressions_mut(&mut expansion, |expr| {
         if let Expr::Value(literal) = expr
             && let Value::Placeholder(name) = &literal.value

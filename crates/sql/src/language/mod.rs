@@ -17,6 +17,8 @@ pub(crate) mod by_value;
 mod casts;
 mod catalog;
 mod checks;
+mod common_type;
+mod conversion;
 mod correlation;
 pub(crate) mod count_distinct;
 mod digest;
@@ -27,11 +29,13 @@ mod functions;
 mod generators;
 mod group_by;
 mod intervals;
+mod kernel;
 mod macros;
 mod match_count;
 mod nested;
 mod optimizer;
 mod ordering;
+mod overflow;
 mod plan_limits;
 mod replace;
 mod rows;
@@ -40,6 +44,7 @@ mod set_operations;
 mod shadowing;
 mod syntax;
 mod text_limits;
+mod times;
 mod using;
 mod windows;
 
@@ -132,7 +137,7 @@ impl Query {
         let plan = Analyzer::new().execute_and_check(plan, &CONFIG, |_, _| check_or_unwind())?;
         plan_limits::check_inlining(&plan)?;
         checks::check_types(&plan, &folded_fields)?;
-        arithmetic::check_constant_arithmetic(&plan)?;
+        let plan = conversion::correct_casts(plan)?;
         // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
         let context = OptimizerContext::new_with_config_options(CONFIG.clone())
             .with_query_execution_start_time(now.trunc_subsecs(6));

@@ -7,11 +7,12 @@ use arrow::array::{Array, Int8Array, make_comparator};
 use arrow::compute::SortOptions;
 use arrow::datatypes::DataType;
 use datafusion::common::utils::take_function_args;
-use datafusion::common::{Result, plan_datafusion_err};
+use datafusion::common::{DFSchema, Result, plan_datafusion_err};
+use datafusion::functions_nested::expr_fn::{array_compact, make_array};
 use datafusion::logical_expr::binary::comparison_coercion;
 use datafusion::logical_expr::{
-    BinaryExpr, ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, binary_expr,
-    lit,
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, SortExpr,
+    Volatility, binary_expr, lit,
 };
 
 static COMPARE: LazyLock<ScalarUDF> = LazyLock::new(|| Compare(Signature::user_defined(Volatility::Immutable)).into());
@@ -19,6 +20,17 @@ static COMPARE: LazyLock<ScalarUDF> = LazyLock::new(|| Compare(Signature::user_d
 /// Rewrites a comparison of lists or structs so that a NULL inside an operand is the greatest value.
 pub(super) fn with_nulls_last(BinaryExpr { left, op, right }: BinaryExpr) -> Expr {
     binary_expr(COMPARE.call(vec![*left, *right]), op, lit(0_i8))
+}
+
+/// Makes a NULL inside a list or a struct sort as the greatest value. Arrow puts it where it puts a key that is NULL as a
+/// whole. So where such a key must be the least, it becomes an empty list, and any other key a list of one item.
+pub(super) fn sort_with_nulls_greatest(keys: &mut [SortExpr], schema: &DFSchema) {
+    for key in keys.iter_mut().filter(|key| key.asc == key.nulls_first) {
+        if key.expr.get_type(schema).is_ok_and(|found| found.is_nested()) {
+            key.expr = array_compact(make_array(vec![std::mem::take(&mut key.expr)]));
+            key.nulls_first = !key.asc;
+        }
+    }
 }
 
 /// A three-way comparison, which returns -1, 0 or 1, or NULL if either operand is NULL as a whole.

@@ -9,6 +9,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
 use super::WINDOWED;
+use super::overflow::RefuseOverflow;
 use crate::semantics::CatalogTable;
 
 const UNWANTED: [&str; 3] =
@@ -23,7 +24,14 @@ pub(super) static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
         "extract_equijoin_predicate" => Arc::new(Except { rule, at: matches_nulls }),
         _ => rule,
     });
-    Optimizer::with_rules(guarded.collect())
+    let mut rules = Vec::new();
+    for rule in guarded {
+        if rule.name() == "simplify_expressions" {
+            rules.push(Arc::new(RefuseOverflow) as Arc<dyn OptimizerRule + Send + Sync>);
+        }
+        rules.push(rule);
+    }
+    Optimizer::with_rules(rules)
 });
 
 /// A condition that reads no column would be pushed below the total, which has a row even when it has no input.

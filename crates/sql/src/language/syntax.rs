@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
 
 use super::allowed::ONLY_QUERIES;
-use super::{WindowCall, allowed, group_by, macros, rows, text_limits, using, windows};
+use super::{WindowCall, allowed, conversion, group_by, macros, rows, text_limits, using, windows};
 use crate::error::{Error, Result};
 use crate::semantics::distinct_names;
 
@@ -41,6 +41,7 @@ pub(crate) fn parse_query(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Q
     text_limits::check_tokens(&tokens)?;
     refuse_hexadecimal_numbers(&tokens)?;
     double_equals_in_brackets(&mut tokens);
+    let tokens = spell_out_isnull(tokens);
     let statements = Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()?;
     text_limits::check_tree(&statements)?;
     let mut statements = statements.into_iter();
@@ -77,6 +78,25 @@ fn double_equals_in_brackets(tokens: &mut [TokenWithSpan]) {
             _ => {}
         }
     }
+}
+
+/// Turns `x ISNULL` into `x IS NULL`. The parser would take the word for an alias.
+fn spell_out_isnull(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    let is_word = |token: &Token, wanted: &str| matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(wanted));
+    let (mut spelled, mut may_end_operand) = (Vec::with_capacity(tokens.len()), false);
+    for TokenWithSpan { token, span } in tokens {
+        if may_end_operand && is_word(&token, "isnull") {
+            spelled.extend(["IS", "NULL"].map(|word| TokenWithSpan::new(Token::make_keyword(word), span)));
+            continue;
+        }
+        may_end_operand = match token {
+            Token::Whitespace(_) => may_end_operand,
+            Token::Period | Token::Comma | Token::LParen => false,
+            _ => !["as", "select", "by", "where"].iter().any(|word| is_word(&token, word)),
+        };
+        spelled.push(TokenWithSpan::new(token, span));
+    }
+    spelled
 }
 
 impl Syntax {
@@ -119,7 +139,7 @@ impl VisitorMut for Normalizer {
 
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
         name_columns_of(&mut query.body);
-        ControlFlow::Continue(())
+        wrap_written_decimals(&mut query.body).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
@@ -200,6 +220,14 @@ impl VisitorMut for Normalizer {
                     "Put this interval's unit in its quotes, as in INTERVAL '3 decades'",
                 ))
             }
+            Expr::Interval(ast::Interval { value, leading_field, .. }) if matches!(**value, Expr::Value(_)) => {
+                let unit = leading_field.as_ref().map(ToString::to_string).unwrap_or_default();
+                let text = format!("{} {unit}", value.to_string().replace('\'', ""));
+                let text = text.trim_end();
+                // Our own cast keeps the fractions that DataFusion's reading of the literal would drop.
+                let is_whole = conversion::dropped_fractions(text) == Default::default();
+                (!is_whole).then(|| macros::parse(&format!("CAST('{text}' AS INTERVAL)"))).transpose()
+            }
             // DataFusion would put the sign in front of the interval's text, and so negate only its first part.
             Expr::UnaryOp { op: op @ ast::UnaryOperator::Minus, expr } if matches!(**expr, Expr::Interval(_)) => {
                 Ok(Some(Expr::UnaryOp { op: *op, expr: Box::new(Expr::Nested(expr.clone())) }))
@@ -218,6 +246,30 @@ impl VisitorMut for Normalizer {
     fn post_visit_ident(&mut self, ident: &mut Ident) -> ControlFlow<Error> {
         ident.value = ident.value.to_lowercase();
         ControlFlow::Continue(())
+    }
+}
+
+/// Puts a call around each cast to a decimal that is a whole cell of `VALUES`, to tell it from one that DataFusion adds.
+fn wrap_written_decimals(body: &mut SetExpr) -> Result<()> {
+    match body {
+        SetExpr::SetOperation { left, right, .. } => {
+            [left, right].into_iter().try_for_each(|side| wrap_written_decimals(side))
+        }
+        SetExpr::Values(values) => {
+            for cell in values.rows.iter_mut().flat_map(|row| &mut row.content) {
+                let mut bare = &*cell;
+                while let Expr::Nested(inner) = bare {
+                    bare = inner;
+                }
+                if let Expr::Cast { data_type, .. } = bare
+                    && ["DEC", "NUMERIC", "HUGEINT"].iter().any(|name| data_type.to_string().starts_with(name))
+                {
+                    *cell = macros::substitute(macros::parse("coalesce($1)")?, &[cell]);
+                }
+            }
+            Ok(())
+        }
+        _ => Ok(()),
     }
 }
 

@@ -7,7 +7,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions, UInt64Array};
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DFSchemaRef, Result as FusionResult};
 use datafusion::datasource::empty::EmptyTable;
@@ -163,6 +163,11 @@ impl Delegated {
                 rows.carried.push(column.clone());
             } else {
                 let planned = self.planned.field(rows.columns.len()).data_type();
+                // Lengths of time are summed as decimals, which Arrow casts back only by way of integers.
+                let column = match column.data_type().is_decimal() && planned.is_temporal() {
+                    true => &cast_with_options(column, &DataType::Int64, &strictly)?,
+                    false => column,
+                };
                 rows.columns.push(cast_with_options(column, planned, &strictly)?);
             }
         }
@@ -212,6 +217,9 @@ fn with_counterpart(function: &Expr, input: &DFSchema) -> FusionResult<Expr> {
     if let (WindowFunctionDefinition::AggregateUDF(ours), Some(argument)) = (&call.fun, call.params.args.first_mut())
         && let Some((theirs, wanted)) = window_counterpart(ours.name(), argument.get_type(input)?)
     {
+        if wanted.is_decimal() && argument.get_type(input)?.is_temporal() {
+            *argument = cast(argument.clone(), DataType::Int64);
+        }
         *argument = cast(argument.clone(), wanted);
         call.fun = WindowFunctionDefinition::AggregateUDF(theirs);
     }

@@ -96,7 +96,7 @@ impl Grouping {
         let types: Vec<DataType> = schema.fields().iter().map(|field| field.data_type().clone()).collect();
         let count = Call { function: Function::Count, arguments: Vec::new(), filter: None, output: DataType::Int64 };
         Ok(Grouping {
-            aggregation: Aggregation::new(&types, &[count])?.without_observations(),
+            aggregation: Aggregation::new(&types, &[count])?.without_observations().with_verbatim_keys(),
             keys: compile_all(&schema.columns().into_iter().map(Expr::Column).collect::<Vec<_>>(), schema)?,
             arguments: Vec::new(),
             filters: Vec::new(),

@@ -12,7 +12,7 @@ use firstlight_compute::budget;
 
 use super::{Expression, RowBatch};
 use crate::error::{Error, Result};
-use crate::semantics::comparable;
+use crate::semantics::floats::{comparable, has_floats};
 
 /// The compiled keys of a sort.
 pub(crate) struct Order(Vec<(Expression, SortOptions)>);
@@ -36,7 +36,7 @@ impl Order {
         for (key, options) in &self.0 {
             let values = key.evaluate(rows)?;
             // 0.0 and -0.0 are equal but print differently, so the raw bits are the last tie-breaker.
-            bits.extend(values.data_type().is_floating().then(|| SortColumn { values: values.clone(), options: None }));
+            bits.extend(has_floats(values.data_type()).then(|| SortColumn { values: values.clone(), options: None }));
             keys.push(SortColumn { values: comparable(values), options: Some(*options) });
         }
         Ok([keys, bits].concat())

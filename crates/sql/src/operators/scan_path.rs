@@ -6,7 +6,9 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray};
+use arrow::datatypes::DataType;
 use datafusion::common::pruning::PruningStatistics;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchemaRef, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
@@ -79,7 +81,12 @@ impl ScanPath {
     pub(crate) fn needed_blocks(&self) -> Vec<BlockId> {
         let mut needed: Vec<BlockId> = (0..self.table.block_count()).collect();
         // A condition that cannot be evaluated on statistics prunes nothing.
-        for possible in self.conditions().iter().filter_map(|condition| self.may_match(condition).ok()) {
+        for possible in self
+            .conditions()
+            .iter()
+            .filter(|condition| keeps_order(condition))
+            .filter_map(|condition| self.may_match(condition).ok())
+        {
             needed.retain(|&block| possible[block as usize]);
         }
         needed
@@ -125,6 +132,15 @@ impl ScanPath {
         let place = self.schema.index_of_column_by_name(None, &column.name)?;
         Some(self.table.statistics(self.columns[place]))
     }
+}
+
+/// Whether each cast in `condition` keeps the order of values, so that a block's bounds still bound them after it.
+fn keeps_order(condition: &Expr) -> bool {
+    let breaks_order = |part: &Expr| match part {
+        Expr::Cast(cast) => Ok(cast.field.data_type() == &DataType::Boolean),
+        _ => Ok(matches!(part, Expr::TryCast(_))),
+    };
+    matches!(condition.exists(breaks_order), Ok(false))
 }
 
 impl PruningStatistics for ScanPath {

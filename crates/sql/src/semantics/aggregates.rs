@@ -70,10 +70,16 @@ fn fraction(expr: &Expr) -> Result<f64> {
 /// DataFusion's implementation of an aggregate that we declare, for use with `OVER`, and the argument type that it
 /// needs.
 pub(crate) fn window_counterpart(name: &str, argument: DataType) -> Option<(Arc<AggregateUDF>, DataType)> {
+    const WHOLE: DataType = DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0);
+    let is_duration = matches!(argument, DataType::Duration(_));
     let as_float = if argument.is_numeric() { DataType::Float64 } else { argument.clone() };
     Some(match name {
-        // DataFusion's sum of integers would wrap on overflow.
-        "sum" if argument.is_integer() => (sum::sum_udaf(), DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0)),
+        // DataFusion's sums wrap on overflow, so they get a type in which no number of rows can overflow.
+        "sum" if argument.is_integer() || is_duration => (sum::sum_udaf(), WHOLE),
+        "sum" if let DataType::Decimal128(19.., scale) = argument => {
+            (sum::sum_udaf(), DataType::Decimal256(DECIMAL128_MAX_PRECISION, scale))
+        }
+        "avg" if is_duration => (average::avg_udaf(), WHOLE),
         "sum" => (sum::sum_udaf(), argument),
         "avg" => (average::avg_udaf(), as_float),
         "median" => (median::median_udaf(), as_float),

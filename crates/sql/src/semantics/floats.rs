@@ -6,36 +6,25 @@
 
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Float32Type, Float64Type};
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{
     Between, BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
     Signature, Volatility,
 };
+pub(crate) use firstlight_compute::aggregate::{comparable, has_floats};
 
 use super::rewrite::rewrite_expressions;
 
-/// Normalises floats to one NaN and one zero. Arrays of other types are returned unchanged.
-pub(crate) fn comparable(values: ArrayRef) -> ArrayRef {
-    macro_rules! of {
-        ($arrow:ty, $float:ty) => {{
-            // Adding 0.0 turns -0.0 into 0.0.
-            let plain = |value: $float| if value.is_nan() { <$float>::NAN } else { value + 0.0 };
-            let floats = values.as_primitive::<$arrow>();
-            // Most arrays are already normal, and need no copy.
-            let differences =
-                floats.values().iter().fold(0, |bits, &value| bits | plain(value).to_bits() ^ value.to_bits());
-            if differences == 0 { values } else { Arc::new(floats.unary::<_, $arrow>(plain)) }
-        }};
-    }
-    match values.data_type() {
-        DataType::Float64 => of!(Float64Type, f64),
-        DataType::Float32 => of!(Float32Type, f32),
-        _ => values,
-    }
-}
+/// The functions that compare their arguments, or the items of those.
+#[rustfmt::skip]
+const COMPARING_FUNCTIONS: [&str; 22] = [
+    "greatest", "least", "nullif", "compare", "array_has", "array_has_all", "array_has_any", "array_position",
+    "array_positions", "array_max", "array_min", "array_sort", "array_distinct", "array_union", "array_intersect",
+    "array_except", "array_remove", "array_remove_n", "array_remove_all", "array_replace", "array_replace_n",
+    "array_replace_all",
+];
 
 /// Normalises constant operands. This must run before the optimiser, which folds comparisons of constants.
 pub(crate) fn guard_constants(plan: LogicalPlan) -> Result<LogicalPlan> {
@@ -60,7 +49,7 @@ pub(crate) fn unguarded(condition: Expr) -> Result<Expr> {
 
 fn guard(plan: LogicalPlan, is_wanted: fn(&Expr) -> bool) -> Result<LogicalPlan> {
     let protect = |operand: &mut Expr, schema: &DFSchema| {
-        if operand.get_type(schema).is_ok_and(|found| found.is_floating()) && is_wanted(operand) {
+        if operand.get_type(schema).is_ok_and(|found| has_floats(&found)) && is_wanted(operand) {
             *operand = guarded(std::mem::take(operand))?;
         }
         Ok(())
@@ -89,9 +78,7 @@ fn compared_by(expr: &mut Expr) -> Vec<&mut Expr> {
         Expr::Case(case) if case.expr.is_some() => {
             case.when_then_expr.iter_mut().map(|(when, _)| &mut **when).chain(case.expr.as_deref_mut()).collect()
         }
-        Expr::ScalarFunction(call) if matches!(call.name(), "greatest" | "least" | "nullif") => {
-            call.args.iter_mut().collect()
-        }
+        Expr::ScalarFunction(call) if COMPARING_FUNCTIONS.contains(&call.name()) => call.args.iter_mut().collect(),
         Expr::WindowFunction(call) => {
             let ranks = call.params.distinct || matches!(call.fun.name(), "min" | "max" | "median" | "percentile_cont");
             let arguments = call.params.args.iter_mut().take(usize::from(ranks));

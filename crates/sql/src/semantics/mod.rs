@@ -10,5 +10,5 @@ mod table;
 
 pub(crate) use self::aggregates::{function_of, why_refused, window_counterpart};
 pub(crate) use self::config::CONFIG;
-pub(crate) use self::floats::{comparable, unguarded};
+pub(crate) use self::floats::unguarded;
 pub(crate) use self::table::{CatalogTable, distinct_names};

@@ -120,12 +120,13 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Buffers `ReadyForQuery`. Outside a transaction block this ends the implicit transaction, and so its portals.
+    /// Buffers `ReadyForQuery`. Outside a transaction block this commits the implicit one, and ends its portals.
     fn put_ready(&mut self) {
         let status = match self.settings.transaction_state() {
             TransactionState::Open => TransactionStatus::Transaction,
             TransactionState::Failed => TransactionStatus::Error,
             TransactionState::Idle => {
+                self.settings.end(true);
                 self.portals.clear();
                 TransactionStatus::Idle
             }

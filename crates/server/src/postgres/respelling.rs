@@ -1,0 +1,96 @@
+//! The words of a statement that would mean something else to the engine than they do to PostgreSQL.
+
+use std::collections::HashSet;
+
+use sqlparser::tokenizer::Token;
+
+use super::command::is_word;
+use super::parameters::digits_of;
+
+/// The least size of a `numeric` of any precision. A product of two still has 14 digits before the point.
+const NUMERIC_DIGITS: usize = 38;
+const NUMERIC_SCALE: usize = 12;
+
+/// The engine's name for a type.
+pub(super) enum TypeName {
+    Fixed(String),
+    /// A `numeric`, whose digits follow from the value of the parameter with this index.
+    NumericFor(usize),
+}
+
+/// The engine's name for the type at `index`, if the same name would be narrower in the engine than in PostgreSQL: a
+/// bare `float` would have single precision, and a bare `numeric` three decimal places.
+///
+/// This must be called for each word in turn. `brackets` records, for each open parenthesis, whether it is a `CAST`'s.
+pub(super) fn type_name(words: &[&Token], index: usize, brackets: &mut Vec<bool>) -> Option<TypeName> {
+    let (before, after) = (index.checked_sub(1).map(|before| words[before]), words.get(index + 1));
+    let follows = |wanted| before.is_some_and(|before| is_word(before, wanted));
+    match words[index] {
+        Token::LParen => brackets.push(follows("cast") || follows("try_cast")),
+        Token::RParen => drop(brackets.pop()),
+        _ => {}
+    }
+    let is_type = before == Some(&Token::DoubleColon)
+        || (follows("as") && brackets.last() == Some(&true))
+        || matches!(after, Some(Token::SingleQuotedString(_)));
+    if !is_type || after == Some(&&Token::LParen) {
+        return None;
+    }
+    if is_word(words[index], "float") {
+        return Some(TypeName::Fixed("FLOAT8".to_owned()));
+    }
+    ["numeric", "decimal", "dec"].iter().find(|name| is_word(words[index], name))?;
+    let operand = match after {
+        Some(text @ Token::SingleQuotedString(_)) => Some(text),
+        _ => words[..index - 1].iter().rfind(|word| ***word != Token::RParen),
+    };
+    Some(match operand {
+        Some(Token::Placeholder(name)) if let Ok(number @ 1..) = name.trim_start_matches('$').parse::<usize>() => {
+            TypeName::NumericFor(number - 1)
+        }
+        Some(Token::Number(text, _) | Token::SingleQuotedString(text)) => TypeName::Fixed(numeric_for(text)),
+        _ => TypeName::Fixed(numeric_for("")),
+    })
+}
+
+/// The type that stands for a `numeric` of any precision. It has all the digits of `constant`, if that is a number or
+/// has one in quotes. A number with more digits than any decimal gets a type that the engine refuses.
+pub(super) fn numeric_for(constant: &str) -> String {
+    let (whole, scale) = digits_of(constant.split('\'').nth(1).unwrap_or(constant).trim()).unwrap_or_default();
+    let scale = scale.max(NUMERIC_SCALE);
+    format!("DECIMAL({},{scale})", (whole + scale).max(NUMERIC_DIGITS))
+}
+
+/// The index of the last word of each pattern of a `LIKE` that has no `ESCAPE`. There a backslash escapes in
+/// PostgreSQL, and drivers rely on it, but it is an ordinary character in the engine.
+pub(super) fn pattern_ends(words: &[&Token]) -> HashSet<usize> {
+    let is_any = |token: &Token, names: &[&str]| names.iter().any(|name| is_word(token, name));
+    // `open` has the depth of brackets at which each unfinished pattern began.
+    let (mut ends, mut open, mut depth) = (HashSet::new(), Vec::new(), 0_i32);
+    for (index, &word) in words.iter().enumerate() {
+        let is_name = index > 0 && (*words[index - 1] == Token::Period || is_word(words[index - 1], "as"));
+        match word {
+            Token::LParen | Token::LBracket => depth += 1,
+            Token::RParen | Token::RBracket => depth -= 1,
+            _ if is_name => {}
+            _ if is_word(word, "case") => depth += 1,
+            _ if is_word(word, "end") => depth -= 1,
+            _ if is_any(word, &["like", "ilike"]) => {
+                open.push(depth);
+                continue;
+            }
+            _ => {}
+        }
+        let joins = |token: &Token| matches!(token, Token::StringConcat | Token::DoubleColon | Token::Period);
+        let next = words.get(index + 1).copied().unwrap_or(&Token::EOF);
+        let goes_on = joins(word)
+            || joins(next)
+            || matches!(next, Token::LParen | Token::LBracket)
+            || matches!((word, next), (Token::Word(_), Token::SingleQuotedString(_)))
+            || is_word(next, "varying");
+        if !goes_on && open.pop_if(|began| *began == depth).is_some() && !is_word(next, "escape") {
+            ends.insert(index);
+        }
+    }
+    ends
+}

@@ -1,0 +1,128 @@
+//! The one type to which values are brought that are compared, or that are alternatives for one result.
+//!
+//! Left to itself, DataFusion turns a float into a decimal when the two meet, which loses small values and fails on NaN
+//! and on large ones. And it turns a number into text when it meets a string literal, and then ranks it as text.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, TimeUnit};
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::logical_expr::binary::comparison_coercion;
+use datafusion::logical_expr::{
+    Cast, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, Subquery, Union, Values, cast,
+};
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+use firstlight_storage::tables::sql_type_name;
+
+use super::casts::item_of;
+
+/// The type of a value, or of the innermost items of a list.
+fn leaf_of(data_type: &DataType) -> &DataType {
+    item_of(data_type).map_or(data_type, leaf_of)
+}
+
+fn with_leaf(data_type: &DataType, leaf: DataType) -> DataType {
+    match item_of(data_type) {
+        Some(item) => DataType::new_list(with_leaf(item, leaf), true),
+        None => leaf,
+    }
+}
+
+/// Casts a decimal, or a list of them, to the widest float type among its `peers`, if any of them has floats.
+pub(super) fn promote_to_float(expr: &mut Expr, own: &DataType, peers: &[DataType]) {
+    let is_among_peers = |float: &DataType| peers.iter().any(|peer| leaf_of(peer) == float);
+    if leaf_of(own).is_decimal()
+        && let Some(float) = [DataType::Float64, DataType::Float32].into_iter().find(is_among_peers)
+    {
+        *expr = cast(std::mem::take(expr), with_leaf(own, float));
+    }
+}
+
+pub(super) fn has_floats(data_type: &DataType) -> bool {
+    leaf_of(data_type).is_floating()
+}
+
+/// Promotes `value`, or the one column of the subquery with which it is compared.
+pub(super) fn coerce_subquery(value: &mut Expr, subquery: &mut Subquery, schema: &DFSchema) -> Result<()> {
+    let (table, field) = subquery.subquery.schema().qualified_field(0);
+    let types = [value.get_type(schema).unwrap_or(DataType::Null), field.data_type().clone()];
+    let mut member = Expr::Column((table, field).into());
+    promote_to_float(value, &types[0], &types);
+    promote_to_float(&mut member, &types[1], &types);
+    if matches!(member, Expr::Cast(_)) {
+        let floats = Projection::try_new(vec![member], subquery.subquery.clone())?;
+        subquery.subquery = Arc::new(LogicalPlan::Projection(floats));
+    }
+    Ok(())
+}
+
+/// Gives each string literal among the alternatives for one result the type of the others, if those are numbers, times
+/// or booleans. Any other text among them is refused.
+pub(super) fn coerce_alternatives(alternatives: &mut [&mut Expr], schema: &DFSchema) -> Result<()> {
+    let types = Vec::from_iter(alternatives.iter().map(|it| it.get_type(schema).unwrap_or(DataType::Null)));
+    let typed = types.iter().filter(|it| it.is_numeric() || it.is_temporal() || **it == DataType::Boolean).cloned();
+    let Some(common) = typed.reduce(|left, right| comparison_coercion(&left, &right).unwrap_or(left)) else {
+        return Ok(());
+    };
+    for (text, _) in alternatives.iter_mut().zip(&types).filter(|(_, own)| own.is_string()) {
+        **text = match &**text {
+            Expr::Literal(..) => cast(std::mem::take(*text), literal_type(&common)),
+            // A parameter of no stated type, when it is NULL or has no value yet.
+            Expr::Cast(Cast { expr: null, .. }) if null.as_literal() == Some(&ScalarValue::Null) => *null.clone(),
+            _ => return plan_err!("Cannot mix VARCHAR and {} in one result; cast one of them", sql_type_name(&common)),
+        };
+    }
+    Ok(())
+}
+
+/// The type as which to read a string literal that meets a value of type `other`.
+pub(super) fn literal_type(other: &DataType) -> DataType {
+    match other {
+        DataType::Timestamp(TimeUnit::Second | TimeUnit::Millisecond, zone) => {
+            DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
+        }
+        _ => other.clone(),
+    }
+}
+
+/// Coerces the columns of `VALUES` again, where DataFusion has cast floats to decimals. A cast to a decimal at the top of
+/// a cell is always DataFusion's, since [`super::syntax`] wraps those that are written.
+pub(super) fn coerce_values(Values { schema, mut values }: Values) -> Result<LogicalPlan> {
+    for (place, field) in schema.fields().iter().enumerate() {
+        if !leaf_of(field.data_type()).is_decimal() {
+            continue;
+        }
+        let written = |cell: &Expr| if let Expr::Cast(implied) = cell { *implied.expr.clone() } else { cell.clone() };
+        let type_of = |row: &Vec<Expr>| written(&row[place]).get_type(&DFSchema::empty());
+        if values.iter().any(|row| type_of(row).is_ok_and(|own| has_floats(&own))) {
+            let floats = with_leaf(field.data_type(), DataType::Float64);
+            values.iter_mut().for_each(|row| row[place] = cast(written(&row[place]), floats.clone()));
+        }
+    }
+    let is_changed = |(cell, field): (&Expr, &Arc<Field>)| matches!(cell, Expr::Cast(cast) if has_floats(cast.field.data_type()) && !has_floats(field.data_type()));
+    match values.first().is_some_and(|row| row.iter().zip(schema.fields()).any(is_changed)) {
+        true => LogicalPlanBuilder::values(values)?.build(),
+        false => Ok(LogicalPlan::Values(Values { schema, values })),
+    }
+}
+
+/// Coerces a union's types now, because until DataFusion's analyzer runs it reports those of its first branch.
+pub(super) fn coerce_union(mut union: Union) -> Result<LogicalPlan> {
+    let schemas: Vec<_> = union.inputs.iter().map(|input| input.schema().clone()).collect();
+    for input in &mut union.inputs {
+        let columns = input.schema().iter().enumerate().map(|(place, (table, field))| {
+            let mut column = Expr::Column((table, field).into());
+            let peers = Vec::from_iter(schemas.iter().map(|schema| schema.field(place).data_type().clone()));
+            promote_to_float(&mut column, field.data_type(), &peers);
+            if matches!(column, Expr::Cast(_)) { column.alias_qualified(table.cloned(), field.name()) } else { column }
+        });
+        *input = Arc::new(LogicalPlan::Projection(Projection::try_new(columns.collect(), input.clone())?));
+    }
+    let types = union.inputs[0].schema().fields().iter().map(|field| field.data_type().clone());
+    let fields =
+        union.schema.iter().zip(types).map(|((table, field), data_type)| {
+            (table.cloned(), Arc::new(Field::clone(field).with_data_type(data_type)))
+        });
+    union.schema = Arc::new(DFSchema::new_with_metadata(fields.collect(), union.schema.metadata().clone())?);
+    TypeCoercionRewriter::coerce_union(union)
+}

@@ -1,0 +1,180 @@
+//! The casts that we carry out ourselves, because Arrow or the optimiser would give another value than SQL's.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::timezone::Tz;
+use arrow::array::{
+    Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, ListArray, StringArray, StructArray, new_null_array,
+};
+use arrow::buffer::OffsetBuffer;
+use arrow::compute::kernels::numeric::add;
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalUnit};
+use arrow::error::ArrowError;
+use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, TryCast, lit};
+use firstlight_storage::tables::sql_type_name;
+
+use super::casts::item_of;
+use super::kernel::kernel;
+use crate::semantics::rewrite::rewrite_expressions;
+
+/// Replaces those casts. This must run after type coercion, whose casts are no better than written ones.
+pub(super) fn correct_casts(plan: LogicalPlan) -> Result<LogicalPlan> {
+    Ok(plan.transform_up_with_subqueries(|node| rewrite_expressions(node, correct).map(Transformed::yes))?.data)
+}
+
+fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let is_try = matches!(expr, Expr::TryCast(_));
+    let (Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })) = &mut expr else {
+        return Ok(expr);
+    };
+    let (Ok(from), to) = (value.get_type(schema), field.data_type().clone()) else { return Ok(expr) };
+    // A literal keeps its cast, so that a malformed one is reported when the query is planned.
+    if let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = &**value {
+        if is_local_time(&to) {
+            **value = lit(local_time(text).as_ref());
+            return Ok(expr);
+        } else if matches!(to, DataType::Interval(_)) && dropped_fractions(text) == IntervalMonthDayNano::ZERO {
+            return Ok(expr);
+        }
+    }
+    let is_ours = match &to {
+        // `arithmetic` has rounded the argument of these.
+        _ if to.is_integer() => false,
+        // The optimiser would drop this cast from a comparison, and so never find that its value is NULL.
+        _ if to.is_decimal() => is_try,
+        _ => differs_in_arrow(&from, &to),
+    };
+    if !is_ours {
+        return Ok(expr);
+    }
+    let name = format!("{}cast_to_{}", if is_try { "try_" } else { "" }, sql_type_name(&to).to_lowercase());
+    let options = CastOptions { safe: is_try, ..CastOptions::default() };
+    let function = kernel(name, to.clone(), move |values| Ok(convert(&values[0], &to, &options)?));
+    Ok(function.call(vec![std::mem::take(value)]))
+}
+
+fn differs_in_arrow(from: &DataType, to: &DataType) -> bool {
+    match (from, to) {
+        _ if let (Some(from), Some(to)) = (item_of(from), item_of(to)) => differs_in_arrow(from, to),
+        (DataType::Struct(from), DataType::Struct(to)) => {
+            let mut namesakes = from.iter().filter_map(|from| Some((from, to.find(from.name())?.1)));
+            namesakes.any(|(from, to)| differs_in_arrow(from.data_type(), to.data_type()))
+        }
+        (DataType::Float64, DataType::Float32) => true,
+        _ if from.is_string() => is_local_time(to) || *to == DataType::Interval(IntervalUnit::MonthDayNano),
+        _ => to.is_integer() && (from.is_floating() || from.is_decimal()),
+    }
+}
+
+fn convert(values: &ArrayRef, to: &DataType, options: &CastOptions) -> Result<ArrayRef, ArrowError> {
+    let cast = |values: &dyn Array, to: &DataType| cast_with_options(values, to, options);
+    let list_of = |item: &DataType| DataType::new_list(item.clone(), true);
+    match (values.data_type(), to) {
+        (from, _) if !differs_in_arrow(from, to) => cast(values, to),
+        (from, _) if let (Some(from_item), Some(to_item)) = (item_of(from), item_of(to)) => {
+            let (field, offsets, items, nulls) =
+                cast(values, &list_of(from_item))?.as_list::<i32>().clone().into_parts();
+            // The items of a slice lie among those of other rows, which must neither cost time nor fail the cast.
+            let (first, last) = (offsets[0] as usize, offsets[offsets.len() - 1] as usize);
+            let items = convert(&items.slice(first, last - first), to_item, options)?;
+            let field = Arc::new(field.as_ref().clone().with_data_type(to_item.clone()));
+            let offsets = OffsetBuffer::from_lengths(offsets.lengths());
+            cast(&ListArray::try_new(field, offsets, items, nulls)?, to)
+        }
+        (_, DataType::Struct(fields)) => {
+            let members = fields.iter().map(|field| match values.as_struct().column_by_name(field.name()) {
+                Some(member) => convert(member, field.data_type(), options),
+                None => Ok(new_null_array(field.data_type(), values.len())),
+            });
+            let members = members.collect::<Result<_, _>>()?;
+            Ok(Arc::new(StructArray::try_new(fields.clone(), members, values.nulls().cloned())?))
+        }
+        (_, DataType::Float32) => {
+            let narrow = |value: f64| Some(value as f32).filter(|narrow| narrow.is_finite() == value.is_finite());
+            let too_large = |value: f64| ArrowError::CastError(format!("{value:e} is too large for a FLOAT"));
+            let values = values.as_primitive::<Float64Type>();
+            Ok(Arc::new(match options.safe {
+                true => values.unary_opt::<_, Float32Type>(narrow),
+                false => values.try_unary(|value| narrow(value).ok_or_else(|| too_large(value)))?,
+            }))
+        }
+        (from, _) if from.is_string() => {
+            let texts = cast(values, &DataType::Utf8)?;
+            let texts = texts.as_string::<i32>().iter();
+            if is_local_time(to) {
+                return cast(&texts.map(|text| text.map(local_time)).collect::<StringArray>(), to);
+            }
+            let dropped = texts.map(|text| text.map(dropped_fractions));
+            add(&cast(values, to)?, &dropped.collect::<IntervalMonthDayNanoArray>())
+        }
+        // Casts to integers round: floats to even, and decimals away from zero.
+        (from, _) if from.is_floating() => {
+            let floats = cast(values, &DataType::Float64)?;
+            cast(&floats.as_primitive::<Float64Type>().unary::<_, Float64Type>(f64::round_ties_even), to)
+        }
+        _ => cast(&cast(values, &DataType::Decimal128(38, 0))?, to),
+    }
+}
+
+fn is_local_time(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Date32 | DataType::Date64 | DataType::Timestamp(_, None))
+}
+
+/// The text of a date or a timestamp in ISO 8601's form, without its time zone. SQL ignores the zone when it reads a
+/// type that has none, whereas Arrow would convert the time to UTC.
+fn local_time(text: &str) -> Cow<'_, str> {
+    let text = text.trim();
+    let clock = text.find([' ', 'T', 't']).map_or(text.len(), |separator| separator + 1);
+    let is_in_clock = |letter: char| letter.is_ascii_digit() || letter == ':' || letter == '.';
+    let (local, zone) = text.split_at(text.len() - text[clock..].trim_start_matches(is_in_clock).len());
+    // Anything else after the clock, such as `PM`, is left for the cast to refuse.
+    let is_zone = local.len() > clock && !zone.is_empty() && zone.trim().parse::<Tz>().is_ok();
+    let text = if is_zone { local } else { text };
+    match text.as_bytes() {
+        [_, _, _, _, b'-', _, _, b'-', _, b'0'..=b'9'] => text.into(),
+        [_, _, _, _, b'-', _, _, b'-', _, b'0'..=b'9', _, _, _, b':', ..] => text.into(),
+        [_, _, _, _, b'-' | b'/', ..] => with_two_digits(&text.replacen('/', "-", 2)).into(),
+        _ => text.into(),
+    }
+}
+
+/// Pads each field of one digit, as in `2024-1-5 1:02`, but for the fraction of a second.
+fn with_two_digits(text: &str) -> String {
+    let (bytes, mut padded) = (text.as_bytes(), String::new());
+    for (place, letter) in text.char_indices() {
+        let starts_field = place > 0 && b"-: T".contains(&bytes[place - 1]);
+        if starts_field && letter.is_ascii_digit() && !bytes.get(place + 1).is_some_and(u8::is_ascii_digit) {
+            padded.push('0');
+        }
+        padded.push(letter);
+    }
+    padded
+}
+
+/// What Arrow leaves out when it reads an interval. It cuts a fraction of a month to whole days, where SQL keeps the
+/// hours, and a fraction of a year to whole months, where SQL rounds.
+pub(super) fn dropped_fractions(text: &str) -> IntervalMonthDayNano {
+    let (mut dropped, mut rest) = (IntervalMonthDayNano::ZERO, text);
+    while let Some((before, after)) = rest.split_once('.') {
+        rest = after.trim_start_matches(|letter: char| letter.is_ascii_digit());
+        let is_negative = before.trim_end_matches(|letter: char| letter.is_ascii_digit()).ends_with('-');
+        let sign = if is_negative { -1 } else { 1 };
+        // Arrow refuses more than 15 digits.
+        let Ok(digits @ 0..=15) = u32::try_from(after.len() - rest.len()) else { continue };
+        let (fraction, one) = (after[..digits as usize].parse::<i128>().unwrap_or(0), 10_i128.pow(digits));
+        match rest.trim_start().as_bytes() {
+            [b'y' | b'Y', ..] if fraction * 12 % one * 2 >= one => dropped.months += sign,
+            [b'm' | b'M', b'o' | b'O', ..] => {
+                let nanos = (fraction * 30 % one * i128::from(NANOSECONDS_IN_DAY) / one) as i64;
+                dropped.nanoseconds = dropped.nanoseconds.saturating_add(i64::from(sign) * (nanos / 1000 * 1000));
+            }
+            _ => {}
+        }
+    }
+    dropped
+}

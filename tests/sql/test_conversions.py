@@ -1,0 +1,144 @@
+"""Casts, common types and functions at their edges. Each query must have DuckDB's answer, or fail if DuckDB's does."""
+
+from decimal import Decimal
+
+import pytest
+
+import firstlight
+from support.judge import cases, is_refusal
+
+
+@cases(
+    between="SELECT id FROM t WHERE dt BETWEEN 1 AND 20000",
+    in_list="SELECT id FROM t WHERE dt IN (19782, 3)",
+    union="SELECT dt FROM t UNION ALL SELECT x FROM t",
+    join="SELECT count(*) FROM t JOIN u ON t.dt = u.y",
+    join_using="SELECT count(*) FROM t JOIN (SELECT y AS dt FROM u) v USING (dt)",
+    subquery="SELECT id FROM t WHERE dt IN (SELECT y FROM u)",
+    to_number="SELECT ts::BIGINT FROM t",
+    default_of_lag="SELECT lag(dt, 1, 5) OVER (ORDER BY id) FROM t",
+    frame_of_times="SELECT count(*) OVER (ORDER BY ts RANGE 29 PRECEDING) FROM t",
+    frame_of_days="SELECT id, count(*) OVER (ORDER BY dt RANGE 29 PRECEDING) FROM t",
+    time_added="SELECT DATE '2024-01-01' + TIME '01:00:00'",
+    days_added="SELECT dt + 1, 1 + dt, dt - k, dt - DATE '2024-01-01' FROM t",
+)
+def test_a_number_is_not_a_time(judge, sql):
+    judge.check(sql)
+
+
+@cases(
+    case="SELECT max(CASE WHEN x > 5 THEN x ELSE '5' END), max(if(x > 5, x, '5')), max(ifnull(x, '5')) FROM t",
+    times="SELECT if(x > 5, ts, '9999-12-31'), ifnull(x, '1'), if(x > 5, true, 'f') FROM t",
+    word="SELECT CASE WHEN x > 5 THEN x ELSE 'none' END FROM t",
+    column="SELECT max(CASE WHEN x > 5 THEN x ELSE s END) FROM t",
+    far_time="SELECT id FROM t WHERE ts < '9999-12-31'",
+)
+def test_a_string_literal_takes_the_type_of_its_peers(judge, sql):
+    judge.check(sql)
+
+
+@cases(
+    values="SELECT * FROM (VALUES (0.1, 1), (1e-20, 2), (NULL, 3), (1e30, 4), (2, 5)) v",
+    written_cast="SELECT x::VARCHAR FROM (VALUES (1.255e0::DECIMAL(5, 1)), (2.5)) v(x)",
+    values_of_lists="SELECT * FROM (VALUES ([0.1]), ([1e-20])) v",
+    lists="SELECT [0.0] = [1e-20], [0.1] || [1e-20], CASE WHEN id = 1 THEN [0.1] ELSE [1e-20] END FROM t",
+    quantifiers="SELECT 1e-20 > ANY(SELECT 0.0), 0.0 < ALL(SELECT 1e-20)",
+    unrelated_arguments="SELECT concat(1.10, 5e-1), CAST({'a': 1.10, 'b': 1e0}['a'] AS VARCHAR)",
+)
+def test_a_float_does_not_become_a_decimal(judge, sql):
+    judge.check(sql)
+
+
+@cases(
+    lists="SELECT [1.5, 2.6, NULL]::INT[], [1.5e0, 2.5e0]::INT[], [[x / 4], []]::INT[][] FROM t",
+    struct="SELECT ({'a': 2.6}::STRUCT(a INT))['a']",
+    default_of_lag="SELECT id, lag(x, 1, 2.6) OVER (ORDER BY id) FROM t",
+    float="SELECT TRY_CAST(1e300 * x AS FLOAT), 'inf'::DOUBLE::FLOAT FROM t",
+    floats="SELECT [1e300]::FLOAT[]",
+    offsets="SELECT z::DATE, z::TIMESTAMP, z::TIMESTAMPTZ, [z]::DATE[] FROM (SELECT dt || ' 23:00:00.5-05' z FROM t)",
+    zone_name="SELECT '2024-01-01 23:00:00 Europe/Berlin'::TIMESTAMP",
+    implied="SELECT id FROM t WHERE ts IN ('2025-12-31 12:00:00+02') OR dt = '2024-02-29 23:00:00-05'",
+    slashes="SELECT TRY_CAST('2004/02/29' AS DATE), TRY_CAST('2024-1-5 1:02:03.5' AS TIMESTAMP)",
+    fractions="SELECT epoch(INTERVAL '1.55 months 1 day'), epoch(INTERVAL '-0.05 month'), epoch('0.3 year'::INTERVAL)",
+    null_in_a_filter="SELECT count(*) FROM signs WHERE TRY_CAST(i AS TINYINT) IS NOT DISTINCT FROM NULL",
+    boolean_in_a_filter="SELECT count(*) FROM signs WHERE i::BOOLEAN < true",
+)
+def test_casts_have_their_usual_values(judge, sql):
+    judge.check(sql)
+
+
+@cases(
+    parts="""SELECT extract(day FROM d), extract(hour FROM d), extract(minute FROM d), extract(second FROM d),
+        extract(microsecond FROM d), extract(year FROM d)
+        FROM (SELECT ts - TIMESTAMP '2024-01-01 01:02:03.5' d FROM t)""",
+    epoch="SELECT epoch(INTERVAL '-25 months 1 day'), extract(epoch FROM INTERVAL '11 months')",
+    buckets="""SELECT time_bucket(w, ts), time_bucket(w, TIMESTAMP '9999-12-31'), time_bucket(w, ts::TIMESTAMPTZ)
+        FROM t, (VALUES (INTERVAL '1 yr'), (INTERVAL '5 months'), (INTERVAL '14 days'), (INTERVAL '5 hours')) v(w)""",
+    differences="SELECT date_diff('hour', TIMESTAMP '1969-12-31 22:59:59.5', ts), date_diff('day', dt, ts) FROM t",
+    series="""SELECT generate_series(TIMESTAMP '2260-01-31', TIMESTAMP '2264-01-01', INTERVAL '13 months'),
+        range(DATE '2024-01-04', DATE '2024-01-01', INTERVAL '-1 day -12 hours')""",
+    zones="""SELECT z AT TIME ZONE 'Europe/Berlin', z::TIMESTAMPTZ AT TIME ZONE 'Australia/Sydney' FROM
+        (SELECT local::TIMESTAMP z FROM (VALUES ('2024-03-31 02:30:00'), ('2024-10-27 02:30:00'),
+        ('2124-03-26 03:30:00'), ('2124-03-25 03:30:00'), ('9999-12-31 00:00:00')) v(local))""",
+)
+def test_functions_of_times_have_their_usual_values(judge, sql):
+    judge.check(sql)
+
+
+@cases(
+    replacements=r"""SELECT regexp_replace('ab', '(a)', r), regexp_replace('ab', '(a)', 'US$\1')
+        FROM (VALUES ('$1'), ('$$'), ('\10'), ('\\1'), ('\\\1'), ('\0\0'), (NULL)) v(r)""",
+    isnull="SELECT x + 1 ISNULL, k AS isnull FROM t WHERE k ISNULL OR k = 2",
+    offsets="SELECT id, lead(x, NULL::INT, 3) OVER (ORDER BY id), lag(x, nullif(2, 1), 3) OVER (ORDER BY id) FROM t",
+    sorted_list="SELECT list_sort([2, NULL, x]), list_sort([2, NULL, x], 'DESC') FROM t",
+    any_item="SELECT list_has_any([1, x], [k, NULL]) FROM t",
+)
+def test_other_functions_have_their_usual_values(judge, sql):
+    judge.check(sql)
+
+
+@pytest.mark.parametrize("order", ["DESC", "NULLS FIRST", "ASC", "DESC NULLS FIRST"])
+def test_a_null_inside_a_list_sorts_as_the_greatest_item(judge, order):
+    lists = "(SELECT CASE WHEN id <> 1 THEN [x, id] END AS l FROM t)"
+    judge.check(f"SELECT l, rank() OVER (ORDER BY l {order}) FROM {lists} ORDER BY l {order}", ordered=True)
+
+
+@cases(
+    negation="SELECT -x FROM (SELECT -9223372036854775808 x)",
+    filter="SELECT id FROM (SELECT id, 9223372036854775807 x FROM t) WHERE x + 1 < 0",
+    case="SELECT CASE WHEN true THEN 9223372036854775807 ELSE id END + 1 FROM t",
+    running_sum="SELECT sum(repeat('9', 38)::DECIMAL(38, 0)) OVER (ORDER BY id) FROM t",
+    sum_that_fits="SELECT sum(x::DECIMAL(38, 2)) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t",
+)
+def test_arithmetic_does_not_wrap(judge, sql):
+    judge.check(sql)
+
+
+def test_a_window_over_lengths_of_time_does_not_wrap(judge):
+    """Two centuries fit in 64 bits of nanoseconds, and four do not."""
+    lengths = "(SELECT '2200-01-01'::TIMESTAMP(9) - '2000-01-01'::TIMESTAMP(9) d, id FROM t)"
+    assert is_refusal(judge.ask(f"SELECT sum(d) OVER (ORDER BY id) FROM {lengths}"))
+    sql = f"SELECT epoch(avg(d) OVER (ORDER BY id)), epoch(sum(d) OVER (ORDER BY id ROWS CURRENT ROW)) FROM {lengths}"
+    assert set(judge.ask(sql)) == {(73049 * 86400,) * 2}
+
+
+@cases(
+    join="SELECT count(*) FROM zeros a JOIN zeros b ON [a.f] = [b.f]",
+    subquery="SELECT id FROM zeros WHERE [f] IN (SELECT [0e0])",
+    distinct="SELECT count(*) FROM (SELECT DISTINCT {'a': [f]} FROM zeros)",
+    functions="""SELECT list_contains([n], 'nan'::DOUBLE), list_max([1e0, n]), list_sort([n, 1e0]), [1e0] < [n]
+        FROM (SELECT f / f n FROM zeros)""",
+    signs="""SELECT id, 1 / f, 1 / l[1]
+        FROM (SELECT id, f, [f] l, row_number() OVER (ORDER BY [f], id) n FROM zeros) WHERE n < 9""",
+    text="SELECT f::VARCHAR FROM (SELECT f, id FROM zeros ORDER BY id LIMIT 1)",
+)
+@pytest.mark.parametrize("options", [{}, {"small_rows": 1}], ids=["one_stage", "stages"])
+def test_floats_inside_lists_compare_as_floats(judge, sql, options):
+    judge.check(sql, **options)
+
+
+def test_python_reads_a_sum_of_39_digits(monkeypatch):
+    monkeypatch.delenv("FIRSTLIGHT_CLUSTER", raising=False)
+    with firstlight.connect() as db:
+        sql = "SELECT x + x AS total FROM (SELECT repeat('6', 38)::DECIMAL(38, 0) AS x)"
+        assert db.sql(sql).exact().rows == [{"total": Decimal(2 * int("6" * 38))}]

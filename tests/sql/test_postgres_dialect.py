@@ -1,0 +1,55 @@
+"""On the PostgreSQL port, parameters, patterns and settings mean what they do in PostgreSQL."""
+
+from decimal import Decimal
+from uuid import UUID
+
+import psycopg
+import pytest
+
+
+@pytest.mark.parametrize(
+    ("condition", "parameter", "wanted"),
+    [
+        ("x > ANY(%s)", "{8,100}", [1, 2]),
+        ("x > ALL(%s)", "{8,10}", [2]),
+        ("x <> ANY(%s)", "{07}", [1, 2, 4, 7]),
+        ("CASE WHEN x > 5 THEN x ELSE %s END > 9", None, [1, 2]),
+        ("s LIKE %s", r"a\_b", [1]),
+        ("s NOT ILIKE %s AND id < 3", r"A\_B", [2]),
+        ("(s LIKE '' || %s::varchar || 'b') OR id = 8", r"a\_", [1, 8]),
+        ("s LIKE CASE WHEN s LIKE lower(%s) THEN s END", r"A\_B", [1]),
+        (r"s LIKE %s ESCAPE '\'", r"a\_b", [1]),
+        (r"s || '\' LIKE %s", r"a_b\\", [1, 2]),
+    ],
+)
+def test_a_parameter_selects_postgresqls_rows(judge, condition, parameter, wanted):
+    with judge.postgres() as connection:
+        rows = connection.execute(f"SELECT id FROM t WHERE {condition} ORDER BY id", [parameter]).fetchall()
+    assert [number for (number,) in rows] == wanted
+
+
+def test_a_constant_cast_to_numeric_keeps_its_digits(judge):
+    small = Decimal("0.0000000000004")
+    sql = f"SELECT %s::numeric, CAST(%s AS numeric), %s::numeric, {small:f}::numeric, numeric '{small:f}'"
+    with judge.postgres() as connection:
+        assert connection.execute(sql, [f"{small:f}", small, 4e-13]).fetchone() == (small,) * 5
+
+
+def test_a_uuid_has_one_spelling(judge):
+    value = UUID("a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11")
+    with judge.postgres() as connection:
+        assert connection.execute("SELECT %t, %b", [value, value]).fetchone() == (str(value), str(value))
+
+
+@pytest.mark.parametrize(
+    ("after", "wanted"),
+    [("SELECT 1 // 0", "off"), ("BEGIN; ROLLBACK", "off"), ("COMMIT; SELECT 1 // 0", "5%"), ("SELECT 1", "5%")],
+)
+def test_the_statements_of_one_message_are_one_transaction(judge, after, wanted):
+    with judge.postgres() as connection:
+        for message in (f"SET firstlight.until_error = '5%'; {after}", "SELECT 1 // 0"):
+            try:
+                connection.execute(message)
+            except psycopg.Error:
+                assert "// 0" in message
+        assert connection.execute("SHOW firstlight.until_error").fetchone() == (wanted,)
