@@ -210,3 +210,28 @@ def test_a_node_that_alone_cannot_reach_the_store_gives_up_its_roles_until_it_ca
 
         own_link.chances = {}
         wait_until(lambda: not standing_aside(), "the node takes work again")
+
+
+def test_builds_whose_table_is_out_of_reach_hold_up_no_other(firstlight, s3, folder, tmp_path):
+    """Four builds are as many as run at once."""
+    names = [f"away{number}" for number in range(4)]
+    with (
+        running_flaky_proxy(s3.port) as proxy,
+        running_cluster(through(firstlight, proxy), tmp_path, nodes=1, threads=2, memory="1GiB") as cluster,
+    ):
+
+        def is_sampled(name: str) -> bool:
+            return cluster.api.json("GET", f"/v1/tables/{name}")["sample"]["state"] == "ready"
+
+        for name in names:
+            cluster.add_table(name, f"{s3.url}/t")
+        # Adding a table reads its files' footers, so only their starts are out of reach.
+        proxy.strikes = re.compile(rb"(?is)GET \S*\.parquet.*range: bytes=\d{1,3}-")
+        proxy.chances = {"fail": 1}
+        for name in names:
+            cluster.add_table(name, f"{s3.url}/t", sample="1/4")
+        cluster.add_table("local", folder, sample="1/4")
+        wait_until(lambda: is_sampled("local"), "the table on the disk has its sample")
+        assert not any(map(is_sampled, names))
+        proxy.chances = {}
+        wait_until(lambda: all(map(is_sampled, names)), "the others have theirs")

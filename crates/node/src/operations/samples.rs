@@ -14,6 +14,7 @@ use firstlight_protocol::Ending;
 use firstlight_storage::retry::retry_transient;
 use futures::StreamExt;
 use futures::future::OptionFuture;
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use super::submit::Submitter;
@@ -36,6 +37,8 @@ const BUILDS_MAX: usize = 4;
 /// Only this many of those may be large, so that an extension never waits for hours behind first builds.
 const LARGE_BUILDS_MAX: usize = 2;
 const LARGE_BUILD_BYTES: u64 = 1 << 30;
+/// A build that has got no further for this long, as when its table's store is away, no longer keeps others waiting.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// How often streams' tables are compared with their samples.
 const STREAM_PERIOD: Duration = Duration::from_secs(5);
@@ -57,18 +60,48 @@ pub(crate) struct SampleKeeper {
 #[derive(Clone, Copy, PartialEq)]
 enum BuildPhase {
     Queued,
-    Running,
+    /// Its pilot is reading the table, or its job is being submitted.
+    Starting,
+    /// Its job has committed so much weight, or is in a step for which that is not known.
+    Running(Option<u64>),
+    /// Its job is writing the files.
+    Finishing,
     Ended,
+}
+
+/// What the keeper remembers from one look at the builds to the next.
+#[derive(Default)]
+struct BuildQueue {
+    /// The builds that wait for room, which need not be looked up again until it is their turn.
+    queued: HashSet<JobId>,
+    /// Starting a build reads its table, which may wait for a store, so each has a task of its own.
+    starting: HashMap<JobId, JoinHandle<()>>,
+    /// The weight that each build which was given room has committed, and since when.
+    progress: HashMap<JobId, (Option<u64>, Instant)>,
+}
+
+impl BuildQueue {
+    /// Notes how far a build has got, and says whether it has got no further for too long.
+    fn is_stalled(&mut self, job: JobId, phase: BuildPhase) -> bool {
+        let progress = self.progress.entry(job).or_insert((None, Instant::now()));
+        if let BuildPhase::Running(weight @ Some(_)) = phase
+            && weight != progress.0
+        {
+            *progress = (weight, Instant::now());
+        }
+        phase != BuildPhase::Finishing && progress.1.elapsed() > STALL_TIMEOUT
+    }
 }
 
 impl SampleKeeper {
     pub(crate) async fn run(self) {
-        tokio::join!(self.follow_catalog(), self.follow_streams(), self.cancel_periodically());
+        let keeper = Arc::new(self);
+        tokio::join!(keeper.follow_catalog(), keeper.follow_streams(), keeper.cancel_periodically());
     }
 
-    async fn follow_catalog(&self) {
+    async fn follow_catalog(self: &Arc<Self>) {
         let Ok([mut added, mut of_streams]) = retry_transient(|| self.catalog.watch_samples()).await else { return };
-        let (mut hints, mut queued) = (None, HashSet::new());
+        let (mut hints, mut queue) = (None, BuildQueue::default());
         loop {
             let listings = [added.borrow_and_update().clone(), of_streams.borrow_and_update().clone()];
             let tables = Vec::from_iter(listings.iter().flat_map(|listing| SampledTable::all_in(listing)).flatten());
@@ -81,7 +114,7 @@ impl SampleKeeper {
             } else if hints.is_none() {
                 hints = self.records.watch_hints(None).await.ok();
             }
-            queued = self.advance_builds(builds, &queued).await;
+            self.advance_builds(builds, &mut queue).await;
             sleep(PAUSE_MIN).await;
             tokio::select! {
                 Ok(()) = added.changed() => {}
@@ -102,32 +135,47 @@ impl SampleKeeper {
         }
     }
 
-    /// Takes the next step of each build, and starts as many as there is room for, smallest first. Returns the builds
-    /// that are still queued, which need not be looked up again until it is their turn.
-    async fn advance_builds(&self, mut builds: Vec<(JobId, SampledTable)>, queued: &HashSet<JobId>) -> HashSet<JobId> {
+    /// Takes the next step of each build, and starts as many as there is room for, smallest first.
+    async fn advance_builds(self: &Arc<Self>, mut builds: Vec<(JobId, SampledTable)>, queue: &mut BuildQueue) {
         builds.sort_by_key(|(_, table)| table.sample.backlog_bytes);
+        let wanted: HashSet<JobId> = builds.iter().map(|(job, _)| *job).collect();
+        queue.progress.retain(|job, _| wanted.contains(job));
+        queue.starting.retain(|_, task| !task.is_finished());
+        let (queued, starting) = (&std::mem::take(&mut queue.queued), &queue.starting);
         let advance = |(job, table): (JobId, SampledTable)| async move {
-            let outcome = if queued.contains(&job) { Ok(BuildPhase::Queued) } else { self.advance(job, &table).await };
+            let outcome = match job {
+                _ if starting.contains_key(&job) => Ok(BuildPhase::Starting),
+                _ if queued.contains(&job) => Ok(BuildPhase::Queued),
+                _ => self.advance(job, &table).await,
+            };
             (self.phase_after(outcome, job, &table).await, job, table)
         };
         let builds: Vec<_> = futures::stream::iter(builds).map(advance).buffered(TABLES_AT_ONCE).collect().await;
 
         let is_large = |table: &SampledTable| table.sample.backlog_bytes > LARGE_BUILD_BYTES;
-        let mut running = Vec::from_iter(builds.iter().filter(|it| it.0 == BuildPhase::Running).map(|it| &it.2));
-        let mut still_queued = HashSet::new();
-        for (phase, job, table) in &builds {
-            let large_builds = running.iter().filter(|it| is_large(it)).count();
-            let has_room = running.len() < BUILDS_MAX && !(is_large(table) && large_builds >= LARGE_BUILDS_MAX);
-            match phase {
-                BuildPhase::Queued if has_room => {
-                    self.phase_after(self.submit(*job, table).await, *job, table).await;
-                    running.push(table);
-                }
-                BuildPhase::Queued => drop(still_queued.insert(*job)),
-                BuildPhase::Running | BuildPhase::Ended => {}
-            }
+        let (mut running, mut large) = (0, 0);
+        for (phase, job, table) in builds.iter().filter(|it| !matches!(it.0, BuildPhase::Queued | BuildPhase::Ended)) {
+            let is_stalled = queue.is_stalled(*job, *phase);
+            running += usize::from(!is_stalled);
+            // A large job holds much state, and commits seldom even when all is well.
+            large += usize::from(is_large(table) && !(is_stalled && *phase == BuildPhase::Starting));
         }
-        still_queued
+        for (_, job, table) in builds.into_iter().filter(|it| it.0 == BuildPhase::Queued) {
+            if running >= BUILDS_MAX || (is_large(&table) && large >= LARGE_BUILDS_MAX) {
+                queue.queued.insert(job);
+                continue;
+            }
+            // A build that has failed to start, again and again, is tried without taking another's turn.
+            if !queue.is_stalled(job, BuildPhase::Starting) {
+                running += 1;
+                large += usize::from(is_large(&table));
+            }
+            let keeper = self.clone();
+            let start = async move {
+                keeper.phase_after(keeper.submit(job, &table).await, job, &table).await;
+            };
+            queue.starting.insert(job, tokio::spawn(start));
+        }
     }
 
     /// The phase of a build after one of its steps. A permanent failure of the step is the build's.
@@ -141,7 +189,7 @@ impl SampleKeeper {
             }
             Err(failure) => {
                 warn_of::<()>(&table.name, Err(failure));
-                BuildPhase::Running
+                BuildPhase::Running(None)
             }
         }
     }
@@ -150,13 +198,15 @@ impl SampleKeeper {
         let Some(job_state) = self.records.job_state(job).await? else {
             return match self.records.plan(job).await? {
                 // The submit may have died between its writes.
-                Some(plan) => self.submitter.submit_planned(job, plan).await.map(|()| BuildPhase::Running),
+                Some(plan) => self.submitter.submit_planned(job, plan).await.map(|()| BuildPhase::Running(None)),
                 None if self.records.is_collected(job).await? => self.start_again(job, table).await,
                 None => Ok(BuildPhase::Queued),
             };
         };
         match job_state.value.ending {
-            None => Ok(BuildPhase::Running),
+            // With all its input in, a build no longer depends on its table's store, and is never taken for stalled.
+            None if job_state.value.commit.complete => Ok(BuildPhase::Finishing),
+            None => Ok(BuildPhase::Running(Some(job_state.value.commit.totals.weight))),
             Some(Ending::Finished) => self.attach(job, table).await,
             Some(Ending::Stopped) => Err(Failure::Permanent(format!("its job, {job}, was cancelled"))),
             Some(Ending::Failed(why)) => match self.records.plan_and_build(job).await? {
@@ -176,7 +226,7 @@ impl SampleKeeper {
         let screen = sample_build::screen(&input, table.sample.design.clone()).await?;
         let plan =
             sample_build::plan(&table.name, input, table.sample.design.clone(), &screen, &self.membership.members());
-        self.submitter.submit_planned(job, plan).await.map(|()| BuildPhase::Running)
+        self.submitter.submit_planned(job, plan).await.map(|()| BuildPhase::Running(None))
     }
 
     async fn attach(&self, job: JobId, table: &SampledTable) -> Result<BuildPhase, Failure> {
