@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** samples 10
-- **Tests:** `tests/sql/test_unseen_rows.py::test_a_sum_that_is_not_finite_gets_no_narrow_interval`
+- **Tests:** `tests/sql/test_unseen_rows.py::test_a_sum_that_is_not_finite_gets_no_narrow_interval`, `tests/sql/test_unseen_rows.py::test_a_sample_of_keys_gives_no_interval_for_a_sum_with_a_nan`
 
 **How it showed.** With one such value in a million, 8 of 10 jobs stopped at a finite sum.
 
@@ -11,5 +11,6 @@
 
 **Fix.** They are extreme rows. An infinite bound allows no interval, and a value so far that is not finite is shown as it
 is.
+A sample of keys has no extreme rows, so a column in which its build has met a NaN has no bound.
 
 **Cost.** The build screens every block of a float column, unless its file says that it has no NaN.

@@ -16,4 +16,6 @@ burst that takes the groups in their usual shares would need less room, but one 
 
 **Cost.** Large for small groups. In the estimator's tests on 600 blocks, 20 groups were usable within 64 blocks, and now
 are not within 450. On the reference data in 1,000 blocks, no query has a usable estimate from blocks any more. The endless
-test table stops at 31% for 4 groups. Sums and means of unsampled text have no interval.
+test table stops at 31% for 4 groups. Sums and means of unsampled text have no interval. With no groups, on 4,096 well-mixed
+blocks and three seeds, a sum stops at 2% after 182 blocks (46 to 182 before), and a rate of 5% after 363 (46 to 182
+before). Both stop at 5% within 256 blocks, as before.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** samples 2, samples 5, samples 7
-- **Tests:** `tests/sql/test_unseen_rows.py::test_rare_rows_that_are_not_kept_as_extreme_do_not_leave_narrow_intervals`, `tests/sql/test_unseen_rows.py::test_one_key_with_large_values_does_not_leave_a_narrow_interval`, `tests/sql/test_unseen_rows.py::test_giant_values_in_a_file_that_extends_the_sample_are_extreme_rows_too`, `tests/sql/test_unseen_rows.py::test_bounded_arguments_stop_early_from_a_sample`, `tests/sql/test_unseen_rows.py::test_an_argument_with_no_bound_has_no_interval_and_forbids_stopping`
+- **Tests:** `tests/sql/test_unseen_rows.py::test_rare_rows_that_are_not_kept_as_extreme_do_not_leave_narrow_intervals`, `tests/sql/test_unseen_rows.py::test_one_key_with_large_values_does_not_leave_a_narrow_interval`, `tests/sql/test_unseen_rows.py::test_giant_values_in_a_file_that_extends_the_sample_are_extreme_rows_too`, `tests/sql/test_unseen_rows.py::test_bounded_arguments_stop_early_from_a_sample`, `tests/sql/test_unseen_rows.py::test_an_argument_with_no_bound_has_no_interval_and_forbids_stopping`, `tests/sql/test_unseen_rows.py::test_a_median_leaves_room_for_a_rare_row_that_a_join_repeats`
 
 **How it showed.** Half or more of first intervals were far off for a mean delay with a few clocks at 1970, a ratio, text
 cast to a number, a joined price, a join with one hot key, and one customer with large values. Giant values in an appended
@@ -21,4 +21,5 @@ wide intervals until the sample is drawn again.
 **Cost.** No intervals for text cast to a number, for functions that the arithmetic does not know, or for a join whose other
 side has over 4 million rows. Times are not screened for extreme rows, so a mean delay stays wide on a table with clocks at
 1970. A joined table is read once more on each node, for its range or, in stages, its most matches. A segment's index gains
-a census after its old fields, so old ones stay readable.
+a census after its old fields, so old ones stay readable. The late rate by depot needs no more rows: on all five layouts of
+24 million rows, with a sample of one half, both builds were first usable at the whole sample.

@@ -140,6 +140,33 @@ def test_a_sum_that_is_not_finite_gets_no_narrow_interval(cluster, tmp_path, odd
     gate.check()
 
 
+def test_a_sample_of_keys_gives_no_interval_for_a_sum_with_a_nan(cluster, tmp_path):
+    random = np.random.default_rng(4)
+    values = np.where(np.arange(ROWS) == 123_456, math.nan, random.random(ROWS))
+    folder = write(tmp_path / "t" / "0.parquet", k=random.integers(0, 100_000, ROWS), v=values)
+    add(cluster, "t", folder, sample_seed=1, sample_by="k")
+    answers = early(cluster.api.run(f"SELECT sum(v) AS total FROM t WHERE {DRAG.replace('6', '12')}", every="10ms"))
+    assert answers
+    assert not any(any(answer["intervals"]) for answer in answers)
+
+
+def test_a_median_leaves_room_for_a_rare_row_that_a_join_repeats(cluster, tmp_path):
+    """Two rows match 150,000 rows each, which moves the median by a seventh of its range."""
+    random = np.random.default_rng(14)
+    is_rare = np.isin(np.arange(ROWS), [100_000, 700_000])
+    columns, parts, _ = many_matches(random, is_rare)
+    columns |= {"k": random.integers(0, 20, ROWS), "v": np.where(is_rare, 100, random.integers(0, 100, ROWS))}
+    folders = {"t": write(tmp_path / "t" / "0.parquet", **columns)}
+    folders["small"] = write(tmp_path / "small" / "0.parquet", product=np.pad(parts["product"], (0, 100_000)))
+    add(cluster, "small", folders["small"], sample="off")
+    sql = f"SELECT median(v) AS x FROM t JOIN small USING (product) WHERE {DRAG}"
+    gate = JobsGate(exact(sql, **folders))
+    for seed in SEEDS[:5]:
+        add(cluster, "t", folders["t"], sample_seed=seed)
+        gate.run(cluster, sql, seed, until_error=None)
+    gate.check()
+
+
 # --until-error
 
 

@@ -14,7 +14,7 @@ use firstlight_compute::{Page, Result};
 use super::cell::{CellEstimate, OutputColumn};
 use super::cut_sample::CutSample;
 use super::floats::{failure, floats};
-use super::linearisation::Groups;
+use super::linearisation::{Groups, UNSEEN_ROWS};
 use super::reason::Reason;
 
 /// The standard errors on each side of a 95% interval.
@@ -119,7 +119,10 @@ impl PercentileEstimate<'_> {
         let unread = 1.0 - (1.0 - self.groups.frames[row].unread()) / thinning;
         let standard_error = (share * (1.0 - share) * unread / size).sqrt();
         // One more value on each side makes up for the binomial's being discrete, and skewed in a tail.
-        share + errors * standard_error + errors.signum() / size
+        // A join may also make many copies of a few rows that were not drawn.
+        let copies = self.groups.sample.row_bounds.copies;
+        let of_unseen = if copies > 1.0 { UNSEEN_ROWS * unread * copies / values } else { 0.0 };
+        share + errors * standard_error + errors.signum() * of_unseen.max(1.0 / size)
     }
 }
 

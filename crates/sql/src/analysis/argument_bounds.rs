@@ -227,9 +227,13 @@ impl<'a> BoundsBuilder<'a> {
         let (nulls, rows) = (table.statistics(column).null_counts.clone(), table.row_counts().clone());
         // Text has no bounds in its index, but the build of its sample has read every row.
         let tick = tick_seconds(table.schema().field(column).data_type()).unwrap_or(1.0);
-        let otherwise = self.sample.and_then(|sample| sample.range_where_unbounded(column));
-        let otherwise =
-            otherwise.map_or(ValueRange::ANY, |[low, high]| ValueRange { low: low * tick, high: high * tick });
+        let census = self.sample.and_then(|sample| sample.range_where_unbounded(column));
+        let otherwise = census.map_or(ValueRange::ANY, |[low, high]| ValueRange { low: low * tick, high: high * tick });
+        // A sample of keys has no extreme rows, so it may lack a NaN that the index hides, and that the census has met.
+        let is_of_keys = self.sample.is_some_and(|sample| sample.design().key.is_some());
+        if is_of_keys && census.is_some_and(|[_, high]| high == f64::INFINITY) {
+            return constant(ValueRange::ANY);
+        }
         Arc::new(move |block| match block as usize {
             at if min.is_valid(at) && max.is_valid(at) => ValueRange::of([min.value(at), max.value(at)]),
             at if nulls.is_valid(at) && rows.is_valid(at) && nulls.value(at) == rows.value(at) => ValueRange::EMPTY,

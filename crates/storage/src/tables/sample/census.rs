@@ -26,7 +26,7 @@ const KEYS_MAX: usize = 256;
 pub(super) struct Census {
     /// How many rows were read.
     pub(super) rows: u64,
-    /// By column, the least and the greatest value in the blocks that have no bounds. A time is in its type's unit.
+    /// By column, the least and the greatest value in the blocks that have no sure bounds. A time is in its type's unit.
     ranges: BTreeMap<usize, [f64; 2]>,
     /// By rank, at least how many rows some of the largest whole keys have.
     key_rows: BTreeMap<u64, u64>,
@@ -42,7 +42,8 @@ impl Census {
         for (column, field) in table.schema().fields().iter().enumerate() {
             let is_measured = field.data_type().is_numeric()
                 || matches!(field.data_type(), DataType::Timestamp(..) | DataType::Date32 | DataType::Date64);
-            if is_measured && table.statistics(column).loose_bounds[0].is_null(block as usize) {
+            // The loose bounds of a float may hide a NaN.
+            if is_measured && table.statistics(column).min.is_null(block as usize) {
                 self.widen(column, range_of(batch.column(column), field.data_type())?);
             }
         }
@@ -84,7 +85,7 @@ impl Census {
 }
 
 impl Sample {
-    /// The least and the greatest value of a column in the covered blocks for which the index has no bounds, without the
+    /// The least and the greatest value of a column in the covered blocks for which the index has no sure bounds, without the
     /// extreme rows. The first is the greater if there is no value. Use them to estimate, never to skip.
     pub fn range_where_unbounded(&self, column: usize) -> Option<[f64; 2]> {
         self.census()?.ranges.get(&column).copied()
