@@ -7,6 +7,7 @@ import os
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 from http.client import HTTPException
@@ -183,3 +184,25 @@ def test_an_abandoned_select_does_not_fill_the_shared_store(tmp_path, case):
             job = ana.submit(case)
             happens(lambda: is_over(job), 60)
         assert max(sizes, default=0) <= allowed_mib, "the store held over eight times the table"
+
+
+def test_more_jobs_than_one_page_of_etcd_holds_are_all_listed(tmp_path):
+    with guarded(tmp_path, etcd=True) as cluster, ThreadPoolExecutor(8) as pool:
+        jobs = set(pool.map(lambda number: cluster.api.run(f"SELECT {number}")[-1]["job"], range(2200)))
+        assert sorted(job["job"] for job in cluster.api.json("GET", "/v1/jobs")) == sorted(jobs)
+
+
+def test_a_long_text_and_a_large_answer_are_kept_as_long_as_their_jobs(tmp_path, endless_tables):
+    comment = f"-- {'x' * 20_000}"
+    with guarded(tmp_path, retention="2s") as cluster:
+        cluster.add_scans(200_000)
+        cluster.add_tables(endless_tables)
+        running = cluster.api.submit(f"{endless.SQL} {comment}")
+        assert len(cluster.api.run(f"SELECT * FROM scans {comment}")[-1]["rows"]) == 200_000
+
+        def stored(prefix: str) -> int:
+            return sum(len(names) for _, _, names in os.walk(cluster.store_folder / prefix))
+
+        assert (stored("queries"), stored("rows")) == (2, 1)
+        assert happens(lambda: (stored("queries"), stored("rows")) == (1, 0), 60)
+        assert cluster.api.json("GET", f"/v1/jobs/{running}")["sql"].endswith(comment)
