@@ -1,4 +1,4 @@
-# The command waits 2 s for each node on the smaller side of a partition
+# A client waits 2 s for each node on the smaller side of a partition
 
 - **Status:** fixed
 - **Class:** 5
@@ -10,6 +10,6 @@
 **Cause.** The client tried nodes in the order of its list, and each took 2 s to find that it could not reach the
 coordinator.
 
-**Fix.** When it reconnects, the Rust client reads the coordinator's name from `started`, and goes straight there.
+**Fix.** When it reconnects, the Rust or Python client reads the coordinator's name from `started`, and goes straight there.
 
 **Cost.** A reconnect may take one more request.

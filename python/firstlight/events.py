@@ -25,6 +25,8 @@ class Events:
         self._job: str | None = None
         self._connected_at = 0.0
         self._failing_since: float | None = None
+        #: The nodes that have been lost, or turned to as the coordinator, since the last answer.
+        self._tried: set[str] = set()
         self.started = self._next()
         self._job = self.started.get("job")
 
@@ -59,16 +61,32 @@ class Events:
                 return False
         if is_new:
             self._seq, self._coverage = event["seq"], event.get("coverage", self._coverage)
+            self._tried.clear()
         return bool(is_new)
 
     def _next(self) -> Json:
         while True:
             reply = self._reply or self._connect()
             if event := next(self._lines, None):
-                return event
+                if not self._turns_to_coordinator(event, reply.url):
+                    return event
+                self.close()
+                continue
             self.close()
+            self._tried.add(reply.url)
             self._nodes.demote(reply.url)
             self._note_loss(reply.url)
+
+    def _turns_to_coordinator(self, event: Json, url: str) -> bool:
+        """A node that has failed may be one of many that are cut off from the job, so the rest are not waited for."""
+        if not (event["type"] == "started" and self._job and self._tried):
+            return False
+        coordinator = self._nodes.url_of(event.get("coordinator", ""))
+        if coordinator is None or coordinator == url or coordinator in self._tried:
+            return False
+        self._tried.add(coordinator)
+        self._nodes.promote(coordinator)
+        return True
 
     def _note_loss(self, url: str) -> None:
         """Records a lost connection, and gives up if nodes keep accepting connections only to drop them."""

@@ -146,6 +146,7 @@ class Nodes:
             if urlsplit(url).scheme not in ("http", "https") or not urlsplit(url).hostname:
                 raise FirstlightError(f"{url!r} is neither a cluster's folder nor a URL like http://127.0.0.1:7401")
         self._queue, self._given = urls, set(urls)
+        self._named: dict[str, str] = {}
         self._token = token.strip()
         self._ca = ca
         self.engine = engine
@@ -161,7 +162,8 @@ class Nodes:
 
     def refresh_members(self) -> None:
         """Asks who the members are, so as to fail over to them."""
-        members = [member["url"].rstrip("/") for member in self.fetch(Request("GET", route("nodes")), BRIEF)]
+        self._named = {it["id"]: it["url"].rstrip("/") for it in self.fetch(Request("GET", route("nodes")), BRIEF)}
+        members = list(self._named.values())
         # The clients of a dead node should not all turn to the same one.
         random.shuffle(members)
         with self._lock:
@@ -182,6 +184,16 @@ class Nodes:
 
     def stop_following_members(self) -> None:
         self._refresher = None
+
+    def url_of(self, name: str) -> str | None:
+        """The URL of the member that has this name, if it is one that the client may use."""
+        url = self._named.get(name)
+        return url if url in self._queue else None
+
+    def promote(self, url: str) -> None:
+        """Brings a node to the front of the queue."""
+        with self._lock:
+            self._queue = sorted(self._queue, key=lambda queued: queued != url)
 
     def demote(self, url: str) -> None:
         """Sends a node to the back of the queue."""

@@ -17,7 +17,7 @@ from support.binary import Firstlight
 from support.cluster import running_cluster
 from support.processes import kill, wait_until
 from support.slow_jobs import COSTLY, write_query
-from support.timed_clients import FIRST_ESTIMATE_S, TimedClient
+from support.timed_clients import FIRST_ESTIMATE_S, TimedClient, as_user
 
 
 @pytest.fixture(scope="module")
@@ -90,6 +90,21 @@ def test_a_job_whose_state_etcd_will_never_take_fails(folder, endless_path, monk
         client.join(60)
         assert client.ending, (client.events, client.error)
         assert "too large to store" in client.ending["message"]
+
+
+def test_submits_whose_plans_etcd_refuses_take_no_job_slots(folder, monkeypatch):
+    """Otherwise a few of them would refuse everybody's queries for an hour."""
+    monkeypatch.setenv("ETCD_MAX_REQUEST_BYTES", "5000")
+    (folder / "node.toml").write_text("max-jobs = 4")
+    with running_cluster(Firstlight(), folder, store="etcd", nodes=1, threads=1, memory="256MiB") as cluster:
+        cluster.down()
+        cluster.firstlight.run("cluster", "up", "--dir", cluster.folder, "--", "--config", folder / "node.toml")
+        analyst = as_user(cluster, "analyst")
+        for _ in range(8):
+            with pytest.raises(RefusedError, match="too large"):
+                analyst.submit(f"SELECT 1 /* {'x' * 7000} */")
+            time.sleep(0.3)
+        assert analyst.run("SELECT 1 AS n")[-1]["type"] == "final"
 
 
 @pytest.mark.parametrize("divisor", [0, 1], ids=["its cut has no answer", "control"])

@@ -5,6 +5,7 @@ A case whose id starts with `control` takes the same steps without the trigger.
 
 import json
 import os
+import queue
 import signal
 import subprocess
 import sys
@@ -15,7 +16,7 @@ from pathlib import Path
 
 import pytest
 
-from support.binary import Firstlight
+from support.binary import WITH_PACKAGE, Firstlight
 from support.cluster import running_cluster
 from support.etcd import running_etcd
 from support.processes import wait_until
@@ -64,19 +65,32 @@ def test_a_join_is_refreshed_in_time_while_its_coordinator_is_slow(tmp_path, pau
             cluster.firstlight.attempt("cancel", started["job"], cluster=cluster.urls)
 
 
-@pytest.mark.parametrize("cut_off", [4, pytest.param(0, id="control")])
-def test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time(tmp_path, cut_off):
+@pytest.mark.parametrize(
+    ("cut_off", "kind"), [(4, "command"), (4, "python"), (0, "command")], ids=["command", "python", "control"]
+)
+def test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time(tmp_path, cut_off, kind):
     """Four of nine nodes, with the job's coordinator, lose the other five. The client can reach them all, so it must
     get a refresh within 10 s. This needs root or user namespaces."""
     user = [] if os.geteuid() == 0 else ["--user", "--map-root-user"]
     private = ["unshare", *user, "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
-    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
-    command = [*private, sys.executable, __file__, tmp_path, str(cut_off)]
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join([*sys.path, WITH_PACKAGE["PYTHONPATH"]])}
+    command = [*private, sys.executable, __file__, tmp_path, str(cut_off), kind]
     waits = json.loads(subprocess.run(command, env=environment, stdout=subprocess.PIPE, check=True, timeout=300).stdout)
     assert max(waits) <= REFRESH_S, waits
 
 
-def waits_around_a_partition(folder: Path, cut_off: int) -> list[float]:
+class EitherClient(CommandClient):
+    def follow_in_python(self, urls: list[str], token: str) -> None:
+        """From now on, the answers that are timed are those that the Python package gets."""
+        from firstlight.events import Events, events_of
+        from firstlight.nodes import Nodes
+
+        events = Events(Nodes(list(urls), token, None), events_of(self.next(60, ["started"])["job"], 0))
+        self.events = queue.Queue()
+        threading.Thread(target=lambda: [*map(self.events.put, iter(events.next, None))], daemon=True).start()
+
+
+def waits_around_a_partition(folder: Path, cut_off: int, kind: str) -> list[float]:
     """Runs in namespaces of its own, so its rules touch nothing else, and its processes end with it."""
 
     def sh(command: str) -> None:
@@ -106,9 +120,11 @@ def waits_around_a_partition(folder: Path, cut_off: int) -> list[float]:
             "reducer": "cat",
             "reducers": 1,
         }
-        with CommandClient(
+        with EitherClient(
             firstlight, "mapreduce", output=folder / "outputs" / "o", cluster=",".join(urls), **job
         ) as client:
+            if kind == "python":
+                client.follow_in_python(urls, firstlight.variables["FIRSTLIGHT_TOKEN"])
             client.waits(1)
             for n in range(9) if cut_off else ():
                 others = ", ".join(hosts[cut_off:] if n < cut_off else hosts[:cut_off])
@@ -118,4 +134,4 @@ def waits_around_a_partition(folder: Path, cut_off: int) -> list[float]:
 
 
 if __name__ == "__main__":
-    print(json.dumps(waits_around_a_partition(Path(sys.argv[1]), int(sys.argv[2]))))
+    print(json.dumps(waits_around_a_partition(Path(sys.argv[1]), int(sys.argv[2]), sys.argv[3])))

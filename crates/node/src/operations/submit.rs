@@ -13,7 +13,7 @@ use firstlight_model::api::Submission;
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_sql::Planned;
 use firstlight_transport::Exchange;
-use futures::future::try_join;
+use futures::future::join;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -218,8 +218,16 @@ impl Submitter {
     /// have created it, and the submit is then handled like any repeat.
     async fn store(&self, id: JobId, plan: &Plan, request: RequestDigest, schema: &[u8]) -> Result<bool, Failure> {
         let me = self.membership.id();
-        let store = || try_join(self.records.create_plan(id, plan, request, schema), self.records.hint(id, None, me));
-        retry_briefly(store).await.map(|(created, ())| created)
+        let store = || async {
+            let (created, hinted) =
+                join(self.records.create_plan(id, plan, request, schema), self.records.hint(id, None, me)).await;
+            if let Err(Failure::Permanent(_)) = created {
+                // The hint would count as a running job for an hour.
+                _ = self.records.remove_hint_unless_planned(id).await;
+            }
+            created.and_then(|created| hinted.map(|()| created))
+        };
+        retry_briefly(store).await
     }
 
     /// The job that an earlier submit with the same key started, provided that it was the same request.

@@ -164,6 +164,16 @@ impl JobRecords {
         self.meta.delete_if(&hint_key(job), hint).await.map(drop)
     }
 
+    /// Deletes the hint of a submit whose plan was refused, unless an earlier one with its key has stored a plan.
+    pub(crate) async fn remove_hint_unless_planned(&self, job: JobId) -> Result<(), Failure> {
+        if let Some(hint) = self.hint_of(job).await?
+            && self.plan(job).await?.is_none()
+        {
+            self.meta.delete_if(&hint_key(job), hint.version).await?;
+        }
+        Ok(())
+    }
+
     /// Notes that a job's hint may name this node.
     pub(crate) fn add_own_job(&self, job: JobId) {
         self.own_jobs.lock().insert(job);

@@ -1,0 +1,14 @@
+# A submit whose plan etcd refuses counts as a running job for an hour
+
+- **Status:** fixed
+- **Class:** 3
+- **Reported as:** protocol (by reading)
+- **Tests:** `tests/faults/test_job_endings.py::test_submits_whose_plans_etcd_refuses_take_no_job_slots`
+
+**How it showed.** As many such submits as `--max-jobs` had every later query refused with 429.
+
+**Cause.** A submit writes its hint beside its plan, and hints are what is counted.
+
+**Fix.** A submit whose plan is refused deletes its hint.
+
+**Cost.** None.
