@@ -10,7 +10,8 @@
 **Cause.** A starved node discounted its own few ticks for being late, and so took 13 s to find itself starved. It then
 moved its reducers, but stayed the coordinator.
 
-**Fix.** A node's own ticks count in full, and a starved coordinator whose answer is late hands the job over, unless its
+**Fix.** A node's own ticks count in full, and late timers among punctual nodes count as further evidence.
+A starved coordinator whose answer is late hands the job over, unless its
 state would take longer to rebuild.
 
 **Cost.** None.

@@ -7,7 +7,7 @@ use firstlight_model::NodeId;
 use super::placement::affinity;
 use super::writer::StateWriter;
 use crate::health::peers::Peers;
-use crate::{Liveness, Reason, Remedy, Time};
+use crate::{JobState, Liveness, Reason, Remedy, Time};
 
 /// If this many coordinators in a row could not reach a majority, nobody can, and the job goes on with whoever is left.
 const HANDOVERS_MAX: usize = 2;
@@ -20,6 +20,14 @@ pub(super) enum Handover {
     /// away.
     Undecided,
     Done,
+}
+
+/// The coordinator that last gave the job up for a fault of its own, and which fault.
+pub(super) fn last_resignation(state: &JobState) -> Option<(NodeId, Reason)> {
+    let node = *state.resigned.last()?;
+    let verdict =
+        state.verdicts.latest().filter(|it| it.node == node && it.remedy == Remedy::CoordinatorReplaced).last();
+    Some((node, verdict.map_or(Reason::CutOff, |it| it.reason)))
 }
 
 /// `is_starved` says that this node holds the job's answers up for lack of processor time.

@@ -102,7 +102,7 @@ impl Coordinator {
     /// Takes a job on in a new epoch: from its stored job state, or from the start if it has none.
     pub fn new(now: Time, spec: Arc<JobSpec>, start: CoordinatorStart<'_>) -> Coordinator {
         let CoordinatorStart { me, members, health, is_submitter, stored, takeover_reason } = start;
-        let resigned = stored.as_ref().and_then(|state| state.resigned.last()).map(|&node| (node, Reason::CutOff));
+        let resigned = stored.as_ref().and_then(handover::last_resignation);
         let deposed = stored.as_ref().map(|state| state.coordinator).zip(takeover_reason);
         let predecessors: Vec<_> = resigned.into_iter().chain(deposed).filter(|&(node, _)| node != me).collect();
         let blank = || JobState { horizon: first_horizon(&spec, members.len()), ..JobState::blank(&spec, me) };

@@ -30,6 +30,12 @@ const STARVED_SLOWDOWN_MIN: u32 = 6;
 /// and at least this many times the median.
 const STARVED_TIMES_THE_MEDIAN: u32 = 4;
 
+/// On a busy machine even a node that is mostly stopped is not that far from the median. So a node whose own timers have
+/// this stretch, while most nodes' are on time,
+const LATE_STRETCH: u32 = 5;
+/// finds itself starved at only this many times the median.
+const LATE_TIMES_THE_MEDIAN: u32 = 2;
+
 /// A message between two nodes' detectors. It may be lost, and travels with its sender's [`Vitals`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum HealthMessage {
@@ -164,11 +170,17 @@ impl Detector {
         let vitals = self.probes.iter().filter_map(|(&node, probe)| Some((node, probe.vitals?))).collect();
         let median_slowdown = self.median_slowdown();
         let mut health = Health { timeouts, own_vitals, vitals, median_slowdown, ..Health::default() };
+        let on_time = health.vitals.values().filter(|vitals| vitals.stretch == 1).count();
+        let is_alone_late = own_vitals.stretch >= LATE_STRETCH && 2 * on_time > health.vitals.len();
         let mut findings = Findings::default();
         for (&node, probe) in &mut self.probes {
             let step = gap.min(GAP_MAX) / if is_member(node) { health.stretch(node) } else { 1 };
-            // A starved node has few ticks, and to discount them for being late would keep it from ever finding out.
-            if probe.is_starved_after(if node == self.me { gap.min(GAP_MAX) } else { step }, &health) {
+            // A starved node has few ticks, and to discount them for being late would keep it from ever finding out. The
+            // first is discounted, since it may end a pause of every node, whose new vitals are still on their way.
+            let is_own_streak = node == self.me && !probe.starved_for.is_zero();
+            let times_the_median =
+                if node == self.me && is_alone_late { LATE_TIMES_THE_MEDIAN } else { STARVED_TIMES_THE_MEDIAN };
+            if probe.is_starved_after(if is_own_streak { gap.min(GAP_MAX) } else { step }, times_the_median, &health) {
                 health.starved.insert(node);
             }
             if node == self.me {
@@ -238,8 +250,8 @@ impl Detector {
 impl Probe {
     /// The slowdown must stay high until every other peer has been heard again, or is overdue. When load rises
     /// everywhere, the median has then caught up with the first nodes to say so.
-    fn is_starved_after(&mut self, step: Duration, health: &Health) -> bool {
-        let threshold = STARVED_SLOWDOWN_MIN.max(health.median_slowdown().saturating_mul(STARVED_TIMES_THE_MEDIAN));
+    fn is_starved_after(&mut self, step: Duration, times_the_median: u32, health: &Health) -> bool {
+        let threshold = STARVED_SLOWDOWN_MIN.max(health.median_slowdown().saturating_mul(times_the_median));
         let is_far_slower = self.vitals.is_some_and(|vitals| vitals.slowdown >= threshold);
         self.starved_for = if is_far_slower { self.starved_for + step } else { Duration::ZERO };
         self.starved_for >= health.timeouts.overdue
