@@ -35,6 +35,7 @@ pub(super) async fn evaluate(scope: &Arc<JobScope>, commit: Commit, pieces: Vec<
     let windows = job.plan.continuous.as_ref().zip(commit.window_close.as_ref());
     let first_pane = windows.map(|(continuous, close)| continuous.windowing.panes_of(close.closed.start).start);
 
+    let _permit = if commit.complete { scope.last_evaluations.acquire().await.ok() } else { None };
     let task = move || {
         if let Some(first_pane) = first_pane {
             // Earlier panes belong only to windows that have been emitted, so the state is rewritten without them.

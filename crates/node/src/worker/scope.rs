@@ -6,6 +6,7 @@ use firstlight_compute::budget::Account;
 use firstlight_compute::runs::RunStore;
 use firstlight_compute::{HashRange, Program, Result};
 use firstlight_model::Partition;
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::jobs::job::Job;
@@ -15,18 +16,29 @@ use crate::scheduler::{Pool, Priority};
 /// State of this size is merged in about the time that one chunk takes to map.
 const QUICK_BYTES: u64 = 2 << 20;
 
+/// Quick tasks are not held back while others of their job wait for a store, and at the last cut each may do so.
+const LAST_EVALUATIONS_AT_ONCE: usize = 64;
+
 /// A job, with the threads, memory and storage that its code runs on.
 pub(super) struct JobScope {
     pub(super) job: Arc<Job>,
     pub(super) run_store: RunStore,
     /// Cancelled when the job's worker ends, which stops all its tasks.
     pub(super) ended: CancellationToken,
+    /// Bounds the threads and the memory that evaluations hold while they wait to write their rows.
+    pub(super) last_evaluations: Semaphore,
     loader: ProgramLoader,
 }
 
 impl JobScope {
     pub(super) fn new(job: Arc<Job>, loader: ProgramLoader, run_store: RunStore) -> JobScope {
-        JobScope { job, run_store, ended: CancellationToken::new(), loader }
+        JobScope {
+            job,
+            run_store,
+            ended: CancellationToken::new(),
+            last_evaluations: Semaphore::new(LAST_EVALUATIONS_AT_ONCE),
+            loader,
+        }
     }
 
     /// The job's code, which is loaded on first use.
