@@ -71,6 +71,18 @@ def test_a_query_that_takes_a_while_to_plan_is_answered_beside_one_long_job(fold
         assert client.await_answers(1, FIRST_ESTIMATE_S), f"no estimate in 20 s; its events: {client.events}"
 
 
+def test_a_query_that_takes_a_second_to_plan_is_answered_beside_80_other_users(folder, endless_path):
+    """With only a fair share of the one thread, its planning alone would take a minute."""
+    rows = "SELECT i AS id, 'lane' || i % 4 AS lane, i % 10 AS kg FROM range(400000) AS r(i)"
+    with running_cluster(Firstlight(), folder, nodes=1, threads=1, memory="1GiB") as cluster:
+        cluster.add_table("endless", endless_path)
+        cluster.add_table("blocks", write_query(folder / "blocks", rows, block_rows=8000))
+        others = [TimedClient(as_user(cluster, f"user{number}"), endless.SQL, blocking=True) for number in range(80)]
+        wait_until(lambda: all(other.job for other in others), "their jobs have begun")
+        client = TimedClient(as_user(cluster, "analyst"), endless.SQL.replace("endless", "blocks"))
+        assert client.await_answers(1, FIRST_ESTIMATE_S), f"no estimate in 20 s; its events: {client.events}"
+
+
 @LATE_OR_NOT
 def test_a_blocking_query_gets_its_share_beside_one_long_job(folder, endless_path, is_late):
     """Two users share a thread, so a blocking query of about three seconds must end in far less than forty."""

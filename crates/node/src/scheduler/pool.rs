@@ -24,6 +24,9 @@ use super::thread_role::{self, THREAD_ROLE, ThreadRole};
 /// Long tasks that belong to no registered job, such as planning, are scheduled in the background as this job.
 pub(super) const UNREGISTERED: JobId = JobId(u64::MAX);
 
+/// At first they are in the foreground, as this one, since a new query's first estimate may be waiting for them.
+pub(super) const UNREGISTERED_AT_FIRST: JobId = JobId(u64::MAX - 1);
+
 /// The stack that a node's threads need, since planning recurses as deeply as the query nests.
 pub const STACK_BYTES: usize = 16 << 20;
 
@@ -70,8 +73,11 @@ pub(super) struct PoolState {
 impl Pool {
     pub(crate) fn start(threads: usize, budget: Budget) -> std::io::Result<Pool> {
         let mut queue = RunQueue::new(threads as u32);
-        queue.register(UNREGISTERED, Tenant::User("".into()), DateTime::UNIX_EPOCH);
-        queue.set_demand(UNREGISTERED, Demand { priority: MapPriority::Usable, ..Demand::NOTHING_YET });
+        // A rerun's priority is a fixed place in the foreground, behind new queries only.
+        for (job, priority) in [(UNREGISTERED, MapPriority::Usable), (UNREGISTERED_AT_FIRST, MapPriority::Rerun)] {
+            queue.register(job, Tenant::User("".into()), DateTime::UNIX_EPOCH);
+            queue.set_demand(job, Demand { priority, ..Demand::NOTHING_YET });
+        }
         let state = PoolState {
             queue,
             chunk_sources: HashMap::new(),

@@ -20,12 +20,15 @@ use firstlight_compute::budget::{self, Account, Pause};
 use firstlight_model::{Failure, JobId};
 use tokio_util::sync::CancellationToken;
 
-use super::pool::{Pool, STACK_BYTES, UNREGISTERED, failure_of_panic};
+use super::pool::{Pool, STACK_BYTES, UNREGISTERED, UNREGISTERED_AT_FIRST, failure_of_panic};
 use super::run_queue::Priority;
-use super::thread_role::{DEADLINE, THREAD_ROLE, ThreadRole, is_preempted};
+use super::thread_role::{DEADLINE, PREEMPTIONS, THREAD_ROLE, ThreadRole, is_preempted};
 
 /// How long a preempted task runs on each permit.
 const QUANTUM: Duration = Duration::from_millis(20);
+
+/// A task of no registered job stays in the foreground for this many permits, which is enough for a planning sample.
+const FOREGROUND_PERMITS: u32 = 100;
 
 /// The pool has stalled once none of its threads has started a work item for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -138,9 +141,11 @@ impl Pool {
         {
             return;
         }
+        PREEMPTIONS.set(PREEMPTIONS.get() + 1);
         let priority = match priority.job().filter(|job| self.0.state.lock().chunk_sources.contains_key(job)) {
             Some(job) if priority == Priority::QuickOf(job) => Priority::Answer(job),
             Some(_) => priority,
+            None if PREEMPTIONS.get() <= FOREGROUND_PERMITS => Priority::Of(UNREGISTERED_AT_FIRST),
             None => Priority::Of(UNREGISTERED),
         };
         let (lender, permit) = channel();

@@ -30,6 +30,9 @@ pub(super) enum ThreadRole {
 thread_local! {
     pub(super) static THREAD_ROLE: RefCell<ThreadRole> = const { RefCell::new(ThreadRole::External) };
 
+    /// How often this thread has been preempted. It exits with its work item, so that is the item's count too.
+    pub(super) static PREEMPTIONS: Cell<u32> = const { Cell::new(0) };
+
     /// When this thread's quantum ends.
     pub(super) static DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };
 }
