@@ -1,6 +1,6 @@
 # A continuous query does not report the records that are skipped in a table that it joins
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Tests:** `tests/sql/test_file_values.py::test_records_skipped_in_a_table_that_windows_join_are_reported`
@@ -8,10 +8,10 @@
 **How it showed.** With `--skip-bad-records` on `depots`, a bad line there takes its depot's rows from every window, and
 no event says so.
 
-**Cause.** A `window` event has no `skipped_records`. [Batch answers now count such
+**Cause.** A `window` event had no `skipped_records`. [Batch answers now count such
 tables](tables-skipped-records-unreported.md).
 
-**Tried.** Nothing yet. The plan is to count them at the submit, when the joined tables are pinned, and to put the count
-in each window.
+**Fix.** They are counted when the query is loaded, from its copy of the joined rows, and each window has the count as
+`skipped_records`. The command and Python show it; the page does not.
 
 **Cost.** None.

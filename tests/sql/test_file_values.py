@@ -11,7 +11,6 @@ import pyarrow as pa
 import pytest
 
 import firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.files import (
     FIRSTLIGHT,
@@ -245,7 +244,6 @@ def test_python_gives_dates_beyond_four_digit_years_as_arrow(monkeypatch):
         assert db.sql("SELECT * FROM t ORDER BY d").exact().to_arrow().columns == rows.columns
 
 
-@known_bug("tables-windows-hide-skipped-records")
 def test_records_skipped_in_a_table_that_windows_join_are_reported(tmp_path):
     depots = folder_of(tmp_path / "depots", {"a.csv": "k,name\n0,a\n1,b,EXTRA\n"})
     with running_cluster(FIRSTLIGHT, tmp_path, nodes=1, **SMALL) as cluster:

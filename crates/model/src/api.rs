@@ -89,9 +89,22 @@ impl<Rows> Event<Rows> {
             Event::Estimate(answer) => Event::Estimate(answer.try_map_rows(convert)?),
             Event::Final(answer) => Event::Final(answer.try_map_rows(convert)?),
             Event::Stopped(answer) => Event::Stopped(answer.try_map_rows(convert)?),
-            Event::Window(Window { job, seq, start, end, late_records, row_count, rows, error, counters }) => {
+            Event::Window(window) => {
+                let Window { job, seq, start, end, late_records, row_count, rows, error, skipped_records, counters } =
+                    window;
                 let rows = rows.map(|rows| convert(rows, RowsKind::Values)).transpose()?;
-                Event::Window(Window { job, seq, start, end, late_records, row_count, rows, error, counters })
+                Event::Window(Window {
+                    job,
+                    seq,
+                    start,
+                    end,
+                    late_records,
+                    row_count,
+                    rows,
+                    error,
+                    skipped_records,
+                    counters,
+                })
             }
             Event::Provisional(Provisional { job, published, offsets, records, watermark, windows }) => {
                 let windows = windows.into_iter().map(|OpenWindow { start, end, row_count, rows }| {
@@ -313,6 +326,9 @@ pub struct Window<Rows> {
     /// Why the window's own records made it impossible to compute, as by a bad cast. That is as final as rows are.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
+    /// How many records could not be parsed in the tables that the query joins to, if any could not.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub skipped_records: Option<u64>,
     /// What a user's program has counted in it.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, BTreeMap<String, i64>>)]

@@ -78,6 +78,9 @@ impl WindowsView {
         if window.late_records > 0 {
             heading += &format!(" · {} left out", counted(window.late_records, "late record"));
         }
+        if let Some(skipped) = window.skipped_records {
+            heading += &format!(" · {} skipped in joined tables", counted(skipped, "bad record"));
+        }
         let table = self.table(window_rows)?;
         print([heading].into_iter().chain(table.lines().filter(|_| window.row_count > 0)).chain([String::new()]))
     }

@@ -181,6 +181,7 @@ impl WindowDriver {
                 row_count,
                 rows: error.is_none().then_some(rows),
                 error,
+                skipped_records: job.skipped_in_joined.get().copied().filter(|&skipped| skipped > 0),
                 counters,
             };
             let event = EncodedEvent::new(Event::Window(window));

@@ -29,6 +29,8 @@ pub(crate) struct Job {
     pub(crate) ended: CancellationToken,
     /// The columns of the job's answer, once this node has planned the job or looked them up.
     pub(crate) answer_schema: OnceCell<SchemaRef>,
+    /// How many bad records the tables that a continuous query joins to have. It is set before the program is.
+    pub(crate) skipped_in_joined: OnceLock<u64>,
     /// The memory account and the program are made when they are first needed, by the loader.
     pub(super) account: OnceLock<Account>,
     pub(super) program: OnceCell<Arc<dyn Program>>,
@@ -141,6 +143,7 @@ impl Jobs {
             plan,
             ended: CancellationToken::new(),
             answer_schema: OnceCell::new(),
+            skipped_in_joined: OnceLock::new(),
             account: OnceLock::new(),
             program: OnceCell::new(),
         });

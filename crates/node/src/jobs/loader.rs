@@ -137,8 +137,14 @@ impl ProgramLoader {
                 tables.values_mut().for_each(|table| *table = joined::reading_copy(&self.store, &job.plan, table));
                 tables.insert(WINDOWED.to_owned(), sql::table_of_a_window(stream.schema())?);
                 let (sql, plan) = (sql.clone(), job.plan.clone());
-                let load = move || sql::load_per_window(&sql, &plan, &tables, windowing);
-                self.pool.run_reading(Priority::Answer(job.id), self.account(job), may_wait, load).await?
+                let load = move || {
+                    let program = sql::load_per_window(&sql, &plan, &tables, windowing)?;
+                    Ok((program, sql::skipped_in_whole_tables(&plan, &tables, true)?))
+                };
+                let (program, skipped) =
+                    self.pool.run_reading(Priority::Answer(job.id), self.account(job), may_wait, load).await?;
+                job.skipped_in_joined.get_or_init(|| skipped);
+                program
             }
             Work::Program(program) => {
                 let table = Arc::new(Table::without_rows((**stream.schema()).clone())?);

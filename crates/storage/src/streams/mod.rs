@@ -104,6 +104,7 @@ struct Stores {
     meta: MetaStore,
     store: SharedStore,
     cache: StreamCache,
+    files: table::FileMemory,
     runtime: Handle,
 }
 
@@ -118,7 +119,8 @@ pub struct Streams {
 impl Streams {
     /// Creates a handle that caches up to `memory_bytes` of decoded chunks. With no `logs`, no stream can be created.
     pub fn new(meta: MetaStore, store: SharedStore, logs: Option<Logs>, memory_bytes: u64) -> Streams {
-        let stores = Stores { meta, store, cache: StreamCache::new(memory_bytes), runtime: Handle::current() };
+        let (cache, files) = (StreamCache::new(memory_bytes), table::FileMemory::new(memory_bytes));
+        let stores = Stores { meta, store, cache, files, runtime: Handle::current() };
         Streams { stores: Arc::new(stores), logs, open: Mutex::default(), leased: SharedRead::default() }
     }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::StreamTable;
 
-/// A file of this size is full, and is never rewritten.
+/// A file of this size is full, and is never rewritten. A node with little memory stops sooner.
 pub const FULL_BYTES: u64 = 32 << 20;
 
 /// This many parts of one level are merged into one part of the next.
@@ -54,7 +54,7 @@ pub enum Merge {
 }
 
 /// The merge that is due, if any. Only adjacent parts are merged, so rows keep their order.
-pub fn next_merge(parts: &[TablePart]) -> Option<Merge> {
+pub fn next_merge(parts: &[TablePart], full_bytes: u64) -> Option<Merge> {
     let full = parts.partition_point(|part| part.is_full);
     let last_of_a_level = |among: Range<usize>| {
         let last = among.end.checked_sub(FAN_IN).filter(|&first| first >= among.start)?..among.end;
@@ -62,7 +62,7 @@ pub fn next_merge(parts: &[TablePart]) -> Option<Merge> {
     };
     if let Some(indexes) = last_of_a_level(0..full) {
         Some(Merge::Indexes(indexes))
-    } else if parts[full..].iter().map(|part| part.bytes).sum::<u64>() >= FULL_BYTES {
+    } else if parts[full..].iter().map(|part| part.bytes).sum::<u64>() >= full_bytes {
         Some(Merge::Files(full..parts.len()))
     } else {
         last_of_a_level(full..parts.len()).map(Merge::Files)
@@ -70,9 +70,9 @@ pub fn next_merge(parts: &[TablePart]) -> Option<Merge> {
 }
 
 /// The part that replaces `parts`. Its size is the sum of theirs, until the real one is known.
-pub fn merged(parts: &[TablePart], name: String) -> TablePart {
+pub fn merged(parts: &[TablePart], name: String, full_bytes: u64) -> TablePart {
     let (rows, bytes) = (parts.iter().map(|part| part.rows).sum(), parts.iter().map(|part| part.bytes).sum());
-    let is_newly_full = !parts[0].is_full && bytes >= FULL_BYTES;
+    let is_newly_full = !parts[0].is_full && bytes >= full_bytes;
     let level = if is_newly_full { 0 } else { parts[0].level + 1 };
     TablePart { name, rows, bytes, is_full: parts[0].is_full || is_newly_full, level }
 }
@@ -87,9 +87,9 @@ mod tests {
             let (mut parts, mut rewritten_bytes, commits) = (Vec::new(), 0, 200_000);
             for _ in 0..commits {
                 parts.push(TablePart { name: String::new(), rows: 1, bytes, is_full: false, level: 0 });
-                while let Some(merge) = next_merge(&parts) {
+                while let Some(merge) = next_merge(&parts, FULL_BYTES) {
                     let (Merge::Files(range) | Merge::Indexes(range)) = &merge;
-                    let part = merged(&parts[range.clone()], String::new());
+                    let part = merged(&parts[range.clone()], String::new(), FULL_BYTES);
                     rewritten_bytes += if matches!(merge, Merge::Files(_)) { part.bytes } else { 0 };
                     parts.splice(range.clone(), [part]);
                 }

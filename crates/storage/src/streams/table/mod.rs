@@ -9,6 +9,7 @@
 //! costs more as the table grows.
 
 mod manifest;
+mod memory;
 mod writer;
 
 use std::ops::Range;
@@ -25,6 +26,7 @@ use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use self::manifest::{Manifest, TablePart};
+pub(super) use self::memory::FileMemory;
 pub use self::writer::TableWriter;
 use super::chunk::REJECTED;
 use super::{Stores, Stream, Streams, decode, encode};

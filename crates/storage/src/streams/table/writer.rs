@@ -92,7 +92,7 @@ impl TableWriter {
 
     /// Whether the uncommitted rows would make a full file.
     pub fn is_full(&self) -> bool {
-        self.buffers.iter().flatten().any(|buffer| buffer.writer.bytes_written() as u64 >= FULL_BYTES)
+        self.buffers.iter().flatten().any(|buffer| buffer.writer.bytes_written() as u64 >= self.full_bytes())
     }
 
     /// Adds the next chunk to what the next commit will hold.
@@ -130,9 +130,10 @@ impl TableWriter {
             let Some(buffer) = self.buffers[kind as usize].take() else { continue };
             let (name, rows) = (self.next_name("parquet"), buffer.rows);
             let bytes = self.store_file(kind, &name, buffer)?;
+            let full_bytes = self.full_bytes();
             let parts = &mut self.manifest.parts[kind as usize];
             // Full parts must stay a prefix of the list, so a large file after small ones waits to be merged with them.
-            let is_full = bytes >= FULL_BYTES && parts.iter().all(|part| part.is_full);
+            let is_full = bytes >= full_bytes && parts.iter().all(|part| part.is_full);
             parts.push(TablePart { name, rows, bytes, is_full, level: 0 });
         }
         self.manifest.position = self.position;
@@ -141,7 +142,7 @@ impl TableWriter {
             self.position.seq.saturating_sub(if self.is_in_backlog { FULL_CHUNKS_HELD } else { CHUNKS_HELD });
         self.stream.stores.cache.forget_before(self.stream.id(), self.partition, held_from);
         for kind in StreamTable::BOTH {
-            while let Some(merge) = next_merge(&self.manifest.parts[kind as usize]) {
+            while let Some(merge) = next_merge(&self.manifest.parts[kind as usize], self.full_bytes()) {
                 match self.merge(kind, &merge, now) {
                     Err(Failure::Permanent(why)) => {
                         tracing::error!(stream = self.stream.name(), why, "cannot merge some of the table's files");
@@ -192,6 +193,8 @@ impl TableWriter {
         let keys = old.iter().map(|part| kind.key(stream.id(), &part.name)).collect();
         let tables = stream.stores.runtime.block_on(stream.stores.parts(keys))?;
         let new = if let Merge::Files(_) = merge {
+            let _room =
+                stream.stores.runtime.block_on(stream.stores.files.reserve(old.iter().map(|it| it.bytes).sum()));
             let mut buffer = ParquetBuffer::new(stream.schema_of(kind))?;
             let columns = Vec::from_iter(0..stream.schema_of(kind).fields().len());
             for table in &tables {
@@ -199,11 +202,11 @@ impl TableWriter {
                     table.batches(block, &columns)?.try_for_each(|batch| buffer.write(&batch?))?;
                 }
             }
-            let part = merged(old, self.next_name("parquet"));
+            let part = merged(old, self.next_name("parquet"), self.full_bytes());
             assert_eq!(buffer.rows, part.rows, "a merged file holds all the rows of its parts");
             TablePart { bytes: self.store_file(kind, &part.name, buffer)?, ..part }
         } else {
-            let part = merged(old, self.next_name("index"));
+            let part = merged(old, self.next_name("index"), self.full_bytes());
             let (key, index) = (kind.key(stream.id(), &part.name), Table::join(&tables, None)?.to_bytes());
             stream.stores.runtime.block_on(stream.stores.store.put(&key, index))?;
             part
@@ -214,6 +217,10 @@ impl TableWriter {
         let unused = old.filter(|part| !part.is_full);
         self.manifest.retired.extend(unused.map(|part| (kind, part.name, now)));
         self.store_manifest()
+    }
+
+    fn full_bytes(&self) -> u64 {
+        self.stream.stores.files.full_bytes
     }
 
     fn next_name(&self, extension: &str) -> String {
