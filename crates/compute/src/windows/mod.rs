@@ -23,7 +23,7 @@ use std::sync::Arc;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{SchemaRef, TimestampMicrosecondType};
 use bytes::Bytes;
-use firstlight_model::{Chunk, Failure, Label, Pane, WindowId, Windowing};
+use firstlight_model::{Chunk, Failure, Label, Pane, WindowId, Windowing, abridge};
 use firstlight_storage::streams::Stream;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -42,7 +42,7 @@ use crate::runs::{Purpose, Run, RunStore, RunWriter, Snapshot};
 const OPEN_WINDOWS_SHOWN: usize = 4;
 
 /// An error may quote a value of any length, and is kept with its window.
-const ERROR_CHARS_MAX: usize = 2000;
+const ERROR_BYTES_MAX: usize = 2000;
 
 /// A program that can be given its input, rather than read a table's blocks.
 pub trait PaneProgram: Program {
@@ -137,22 +137,13 @@ fn attempt<T>(work: impl FnOnce() -> Result<T>) -> Result<Result<T, String>> {
     let crashed = |_| Err(Failure::Permanent("the query crashed; this is a bug, please report it".to_owned()));
     match catch_unwind(AssertUnwindSafe(|| budget::for_one_window(work))).unwrap_or_else(crashed) {
         Ok(value) => Ok(Ok(value)),
-        Err(Failure::Permanent(why)) => Ok(Err(shortened(&why))),
+        Err(Failure::Permanent(why)) => Ok(Err(abridge(why, ERROR_BYTES_MAX))),
         Err(failure) => Err(failure),
     }
 }
 
 fn state_of(hash: u32, work: impl FnOnce() -> Result<Page>) -> Result<PaneState> {
     Ok(attempt(work)?.map_or_else(|why| PaneState::Failed { hash, why }, PaneState::Rows))
-}
-
-/// Cuts the middle out of a long message. A program's error ends with its most useful lines.
-fn shortened(why: &str) -> String {
-    let (count, half) = (why.chars().count(), ERROR_CHARS_MAX / 2);
-    if count <= ERROR_CHARS_MAX {
-        return why.to_owned();
-    }
-    why.chars().take(half).chain(['…']).chain(why.chars().skip(count - half)).collect()
 }
 
 impl Program for Windowed {

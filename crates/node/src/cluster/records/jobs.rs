@@ -75,6 +75,7 @@ pub(crate) enum PlanRecord {
 }
 
 /// Starts a stored plan. A record that starts otherwise is a tombstone, or is from a release whose plans had no digest.
+/// Other data follows a stored plan, so a release that adds a field to [`Plan`] needs a new layout.
 const PLAN_LAYOUT: u8 = 0xff;
 
 impl PlanRecord {
@@ -82,7 +83,11 @@ impl PlanRecord {
     pub(super) fn decode(stored: &[u8]) -> Result<(PlanRecord, &[u8]), Failure> {
         let (mut record, schema) = match (stored, stored.split_last_chunk::<{ blake3::OUT_LEN }>()) {
             ([PLAN_LAYOUT, rest @ ..], _) => decode_with_rest(rest)?,
-            ([0, ..], Some((head, request))) => (decode(&[head, &encode(&0_u64), request].concat())?, &[][..]),
+            // The plan is decoded apart from the request that follows it, so that its newer fields find no bytes.
+            ([0, ..], Some(([_variant, planned @ ..], &request))) => {
+                let (build, plan) = decode(planned)?;
+                (PlanRecord::Planned { build, plan, request }, &[][..])
+            }
             _ => (decode(stored)?, &[][..]),
         };
         // Another build may derive another logical plan from the same text.
