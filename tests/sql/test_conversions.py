@@ -107,6 +107,7 @@ def test_a_null_inside_a_list_sorts_as_the_greatest_item(judge, order):
     negation="SELECT -x FROM (SELECT -9223372036854775808 x)",
     filter="SELECT id FROM (SELECT id, 9223372036854775807 x FROM t) WHERE x + 1 < 0",
     case="SELECT CASE WHEN true THEN 9223372036854775807 ELSE id END + 1 FROM t",
+    inside_a_call="SELECT abs(x * 2) + id FROM (SELECT id, 9223372036854775807 x FROM t)",
     running_sum="SELECT sum(repeat('9', 38)::DECIMAL(38, 0)) OVER (ORDER BY id) FROM t",
     sum_that_fits="SELECT sum(x::DECIMAL(38, 2)) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t",
 )
