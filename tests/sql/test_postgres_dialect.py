@@ -1,10 +1,13 @@
 """On the PostgreSQL port, parameters, patterns and settings mean what they do in PostgreSQL."""
 
+from contextlib import suppress
 from decimal import Decimal
 from uuid import UUID
 
 import psycopg
 import pytest
+
+from support.bugs import known_bug
 
 
 @pytest.mark.parametrize(
@@ -33,6 +36,12 @@ def test_a_constant_cast_to_numeric_keeps_its_digits(judge):
     sql = f"SELECT %s::numeric, CAST(%s AS numeric), %s::numeric, {small:f}::numeric, numeric '{small:f}'"
     with judge.postgres() as connection:
         assert connection.execute(sql, [f"{small:f}", small, 4e-13]).fetchone() == (small,) * 5
+
+
+@known_bug("sql-numeric-column-rounds")
+def test_a_column_cast_to_numeric_keeps_its_digits(judge):
+    with judge.postgres() as connection, suppress(psycopg.DataError):
+        assert connection.execute("SELECT (f * 4e-13)::numeric > 0 FROM zeros WHERE id = 3").fetchone() == (True,)
 
 
 def test_a_uuid_has_one_spelling(judge):
