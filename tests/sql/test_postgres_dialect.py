@@ -41,7 +41,7 @@ def test_a_constant_cast_to_numeric_keeps_its_digits(judge):
 @known_bug("sql-numeric-column-rounds")
 def test_a_column_cast_to_numeric_keeps_its_digits(judge):
     with judge.postgres() as connection, suppress(psycopg.DataError):
-        assert connection.execute("SELECT (f * 4e-13)::numeric > 0 FROM zeros WHERE id = 3").fetchone() == (True,)
+        assert connection.execute("SELECT v::numeric > 0 FROM (SELECT 4e-13 AS v)").fetchone() == (True,)
 
 
 def test_a_uuid_has_one_spelling(judge):
