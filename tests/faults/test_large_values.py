@@ -171,7 +171,7 @@ HOG = """exec awk 'BEGIN {
     s = "x"; for (i = 0; i < 20; i++) s = s s; for (i = 0; i < 1100; i++) a[i] = i s; system("sleep 5") }'"""
 
 
-GRANDPARENT = "kill -9 $(awk '{ print $4 }' /proc/$PPID/stat)"
+GRANDPARENT = "node=$(awk '{ print $4 }' /proc/$PPID/stat); grep -q firstlight /proc/$node/comm && kill -9 $node"
 
 
 @pytest.mark.parametrize(

@@ -83,9 +83,14 @@ class Guarded(Cluster):
             for node in self.nodes:
                 if node.pid not in self.killed and self.measure(node.pid) > self.ceilings.get(node.pid, CEILING_MIB):
                     self.killed[node.pid] = node.id
-                    with suppress(OSError):
-                        os.kill(node.pid, signal.SIGKILL)
+                    self.kill(node.pid)
             time.sleep(0.005)
+
+    def kill(self, pid: int) -> None:
+        """Kills a node, but not a process that has been given a dead node's id."""
+        with suppress(OSError):
+            if os.fsencode(self.folder) in Path(f"/proc/{pid}/cmdline").read_bytes():
+                os.kill(pid, signal.SIGKILL)
 
     def user(self, name: str, role: str = "analyst", node: int = 0) -> Api:
         token = self.api.json("POST", "/v1/tokens", {"user": name, "role": role})["token"]
@@ -136,8 +141,7 @@ def guarded(tmp_path: Path, etcd: bool = False, **options) -> Iterator[Guarded]:
         finally:
             # A wedged node would not drain.
             for node in cluster.nodes:
-                if resident_mib(node.pid):
-                    os.kill(node.pid, signal.SIGKILL)
+                cluster.kill(node.pid)
             cluster.firstlight.attempt("cluster", "down", dir=cluster.folder)
             cluster.is_watched = False
 
