@@ -391,6 +391,12 @@ class Checker:
                 for seq, it in self.windows[table["job"]].items()
                 for row in it["event"].get("rows", [])
             ]
+            # A failed window is one row of nulls, with its error in a column that only such a table has.
+            events = {seq: it["event"] for seq, it in self.windows[table["job"]].items()}
+            if errors := {seq: event["error"] for seq, event in events.items() if "error" in event}:
+                nulls = dict.fromkeys(table["rows"][0] if table["rows"] else [])
+                rows = [row | {"window_error": None} for row in rows]
+                rows += [nulls | {"window_seq": seq, "window_error": error} for seq, error in errors.items()]
             expect(
                 "P50 the windows' table equals them",
                 bag(table["rows"]) == bag(rows),
