@@ -164,7 +164,7 @@ UNIONS = {
 }
 
 
-@pytest.mark.parametrize("share", ["1/16", "off"])
+@pytest.mark.parametrize("share", ["1/16", pytest.param("off", marks=pytest.mark.measured)])
 @pytest.mark.parametrize(("sql", "options"), UNIONS.values(), ids=UNIONS)
 def test_each_branch_of_a_union_is_scaled_by_its_own_coverage(cluster, oracle, tables, sql, options, share):
     cluster.add_sampled_table("t", tables["t"], share)
