@@ -84,6 +84,7 @@ def test_a_limited_subquery_is_one_set_of_rows(judge, sql):
     qualify="SELECT -id AS id FROM t QUALIFY row_number() OVER (ORDER BY id) = 1",
     group_by="SELECT id % 2 AS id, count(*) FROM t GROUP BY id ORDER BY 1",
     unnamed_subquery="SELECT -id AS id FROM (SELECT id + 1 AS id FROM t) ORDER BY id + 0",
+    qualified="SELECT -id AS id FROM t ORDER BY t.id",
     bare_alias="SELECT -id AS id FROM t ORDER BY (id)",
 )
 def test_a_column_wins_over_an_alias_inside_an_order_by_expression(judge, sql):

@@ -31,6 +31,7 @@ def test_correlated_subquery_over_a_join_keeps_its_tables_apart(judge, sql):
     exists_total="SELECT id FROM t WHERE EXISTS (SELECT max(y) FROM u WHERE u.k = t.k HAVING count(*) = 0)",
     exists_groups="SELECT id FROM t WHERE EXISTS (SELECT y FROM u WHERE u.k = t.id GROUP BY y HAVING count(*) > 1)",
     exists_limit="SELECT id FROM t WHERE EXISTS (SELECT DISTINCT y FROM u WHERE u.id > t.id ORDER BY y LIMIT 1)",
+    no_rows="SELECT id FROM t WHERE NOT EXISTS (SELECT 1 FROM u WHERE u.id = t.id LIMIT 0)",
     grouped_value="SELECT id, (SELECT count(*) FROM u WHERE u.k = t.k GROUP BY u.k) FROM t",
     union="SELECT id FROM t WHERE x IN (SELECT y FROM u WHERE u.id < t.id UNION SELECT t.id * 10)",
     window="SELECT t.id, q.* FROM t, LATERAL (SELECT y, rank() OVER (ORDER BY y) FROM u WHERE u.id > t.id) q",
@@ -39,6 +40,8 @@ def test_correlated_subquery_over_a_join_keeps_its_tables_apart(judge, sql):
         WHERE v.k = u.k GROUP BY k) q WHERE n = t.id)""",
     two_levels="""SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.k = t.k AND NOT EXISTS (SELECT 1 FROM t v
         WHERE v.id = u.id + t.id AND v.x > 0))""",
+    outer_total="""SELECT n FROM (SELECT count(*) - 7 n FROM t) a
+        WHERE n IN (SELECT count(*) FROM u WHERE u.k > a.n GROUP BY y)""",
     full_join="""SELECT id, (SELECT count(*) FROM (SELECT * FROM u WHERE u.id < t.id) a FULL JOIN u b ON a.id = b.k)
         FROM t""",
 )
@@ -83,6 +86,8 @@ def test_null_does_not_equal_null(judge, sql):
     natural="SELECT * FROM u z NATURAL JOIN t a",
     right="SELECT * FROM (SELECT id, k, y FROM u) z RIGHT JOIN (SELECT x, k FROM t) a USING (k)",
     full="SELECT * FROM (SELECT id, k, y FROM u) FULL JOIN (SELECT x, k FROM t) a USING (k)",
+    named_join="SELECT * FROM (t z JOIN u a USING (k)) j",
+    same_names="SELECT * FROM t z, u a WHERE z.id = a.id AND EXISTS (SELECT 1 FROM t z JOIN u a USING (k))",
     excluded="SELECT * EXCLUDE (id, ts) REPLACE (y + 1 AS y) FROM u z JOIN t a USING (k)",
 )
 def test_star_keeps_a_using_column_in_its_place(judge, sql):

@@ -45,7 +45,7 @@ struct BareNames {
     places: HashMap<String, Span>,
     /// How many queries enclose the visit.
     depth: usize,
-    /// For each `SELECT` around the visit, whether it is such a subquery.
+    /// For each query and `SELECT` around the visit, whether it is such a subquery.
     joins: Vec<bool>,
 }
 
@@ -54,11 +54,13 @@ impl Visitor for BareNames {
 
     fn pre_visit_query(&mut self, _query: &Query) -> ControlFlow<()> {
         self.depth += 1;
+        self.joins.push(false);
         ControlFlow::Continue(())
     }
 
     fn post_visit_query(&mut self, _query: &Query) -> ControlFlow<()> {
         self.depth -= 1;
+        self.joins.pop();
         ControlFlow::Continue(())
     }
 

@@ -18,10 +18,11 @@ const UNWANTED: [&str; 3] =
 pub(super) static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
     let rules = Optimizer::new().rules.into_iter().filter(|rule| !UNWANTED.contains(&rule.name()));
     let guarded = rules.map(|rule| match rule.name() {
-        "push_down_filter" => Arc::new(Except { rule, at: |it| filters_a_total(it) || filters_groups_of_windows(it) }),
+        "push_down_filter" => Arc::new(Except { rule, at: |it| filters_a_total(it) || filters_groups_of_windows(it) }) as Arc<dyn OptimizerRule + Send + Sync>,
         // Under `max` of a joined column, the windows would become the inner side of a semi-join.
         "eliminate_join" => Arc::new(Except { rule, at: reads_windows }),
         "extract_equijoin_predicate" => Arc::new(Except { rule, at: matches_nulls }),
+        "decorrelate_lateral_join" => Arc::new(RemoveSubqueryNodes),
         _ => rule,
     });
     let mut rules = Vec::new();
@@ -79,5 +80,27 @@ impl OptimizerRule for Except {
 
     fn rewrite(&self, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         if (self.at)(&node) { Ok(Transformed::no(node)) } else { self.rule.rewrite(node, config) }
+    }
+}
+
+/// Removes the nodes that [`correlation`](super::correlation) put up to keep DataFusion's decorrelation out. It has the
+/// place of the last rule that decorrelates, which is for `LATERAL` and would find nothing to do.
+#[derive(Debug)]
+struct RemoveSubqueryNodes;
+
+impl OptimizerRule for RemoveSubqueryNodes {
+    fn name(&self) -> &str {
+        "remove_subquery_nodes"
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        Some(ApplyOrder::BottomUp)
+    }
+
+    fn rewrite(&self, node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        node.map_children(|input| match input {
+            LogicalPlan::Subquery(inner) => Ok(Transformed::yes(Arc::unwrap_or_clone(inner.subquery))),
+            other => Ok(Transformed::no(other)),
+        })
     }
 }

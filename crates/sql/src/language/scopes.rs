@@ -3,11 +3,12 @@
 //! Such a `SELECT` is given a first column that no table has. Planning fails on that *probe* with a list of the columns
 //! in scope, which saves resolving `WITH`, `*` and joins a second time. The probe is then removed, and planning retried.
 
-use std::ops::ControlFlow;
+use std::ops::{ControlFlow, RangeFrom};
 
 use datafusion::common::{Column, DataFusionError, SchemaError};
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, OrderBy, Query, Select, SelectItem, SetExpr, Statement, TableAlias, TableFactor, VisitMut, VisitorMut,
+    Expr, Ident, OrderBy, Query, Select, SelectItem, SetExpr, Statement, TableAlias, TableFactor, TableWithJoins,
+    VisitMut, VisitorMut,
 };
 
 use super::{shadowing, using};
@@ -17,11 +18,12 @@ const PROBE: &str = "PROBE";
 
 /// Gives a probe to each `SELECT` that needs one.
 pub(super) fn add_probes(statement: &mut Statement) {
-    let mut probes = 0..;
+    let (mut probes, mut merges_columns) = (0.., false);
+    for_each_select(statement, |select, _| merges_columns |= using::merges_columns(select));
     for_each_select(statement, |select, order| {
-        if using::has_star_to_expand(select) || shadowing::may_apply(select, order.as_deref()) {
+        if merges_columns && using::has_star_over_join(select) || shadowing::may_apply(select, order.as_deref()) {
             let probe = format!("{PROBE}{}", probes.next().unwrap_or_default());
-            name_subqueries(select, &probe);
+            select.from.iter_mut().for_each(|tables| name_subqueries(tables, &mut probes));
             select.projection.insert(0, SelectItem::UnnamedExpr(Expr::Identifier(Ident::with_quote('"', probe))));
         }
     });
@@ -56,14 +58,15 @@ fn failed_probe(error: &DataFusionError) -> Option<(&str, &[Column])> {
 }
 
 /// Names the subqueries in `FROM` that have no alias, so that every column can be qualified.
-fn name_subqueries(select: &mut Select, prefix: &str) {
-    let factors = select.from.iter_mut().flat_map(|from| {
-        std::iter::once(&mut from.relation).chain(from.joins.iter_mut().map(|join| &mut join.relation))
-    });
-    for (place, factor) in factors.enumerate() {
-        if let TableFactor::Derived { alias: alias @ None, .. } = factor {
-            let name = Ident::with_quote('"', format!("{}_{place}", prefix.replace(PROBE, "SUBQUERY")));
-            *alias = Some(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+fn name_subqueries(tables: &mut TableWithJoins, numbers: &mut RangeFrom<usize>) {
+    for factor in [&mut tables.relation].into_iter().chain(tables.joins.iter_mut().map(|join| &mut join.relation)) {
+        match factor {
+            TableFactor::Derived { alias: alias @ None, .. } => {
+                let name = Ident::with_quote('"', format!("SUBQUERY{}", numbers.next().unwrap_or_default()));
+                *alias = Some(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+            }
+            TableFactor::NestedJoin { table_with_joins, .. } => name_subqueries(table_with_joins, numbers),
+            _ => {}
         }
     }
 }

@@ -58,7 +58,7 @@ pub(super) fn hide_keys(query: &mut Query) {
 }
 
 /// Offers `replace` each use of an alias at which a column of that name could be read. Returns the keys that it changed,
-/// each with its place.
+/// and those that are such a column already, each with its place.
 fn changed_keys(
     select: &Select,
     order: Option<&OrderBy>,
@@ -76,7 +76,10 @@ fn changed_keys(
         if !matches!(bare(key), Expr::Identifier(_)) && (!is_distinct || is_shown(key)) {
             let _ = VisitMut::visit(&mut rewritten, &mut uses);
         }
-        changed.extend((rewritten != *key).then_some((place, rewritten)));
+        let is_qualified = matches!(key, Expr::CompoundIdentifier(path) if path.last().is_some_and(|it| uses.aliases.contains(&it.value)));
+        if rewritten != *key || is_qualified && !is_distinct && !is_shown(key) {
+            changed.push((place, rewritten));
+        }
     }
     changed
 }

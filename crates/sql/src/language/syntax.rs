@@ -172,7 +172,7 @@ impl VisitorMut for Normalizer {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
-        match windows::replace(factor) {
+        match using::named_join_into_subquery(factor).and_then(|()| windows::replace(factor)) {
             Ok(call) => self.window_call = call.or(self.window_call.take()),
             Err(error) => return ControlFlow::Break(error),
         }

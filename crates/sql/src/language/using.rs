@@ -12,8 +12,10 @@ use datafusion::sql::sqlparser::ast::{
     ReplaceSelectItem, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, Spanned, TableFactor,
     TableWithJoins, VisitMut, VisitorMut, WildcardAdditionalOptions,
 };
+use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
 use super::macros;
+use super::syntax::parse_query;
 use crate::error::{Error, Result};
 
 /// The expression that each merged column's name stands for.
@@ -126,16 +128,37 @@ impl Shared {
     }
 }
 
-/// Whether a `SELECT` has a `*` over a join that merges columns.
-pub(super) fn has_star_to_expand(select: &Select) -> bool {
+pub(super) fn merges_columns(select: &Select) -> bool {
+    select.from.iter().any(|tables| !merging_joins(tables).is_empty())
+}
+
+/// Whether a `SELECT` has a `*` over several tables. DataFusion would leave out of it the copies of every merged column
+/// beneath it, even those of a subquery whose tables merely have the same names.
+pub(super) fn has_star_over_join(select: &Select) -> bool {
+    let is_join =
+        |tables: &TableWithJoins| !tables.joins.is_empty() || matches!(tables.relation, TableFactor::NestedJoin { .. });
     select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)))
-        && select.from.iter().flat_map(merging_joins).next().is_some()
+        && (select.from.len() > 1 || select.from.iter().any(is_join))
+}
+
+/// Turns `(a JOIN b USING (k)) AS j` into a subquery, since DataFusion would give `j` both copies of `k`.
+pub(super) fn named_join_into_subquery(factor: &mut TableFactor) -> Result<()> {
+    if let TableFactor::NestedJoin { table_with_joins, alias: alias @ Some(_) } = factor
+        && !merging_joins(table_with_joins).is_empty()
+    {
+        let mut subquery = parse_query(&DuckDbDialect, "SELECT *")?;
+        if let SetExpr::Select(select) = &mut *subquery.body {
+            select.from.push((**table_with_joins).clone());
+        }
+        *factor = TableFactor::Derived { lateral: false, subquery, alias: alias.take(), sample: None };
+    }
+    Ok(())
 }
 
 /// Replaces each such `*` by one for each table, without the right-hand copies of the merged columns. `columns` are those
 /// of the `FROM`.
 pub(super) fn expand_stars(select: &mut Select, columns: &[Column]) {
-    if !has_star_to_expand(select) {
+    if !has_star_over_join(select) || columns.iter().any(|column| column.relation.is_none()) {
         return;
     }
     let table_of = |column: &Column| column.relation.as_ref().map(|table| table.table().to_owned()).unwrap_or_default();

@@ -76,7 +76,9 @@ impl Domain<'_> {
             LogicalPlan::Aggregate(aggregate) if aggregate.group_expr.is_empty() => self.total(aggregate),
             LogicalPlan::Join(join) => self.join(join),
             LogicalPlan::Union(union) => self.union(union),
-            LogicalPlan::Limit(_) => plan_err!("A correlated subquery cannot have a LIMIT; use a join, and QUALIFY"),
+            LogicalPlan::Limit(limit) if !matches!(ordering::bounds(limit), Some((_, Some(0)))) => {
+                plan_err!("A correlated subquery cannot have a LIMIT; use a join, and QUALIFY")
+            }
             LogicalPlan::Sort(sort) => self.push(&sort.input),
             _ if let [input] = plan.inputs()[..] => {
                 let input = self.push(input)?;
@@ -125,7 +127,9 @@ impl Domain<'_> {
             }
             LogicalPlan::Subquery(_) => input,
             unnest @ LogicalPlan::Unnest(_) => unnest.with_new_exprs(Vec::new(), vec![input])?,
-            other @ (LogicalPlan::Filter(_) | LogicalPlan::Distinct(Distinct::All(_))) => with_input(&other, input)?,
+            other @ (LogicalPlan::Filter(_) | LogicalPlan::Limit(_) | LogicalPlan::Distinct(Distinct::All(_))) => {
+                with_input(&other, input)?
+            }
             other => return plan_err!("A correlated subquery cannot have {}", other.display()),
         };
         Ok((plan, keys))

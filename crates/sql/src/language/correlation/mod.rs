@@ -14,7 +14,7 @@ mod references;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeContainer};
-use datafusion::common::{DFSchema, DFSchemaRef, JoinType, Result, plan_err};
+use datafusion::common::{DFSchema, DFSchemaRef, JoinType, Result, Spans, plan_err};
 use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::expr_rewriter::{NamePreserver, strip_outer_reference};
 use datafusion::logical_expr::utils::conjunction;
@@ -117,7 +117,9 @@ impl Decorrelated {
     }
 
     fn into_subquery(self) -> Result<LogicalPlan> {
-        project(filtered(self.rows, self.conditions)?, self.values)
+        // DataFusion's decorrelation does not look inside a `Subquery` node. The optimiser removes it afterwards.
+        let opaque = Subquery { subquery: Arc::new(self.rows), outer_ref_columns: Vec::new(), spans: Spans::new() };
+        project(filtered(LogicalPlan::Subquery(opaque), self.conditions)?, self.values)
     }
 }
 
