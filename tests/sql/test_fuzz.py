@@ -7,7 +7,7 @@ from sql.fuzz.trial import run_seed
 QUERIES = 120
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", [*range(8), 770004])
 def test_random_queries_agree_with_duckdb(seed, cluster_on, tmp_path):
     outcomes = list(run_seed(cluster_on("embedded"), tmp_path, seed, QUERIES))
     wrong = [str(outcome) for outcome in outcomes if outcome.verdict == "wrong"]
