@@ -99,6 +99,7 @@ def test_star_keeps_a_using_column_in_its_place(judge, sql):
 
 @cases(
     negative_padding="SELECT lpad(s, x, '0') FROM t",
+    one_key_twice="SELECT t.id, u.id FROM t FULL JOIN u ON t.k + 1 = u.k + 0 AND t.k + 1 = u.id",
     two_keys_of_one_column="SELECT t.id, u.id FROM t FULL JOIN u ON month(t.ts) = u.k AND day(t.ts) = u.y",
 )
 def test_valid_query_does_not_fail_inside_the_engine(judge, sql):

@@ -126,6 +126,8 @@ def _reader(table: Table, files: list[Path]) -> str:
         arguments.append(f"columns = {dict(columns)}")
     if table.format == "csv":
         arguments.append("""header = true, delim = ',', quote = '"', escape = '"', parallel = false""")
+        # Only a field with no quotes is NULL.
+        arguments.append("allow_quoted_nulls = false")
     if table.format == "jsonl":
         return f"read_ndjson({', '.join(arguments)})"
     return f"read_{table.format}({', '.join(arguments)})"

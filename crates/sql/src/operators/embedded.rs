@@ -99,7 +99,7 @@ impl ScalarUDFImpl for Embedded {
 
 impl PartialEq for Embedded {
     fn eq(&self, other: &Self) -> bool {
-        self.expr == other.expr
+        (&self.name, &self.expr) == (&other.name, &other.expr)
     }
 }
 
