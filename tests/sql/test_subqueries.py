@@ -31,6 +31,8 @@ def test_correlated_subquery_over_a_join_keeps_its_tables_apart(judge, sql):
     exists_total="SELECT id FROM t WHERE EXISTS (SELECT max(y) FROM u WHERE u.k = t.k HAVING count(*) = 0)",
     exists_groups="SELECT id FROM t WHERE EXISTS (SELECT y FROM u WHERE u.k = t.id GROUP BY y HAVING count(*) > 1)",
     exists_limit="SELECT id FROM t WHERE EXISTS (SELECT DISTINCT y FROM u WHERE u.id > t.id ORDER BY y LIMIT 1)",
+    all_of_union="""SELECT id FROM t a WHERE k <> ALL (SELECT b.k AS k FROM u c JOIN u b ON c.k = b.k AND b.id = a.k
+        UNION SELECT b.k FROM u b WHERE y = 7)""",
     no_rows="SELECT id FROM t WHERE NOT EXISTS (SELECT 1 FROM u WHERE u.id = t.id LIMIT 0)",
     grouped_value="SELECT id, (SELECT count(*) FROM u WHERE u.k = t.k GROUP BY u.k) FROM t",
     union="SELECT id FROM t WHERE x IN (SELECT y FROM u WHERE u.id < t.id UNION SELECT t.id * 10)",
@@ -106,6 +108,22 @@ def test_valid_query_does_not_fail_inside_the_engine(judge, sql):
     """The first panics on a negative length. The second fails because two internal names clash."""
     judge.check(sql)
     judge.check(sql, small_rows=1)
+
+
+# Its rows are unique by `k` and `x` together, but not by `k`.
+REGROUPED = "SELECT d.k, x, count(*) n FROM (SELECT k FROM u GROUP BY k) d JOIN t ON t.id > d.k GROUP BY d.k, x"
+
+
+@cases(
+    order=f"{REGROUPED} ORDER BY d.k, x DESC",
+    distinct=f"SELECT DISTINCT k FROM ({REGROUPED}) ORDER BY k",
+    groups=f"SELECT k, count(*) FROM ({REGROUPED}) GROUP BY k ORDER BY k",
+    unread_key=f"SELECT count(*) FROM (SELECT k FROM ({REGROUPED}) GROUP BY k, x)",
+    join=f"SELECT u.id FROM u LEFT JOIN ({REGROUPED}) q ON q.k = u.k ORDER BY 1",
+    peers=f"SELECT k, sum(n) OVER (ORDER BY k) s FROM ({REGROUPED}) ORDER BY 1, 2",
+)
+def test_key_of_a_subquery_is_not_unique_after_a_join_and_more_keys(judge, sql):
+    judge.check(sql, ordered=True)
 
 
 @cases(

@@ -10,6 +10,8 @@ NESTING = {
         2* (SELECT k AS id, id AS m, m AS k, s, d FROM u WHERE id < 9);
         (SELECT k, count(*) AS id, max(m) AS m, min(s) AS s, min(d) AS d FROM <table> GROUP BY k);
         (SELECT count(*) AS id, max(k) AS k, min(m) AS m, min(s) AS s, min(d) AS d FROM <table> WHERE id < <digit>);
+        (SELECT g.k, h.m, count(*) AS id, min(s) AS s, min(d) AS d
+            FROM (SELECT k FROM v GROUP BY k) g JOIN v h ON h.m > g.k GROUP BY g.k, h.m);
         (SELECT id, k, m, s, d FROM <table> ORDER BY m + k DESC, id LIMIT 8);
         (SELECT id, k, m, s, d FROM v UNION ALL SELECT k, m, id, s, d FROM u WHERE id < 5)""",
     "outer": "5* <few>; u",
@@ -66,6 +68,7 @@ NESTING = {
         SELECT * FROM (<total>) a WHERE <fixed>;
         SELECT a.id, b.k FROM <few> a <join> (<total>) b ON <fixed> AND b.m <order> <digit>;
         2* SELECT a.id, b.id AS k FROM <few> a <join> <few> b ON <alike> WHERE <n:a> <compare> <n:b>;
+        SELECT DISTINCT k FROM <few> a; SELECT k, m FROM <few> a ORDER BY k, m DESC <limit>;
         2* SELECT id FROM <table> a ORDER BY <hidden>, a.id <limit>;
         SELECT -id AS id FROM <table> a ORDER BY id % 7 + k, id + 0 <limit>;
         SELECT k FROM <table> a GROUP BY k ORDER BY sum(m) * count(*) - max(id) <direction>, k <limit>;

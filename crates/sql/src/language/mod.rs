@@ -21,6 +21,7 @@ mod common_type;
 mod conversion;
 mod correlation;
 pub(crate) mod count_distinct;
+mod dependencies;
 mod digest;
 mod error_location;
 mod folding;

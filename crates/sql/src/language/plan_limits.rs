@@ -15,6 +15,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef, TableFactor};
 use firstlight_compute::budget;
 
+use super::dependencies;
 use super::text_limits::TYPE_DEPTH_MAX;
 
 /// The fields in one column's type, at all levels, or the items in one value of a fixed size.
@@ -49,7 +50,8 @@ impl RelationPlanner for TypeLimiter {
             return Ok(RelationPlanning::Original(Box::new(relation)));
         }
         budget::check_or_unwind();
-        let plan = context.plan(relation)?;
+        // The planner would add the columns that it takes to depend on a key to `GROUP BY`.
+        let plan = dependencies::forget_all(context.plan(relation)?)?;
         for field in plan.schema().fields() {
             check_type(field.data_type(), 0, &mut 0)?;
         }

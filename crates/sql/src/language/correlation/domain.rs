@@ -223,11 +223,13 @@ impl Domain<'_> {
 
     fn union(&mut self, union: &Union) -> Result<Carrying> {
         let keys = Vec::from_iter(self.parameters.iter().map(|_| self.names.column("KEY")));
+        let values = Vec::from_iter(union.schema.iter().map(|_| self.names.column("VALUE")));
         let mut branches = Vec::new();
         for branch in &union.inputs {
             let (rows, carried) = self.push(branch)?;
-            let carried = carried.into_iter().zip(&keys).map(|(column, key)| Expr::Column(column).alias(&key.name));
-            branches.push(Arc::new(project(rows, columns_of(branch.schema()).into_iter().chain(carried))?));
+            let columns = branch.schema().columns().into_iter().chain(carried).zip(values.iter().chain(&keys));
+            let named = columns.map(|(column, name)| Expr::Column(column).alias(&name.name));
+            branches.push(Arc::new(project(rows, named)?));
         }
         let all = LogicalPlan::Union(Union::try_new_with_loose_types(branches)?);
         let columns = renamed(columns_of(all.schema()), &union.schema).chain(keys.iter().cloned().map(Expr::Column));
