@@ -64,8 +64,10 @@ def test_order_that_nothing_can_see_is_not_sorted(judge):
            SELECT count(*) FROM few a WHERE id IN (SELECT id FROM few)""",
         """WITH top AS (SELECT depot, id FROM scans QUALIFY row_number() OVER (ORDER BY late DESC) <= 3)
            SELECT count(*) FROM top a JOIN top b ON a.depot = b.depot AND a.id = b.id""",
+        """WITH top AS (SELECT * FROM (SELECT id, map([1], [id]) m, INTERVAL 1 DAY i, X'00' b FROM t)
+           QUALIFY row_number() OVER (ORDER BY id) <= 3) SELECT count(*) FROM top a JOIN top b USING (id)""",
     ],
-    ids=["tied", "correlated", "unordered", "numbered"],
+    ids=["tied", "correlated", "unordered", "numbered", "odd_types"],
 )
 def test_a_limited_subquery_is_one_set_of_rows(judge, sql):
     """A LIMIT may pick any three rows, but each use of one WITH query picks three of its own, so that it does not match

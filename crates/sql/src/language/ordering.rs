@@ -6,11 +6,13 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, Result};
+use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
-    Distinct, Expr, FetchType, Limit, LogicalPlan, SkipType, Sort, SortExpr, Window, WindowFrameBound, WindowFrameUnits,
+    Distinct, Expr, FetchType, Limit, LogicalPlan, SkipType, Sort, SortExpr, Window, WindowFrame, WindowFrameBound,
+    WindowFrameUnits,
 };
 
 use super::build::{Names, columns_of, project, with_input};
@@ -143,7 +145,11 @@ pub(super) fn repeatable(plan: LogicalPlan) -> Result<LogicalPlan> {
                 Expr::WindowFunction(mut call)
                     if sees_ties(&call) && !(is_sorted && call.params.order_by.is_empty()) =>
                 {
-                    break_ties(&mut call.params.order_by, &window.input);
+                    break_ties(&mut call.params.order_by, window.input.schema(), can_order_a_window);
+                    // With no ties left this is the same frame, and unlike `RANGE` it allows keys of any type.
+                    if call.params.window_frame.units != WindowFrameUnits::Rows {
+                        call.params.window_frame = WindowFrame::new(Some(true));
+                    }
                     Expr::WindowFunction(call).alias(expr.schema_name().to_string())
                 }
                 _ => expr,
@@ -169,16 +175,20 @@ fn with_total_sort(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
 }
 
 fn sorted(input: Arc<LogicalPlan>, mut expr: Vec<SortExpr>) -> LogicalPlan {
-    break_ties(&mut expr, &input);
+    break_ties(&mut expr, input.schema(), |_| true);
     if expr.is_empty() { Arc::unwrap_or_clone(input) } else { LogicalPlan::Sort(Sort { expr, input, fetch: None }) }
 }
 
-fn break_ties(keys: &mut Vec<SortExpr>, rows: &LogicalPlan) {
-    for column in columns_of(rows.schema()) {
-        if keys.iter().all(|key| key.expr != column) {
+fn break_ties(keys: &mut Vec<SortExpr>, schema: &DFSchema, is_usable: fn(&DataType) -> bool) {
+    for (column, field) in columns_of(schema).into_iter().zip(schema.fields()) {
+        if is_usable(field.data_type()) && keys.iter().all(|key| key.expr != column) {
             keys.push(column.sort(true, false));
         }
     }
+}
+
+fn can_order_a_window(data_type: &DataType) -> bool {
+    !data_type.is_nested() && !matches!(data_type, DataType::Interval(_))
 }
 
 fn calls_of(window: &Window) -> impl Iterator<Item = &WindowFunction> {
