@@ -10,17 +10,19 @@ use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRul
 
 use super::WINDOWED;
 use super::overflow::RefuseOverflow;
-use crate::semantics::CatalogTable;
 use super::dependencies::{READERS, WithoutDependencies};
+use crate::semantics::CatalogTable;
 
 const UNWANTED: [&str; 3] =
     ["single_distinct_aggregation_to_group_by", "extract_leaf_expressions", "push_down_leaf_projections"];
 
 pub(super) static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
     let rules = Optimizer::new().rules.into_iter().filter(|rule| !UNWANTED.contains(&rule.name()));
-    let rules = rules.map(|rule| if READERS.contains(&rule.name()) { Arc::new(WithoutDependencies(rule)) } else { rule });
+    let rules =
+        rules.map(|rule| if READERS.contains(&rule.name()) { Arc::new(WithoutDependencies(rule)) } else { rule });
     let guarded = rules.map(|rule| match rule.name() {
-        "push_down_filter" => Arc::new(Except { rule, at: |it| filters_a_total(it) || filters_groups_of_windows(it) }) as Arc<dyn OptimizerRule + Send + Sync>,
+        "push_down_filter" => Arc::new(Except { rule, at: |it| filters_a_total(it) || filters_groups_of_windows(it) })
+            as Arc<dyn OptimizerRule + Send + Sync>,
         // Under `max` of a joined column, the windows would become the inner side of a semi-join.
         "eliminate_join" => Arc::new(Except { rule, at: reads_windows }),
         "extract_equijoin_predicate" => Arc::new(Except { rule, at: matches_nulls }),

@@ -226,7 +226,9 @@ impl Domain<'_> {
         let values = Vec::from_iter(union.schema.iter().map(|_| self.names.column("VALUE")));
         let mut branches = Vec::new();
         for branch in &union.inputs {
-            let (rows, carried) = self.push(branch)?;
+            // A branch's schema has the union's names, and not those that its expressions give.
+            let branch = (**branch).clone().recompute_schema()?;
+            let (rows, carried) = self.push(&branch)?;
             let columns = branch.schema().columns().into_iter().chain(carried).zip(values.iter().chain(&keys));
             let named = columns.map(|(column, name)| Expr::Column(column).alias(&name.name));
             branches.push(Arc::new(project(rows, named)?));
