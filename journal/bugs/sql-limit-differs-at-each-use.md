@@ -14,5 +14,7 @@ broke ties differently.
 **Fix.** In a plan that is used twice, or that unnesting copies, each `LIMIT` and each window function that can see ties
 is ordered by all its columns last (`language/ordering.rs`).
 
+A window cannot be ordered by lists, structs, maps or intervals, so rows that differ in nothing else stay tied.
+
 **Cost.** Such a subquery reads all the columns that it selects, or for a window all those of its input. With no `ORDER
 BY` it now reads its whole table, and not just the first blocks.

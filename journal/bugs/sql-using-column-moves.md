@@ -8,6 +8,10 @@
 **How it showed.** `z JOIN a USING (k)` gave `id, k, x` for `k, id, x`, so that under `UNION ALL` values landed in the
 wrong column.
 
+A `*` also lost a column if a subquery merged tables of the same names, and `(a JOIN b USING (k)) j` had `k` twice. One
+difference from DuckDB stays, and is no bug: in `GROUPING SETS ((k), (t.k))` over an inner join it takes those for two
+keys, where we take the merged column to be `t.k`.
+
 **Cause.** DataFusion keeps the copy whose table is first in the alphabet.
 
 **Fix.** `*` is expanded table by table, without the right-hand copies (`language/using.rs`).

@@ -9,8 +9,8 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
 use super::WINDOWED;
-use super::overflow::RefuseOverflow;
 use super::dependencies::{READERS, WithoutDependencies};
+use super::overflow::RefuseOverflow;
 use crate::semantics::CatalogTable;
 
 const UNWANTED: [&str; 3] =
