@@ -1,5 +1,6 @@
 """Subqueries, joins and totals keep their meaning when the planner rearranges them."""
 
+from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -145,6 +146,19 @@ def test_key_of_a_map_is_not_folded_to_lower_case(judge):
     maps = "(SELECT map(['Key', 'key'], [1, 2]) AS m)"
     assert "m['Key']" in judge.ask(f'SELECT m."Key" FROM {maps}')
     assert judge.ask(f"SELECT m['Key'], m.key FROM {maps}") == [(1, 2)]
+
+
+@known_bug("sql-subqueries-refused")
+@cases(
+    in_aggregate="SELECT sum((SELECT count(*) FROM u WHERE u.k = t.k)) FROM t",
+    in_order_by="SELECT id FROM t ORDER BY (SELECT count(*) FROM u WHERE u.k = t.k), id",
+    in_full_join="SELECT t.id, u.id FROM t FULL JOIN u ON t.k = u.k AND EXISTS (SELECT 1 FROM signs)",
+    total_of_total="SELECT id FROM t WHERE id IN (SELECT max(n) FROM (SELECT count(*) n FROM u))",
+    bare_elsewhere="""SELECT x FROM (SELECT x FROM t JOIN signs ON x = i) a
+        WHERE EXISTS (SELECT 1 FROM t b JOIN t c ON b.id = c.id WHERE b.x = a.x)""",
+)
+def test_subquery_is_answered_wherever_it_stands(judge, sql):
+    judge.check(sql)
 
 
 @cases(
