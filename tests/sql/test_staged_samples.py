@@ -131,7 +131,7 @@ def test_the_honesty_gate(cluster, oracle, tables):
     assert all(gate.honest and gate.conclusive for gate in gates.values()), report
 
 
-SLOWER = f"(SELECT * FROM t WHERE {DRAG.replace(', 8)', ', 24)')})"
+SLOWER = f"(SELECT * FROM t WHERE {DRAG.replace(', 8)', ', 64)')})"
 UNIONS = {
     "of aggregates of one table": (
         f"SELECT 'a' AS k, count(*) AS parcels FROM {SLOWER} UNION ALL SELECT 'b', count(*) FROM t WHERE kg < 50",
