@@ -100,9 +100,10 @@ def fail_the_job(record: Record) -> None:
     record.jobs[0]["state"] = "failed"
 
 
-def stop_the_job(record: Record) -> None:
-    record.requests[0].exchanges[3].events[2] = (4.3, answer(3, "stopped"))
+def stop_the_job(record: Record, **fields) -> Record:
+    record.requests[0].exchanges[3].events[2] = (4.3, answer(3, "stopped") | {"reason": "cancelled"} | fields)
     record.jobs[0]["state"] = "stopped"
+    return record
 
 
 WRITTEN = {"_SUCCESS": "", "part-00000.jsonl": '{"n": 4, "total": 15.0}\n'}
@@ -157,6 +158,12 @@ DOCTORINGS: dict[str, tuple[str, Callable[[Record], object]]] = {
         lambda it: add(it, Exchange("ann", "cancel", "a", 3.5, status=200, closed=3.6)),
     ),
     "one seq has two answers": ("one_history", lambda it: event(it, 2, 1)["rows"][0].update(total=6.5)),
+    "a stop changes its estimate": ("one_history", lambda it: stop_the_job(it, row_count=0)),
+    "a stop adds a warning": ("one_history", lambda it: stop_the_job(it, warnings=["The estimate was lost."])),
+    "a stop's reason comes and goes": (
+        "one_history",
+        lambda it: add(stop_the_job(it), follow("eve", 5.0, [started("b"), answer(3, "stopped")])),
+    ),
     "a job ends twice": ("one_history", lambda it: add(it, follow("eve", 4.0, [started("a"), answer(3, "stopped")]))),
     "a retry names another job": (
         "one_job_for_each_key",
@@ -235,6 +242,7 @@ def test_a_correct_record_passes_also_once_saved(oracle, tmp_path):
     assert verdict.problems == {}
     assert verdict.counts["estimates recomputed"] == 3
     assert judge(give_an_output(right_record(), (1.0, None), (5.0, WRITTEN)), oracle).problems == {}
+    assert "one_history" not in judge(stop_the_job(right_record()), oracle).problems
 
 
 @pytest.mark.parametrize("doctoring", DOCTORINGS)

@@ -16,6 +16,7 @@ from support.oracle import Oracle
 
 # The type of the last event that a client should get, for each state in the cluster's job list.
 STATES = {"final": "finished", "stopped": "stopped", "error": "failed"}
+UNCHECKED = "The store has not confirmed that the tables' files are unchanged"
 STRUCK_SHARE = 0.9
 JUDGES = 4
 SHOWN_PROBLEMS = 10
@@ -110,7 +111,7 @@ def one_history(request: Request, _: Record) -> Iterator[str]:
         if event["type"] == "started":
             versions["the plan"].add(_spelling(event, "coordinator"))
         if "seq" in event:
-            versions[f"answer {event['seq']}"].add(_spelling(event, "type", "stats"))
+            versions[f"answer {event['seq']}"].add(_spelling(_without_ending(event), "type", "stats"))
         if event["type"] in ENDINGS:
             versions["the ending"].add(_spelling(event))
     yield from (f"{what} came in {len(found)} versions" for what, found in versions.items() if len(found) > 1)
@@ -223,6 +224,15 @@ def _with_rows(ending: Event, request: Request) -> Event:
     lines = [(name, line) for name in sorted(files) if name.startswith("part-") for line in files[name].splitlines()]
     pair = lambda line: dict(zip(("key", "value"), line.split("\t"), strict=False))  # noqa: E731
     return ending | {"rows": [json.loads(line) if name.endswith(".jsonl") else pair(line) for name, line in lines]}
+
+
+def _without_ending(event: Event) -> Event:
+    """A `stopped` repeats the last estimate, and adds why the job ended and whether its files were checked by then."""
+    if event["type"] != "stopped":
+        return event
+    warnings = [it for it in event.get("warnings", []) if not it.startswith(UNCHECKED)]
+    rest = {name: value for name, value in event.items() if name not in ("reason", "warnings")}
+    return rest | {"warnings": warnings} if warnings else rest
 
 
 def _had_effect(fault: Fault) -> bool:
