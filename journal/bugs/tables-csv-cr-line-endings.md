@@ -15,3 +15,6 @@ columns.
 inferred, and names are made distinct with a set.
 
 **Cost.** None.
+
+**Attacked.** CR only after the header gives a bad record, unless the table has one column: there the lines are one
+value. CR CR LF is read rightly, and UTF-16 is refused.

@@ -16,3 +16,7 @@ quoted.
 file names; `--quoting` says it outright. In a text column `""` is the empty string.
 
 **Cost.** A file that quotes every field now has empty strings where its text columns had NULLs, as in PostgreSQL.
+
+**Attacked.** Windows paths that end in a backslash, Spark's names with doubled quotes, and quoted fields between
+semicolons were read rightly. A NULL in pandas' CSV of one column is `""`, and so becomes the empty string: pandas writes
+both alike.

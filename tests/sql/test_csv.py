@@ -8,6 +8,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
+from support.bugs import known_bug
 from support.files import (
     assert_right,
     assert_right_or_refused,
@@ -135,6 +136,9 @@ ALL = "SELECT * FROM t ORDER BY 1"
         ({"0.csv": "id,tags\n1,a\n", "1.csv": "2,a|b|c\n"}, [(1, "a"), (2, "a|b|c")]),
         ({"0.csv": "1,a|b|c\n2,d\n3,e|f\n"}, [(1, "a|b|c"), (2, "d"), (3, "e|f")]),
         ({"0.csv": "00501,1\n10001,2\n"}, [("00501", 1), ("10001", 2)]),
+        ({"0.csv": "A,0\nB,1\nC,2\n"}, [("A", 0), ("B", 1), ("C", 2)]),
+        ({"0.csv": "D0,0\nD1,7\n"}, [("D0", 0), ("D1", 7)]),
+        ({"0.csv": "col1,Q1 2024,\nval1,$12.50,\n"}, [("val1", "$12.50", None)]),
         ({"0.csv": "depot,2026-01-01,2026-01-02\nA,1,2\n"}, [("A", 1, 2)]),
         ({"0.csv": "depot,region\nA,north\n", "1.csv": "Region,Depot\nsouth,B\n"}, [("A", "north"), ("B", "south")]),
     ],
@@ -160,6 +164,12 @@ def test_headers_and_delimiters_are_decided_for_the_whole_table(tmp_path, files,
             3,
         ),
         ({SPARK(0): "A,x7\nB,2\n", SPARK(1): "C,3\nD,4\n"}, None, "header", "none", 4),
+        ({SPARK(0): "A,in\n", SPARK(1): "A,in\n"}, None, "header", "none", 2),
+        ({"0.csv": "D7,in\nD12,out\n"}, None, "header", "none", 2),
+        ({"0.csv": "05/01/2026,Ann\n06/01/2026,Bob\n"}, None, "header", "none", 2),
+        ({"0.csv": "ann@example.org,Leeds\nb.o.b@example.com,York\n"}, None, "header", "none", 2),
+        ({"0.csv": "name,kind,kg\nA,in,1\n", "1.csv": "B,name,\nC,out,\n"}, None, "header", "first", 3),
+        ({"0.csv": "depot,2024\nA,open\nB,shut\n"}, None, "header", "all", 2),
         ({"0.csv": "depot,2024\nA,1\n"}, None, "header", "all", 1),
         ({"0.csv": "depot,1,2,3\nA,7,5,9\n"}, None, "header", "all", 1),
         ({"0.csv": "0,1\n0.5,0.25\n"}, None, "header", "all", 1),
@@ -200,6 +210,41 @@ def test_csv_as_pandas_writes_it(tmp_path, columns):
     """The index comes first, with no name, and columns may have numbers for names."""
     pd.DataFrame([[note, "x"] for note in NOTES], columns=columns).to_csv(tmp_path / "a.csv")
     assert_right(tmp_path, ALL, [(n, note, "x") for n, note in enumerate(NOTES)])
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        pytest.param(pd.Series([3, 4], index=["a", "b"]), id="series"),
+        pytest.param(pd.DataFrame([[6, 9], [7, 3]], index=[5, 9]), id="filtered_array"),
+        pytest.param(pd.DataFrame({"depot": ["A", "B", "A"]}).groupby("depot").size(), id="group_sizes"),
+    ],
+)
+def test_the_numbers_that_pandas_gives_as_names_are_not_counted_as_a_record(tmp_path, frame):
+    frame.to_csv(tmp_path / "a.csv")
+    assert "--header" in refusal(tmp_path)
+    assert_right(tmp_path, "SELECT count(*) FROM t", [(2,)], header="all")
+
+
+@known_bug("tables-csv-lone-first-line")
+@pytest.mark.parametrize(
+    ("text", "schema", "rows"),
+    [
+        pytest.param("Ann,Leeds\nBob,York\n", None, 2, id="record_of_words"),
+        pytest.param("Ann,unknown\nBob,3\n", None, 2, id="record_with_a_word_above_numbers"),
+        pytest.param("depot,10,20,50\nA,1,7,3\n", None, 1, id="header_of_numbers"),
+        pytest.param("Site,Kind\nA,in\n", "t=a TEXT, b TEXT", 1, id="header_with_other_names"),
+    ],
+)
+def test_the_first_line_of_a_lone_file_is_not_guessed_wrongly(tmp_path, text, schema, rows):
+    assert_right_or_refused(folder_of(tmp_path, {"a.csv": text}), "SELECT count(*) FROM t", [(rows,)], schema=schema)
+
+
+@known_bug("tables-text-loses-nanoseconds")
+def test_times_that_differ_in_their_nanoseconds_stay_different(tmp_path):
+    times = pd.to_datetime(["2026-01-05 10:00:00.123456001", "2026-01-05 10:00:00.123456002"])
+    pd.DataFrame({"seen": times}).to_csv(tmp_path / "a.csv")
+    assert_right_or_refused(tmp_path, "SELECT count(DISTINCT seen) FROM t", [(2,)])
 
 
 def test_csv_as_duckdb_writes_it(tmp_path):

@@ -12,7 +12,7 @@ use firstlight_model::api::CsvHeader;
 
 use super::column::ColumnBuilder;
 use super::inference::InferredType;
-use super::syntax::{ColumnStart, FileStart, file_starts, has_consecutive, is_named_by_spark, is_year};
+use super::syntax::{ColumnStart, FileStart, file_starts, has_consecutive, is_named_by_spark, is_value, is_year};
 use crate::tables::column_names::{folded, position_of, same_name};
 use crate::tables::dialect::Dialect;
 use crate::tables::inspection::TableFiles;
@@ -121,6 +121,11 @@ fn inferred_headers(files: &[CsvFile]) -> Result<Vec<bool>, Failure> {
             Likeness::Data if is_named_by_spark(leader.path) => Err(leader.undecided("is unlike those of other parts")),
             Likeness::Data => Ok(false),
             _ if !file.names().is_disjoint(&names) => {
+                // A record may hold a word that is also a name.
+                let is_as_wide = file.start.first.len() == leader.start.first.len();
+                if likeness != Likeness::Header && is_as_wide && !file.names().is_subset(&names) {
+                    return Err(file.undecided(&format!("has only some names from the header of {}", leader.path)));
+                }
                 names.extend(file.names());
                 Ok(true)
             }
@@ -136,12 +141,16 @@ fn inferred_headers(files: &[CsvFile]) -> Result<Vec<bool>, Failure> {
             None => Ok(vec![false; files.len()]),
         };
     }
+    // Spark writes one part for a table with no rows, so several parts of one line each hold records.
+    let is_unconfirmed = match files {
+        [only] => is_named_by_spark(only.path) || only.start.below.iter().any(|it| it.has_form_of_first == Some(true)),
+        _ => is_named_by_spark(leader.path) && files.iter().all(|file| file.start.second_has_consecutive.is_none()),
+    };
     for (file, likeness) in judged() {
         let its_names = file.names();
         if !its_names.is_subset(&names) && !its_names.is_superset(&names) {
             return Err(file.undecided(&format!("differs from that of {}", leader.path)));
         }
-        let is_unconfirmed = files.len() == 1 && is_named_by_spark(file.path);
         if likeness == Likeness::Doubtful || is_unconfirmed || file.start.below.iter().any(|it| it.repeats_first) {
             return Err(file.undecided("could be either"));
         }
@@ -215,6 +224,19 @@ impl CsvFile<'_> {
         !self.start.first.iter().zip(&self.start.below).any(|(text, below)| is_out_of_place(text, below))
     }
 
+    /// Whether the first record could be an index's names and then 0, 1 and so on, as pandas names columns by default.
+    fn has_numbered_names(&self) -> bool {
+        let (first, below) = (&self.start.first, &self.start.below);
+        let labels = first.iter().take_while(|text| !is_value(text)).count();
+        let is_numbered = (1..first.len()).contains(&labels)
+            && first[labels..].iter().enumerate().all(|(number, text)| text.parse() == Ok(number));
+        let is_unlike_records = || {
+            let has_like_label = below[..labels].iter().any(|column| column.has_form_of_first == Some(true));
+            below[labels].is_not_counting && !has_like_label && !below.iter().any(|column| column.repeats_first)
+        };
+        is_numbered && !is_named_by_spark(self.path) && (first[0].is_empty() || is_unlike_records())
+    }
+
     /// Compares the first record with the columns `below`.
     fn likeness(&self, below: &[ColumnStart]) -> Likeness {
         let fields = || self.start.first.iter().zip(below);
@@ -226,8 +248,8 @@ impl CsvFile<'_> {
             return Likeness::Header;
         }
         let has_names = fields().any(|(text, below)| is_out_of_place(text, below));
-        let mut values = fields().filter(|(text, below)| is_value(text) && !is_out_of_place(text, below)).peekable();
-        if values.peek().is_none() {
+        let values = || fields().filter(|(text, below)| is_value(text) && !is_out_of_place(text, below));
+        if values().next().is_none() {
             let is_missing = |text: &str| text.is_empty() || is_null_marker(text);
             let has_gap = fields().skip(1).any(|(text, below)| below.inferred.is_typed() && is_missing(text));
             return match (has_names, has_gap) {
@@ -238,11 +260,12 @@ impl CsvFile<'_> {
         }
         // A spreadsheet or a pivot table often has years, or other consecutive numbers, for names.
         let is_series = has_consecutive(&self.start.first) && self.start.second_has_consecutive == Some(false);
-        let are_years = values.all(|(text, below)| is_year(text) && !below.has_year && below.inferred.is_typed());
+        let are_years = values().all(|(text, below)| is_year(text) && !below.has_year && below.inferred.is_typed());
+        let are_above_words = values().all(|(_, below)| below.inferred == InferredType::Text && !below.has_value);
         match (has_names, are_years) {
             (true, true) => Likeness::Header,
             (true, false) => Likeness::Doubtful,
-            (false, _) if are_years || is_series => Likeness::Doubtful,
+            (false, _) if are_years || is_series || are_above_words || self.has_numbered_names() => Likeness::Doubtful,
             (false, _) => Likeness::Data,
         }
     }
@@ -297,11 +320,6 @@ impl CsvFile<'_> {
 
 fn is_null_marker(text: &str) -> bool {
     NULL_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(text))
-}
-
-/// Whether the text is a number, a time or a boolean. A postal code counts, although its column would be text.
-fn is_value(text: &str) -> bool {
-    !text.is_empty() && (InferredType::of(text).is_typed() || text.parse::<f64>().is_ok())
 }
 
 /// Whether the text could not be a value of the column `below` it, as a word above numbers.

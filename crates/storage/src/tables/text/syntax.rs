@@ -56,6 +56,12 @@ pub struct ColumnStart {
     pub has_year: bool,
     /// Whether the values are other than 0, 1, 2 and so on.
     pub is_not_row_number: bool,
+    /// Whether the values are other than 1, 2, 3 and so on.
+    pub is_not_counting: bool,
+    /// Whether some value is a number, a time or a boolean.
+    pub has_value: bool,
+    /// Whether every value has the [same form](has_same_form) as the first record's. `None` if there are only nulls.
+    pub has_form_of_first: Option<bool>,
 }
 
 /// Reads the start of each of the table's files.
@@ -86,6 +92,23 @@ pub fn is_named_by_spark(path: &str) -> bool {
     let name = path.rsplit('/').next().unwrap_or(path);
     let is_counter = |piece: &str| matches!(piece.as_bytes(), [b'c', b'0'..=b'9', b'0'..=b'9', b'0'..=b'9']);
     name.starts_with("part-") && name.split(['-', '.']).any(is_counter)
+}
+
+/// Whether the text is a number, a time or a boolean. A postal code counts, although its column would be text.
+pub fn is_value(text: &str) -> bool {
+    !text.is_empty() && (InferredType::of(text).is_typed() || text.parse::<f64>().is_ok())
+}
+
+/// Whether both texts are addresses, or codes of one pattern, such as `D7` and `D12` or two dates with slashes.
+fn has_same_form(a: &str, b: &str) -> bool {
+    let agree_in = |is_kept: fn(&char) -> bool| a.chars().filter(is_kept).eq(b.chars().filter(is_kept));
+    let digits = |text: &str| text.chars().filter(char::is_ascii_digit).count();
+    let has_pattern = match digits(a).min(digits(b)) {
+        0 => false,
+        1 => agree_in(|letter| !letter.is_ascii_digit()),
+        _ => agree_in(|letter| !letter.is_alphanumeric()),
+    };
+    has_pattern || ["@", "://"].iter().any(|mark| a.contains(mark) && b.contains(mark))
 }
 
 pub fn is_year(text: &str) -> bool {
@@ -279,6 +302,11 @@ impl FileStart {
             column.repeats_first |= !text.is_empty() && text == first;
             column.has_year |= is_year(text);
             column.is_not_row_number |= text.parse() != Ok(row);
+            column.is_not_counting |= text.parse() != Ok(row + 1);
+            column.has_value |= is_value(text);
+            if !text.is_empty() && column.has_form_of_first != Some(false) {
+                column.has_form_of_first = Some(has_same_form(first, text));
+            }
         }
     }
 }
