@@ -12,6 +12,6 @@ no event says so.
 tables](tables-skipped-records-unreported.md).
 
 **Fix.** They are counted when the query is loaded, from its copy of the joined rows, and each window has the count as
-`skipped_records`. The command and Python show it; the page does not.
+`skipped_records`. The command, Python and the page show it.
 
 **Cost.** None.

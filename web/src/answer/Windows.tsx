@@ -96,8 +96,9 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
           )}
           <footer>
             <p class="notes">
-              {!shown.error && `${counted(shown.row_count, "row")}. `}The CSV file has the last{" "}
-              {counted(published.length, "final window")}.
+              {!shown.error && `${counted(shown.row_count, "row")}. `}
+              {shown.skipped_records && `${counted(shown.skipped_records, "bad record")} skipped. `}
+              The CSV file has the last {counted(published.length, "final window")}.
             </p>
             <button onClick={save}>Download CSV</button>
           </footer>

@@ -25,7 +25,15 @@ export interface Answer {
 }
 
 /** A window of a continuous job. It has no `seq` while it is still open, and an `error` if it could not be computed. */
-export type TimeWindow = { seq?: number; start: string; end: string; row_count: number; rows: Row[]; error?: string };
+export type TimeWindow = {
+  seq?: number;
+  start: string;
+  end: string;
+  row_count: number;
+  rows: Row[];
+  error?: string;
+  skipped_records?: number;
+};
 export type Started = { type: "started"; job: string; columns: Column[]; stream?: string; keys?: string[] };
 
 export type JobEvent =
