@@ -12,3 +12,6 @@
 **Fix.** A job whose first step has a combiner does not use the sample.
 
 **Cost.** Its early answers are of blocks, not of random rows.
+
+**Attacked.** By reading. At 96875c7 the guide promised both that such a job starts with the sample and that its
+result does not depend on timing. Both cannot hold, and the exact result matters more.

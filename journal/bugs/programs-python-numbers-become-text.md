@@ -14,3 +14,7 @@ back with all its digits (`python/firstlight/pairs.py`). Dates, times and UUIDs 
 `TypeError`.
 
 **Cost.** In an output, a decimal is now `9.50E0` and not `"9.50"`.
+
+**Attacked.** Decimals with exponents, in object arrays and in tuple keys, 70-bit integers and NumPy's scalars kept
+their values. `pd.NA` and a `timedelta` fail by name. `pd.NaT` becomes the text `NaT`. As keys, `5`, `5.0` and
+`Decimal(5)` stay apart.

@@ -13,3 +13,6 @@
 Inside a list or a struct, and in a text output, they are still an error.
 
 **Cost.** None.
+
+**Attacked.** By reading only. The answer does not tell infinity from a true 9999-12-31. Filters and groups do, since
+only the finished answer is changed, and the SQL guide says so.

@@ -15,3 +15,6 @@
 **Cost.** If such a table allows bad records, the coordinator parses those of its blocks that it has not read yet before
 the exact answer, on one thread. An estimate waits for at most 64 MiB of that, and otherwise reports the blocks already
 known.
+
+**Attacked.** Nine queries over two tables with 14 and 1 bad records, with and without samples: joins, a self-join,
+subqueries, `UNION ALL`, `EXCEPT`, a CTE and a `LIMIT`. Each count was right.

@@ -12,3 +12,7 @@
 **Fix.** The folder wins in every format, for values and for statistics, as in Hive and DuckDB.
 
 **Cost.** A table whose files disagree with their folders must be added again.
+
+**Attacked.** Polars' and DuckDB's partitions that also store their columns (dates, times, booleans, floats, NULL,
+the empty string) were read rightly, but for the text `NULL`, whose folder is that of a NULL. A stored time below
+`d=2026-01-05` now reads as midnight, and a stored date below `month=01` is refused by name.

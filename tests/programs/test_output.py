@@ -4,11 +4,14 @@ import fcntl
 import os
 import signal
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from support import endless
+from support.api import RefusedError
 from support.cluster import Cluster, running_cluster
 from support.events import final
 from support.processes import trap, wait_until
@@ -72,6 +75,22 @@ def test_nothing_is_written_inside_or_around_a_running_jobs_output(writer, workd
 
     writer.api.cancel(job)
     final(writer.sql(QUERY, output=target / "more"))
+
+
+@pytest.mark.measured
+def test_of_submits_that_race_for_one_output_exactly_one_is_admitted(writer, workdir, endless_tables):
+    writer.add_tables(endless_tables)
+
+    def submit(node: int, target: Path) -> str | None:
+        with suppress(RefusedError):
+            return writer.nodes[node].api.submit(endless.SQL, output=str(target))
+
+    for attempt in range(10):
+        with ThreadPoolExecutor() as pool:
+            jobs = list(filter(None, pool.map(submit, [0, 1, 0], [workdir / "allowed" / f"race-{attempt}"] * 3)))
+        for job in jobs:
+            writer.api.cancel(job)
+        assert len(jobs) == 1
 
 
 def test_a_job_that_fails_leaves_nothing(writer, workdir):

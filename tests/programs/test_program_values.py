@@ -1,9 +1,11 @@
 """What a program reads and writes reaches the answer unchanged, or the job fails."""
 
 import importlib
+import json
 import subprocess
 import uuid
 from contextlib import suppress
+from datetime import UTC, datetime
 from decimal import Decimal
 from pathlib import Path
 
@@ -13,6 +15,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import firstlight
+from support.cluster import running_cluster
 from support.files import (
     FIRSTLIGHT,
     SMALL,
@@ -151,6 +154,18 @@ def test_a_reducers_output_is_written_as_it_is(tmp_path, written):
     options = {"mapper": "cat", "reducer": "cat wanted", "file": tmp_path / "wanted", "output": tmp_path / "out"}
     assert last_event("mapreduce", input=lines, **options)
     assert (tmp_path / "out" / "part-00000").read_bytes() == written
+
+
+def test_a_command_gets_a_windows_infinity_and_not_null(tmp_path):
+    with running_cluster(FIRSTLIGHT, tmp_path, nodes=1, **SMALL) as cluster:
+        cluster.run("stream", "create", "s", schema="at TIMESTAMP, kg DOUBLE", time="at", lateness="1s", idle="1s")
+        record = {"at": datetime.now(UTC).isoformat(), "kg": "Infinity"}
+        assert cluster.api.json("POST", "/v1/streams/s/records", json.dumps(record).encode())["accepted"] == 1
+        steps = [{"mapper": "cat", "reducer": "cat"}]
+        program = {"input": {"windows": {"stream": "s", "size": "1s"}}, "code": {"commands": {"steps": steps}}}
+        job = cluster.api.json("POST", "/v1/jobs", {"program": program, "since": "start"})["job"]
+        window = next(event for event in cluster.api.watch(job) if event["type"] == "window")
+        assert json.loads(window["rows"][0]["key"])["kg"] == "Infinity"
 
 
 def test_a_node_does_not_delete_files_that_it_did_not_make(tmp_path):
