@@ -14,7 +14,7 @@ from support import endless
 from support.api import RefusedError
 from support.cluster import Cluster, running_cluster
 from support.events import final
-from support.processes import trap, wait_until
+from support.processes import kill, trap, wait_until
 
 QUERY = "SELECT n % 7 AS k, count(*) AS n, min(word) AS word, sum(n / 4) AS total FROM t GROUP BY k ORDER BY k"
 
@@ -97,6 +97,21 @@ def test_a_job_that_fails_leaves_nothing(writer, workdir):
     target = workdir / "allowed" / "failed" / "out"
     writer.fail("sql", "SELECT n % 7, min(CAST(word AS INT)) FROM t GROUP BY 1", output=target)
     assert not list(target.parent.glob("*"))
+
+
+def test_a_job_stays_finished_if_its_output_is_moved_and_its_node_dies_at_once(firstlight, workdir, tmp_path):
+    """A successor that finds no output must not take a job for failed once its client has been told `final`."""
+    place = tmp_path.resolve() / "allowed"
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=2, allow_output=place) as cluster:
+        cluster.add_table("t", workdir / "t.csv")
+        for attempt in range(2):
+            job = cluster.api.submit(QUERY, output=str(place / "out"))
+            final(list(cluster.api.watch(job)))
+            kill(cluster.nodes[0].pid)
+            (place / "out").rename(place / f"moved-{attempt}")
+            cluster.up()
+            assert final(list(cluster.api.watch(job)))["row_count"] == 7
+        assert cluster.run("jobs").count(" finished ") == 2
 
 
 def test_a_node_that_dies_in_a_submit_leaves_nothing_once_the_retry_has_won(firstlight, workdir, tmp_path):

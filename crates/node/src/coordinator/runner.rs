@@ -12,8 +12,7 @@ use firstlight_model::Failure;
 use firstlight_protocol::{Commit, Ending, JobState, Verdict};
 use firstlight_storage::meta::Version;
 use firstlight_storage::objects::{outlasting_outages, unanswering_stores};
-use firstlight_storage::output::Part;
-use firstlight_storage::output::Publication;
+use firstlight_storage::output::{Part, Publication};
 use firstlight_storage::retry::{retry_outages, retry_transient};
 use firstlight_storage::streams::Streams;
 use firstlight_transport::Exchange;
@@ -22,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use super::events::{self, ArrowAnswer};
 use crate::cluster::catalog::Catalog;
-use crate::cluster::clock::MonotonicClock;
+use crate::cluster::clock::{ClusterClock, MonotonicClock};
 use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
@@ -53,6 +52,7 @@ pub(crate) struct CoordinatorRunner {
     pub(crate) loader: ProgramLoader,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) clock: MonotonicClock,
+    pub(crate) cluster_clock: ClusterClock,
     pub(crate) lifecycle: Lifecycle,
     pub(crate) rollback_detector: RollbackDetector,
     /// The largest result that is stored with its job state.
@@ -147,13 +147,20 @@ impl CoordinatorRunner {
             self.metrics.jobs_ended.get_or_create(&[("state", state_of(&job_state))]).inc();
         }
         // A spilled result does not fit in an event, and `final` must not be sent before the output is in place.
-        if spilled.is_some()
-            || job_state.ending.is_some() && output::finalize(&job.plan, &job_state).await != Ok(Publication::InPlace)
-        {
+        if spilled.is_some() || job_state.ending.is_some() && !self.finalize_output(&job, &job_state).await {
             // With no last event, each follower falls back to reading the job state and the result itself.
             last_event = None;
         }
         Ok(Some(StoredJobState { version, last_event }))
+    }
+
+    /// Finalizes an ended job's output, if it has one, and says whether that is done.
+    async fn finalize_output(&self, job: &Job, job_state: &JobState) -> bool {
+        let is_done = output::finalize(&job.plan, job_state).await == Ok(Publication::InPlace);
+        if is_done {
+            output::record_published(&self.records, &self.cluster_clock, &self.membership, job, job_state).await;
+        }
+        is_done
     }
 
     /// Waits for a store to take what a job has made, or else gives the ending that the job gets instead. A cancel ends

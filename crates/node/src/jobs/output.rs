@@ -13,11 +13,17 @@ use firstlight_storage::output::{AllowedOutputs, Output, Part, Publication};
 use firstlight_storage::retry::{retry_outages, retry_transient};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::cluster::clock::ClusterClock;
+use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
+use crate::jobs::job::{Job, short_summary};
 
 /// How long a submit waits for the plan of one that races with it and has precedence.
 const RACE_TIMEOUT: Duration = Duration::from_secs(2);
 const RACE_POLL: Duration = Duration::from_millis(20);
+
+/// How long the last event of a job with an output waits for the record of its end.
+const RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// How long a listing of jobs waits for an output's store.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
@@ -162,6 +168,21 @@ pub(crate) async fn confirm(
         }
     };
     retry_transient(attempt).await
+}
+
+/// Records the end of a job whose output is in place, before a client is told. That client may move the output at once,
+/// and a successor would then think that it was never published. If this fails, the job's clean-up records the end.
+pub(crate) async fn record_published(
+    records: &JobRecords,
+    clock: &ClusterClock,
+    membership: &Membership,
+    job: &Job,
+    job_state: &JobState,
+) {
+    if job.plan.options.output.is_some() && job_state.ending == Some(Ending::Finished) {
+        let summary = short_summary(job.id, &job.plan, job_state, &membership.members());
+        _ = timeout(RECORD_TIMEOUT, async { records.store_ended(job.id, clock.date().await?, summary).await }).await;
+    }
 }
 
 /// Whether a job has committed an output that is not known to be in place. To its users, such a job is still running.

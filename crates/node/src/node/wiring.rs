@@ -176,6 +176,7 @@ impl Wiring {
         Arc::new(CoordinatorRunner {
             inline_result_bytes: self.inline_result_bytes,
             rollback_detector: self.rollback_detector.clone(),
+            cluster_clock: self.cluster_clock.clone(),
             membership: self.membership.clone(),
             health: self.health.clone(),
             records: self.records.clone(),
@@ -289,6 +290,7 @@ impl Wiring {
         });
         let followers = Followers {
             clock: self.clock,
+            cluster_clock: self.cluster_clock.clone(),
             loader: self.loader.clone(),
             records: self.records.clone(),
             membership: self.membership.clone(),

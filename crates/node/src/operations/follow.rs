@@ -20,7 +20,7 @@ use futures::TryStreamExt;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
-use crate::cluster::clock::MonotonicClock;
+use crate::cluster::clock::{ClusterClock, MonotonicClock};
 use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
@@ -47,6 +47,7 @@ pub(crate) enum Start {
 #[derive(Clone)]
 pub(crate) struct Followers {
     pub(crate) clock: MonotonicClock,
+    pub(crate) cluster_clock: ClusterClock,
     pub(crate) loader: ProgramLoader,
     pub(crate) records: Arc<JobRecords>,
     pub(crate) membership: Membership,
@@ -153,7 +154,9 @@ impl Follower {
             }
             if job_state.ending.is_some() {
                 // The coordinator may have died between storing the ending and publishing the output.
-                output::confirm(&self.node.records, self.job.id, &self.job.plan, &job_state).await?;
+                let Followers { records, cluster_clock, membership, .. } = &self.node;
+                output::confirm(records, self.job.id, &self.job.plan, &job_state).await?;
+                output::record_published(records, cluster_clock, membership, &self.job, &job_state).await;
             }
             match &job_state.ending {
                 Some(Ending::Failed(why)) => return Ok(error_event(why).into()),
