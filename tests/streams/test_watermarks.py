@@ -16,6 +16,8 @@ from support.live_stream import (
     timings,
     windows,
 )
+from support.machines import away
+from support.processes import wait_until
 
 
 @pytest.mark.parametrize("offline", [0, 10], ids=["control", "offline"])
@@ -88,3 +90,18 @@ def test_late_records_are_reported_once_across_a_restart_and_windows_that_are_le
             send(cluster, *[record(moment - 60)] * late, record(moment + 3600))
             restart_every_node(cluster)
         assert [it["late_records"] for it in windows(cluster, job)] == [0, 3, 5]
+
+
+def test_a_misdated_first_record_makes_no_backfill_late(tmp_path):
+    """Two batches reach their partitions before any has a watermark. A third partition is away meanwhile, so that no
+    delay of the test can leave the misdated one alone in the stream."""
+    with stream(tmp_path, idle="1h", partitions=7) as cluster:
+        start = time.time() - 7200
+        with away(next(cluster.folder.glob("shared/log/*/0"))):
+            for count, first in enumerate([record(time.time(), id=1), record(start)], 1):
+                send(cluster, first, key=f"opening-{count}")
+                assert timings(cluster, count) == {"on_time": count}
+        wait_until(lambda: cluster.api.json("GET", "/v1/streams/s")["watermark"], "every partition has a watermark")
+        for second in range(30):
+            send(cluster, record(start + second))
+        assert timings(cluster, 32) == {"on_time": 32}

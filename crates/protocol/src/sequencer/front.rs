@@ -29,6 +29,12 @@ impl Front {
         self.time = self.time.max(time);
     }
 
+    /// Takes a front that nothing has used yet back to `time`, or to what its own latest messages agree on.
+    pub fn hold_to(&mut self, time: Micros) {
+        let agreed = self.votes.iter().copied().min().filter(|_| self.votes.len() >= VOTES_MIN);
+        self.time = self.time.min(time.max(agreed.unwrap_or(MIN_TIME)));
+    }
+
     /// Follows one chunk's records, which came after a `pause` that event time may have shared.
     pub fn follow(&mut self, chunk: &EventTimes, lateness: Micros, pause: Micros) {
         self.votes.extend(&chunk.medians);

@@ -69,6 +69,9 @@ pub struct Sequencer {
     /// When the partition may next be probed for silence.
     next_probe: Micros,
     front: Front,
+    /// When the front began, while it has yet to be compared with the other partitions' first records. Until then it
+    /// moves no watermark.
+    unchecked_since: Option<Micros>,
     /// When the partition last had a record that was on time or late, or came back from an outage. Other records say
     /// nothing of its event time, so they do not keep it from following the other partitions.
     active: Micros,
@@ -82,8 +85,13 @@ impl Sequencer {
         let mut keys = Keys::default();
         earlier.for_each(|decision| keys.recall(decision, head.keys_from));
         head.page.iter().for_each(|decision| keys.recall(decision, head.keys_from));
+        // A front that has moved no watermark is not stored, so it begins again at the least time on record.
+        let Position { watermark, greatest, .. } = head.position;
+        let least = head.page.iter().filter_map(|decision| Some(decision.times?.0)).fold(greatest, Micros::min);
+        let is_unchecked = watermark == MIN_TIME && greatest > MIN_TIME;
         Sequencer {
-            front: Front::at(front_of(&head, rules)),
+            front: Front::at(if is_unchecked { least } else { front_of(&head, rules) }),
+            unchecked_since: is_unchecked.then_some(head.heard),
             active: head.heard,
             recovered: MIN_TIME,
             rules,
@@ -114,15 +122,30 @@ impl Sequencer {
         self.keys.undecided() + self.duplicates.len() >= keys::PER_DECISION_MAX
     }
 
-    /// Whether the partition's event time has begun. Until it has, [`Sequencer::begin_with`] is due before each chunk.
+    /// Whether the partition has a front.
     pub fn has_begun(&self) -> bool {
         self.front.time() > MIN_TIME
     }
 
+    /// Whether [`Sequencer::check_beginning`] is due before this chunk is decided.
+    pub fn is_beginning(&self, chunk: &EventTimes) -> bool {
+        self.unchecked_since.is_some() || !(self.has_begun() || chunk.times.is_empty())
+    }
+
     /// Starts this partition's event time no later than the other partitions', since its first record may be misdated.
-    pub fn begin_with(&mut self, chunk: &EventTimes, others: &[Head]) {
-        let first = chunk.medians.iter().copied().min();
-        self.front.raise(first.map_or(MIN_TIME, |first| first.min(self.greatest_front(others))));
+    /// If none of them has a watermark yet, that waits until each has shown its own first records, or that it has none.
+    pub fn check_beginning(&mut self, chunk: &EventTimes, others: &[Head], clock: Micros) {
+        let vouched = others.iter().map(|head| front_of(head, self.rules)).max().filter(|&front| front > MIN_TIME);
+        let Some(since) = self.unchecked_since else {
+            self.front.raise(vouched.map_or(MIN_TIME, |front| chunk.medians.iter().copied().fold(front, Micros::min)));
+            self.unchecked_since = (vouched.is_none() && !others.is_empty()).then_some(clock);
+            return;
+        };
+        let reached = |head: &Head| Some(head.position.greatest).filter(|&greatest| greatest > MIN_TIME);
+        if vouched.is_some() || others.iter().all(|head| reached(head).is_some() || last_at_work(head) >= since) {
+            self.front.hold_to(vouched.or(others.iter().filter_map(reached).min()).unwrap_or(Micros::MAX));
+            self.unchecked_since = None;
+        }
     }
 
     /// Ends the chunk at `offset`. `classified` is the head's position, moved on by the records that were admitted.
@@ -148,7 +171,7 @@ impl Sequencer {
             self.front.raise(probe.reached.filter(|_| self.active < probe.asked).unwrap_or(MIN_TIME));
             bound = bound.max(probe.asked);
         }
-        to.watermark = to.watermark.max(self.front.time().min(bound).saturating_sub(self.rules.lateness));
+        to.watermark = to.watermark.max(self.checked_front().min(bound).saturating_sub(self.rules.lateness));
         if (to.offset, to.watermark) == (from.offset, from.watermark) {
             return None;
         }
@@ -197,11 +220,12 @@ impl Sequencer {
     }
 
     /// A probe that only confirms the log's end, and makes no idle advance. One is due for each heartbeat. If the log
-    /// records no arrival times, one is also due whenever the watermark waits for a bound on them.
+    /// records no arrival times, or the watermark has yet to start, one is also due whenever it waits for a bound on them.
     pub fn probe_end(&self, clock: Micros) -> Option<Probe> {
-        let is_held_back = self.front.time().min(clock) > front_of(&self.head, self.rules);
-        let is_heartbeat = clock.saturating_sub(self.last_at_work()) >= HEARTBEAT_PERIOD;
-        let is_due = is_heartbeat || (self.rules.is_external && is_held_back);
+        let is_held_back = self.checked_front().min(clock) > front_of(&self.head, self.rules);
+        let is_heartbeat = clock.saturating_sub(last_at_work(&self.head)) >= HEARTBEAT_PERIOD;
+        let lacks_bound = self.rules.is_external || self.head.position.watermark == MIN_TIME;
+        let is_due = is_heartbeat || (lacks_bound && is_held_back);
         (is_due && self.confirmed.is_none()).then_some(Probe { asked: clock, reached: None })
     }
 
@@ -213,7 +237,8 @@ impl Sequencer {
     /// Ends the partition's silence if the chunk that ends at `to` has records, or is the first after an outage.
     fn note_activity(&mut self, to: &Position, clock: Micros) {
         let (before, after) = (self.head.position.counts, to.counts);
-        let was_out = self.last_at_work() > MIN_TIME && clock.saturating_sub(self.last_at_work()) > OUTAGE_MIN;
+        let at_work = last_at_work(&self.head);
+        let was_out = at_work > MIN_TIME && clock.saturating_sub(at_work) > OUTAGE_MIN;
         if was_out {
             self.recovered = clock;
         }
@@ -225,14 +250,18 @@ impl Sequencer {
         }
     }
 
-    /// The last time at which the stored head shows a sequencer reading the log.
-    fn last_at_work(&self) -> Micros {
-        self.head.page.last().map_or(MIN_TIME, |decision| decision.clock).max(self.head.caught_up)
+    fn checked_front(&self) -> Micros {
+        if self.unchecked_since.is_some() { MIN_TIME } else { self.front.time() }
     }
 
     fn greatest_front(&self, others: &[Head]) -> Micros {
-        others.iter().map(|head| front_of(head, self.rules)).fold(self.front.time(), Micros::max)
+        others.iter().map(|head| front_of(head, self.rules)).fold(self.checked_front(), Micros::max)
     }
+}
+
+/// The last time at which a stored head shows a sequencer reading the log.
+fn last_at_work(head: &Head) -> Micros {
+    head.page.last().map_or(MIN_TIME, |decision| decision.clock).max(head.caught_up)
 }
 
 /// The front that a stored watermark vouches for.

@@ -101,6 +101,9 @@ impl World {
             }
             _ => {}
         }
+        if sequencer.is_beginning(&times) {
+            sequencer.check_beginning(&times, &[], self.now);
+        }
         if let Some(decision) = sequencer.decide(offset, position, &times, self.now) {
             if *version != self.version {
                 self.lives.swap_remove(at);
@@ -240,6 +243,34 @@ fn a_stream_is_not_silent_while_one_of_its_partitions_cannot_hear() {
     let mut empty = Sequencer::resume(RULES, Head::start(ME, 0), [].iter());
     for clock in (1..60).map(|seconds| START + seconds * SECOND) {
         assert_eq!(front_beside(&mut empty, other(START, HOUR, START + SECOND), clock), HOUR);
+    }
+}
+
+#[test]
+fn a_first_record_moves_no_watermark_until_the_other_partitions_have_shown_theirs() {
+    let unread = Head::start(ME, 0);
+    let empty = Head { caught_up: START + SECOND, ..unread.clone() };
+    let older = Head { position: Position { greatest: HOUR, ..Position::start(0) }, ..unread.clone() };
+    for (other, front) in [(unread.clone(), MIN_TIME), (empty, START), (older, HOUR)] {
+        for is_taken_over in [false, true] {
+            let mut first = Sequencer::resume(RULES, unread.clone(), [].iter());
+            let (mut position, mut times) = (Position::start(0), EventTimes::default());
+            position.classify(RULES, Arrival::at(START), &[START], drop);
+            times.push(Arrival::at(START), [START].into_iter());
+            first.check_beginning(&times, std::slice::from_ref(&unread), START);
+            first.decide(1, position, &times, START);
+            assert_eq!(first.head().position.watermark, MIN_TIME);
+
+            if is_taken_over {
+                first = Sequencer::resume(RULES, first.head().clone(), [].iter());
+            }
+            let (nothing, clock) = (EventTimes::default(), START + SECOND);
+            assert!(first.is_beginning(&nothing));
+            first.check_beginning(&nothing, std::slice::from_ref(&other), clock);
+            first.on_confirmed(first.probe_end(clock).unwrap(), 1);
+            first.decide(1, first.head().position, &nothing, clock);
+            assert_eq!(front_of(first.head(), RULES), front);
+        }
     }
 }
 

@@ -165,8 +165,8 @@ impl SequencerDriver<'_> {
 
         let clock = owned.wait(node.cluster_clock.now())?;
         let (rows, classified, times) = builder.finish(position, clock)?;
-        if !sequencer.has_begun() && !times.times.is_empty() {
-            sequencer.begin_with(&times, &other_heads(owned)?);
+        if sequencer.is_beginning(&times) {
+            sequencer.check_beginning(&times, &other_heads(owned)?, clock);
         }
         let Some(decision) = sequencer.decide(offset, classified, &times, clock) else {
             // There is no new chunk, but a heartbeat may be due, which shows the standby that this node is working.
