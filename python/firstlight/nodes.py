@@ -121,10 +121,14 @@ class Reply:
             return self._response.read()
         return None
 
-    def refusal(self) -> str:
+    def message(self) -> str | None:
+        """Why a node refused the request. A proxy's reply has no message."""
         with suppress(ValueError, KeyError, TypeError):
             return str(json.loads(self.text)["message"])
-        return f"{self.url} replied {self.status} {self.text}"
+        return None
+
+    def refusal(self) -> str:
+        return self.message() or f"{self.url} replied {self.status} {self.text}"
 
     def close(self) -> None:
         self._response.close()
@@ -225,8 +229,11 @@ class Nodes:
                         reply = finished.result()
                         if reply.status < 300:
                             return reply
+                        # A proxy's limit says nothing of another try, which may have gone to a node and been stored.
+                        if reply.status == 413 and reply.message():
+                            raise TooLargeError(reply.refusal())
                         if reply.status < 500 and reply.status != 429:
-                            raise (TooLargeError if reply.status == 413 else FirstlightError)(reply.refusal())
+                            raise FirstlightError(reply.refusal())
                         last_error, reached_at = f"{url}: {reply.refusal()}", time.monotonic()
                     except (OSError, HTTPException) as error:
                         last_error, reached_at = f"{url}: {error!r}", time.monotonic()

@@ -23,6 +23,9 @@ from firstlight.nodes import RESTART, FirstlightError, Nodes, Request, TooLargeE
 
 BATCH_BYTES = 1 << 20
 
+#: A node refuses a batch with more rejected lines than this, and would do so again at every try to resume.
+BATCH_LINES_MAX = 100_000
+
 #: A stream remembers a key for an hour. The rest is room for the last try, and for clocks that differ.
 KEY_LIFETIME_S = 50 * 60
 
@@ -167,7 +170,7 @@ def _batches(records: Iterable[Record], column_types: Callable[[], dict[str, str
             lines, size = [], 0
         lines.append(line)
         size += len(line) + 1
-        if size >= BATCH_BYTES:
+        if size >= BATCH_BYTES or len(lines) == BATCH_LINES_MAX:
             yield lines
             lines, size = [], 0
     if lines:

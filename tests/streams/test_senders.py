@@ -126,6 +126,8 @@ def gateway(api: Api, verdict) -> Iterator[str]:
             body = self.rfile.read(int(self.headers["Content-Length"]))
             if isinstance(outcome := verdict(body), int):
                 return self.reply(outcome, '{"message": "refused"}')
+            if outcome == "over the proxy's limit":
+                return self.reply(413, "<html>Request Entity Too Large</html>")
             try:
                 reply = 200, api.text("POST", self.path, body, {"Idempotency-Key": self.headers["Idempotency-Key"]})
             except RefusedError as refused:
@@ -249,3 +251,29 @@ def test_python_halves_a_batch_that_is_too_large_and_resumes_within_it(cluster, 
     for _ in range(2):
         assert db.send("s", records, key=failure.value.resume_key).accepted == 300
     assert_each_once(cluster, 300)
+
+
+@pytest.mark.parametrize("sender", ["command", "python"])
+def test_a_batch_that_a_node_has_stored_is_not_halved_for_a_proxys_limit(cluster, sender):
+    """The first try is stored, but its reply is lost. The second meets a proxy that takes only smaller requests.
+    Halves would have keys of their own, and so count again: the send must stop instead, ready to be resumed."""
+    create_stream(cluster)
+    lines = [line(number) for number in range(30)]
+
+    def limit(body: bytes) -> str | None:
+        return "over the proxy's limit" if body.count(b"\n") > 20 else None
+
+    with gateway(cluster.api, lambda _: "lose") as lossy, gateway(cluster.api, limit) as proxy:
+        if sender == "command":
+            assert send(cluster, b"".join(lines), f"{lossy},{proxy}").returncode == 1
+        else:
+            with pytest.raises(firstlight.FirstlightError, match="The next 30 may be"):
+                firstlight.connect(f"{lossy},{proxy}", cluster.api.token).send("s", map(json.loads, lines))
+
+
+def test_a_long_run_of_bad_lines_does_not_stop_a_send(cluster, db):
+    create_stream(cluster)
+    done = send(cluster, b"{}\n" * 300_000 + line(0))
+    assert (done.returncode, b"other 300,000 lines" in done.stdout) == (0, True), done.stderr
+    assert len(db.send("s", [{}] * 100_001 + [json.loads(line(1))]).rejected) == 100_001
+    assert_each_once(cluster, 2)

@@ -29,6 +29,9 @@ const READ_BYTES: usize = 64 << 10;
 /// A batch holds whatever was read while the previous one was in flight, up to this size, or else one longer line.
 const BATCH_BYTES: usize = 2 << 20;
 
+/// A node refuses a batch with more rejected lines than this, and would do so again at every `--resume`.
+const BATCH_LINES_MAX: usize = 100_000;
+
 /// Reading pauses at this many unconfirmed bytes, unless they are all one line.
 const READ_AHEAD_BYTES: usize = 2 * BATCH_BYTES;
 
@@ -90,7 +93,7 @@ pub async fn send(client: &Client, stream: &str, start: Position) -> Result<Exit
     });
 
     let (mut accepted, mut rejected) = (0, 0);
-    let mut lines_max = usize::MAX;
+    let mut lines_max = BATCH_LINES_MAX;
     while let Some((key, lines, body)) = backlog.next_batch(lines_max, &signals).await? {
         let (bytes, before) = (body.len(), backlog.state.lock().position.stored_lines);
         match client.send_batch(stream, key, body).await {
@@ -101,7 +104,7 @@ pub async fn send(client: &Client, stream: &str, start: Position) -> Result<Exit
                 }
                 accepted += reply.accepted;
                 rejected += reply.rejected.len() as u64;
-                lines_max = lines_max.saturating_add(lines_max / 8 + 1);
+                lines_max = BATCH_LINES_MAX.min(lines_max + lines_max / 8 + 1);
             }
             // Every node refuses such a batch, so no attempt has stored it, and its lines are free to be cut anew.
             Err(Error::TooLarge(why)) => {

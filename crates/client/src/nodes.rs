@@ -305,6 +305,8 @@ impl NodePool {
             return read(response).await.map_err(classify);
         }
         let refusal = response.json::<Refusal>().await.map(|refusal| refusal.message);
+        // A proxy's limit says nothing of another attempt, which may have gone straight to a node and been stored.
+        let is_from_node = refusal.is_ok();
         let message =
             refusal.unwrap_or_else(|_| format!("{} replied {status}; is that the URL of a node?", name(&node)));
         // These statuses describe the node or a proxy, not the request, so another node may succeed.
@@ -313,7 +315,7 @@ impl NodePool {
             | StatusCode::BAD_GATEWAY
             | StatusCode::SERVICE_UNAVAILABLE
             | StatusCode::GATEWAY_TIMEOUT => AttemptError::Interrupted(message),
-            StatusCode::PAYLOAD_TOO_LARGE => AttemptError::Refused(Error::TooLarge(message)),
+            StatusCode::PAYLOAD_TOO_LARGE if is_from_node => AttemptError::Refused(Error::TooLarge(message)),
             _ => AttemptError::Refused(Error::Refused(message)),
         })
     }
