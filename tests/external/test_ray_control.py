@@ -14,6 +14,7 @@ from pathlib import Path
 import pytest
 
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.clients import eventually
 from support.cluster import running_cluster
 from support.processes import is_running
@@ -96,11 +97,16 @@ def test_the_monitor_finds_the_node_that_runs_when_ray_is_started_again(tmp_path
         assert set(listed(cluster)) == members(node.api) == {node.id}
 
 
-def test_a_mistyped_option_on_a_running_ray_cluster_does_not_keep_restarted_nodes_down(tmp_path):
+@pytest.mark.parametrize(
+    "option",
+    [["--", "--no-such"], pytest.param(["--", "--config=/missing"], marks=known_bug("clients-ray-unusable-option"))],
+    ids=["unknown", "unusable"],
+)
+def test_a_mistyped_option_on_a_running_ray_cluster_does_not_keep_restarted_nodes_down(tmp_path, option):
     """If `cluster up` reports success, a node that is drained afterwards is started again, as is promised on Ray."""
     with ray_cluster(tmp_path, HOSTS[:1]) as (_, cluster):
         (node,) = cluster.nodes
-        again = cluster.firstlight.attempt("cluster", "up", "--dir", cluster.folder, "--", "--no-such")
+        again = cluster.firstlight.attempt("cluster", "up", "--dir", cluster.folder, *option)
         cluster.run("drain", node.id)
         assert eventually(lambda: not is_running(node.pid), 80)
 
