@@ -2,10 +2,10 @@
 
 Each existing test whose expectation or limit has changed since 96875c7, why it was wrong, and what its second reader found.
 
-- `tests/streams/test_senders.py::test_a_send_that_fails_midway_says_what_it_stored`: `pytest.raises` in place of `try`, so it now also fails if the send does not raise.
-- `tests/api/test_terminal.py::test_an_error_does_not_pass_a_records_escapes_to_the_terminal`: runs on the plain harness with the administrator's token, and also demands that the value is quoted.
-- `tests/api/test_early_endings.py::test_the_command_fails_if_someone_else_cancels_its_job` and `tests/api/test_stale_tables.py`: waiting for the job to start, and for the command, uses the harness's timeouts. What they assert is unchanged.
-- `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: also demands the warning on the unchecked estimate.
+- `tests/streams/test_senders.py::test_a_send_that_fails_midway_says_what_it_stored`: `pytest.raises` in place of `try`, so it now also fails if the send does not raise. Second reader: stricter.
+- `tests/api/test_terminal.py::test_an_error_does_not_pass_a_records_escapes_to_the_terminal`: runs on the plain harness with the administrator's token, and also demands that the value is quoted. Second reader: stricter.
+- `tests/api/test_early_endings.py::test_the_command_fails_if_someone_else_cancels_its_job` and `tests/api/test_stale_tables.py`: waiting for the job to start, and for the command, uses the harness's timeouts. What they assert is unchanged. Second reader: as strict.
+- `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: also demands the warning on the unchecked estimate. Second reader: stricter.
 - `crates/sim/tests/stories/stages.rs::estimates_take_at_most_a_third_of_a_long_job`: its stages took 6 s, so it demanded 18 s between refreshes, against the promise. It keeps its bounds with stages of 1.5 s, and a new story demands under 10 s, and some mapping, with the old 6 s.
 - `crates/node/src/scheduler/run_queue/tests.rs::a_stream_of_new_queries_leaves_half_the_time_to_a_job_that_is_overdue`: it demanded that a third job get nothing, which was the bug. It now demands exact shares of 44, 50 and 6.
 - `crates/protocol/src/coordinator/termination.rs::a_successor_stops_only_once_it_has_an_estimate_of_its_own`: it demanded that a cut with no answer keep a cancelled job running. It still demands that a successor try first. The simulator's client now reads a `stopped` with no estimate as the node sends it, with the stored cut's coverage, and `RisingCoverage` still judges that.
@@ -40,3 +40,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/support/oracle.py`: DuckDB now reads a quoted empty CSV field as the empty string, which is what the fuzzer wrote there and what Firstlight now reads. Before, both read it as NULL. Second reader: agreed. It now tells the two apart; seeds 770013 and 770014 agree again.
 - `tests/sql/test_staged_samples.py::test_each_branch_of_a_union_is_scaled_by_its_own_coverage`: the cases with no sample are now `measured`, with their limits unchanged. Their bound on the first interval's coverage measures how long a cut takes against the mapping that goes on meanwhile, and 2 of 72 missed it on a saturated machine. Some missed it on quiet cores too, since the whole job lasted about a second, so its filter now costs seven times as much. The bound is the same, and holds more estimates to their 10%.
 - `tests/faults/chaos/checks.py::one_history`: when a `stopped` is compared with the estimate of the same `seq`, its `reason` and its warning that the files were not yet checked are left out, as its `type` always was. Both are new, and tell of the ending, which no estimate can foresee, so the old check failed for every cancelled job. Every field that was compared before still is, as is any other warning, and all copies of the ending must still agree in full. `test_fault_checks.py` has three new corruptions to show it.
+- `tests/faults/test_changing_members.py::test_a_reader_of_windows_carries_on_at_a_node_that_joined_after_it_started`: its second record is dated 8 s ahead, since a send that took 2 s on a busy machine would rightly have been late. The wait for the reader, which begins once the window is published, is unchanged.

@@ -138,7 +138,7 @@ def test_a_tab_that_has_given_up_its_connection_still_gets_every_window(cluster,
         page.keyboard.press("Enter")
         page.get_by_text("No windows yet").wait_for()
     for number, published in enumerate(["1 window published", "2 windows published"]):
-        cluster.api.json("POST", "/v1/streams/s/records", line(number))
+        cluster.api.json("POST", "/v1/streams/s/records", line(number, ahead_s=8 * number))
         for page in pages:
             page.get_by_text(published).wait_for()
     cluster.api.cancel(job)

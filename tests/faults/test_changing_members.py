@@ -62,7 +62,7 @@ def test_a_reader_of_windows_carries_on_at_a_node_that_joined_after_it_started(t
             cluster.api.json("POST", "/v1/streams/s/records", line(111111111))
             assert eventually(lambda: "111111111" in printed.read_text(), 40)
             survivor = replace_the_first_node(cluster, joined)
-            survivor.json("POST", "/v1/streams/s/records", line(222222222))
+            survivor.json("POST", "/v1/streams/s/records", line(222222222, ahead_s=8))
             assert next(event for event in survivor.watch("w", after=1) if event["type"] == "window")
             assert eventually(lambda: "222222222" in printed.read_text(), 20), "a published window never arrives"
         finally:

@@ -4,7 +4,7 @@ import json
 import subprocess
 import time
 from contextlib import contextmanager
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 from support import endless
 
@@ -26,8 +26,10 @@ def create_stream(cluster, lateness="1h"):
     cluster.run("stream", "create", "s", schema=SCHEMA, time="at", lateness=lateness, partitions=1)
 
 
-def line(number, note=""):
-    return json.dumps({"id": number, "at": datetime.now(UTC).isoformat(), "note": note}).encode() + b"\n"
+def line(number, note="", ahead_s=0):
+    """A record that is dated `ahead_s` from now stays on time for that much longer, if a busy machine delays it."""
+    at = datetime.now(UTC) + timedelta(seconds=ahead_s)
+    return json.dumps({"id": number, "at": at.isoformat(), "note": note}).encode() + b"\n"
 
 
 def stored(api):
