@@ -13,3 +13,6 @@
 does. That is safe because every node refuses the same batches.
 
 **Cost.** None.
+
+**Attacked.** A retry that met a proxy's 413 after its first try was stored [broke the
+halving](clients-halved-for-a-proxy.md).

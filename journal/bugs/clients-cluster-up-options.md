@@ -14,3 +14,6 @@
 that succeeds, with a note that running nodes keep the old ones. An `up` that fails restores the old settings.
 
 **Cost.** None.
+
+**Attacked.** An option that parses but cannot be used [is still stored](clients-ray-unusable-option.md) while every
+node runs.

@@ -15,3 +15,7 @@ position for `--resume`: the stored lines, and the size and key of the batch in 
 a pipe are saved to a file.
 
 **Cost.** A new option.
+
+**Attacked.** A send of 400,000 lines with CRLF and no last line break, from a file and from a pipe, was stopped by one
+or two signals at random moments and resumed until it ended. Each line was stored once. Empty input, blank lines and
+invalid UTF-8 held too. [A long run of bad lines](clients-many-bad-lines.md) did not.

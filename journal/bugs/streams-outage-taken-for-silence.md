@@ -17,3 +17,6 @@ while that is recent. A sequencer that finds a gap of over 3 s in its partition'
 
 **Cost.** The clock takes over up to a heartbeat (1 s) later, and `--idle` later after each outage or failover.
 `Head::heard` keeps its shape, and now counts records of any kind.
+
+**Attacked.** During a `stream send` of 1,500 old records, all three nodes, and then two of the three, were killed or
+frozen for 15 s. Every record was on time.

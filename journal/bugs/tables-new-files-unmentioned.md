@@ -13,3 +13,7 @@
 Arrow result all pass on.
 
 **Cost.** Each check of a table on a disk also walks its folder. A folder of one object is listed, where it had a HEAD.
+
+**Attacked.** The folder was named with a trailing slash, with `.` and `..`, and by a link, and had marker files and a
+Parquet file with no rows. None gave a false warning. After a new partition, all seven queries warned, even those
+answered from statistics or pruned to nothing.

@@ -17,3 +17,6 @@ decision that format 4 stored is still replayed by the old rule.
 
 **Cost.** Where records are further apart than the lateness plus 5 s, windows close two batches later, or after
 `--idle`. The misdated record stays `on_time`, in the window of its date. No format changes.
+
+**Attacked.** A record dated now was put first, second and third in a backfill. The first broke it: see [that
+entry](windows-misdated-first-record.md).
