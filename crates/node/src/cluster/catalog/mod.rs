@@ -310,7 +310,7 @@ impl Catalog {
     /// Fails if a file of any of these tables has changed or gone since it was indexed. Returns a warning for each table
     /// whose folder has gained files.
     pub(crate) async fn check_files(&self, pins: Vec<PinnedTable>) -> Result<Vec<String>, Failure> {
-        let checks = self.pinned(pins).await?.into_iter().map(async |(name, table)| {
+        let checks = self.pinned(pins).await?.into_iter().map(|(name, table)| async move {
             let new_files = table.check_files().await?;
             Ok::<_, Failure>(new_files.map(|new_files| {
                 format!(
