@@ -20,7 +20,15 @@ from support.tables import Tables
 
 Maker = Callable[[Path], Tables]
 
-LONGEST_FILES = ("test_faults.py", "test_kafka.py", "test_ray.py", "test_ray_control.py")
+LONGEST = (
+    ", away for 450 s]",
+    "long_outage_of_the_store[400]",
+    "/test_faults.py",
+    "/test_kafka.py",
+    "/test_ray.py",
+    "/test_ray_control.py",
+)
+"""Parts of the ids of the longest tests, in the order in which they start."""
 MEASURED_CORES = 4
 
 
@@ -33,7 +41,7 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     workers, starts = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1")), [0]
     for remaining in range(workers, 1, -1):
         starts.append(starts[-1] + (len(items) - starts[-1]) // remaining)
-    longest = [item for item in items if item.path.name in LONGEST_FILES]
+    longest = [item for part in LONGEST for item in items if part in item.nodeid]
     items[:] = [item for item in items if item not in longest]
     heads = sorted((starts[turn % workers] + turn // workers, turn) for turn in range(len(longest)))
     for place, turn in heads:
