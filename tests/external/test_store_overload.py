@@ -126,7 +126,9 @@ def test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_wai
     cold, large = api.submit(COLD), api.submit(LARGE.replace("local", "local WHERE id < 20000"))
     wait_until(lambda: rig.total("store_requests_waiting") > 20, "the cold query's reads are held back")
 
-    ungrouped = WARM.replace("lane, ", "").replace(" GROUP BY lane", "")
+    # The filter only takes time. Without it the job may read everything between two estimates, and then rightly waits.
+    slow = "levenshtein(repeat(CAST(warm AS VARCHAR), 200), repeat('lane', 30)) >= 0"
+    ungrouped = f"SELECT sum(warm)::BIGINT AS total FROM t WHERE {slow}"
     stopped = api.run(ungrouped, until_error="50%", every="10ms")[-1]
     assert stopped["type"] == "stopped"
     assert "has not confirmed" in stopped["warnings"][0]
