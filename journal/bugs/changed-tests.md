@@ -32,7 +32,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_stored_answers.py::test_a_finished_answer_outlives_the_tables_sample`: reads the events over HTTP, with no retry and the same 20 s, and adds a job with a receipt.
 - `tests/streams/test_failed_windows.py::test_a_continuous_query_outlives_another_users_large_job`: both jobs are one user's, which the budget does not look at. The ceiling of 1 GiB is checked against the node's peak, and no window may have an error.
 - `tests/faults/test_cancellation.py::test_a_statement_that_ends_one_node_is_refused_by_the_others`: it waited for the statement to get its node killed, which no longer happens, since the node stops the thread and restarts itself. The test now kills the node at that point, and demands the same refusals of all three.
-- `tests/sql/slt/unlike_duckdb.slt`: seven records pinned values that DuckDB and PostgreSQL both call wrong (`1e300::FLOAT`, an offset in a `TIMESTAMP`, the hours of a difference, `$0`, NULL in `list_has_any` and after `||`, a NULL inside a list under `DESC`, slashes in a date and a fraction of a month). Each now has the right value, or has moved to `test_values.py` or `test_conversions.py`, which compare it with DuckDB's.
+- `tests/sql/slt/unlike_duckdb.slt`: seven records pinned values that DuckDB and PostgreSQL both call wrong (`1e300::FLOAT`, an offset in a `TIMESTAMP`, the hours of a difference, `$0`, NULL in `list_has_any` and after `||`, a NULL inside a list under `DESC`, slashes in a date and a fraction of a month). Each now has the right value, or has moved to `test_values.py` or `test_conversions.py`, which compare it with DuckDB's. Second reader: the old values were wrong, and the two that moved are checked as strictly. `[1] || NULL` now has PostgreSQL's value, where DuckDB gives NULL; the old one was neither's.
 - `tests/streams/test_ingest_memory.py::test_a_node_stays_within_its_memory_however_many_records_it_has_taken`: also holds the node's peak to the same 160 MiB. A look after each 5 million records caught a spike only by luck.
 - `tests/audit/streams/check.py`, "P50 the windows' table equals them": expected no row for a failed window, which would show it as an empty one. It now demands exactly one, of nulls and with the event's error, and all other rows as before.
 - `tests/sql/test_staged_samples.py::test_each_branch_of_a_union_is_scaled_by_its_own_coverage`: the cases with no sample are now `measured`, with their limits unchanged. Their bound on the first interval's coverage measures how long a cut takes against the mapping that goes on meanwhile, and 2 of 72 missed it on a saturated machine.

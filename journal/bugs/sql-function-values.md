@@ -18,3 +18,6 @@ after 2099, `AT TIME ZONE` uses the rules of a listed year with the same calenda
 
 **Cost.** `$1` in `regexp_replace` is now plain text: write `\1`. A query that relied on `extract(hour FROM a - b)` for all
 the hours needs `epoch(a - b) / 3600`.
+
+**Attacked.** Parts of differences, series, zones, replacements, offsets of `lag`, frames and sorts of lists, against
+DuckDB. `list_has_any` of a list that is NULL was false if the other had no items but NULLs; that is mended.

@@ -11,6 +11,7 @@
 
 **Tried.** The port now sizes the type by a constant or a parameter, which does not help a column. The plan is to pass a
 bare `numeric` on to the planner, which can keep a decimal's own scale, and fail on a float that would lose digits.
+That failure must spare `round(avg(x)::numeric, 2)`, the cast's commonest use, whose float nearly always has more places.
 Until then, write the scale, as in `numeric(38,20)`.
 
 **Cost.** None.

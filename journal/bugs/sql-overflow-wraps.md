@@ -17,3 +17,6 @@ needs it.
 
 **Cost.** As in PostgreSQL, constants that overflow fail the query even in a branch that no row takes. A window's sum of
 decimals of over 18 digits is taken in 256 bits; that was not measured.
+
+**Attacked.** About 25 overflows through subqueries, `VALUES`, unions, joins, aggregates, `LIMIT` and narrow types, and
+sums over windows. None wrapped.

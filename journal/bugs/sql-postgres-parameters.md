@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 15
-- **Tests:** `tests/sql/test_values.py::test_postgres_parameter_keeps_its_meaning`, `tests/sql/test_postgres_dialect.py::test_a_parameter_selects_postgresqls_rows`, `tests/sql/test_postgres_dialect.py::test_a_constant_cast_to_numeric_keeps_its_digits`, `tests/sql/test_postgres_dialect.py::test_a_uuid_has_one_spelling`
+- **Tests:** `tests/sql/test_values.py::test_postgres_parameter_keeps_its_meaning`, `tests/sql/test_postgres_dialect.py::test_a_parameter_selects_postgresqls_rows`, `tests/sql/test_postgres_dialect.py::test_a_constant_cast_to_numeric_keeps_its_digits`, `tests/sql/test_postgres_dialect.py::test_a_uuid_has_one_spelling`, `tests/sql/test_postgres_dialect.py::test_an_escape_in_similar_to_is_not_taken_for_a_letter`
 
 **How it showed.** `x > ANY($1)` ranked `{8,100}` as text. `LIKE $1` took a driver's `\_` for two characters. `$1::numeric`
 kept 12 places. A `uuid` sent as text kept the driver's spelling.
@@ -15,3 +15,7 @@ none, sizes a `numeric` by the constant that is cast to it (`postgres/respelling
 way.
 
 **Cost.** On this port a backslash in a pattern must now be doubled to match itself, as in PostgreSQL.
+
+**Attacked.** About 30 shapes of pattern, with comments, casts, subqueries and the `~~` operators. The `ESCAPE` was put
+in the middle of a pattern that had `FILTER`, `OVER` or a sign, which made a syntax error; that is mended. `SIMILAR TO`
+still took a backslash for a letter, and now refuses it on this port.

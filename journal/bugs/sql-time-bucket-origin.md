@@ -14,3 +14,6 @@ given through an alias, buckets began on the 3rd.
 be a column, and the time may be after 2262.
 
 **Cost.** The result is in microseconds, as in DuckDB, and not in nanoseconds. Its speed was not measured.
+
+**Attacked.** Widths as text, as NULL, as zero and as an expression, over dates and timestamps of each unit, against
+DuckDB. No bucket was wrong.

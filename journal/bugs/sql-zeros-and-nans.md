@@ -15,3 +15,6 @@ and keys were always made canonical.
 functions that compare. Rows that are only carried keep their bits.
 
 **Cost.** The partial results of a query with no aggregate hold floats in another form. They do not outlive a job.
+
+**Attacked.** Both zeros and NaN, bare and inside lists and structs, through windows, set operations, joins and
+`DISTINCT` over carried rows, some of them in stages. Nothing was wrong.

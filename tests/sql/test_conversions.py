@@ -1,5 +1,6 @@
 """Casts, common types and functions at their edges. Each query must have DuckDB's answer, or fail if DuckDB's does."""
 
+import json
 from decimal import Decimal
 
 import pytest
@@ -43,6 +44,10 @@ def test_a_string_literal_takes_the_type_of_its_peers(judge, sql):
     values_of_lists="SELECT * FROM (VALUES ([0.1]), ([1e-20])) v",
     lists="SELECT [0.0] = [1e-20], [0.1] || [1e-20], CASE WHEN id = 1 THEN [0.1] ELSE [1e-20] END FROM t",
     quantifiers="SELECT 1e-20 > ANY(SELECT 0.0), 0.0 < ALL(SELECT 1e-20)",
+    values_of_structs="SELECT s['a'], s['b'] FROM (VALUES ({'a': 0.1, 'b': 1}), ({'a': 1e-20, 'b': 2})) v(s)",
+    written_struct="SELECT s['a'] FROM (VALUES ({'a': 1.26e0}::STRUCT(a DECIMAL(2, 1))), ({'a': 2.5})) v(s)",
+    structs="SELECT {'a': 0.0} = {'a': 1e-20}, [{'a': [0.0]}] = [{'a': [1e-20]}]",
+    union_of_structs="SELECT s['a'] FROM (SELECT {'a': 0.1} s UNION ALL SELECT {'a': 1e-20})",
     unrelated_arguments="SELECT concat(1.10, 5e-1), CAST({'a': 1.10, 'b': 1e0}['a'] AS VARCHAR)",
 )
 def test_a_float_does_not_become_a_decimal(judge, sql):
@@ -58,6 +63,9 @@ def test_a_float_does_not_become_a_decimal(judge, sql):
     offsets="SELECT z::DATE, z::TIMESTAMP, z::TIMESTAMPTZ, [z]::DATE[] FROM (SELECT dt || ' 23:00:00.5-05' z FROM t)",
     zone_name="SELECT '2024-01-01 23:00:00 Europe/Berlin'::TIMESTAMP",
     implied="SELECT id FROM t WHERE ts IN ('2025-12-31 12:00:00+02') OR dt = '2024-02-29 23:00:00-05'",
+    implied_by_nullif="SELECT id, nullif(ts, '2025-12-31 12:00:00+02') FROM t",
+    beside_a_zone="SELECT id FROM t WHERE ts::TIMESTAMPTZ IN (TIMESTAMP '2000-01-01', '2025-12-31 14:00:00+02')",
+    text_at_a_zone="SELECT '2024-01-01 10:00:00+02' AT TIME ZONE 'Asia/Tokyo'",
     slashes="SELECT TRY_CAST('2004/02/29' AS DATE), TRY_CAST('2024-1-5 1:02:03.5' AS TIMESTAMP)",
     fractions="SELECT epoch(INTERVAL '1.55 months 1 day'), epoch(INTERVAL '-0.05 month'), epoch('0.3 year'::INTERVAL)",
     null_in_a_filter="SELECT count(*) FROM signs WHERE TRY_CAST(i AS TINYINT) IS NOT DISTINCT FROM NULL",
@@ -65,6 +73,39 @@ def test_a_float_does_not_become_a_decimal(judge, sql):
 )
 def test_casts_have_their_usual_values(judge, sql):
     judge.check(sql)
+
+
+@cases(
+    compared="SELECT i FROM signs WHERE CAST(i AS DECIMAL(3, 1)) > 2",
+    in_list="SELECT i FROM signs WHERE CAST(i AS DECIMAL(3, 1)) IN (5, 6)",
+    between="SELECT i FROM signs WHERE CAST(i AS DECIMAL(3, 1)) BETWEEN 1 AND 7",
+    subquery="SELECT i FROM (SELECT i, CAST(i AS DECIMAL(3, 1)) d FROM signs) WHERE d > 2",
+    fits="SELECT i, CAST(i AS DECIMAL(4, 1)) > 5.5, count(*) FROM signs WHERE i::DECIMAL(4, 1) > 2 GROUP BY ALL",
+)
+def test_a_compared_value_must_fit_its_cast(judge, sql):
+    judge.check(sql)
+
+
+def test_the_text_of_a_records_time_finds_it_or_is_refused(judge, tmp_path):
+    """A record's time is moved to UTC, and SQL would drop the offset from the same text."""
+    time = "2024-01-01T23:00:00-05:00"
+    (tmp_path / "moved.jsonl").write_text(json.dumps({"ts": time}) + "\n")
+    judge.cluster.add_table("moved", tmp_path / "moved.jsonl")
+    judge.cluster.run("stream", "create", "sent", schema="ts TIMESTAMP", time="ts", lateness="1s", partitions=1)
+    for condition in (f"ts = '{time}'", f"ts IN ('{time}')", f"ts BETWEEN '{time}' AND '2025-01-01'"):
+        for table in ("moved", "sent"):
+            assert "Write TIMESTAMPTZ" in judge.ask(f"SELECT count(*) FROM {table} WHERE {condition}")
+    windows = "FROM TUMBLE(sent, ts, INTERVAL '1 minute')"
+    assert "Write TIMESTAMPTZ" in judge.ask(f"SELECT count(*) {windows} WHERE ts > '{time}' GROUP BY window_start")
+    for same in (f"TIMESTAMPTZ '{time}'", "'2024-01-02T04:00:00Z'", "'2024-01-02 04:00:00+00'", "'2024-01-02 04:00'"):
+        assert judge.ask(f"SELECT count(*) FROM moved WHERE ts = {same}") == [(1,)]
+    judge.cluster.run("stream", "drop", "sent")
+
+
+def test_a_records_date_is_the_day_that_is_written(judge, tmp_path):
+    (tmp_path / "days.jsonl").write_text('{"dt": "2024-01-01T23:00:00-05:00"}\n{"dt": "2024-01-01"}\n')
+    judge.cluster.add_table("days", tmp_path / "days.jsonl", schema="dt DATE")
+    assert judge.ask("SELECT count(*) FROM days WHERE dt = DATE '2024-01-01'") == [(2,)]
 
 
 @cases(
@@ -91,6 +132,8 @@ def test_functions_of_times_have_their_usual_values(judge, sql):
     isnull="SELECT x + 1 ISNULL, k AS isnull FROM t WHERE k ISNULL OR k = 2",
     offsets="SELECT id, lead(x, NULL::INT, 3) OVER (ORDER BY id), lag(x, nullif(2, 1), 3) OVER (ORDER BY id) FROM t",
     sorted_list="SELECT list_sort([2, NULL, x]), list_sort([2, NULL, x], 'DESC') FROM t",
+    no_list="SELECT id, list_has_any(CASE WHEN id > 1 THEN [x] END, [k]) FROM t",
+    no_list_and_no_item="SELECT id, list_has_any(CASE WHEN id > 1 THEN [x] END, [NULL]) FROM t",
     any_item="SELECT list_has_any([1, x], [k, NULL]) FROM t",
 )
 def test_other_functions_have_their_usual_values(judge, sql):

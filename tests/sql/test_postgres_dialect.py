@@ -21,6 +21,11 @@ from support.bugs import known_bug
         ("s NOT ILIKE %s AND id < 3", r"A\_B", [2]),
         ("(s LIKE '' || %s::varchar || 'b') OR id = 8", r"a\_", [1, 8]),
         ("s LIKE CASE WHEN s LIKE lower(%s) THEN s END", r"A\_B", [1]),
+        ("x::text LIKE %s::text || -(id + 1)", "", [4]),
+        ("s SIMILAR TO %s AND id < 9", "a(_|y)b", [1, 2]),
+        ("s NOT SIMILAR TO %s || '%%' AND id < 4", "a", [3]),
+        ("(SELECT max(s) LIKE min(s) FILTER (WHERE s = %s) FROM t) AND id = 1", "z", [1]),
+        ("id IN (SELECT id FROM (SELECT id, s LIKE max(s || %s) OVER () AS is_last FROM t) WHERE is_last)", "", [8]),
         (r"s LIKE %s ESCAPE '\'", r"a\_b", [1]),
         (r"s || '\' LIKE %s", r"a_b\\", [1, 2]),
     ],
@@ -29,6 +34,11 @@ def test_a_parameter_selects_postgresqls_rows(judge, condition, parameter, wante
     with judge.postgres() as connection:
         rows = connection.execute(f"SELECT id FROM t WHERE {condition} ORDER BY id", [parameter]).fetchall()
     assert [number for (number,) in rows] == wanted
+
+
+def test_an_escape_in_similar_to_is_not_taken_for_a_letter(judge):
+    with judge.postgres() as connection, pytest.raises(psycopg.Error, match="in brackets"):
+        connection.execute("SELECT id FROM t WHERE s SIMILAR TO %s", [r"a\_b"])
 
 
 def test_a_constant_cast_to_numeric_keeps_its_digits(judge):

@@ -61,36 +61,42 @@ pub(super) fn numeric_for(constant: &str) -> String {
     format!("DECIMAL({},{scale})", (whole + scale).max(NUMERIC_DIGITS))
 }
 
-/// The index of the last word of each pattern of a `LIKE` that has no `ESCAPE`. There a backslash escapes in
-/// PostgreSQL, and drivers rely on it, but it is an ordinary character in the engine.
+/// The index of the last word of each pattern of a `LIKE` or `SIMILAR TO` that has no `ESCAPE`. There a backslash
+/// escapes in PostgreSQL, and drivers rely on it, but it is an ordinary character in the engine.
 pub(super) fn pattern_ends(words: &[&Token]) -> HashSet<usize> {
     let is_any = |token: &Token, names: &[&str]| names.iter().any(|name| is_word(token, name));
     // `open` has the depth of brackets at which each unfinished pattern began.
     let (mut ends, mut open, mut depth) = (HashSet::new(), Vec::new(), 0_i32);
     for (index, &word) in words.iter().enumerate() {
-        let is_name = index > 0 && (*words[index - 1] == Token::Period || is_word(words[index - 1], "as"));
+        let follows = |name| index > 0 && is_word(words[index - 1], name);
+        let is_name = follows("as") || (index > 0 && *words[index - 1] == Token::Period);
         match word {
             Token::LParen | Token::LBracket => depth += 1,
             Token::RParen | Token::RBracket => depth -= 1,
             _ if is_name => {}
             _ if is_word(word, "case") => depth += 1,
             _ if is_word(word, "end") => depth -= 1,
-            _ if is_any(word, &["like", "ilike"]) => {
+            _ if is_any(word, &["like", "ilike"]) || (is_word(word, "to") && follows("similar")) => {
                 open.push(depth);
                 continue;
             }
             _ => {}
         }
-        let joins = |token: &Token| matches!(token, Token::StringConcat | Token::DoubleColon | Token::Period);
         let next = words.get(index + 1).copied().unwrap_or(&Token::EOF);
         let goes_on = joins(word)
             || joins(next)
             || matches!(next, Token::LParen | Token::LBracket)
             || matches!((word, next), (Token::Word(_), Token::SingleQuotedString(_)))
-            || is_word(next, "varying");
+            || is_any(next, &["varying", "filter"]);
         if !goes_on && open.pop_if(|began| *began == depth).is_some() && !is_word(next, "escape") {
             ends.insert(index);
         }
     }
     ends
+}
+
+/// Whether `token` joins two parts of an operand, and binds more tightly than `LIKE`.
+fn joins(token: &Token) -> bool {
+    use Token::*;
+    matches!(token, StringConcat | DoubleColon | Period | Plus | Minus | Mul | Div | Mod) || is_word(token, "over")
 }

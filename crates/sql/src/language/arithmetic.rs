@@ -22,9 +22,10 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
-use super::common_type::{self, coerce_alternatives, has_floats, literal_type, promote_to_float};
+use super::common_type::{self, coerce_alternatives, literal_type, promote_to_float};
 use super::functions::conform;
 use super::{casts, intervals, nested};
+use crate::semantics::floats::has_floats;
 use crate::semantics::rewrite::rewrite_expressions;
 
 pub(super) const HUGEINT: DataType = DataType::Decimal128(38, 0);
@@ -117,8 +118,10 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
     };
     let compare = |mut peers: Vec<&mut Expr>| {
-        let mut types = peers.iter().filter_map(|peer| peer.get_type(schema).ok());
-        if let Some(other) = types.find(|found| found.is_numeric() || found.is_temporal()) {
+        let types = peers.iter().filter_map(|peer| peer.get_type(schema).ok());
+        // Beside a timestamp with a zone, text keeps its offset.
+        let typed = types.filter(|found| found.is_numeric() || found.is_temporal());
+        if let Some(other) = typed.min_by_key(|found| !matches!(found, DataType::Timestamp(_, Some(_)))) {
             for text in peers.iter_mut().filter(|peer| is(peer, DataType::is_string)) {
                 match &mut **text {
                     // DataFusion would read it in nanoseconds, which overflow in the year 2262.
@@ -180,6 +183,7 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             coerce_alternatives(&mut alternatives, schema)?;
             unify(alternatives);
         }
+        Expr::ScalarFunction(call) if call.name() == "nullif" => compare(call.args.iter_mut().collect()),
         // Each argument of these keeps its own type.
         Expr::ScalarFunction(call)
             if matches!(call.name(), "struct" | "named_struct" | "map" | "concat" | "concat_ws") => {}

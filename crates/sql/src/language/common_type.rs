@@ -28,18 +28,34 @@ fn with_leaf(data_type: &DataType, leaf: DataType) -> DataType {
     }
 }
 
-/// Casts a decimal, or a list of them, to the widest float type among its `peers`, if any of them has floats.
+/// Casts each decimal in `expr`, at any depth of lists and structs, to the widest float that `peers` have in its place.
 pub(super) fn promote_to_float(expr: &mut Expr, own: &DataType, peers: &[DataType]) {
-    let is_among_peers = |float: &DataType| peers.iter().any(|peer| leaf_of(peer) == float);
-    if leaf_of(own).is_decimal()
-        && let Some(float) = [DataType::Float64, DataType::Float32].into_iter().find(is_among_peers)
-    {
-        *expr = cast(std::mem::take(expr), with_leaf(own, float));
+    if let Some(promoted) = promoted(own, &Vec::from_iter(peers)) {
+        *expr = cast(std::mem::take(expr), promoted);
     }
 }
 
-pub(super) fn has_floats(data_type: &DataType) -> bool {
-    leaf_of(data_type).is_floating()
+/// The type that [`promote_to_float`] casts to, or `None` if `own` stays as it is.
+fn promoted(own: &DataType, peers: &[&DataType]) -> Option<DataType> {
+    let peers = Vec::from_iter(peers.iter().map(|peer| leaf_of(peer)));
+    let leaf = match leaf_of(own) {
+        DataType::Struct(fields) => {
+            let members = fields.iter().map(|field| {
+                let namesakes = peers.iter().filter_map(|peer| match peer {
+                    DataType::Struct(theirs) => Some(theirs.find(field.name())?.1.data_type()),
+                    _ => None,
+                });
+                let promoted = promoted(field.data_type(), &Vec::from_iter(namesakes));
+                promoted.map_or_else(|| field.clone(), |it| Arc::new(Field::new(field.name(), it, true)))
+            });
+            DataType::Struct(Some(members.collect()).filter(|members| members != fields)?)
+        }
+        leaf if leaf.is_decimal() => {
+            [DataType::Float64, DataType::Float32].into_iter().find(|it| peers.contains(&it))?
+        }
+        _ => return None,
+    };
+    Some(with_leaf(own, leaf))
 }
 
 /// Promotes `value`, or the one column of the subquery with which it is compared.
@@ -88,19 +104,20 @@ pub(super) fn literal_type(other: &DataType) -> DataType {
 /// Coerces the columns of `VALUES` again, where DataFusion has cast floats to decimals. A cast to a decimal at the top of
 /// a cell is always DataFusion's, since [`super::syntax`] wraps those that are written.
 pub(super) fn coerce_values(Values { schema, mut values }: Values) -> Result<LogicalPlan> {
+    let written = |cell: &Expr| if let Expr::Cast(implied) = cell { *implied.expr.clone() } else { cell.clone() };
+    let mut is_changed = false;
     for (place, field) in schema.fields().iter().enumerate() {
-        if !leaf_of(field.data_type()).is_decimal() {
+        if !field.data_type().is_decimal() && !field.data_type().is_nested() {
             continue;
         }
-        let written = |cell: &Expr| if let Expr::Cast(implied) = cell { *implied.expr.clone() } else { cell.clone() };
-        let type_of = |row: &Vec<Expr>| written(&row[place]).get_type(&DFSchema::empty());
-        if values.iter().any(|row| type_of(row).is_ok_and(|own| has_floats(&own))) {
-            let floats = with_leaf(field.data_type(), DataType::Float64);
+        let types =
+            Vec::from_iter(values.iter().filter_map(|row| written(&row[place]).get_type(&DFSchema::empty()).ok()));
+        if let Some(floats) = promoted(field.data_type(), &Vec::from_iter(&types)) {
             values.iter_mut().for_each(|row| row[place] = cast(written(&row[place]), floats.clone()));
+            is_changed = true;
         }
     }
-    let is_changed = |(cell, field): (&Expr, &Arc<Field>)| matches!(cell, Expr::Cast(cast) if has_floats(cast.field.data_type()) && !has_floats(field.data_type()));
-    match values.first().is_some_and(|row| row.iter().zip(schema.fields()).any(is_changed)) {
+    match is_changed {
         true => LogicalPlanBuilder::values(values)?.build(),
         false => Ok(LogicalPlan::Values(Values { schema, values })),
     }

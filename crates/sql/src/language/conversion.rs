@@ -49,13 +49,15 @@ fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         _ if to.is_decimal() => is_try,
         _ => differs_in_arrow(&from, &to),
     };
-    if !is_ours {
-        return Ok(expr);
-    }
+    Ok(if is_ours { own_cast(std::mem::take(value), to, is_try) } else { expr })
+}
+
+/// A cast as a call of [`convert`], which the optimiser leaves alone.
+pub(super) fn own_cast(value: Expr, to: DataType, is_try: bool) -> Expr {
     let name = format!("{}cast_to_{}", if is_try { "try_" } else { "" }, sql_type_name(&to).to_lowercase());
     let options = CastOptions { safe: is_try, ..CastOptions::default() };
     let function = kernel(name, to.clone(), move |values| Ok(convert(&values[0], &to, &options)?));
-    Ok(function.call(vec![std::mem::take(value)]))
+    function.call(vec![value])
 }
 
 fn differs_in_arrow(from: &DataType, to: &DataType) -> bool {
@@ -127,7 +129,7 @@ fn is_local_time(data_type: &DataType) -> bool {
 
 /// The text of a date or a timestamp in ISO 8601's form, without its time zone. SQL ignores the zone when it reads a
 /// type that has none, whereas Arrow would convert the time to UTC.
-fn local_time(text: &str) -> Cow<'_, str> {
+pub(super) fn local_time(text: &str) -> Cow<'_, str> {
     let text = text.trim();
     let clock = text.find([' ', 'T', 't']).map_or(text.len(), |separator| separator + 1);
     let is_in_clock = |letter: char| letter.is_ascii_digit() || letter == ':' || letter == '.';

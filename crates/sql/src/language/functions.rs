@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{ArrayRef, AsArray, Float64Array, StringArray};
 use arrow::compute::binary;
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
-use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, plan_err};
 use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::functions::expr_fn::{character_length, replace, round};
 use datafusion::functions_nested::expr_fn::array_compact;
@@ -46,6 +46,13 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             *like.pattern = replace(std::mem::take(&mut like.pattern), lit(r"\"), lit(r"\\"));
             Expr::Like(like)
         }
+        // DataFusion has no ESCAPE here, which the PostgreSQL port always writes. A pattern may do without it.
+        Expr::SimilarTo(mut similar) if similar.escape_char == Some('\\') => {
+            let pattern = cast(std::mem::take(&mut *similar.pattern), DataType::Utf8);
+            *similar.pattern = kernel("without_escapes", DataType::Utf8, without_escapes).call(vec![pattern]);
+            similar.escape_char = None;
+            Expr::SimilarTo(similar)
+        }
         // Text such as '1.5' is a number too, and is rounded.
         Expr::TryCast(TryCast { expr: text, field })
             if field.data_type().is_integer() && type_of(&text).is_string() =>
@@ -80,7 +87,8 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         // A NULL item matches nothing.
         Expr::ScalarFunction(mut call) if call.name() == "array_has_any" && call.args.len() == 2 => {
             call.args[1] = array_compact(std::mem::take(&mut call.args[1]));
-            Expr::ScalarFunction(call)
+            // DataFusion would give false for a list that is NULL, if the other is empty.
+            when(call.args[0].clone().is_not_null(), Expr::ScalarFunction(call)).end()?
         }
         Expr::ScalarFunction(mut call) if call.name() == "array_sort" && matches!(call.args.len(), 1 | 2) => {
             let given = call.args.len() - 1;
@@ -102,6 +110,13 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         other => times::conform(other, schema)?,
     })
+}
+
+fn without_escapes(patterns: &[ArrayRef]) -> Result<ArrayRef> {
+    if patterns[0].as_string::<i32>().iter().flatten().any(|pattern| pattern.contains('\\')) {
+        return exec_err!("SIMILAR TO cannot escape with a backslash; put the character in brackets, as in [_]");
+    }
+    Ok(patterns[0].clone())
 }
 
 /// Translates the replacement of `regexp_replace`, in which `\1` is a group and `\\` a backslash, to the `regex` crate's

@@ -33,7 +33,9 @@ mod intervals;
 mod kernel;
 mod macros;
 mod match_count;
+mod narrowing;
 mod nested;
+mod offsets;
 mod optimizer;
 mod ordering;
 mod overflow;
@@ -133,6 +135,7 @@ impl Query {
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
+        offsets::refuse_ambiguous(&plan)?;
         let plan = ordering::settle_repeated(arithmetic::coerce_like_duckdb(plan)?)?;
         let plan = correlation::simplify(ordering::keep_visible_sorts(plan, true, &names)?, &names)?;
         let plan = Analyzer::new().execute_and_check(plan, &CONFIG, |_, _| check_or_unwind())?;

@@ -10,6 +10,7 @@ use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRul
 
 use super::WINDOWED;
 use super::dependencies::{READERS, WithoutDependencies};
+use super::narrowing::KeepNarrowingCasts;
 use super::overflow::RefuseOverflow;
 use crate::semantics::CatalogTable;
 
@@ -33,6 +34,7 @@ pub(super) static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
     for rule in guarded {
         if rule.name() == "simplify_expressions" {
             rules.push(Arc::new(RefuseOverflow) as Arc<dyn OptimizerRule + Send + Sync>);
+            rules.push(Arc::new(KeepNarrowingCasts));
         }
         rules.push(rule);
     }

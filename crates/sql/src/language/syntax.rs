@@ -249,7 +249,7 @@ impl VisitorMut for Normalizer {
     }
 }
 
-/// Puts a call around each cast to a decimal that is a whole cell of `VALUES`, to tell it from one that DataFusion adds.
+/// Puts a call around each cast to a decimal or a struct that is a whole cell of `VALUES`, to tell it from DataFusion's.
 fn wrap_written_decimals(body: &mut SetExpr) -> Result<()> {
     match body {
         SetExpr::SetOperation { left, right, .. } => {
@@ -262,7 +262,9 @@ fn wrap_written_decimals(body: &mut SetExpr) -> Result<()> {
                     bare = inner;
                 }
                 if let Expr::Cast { data_type, .. } = bare
-                    && ["DEC", "NUMERIC", "HUGEINT"].iter().any(|name| data_type.to_string().starts_with(name))
+                    && ["DEC", "NUMERIC", "HUGEINT", "STRUCT"]
+                        .iter()
+                        .any(|name| data_type.to_string().starts_with(name))
                 {
                     *cell = macros::substitute(macros::parse("coalesce($1)")?, &[cell]);
                 }

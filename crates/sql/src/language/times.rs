@@ -74,6 +74,11 @@ pub(super) fn conform(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         ("timezone", [_, DataType::Timestamp(unit, own_zone)]) if let Some(zone) = constant_text(&call.args[0]) => {
             expr = at_time_zone(zone, *unit, own_zone.is_some())?.call(vec![call.args[1].clone()]);
         }
+        ("timezone", [_, text]) if text.is_string() => {
+            return plan_err!(
+                "Cast this text to TIMESTAMP if it is a local time, or to TIMESTAMPTZ if it is an instant"
+            );
+        }
         ("time_bucket", [width, _]) if width.is_string() => {
             expr = call.func.call(vec![with_seconds(call.args[0].clone()), call.args[1].clone()]);
         }

@@ -155,7 +155,12 @@ pub fn parse_integer(data_type: &DataType, text: &str) -> Option<i64> {
         DataType::UInt32 => text.parse::<u32>().ok().map(i64::from),
         // A date beyond the calendar, or a leap second, could be stored but never shown.
         DataType::Date32 => {
-            Date32Type::parse(text).map(i64::from).filter(|&days| as_date::<Date32Type>(days).is_some())
+            // The day of a timestamp is the one that is written, and not that in UTC.
+            let day = text.split([' ', 'T', 't']).next()?;
+            Date32Type::parse(text)
+                .and_then(|days| if day == text { Some(days) } else { Date32Type::parse(day) })
+                .map(i64::from)
+                .filter(|&days| as_date::<Date32Type>(days).is_some())
         }
         DataType::Time64(_) if text.contains(':') => {
             Time64MicrosecondType::parse(text).filter(|&time| time < MICROSECONDS_IN_DAY)
