@@ -126,12 +126,17 @@ def test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_wai
     cold, large = api.submit(COLD), api.submit(LARGE.replace("local", "local WHERE id < 20000"))
     wait_until(lambda: rig.total("store_requests_waiting") > 20, "the cold query's reads are held back")
 
-    # The filter only takes time. Without it the job may read everything between two estimates, and then rightly waits.
+    # The filter only takes time. Without it the job may read everything between two estimates.
     slow = "levenshtein(repeat(CAST(warm AS VARCHAR), 200), repeat('lane', 30)) >= 0"
     ungrouped = f"SELECT sum(warm)::BIGINT AS total FROM t WHERE {slow}"
     stopped = api.run(ungrouped, until_error="50%", every="10ms")[-1]
     assert stopped["type"] == "stopped"
     assert "has not confirmed" in stopped["warnings"][0]
+    # No estimate is this tight, so the job reads every block. It may not call its answer exact, but it must stop.
+    stopped = api.run(WARM, until_error="0.0001%")[-1]
+    assert (stopped["type"], stopped["reason"], stopped["coverage"]) == ("stopped", "until_error", 1)
+    assert "has not confirmed" in stopped["warnings"][0]
+    assert sum(row["total"] for row in stopped["rows"]) == TOTAL
     job = final(api.run(WARM.replace("FROM t", "FROM local")))["job"]
     assert total_of(cluster.nodes[1].api.watch(job)) == TOTAL
     # Only the store can say that no file of the table has changed.

@@ -6,10 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::api::Event;
+use firstlight_model::api::{Event, StopReason};
 use firstlight_model::{Failure, TargetFrontier};
 use firstlight_protocol::{
-    Coordinator, CoordinatorAction, CoordinatorStart, JobState, NodeVerdict, REFRESH_MAX, Reason, Time,
+    Coordinator, CoordinatorAction, CoordinatorStart, Ending, JobState, NodeVerdict, REFRESH_MAX, Reason, Time,
 };
 use firstlight_storage::meta::Version;
 use futures::future::BoxFuture;
@@ -362,9 +362,14 @@ impl CoordinatorDriver {
             CoordinatorAction::Collect { to, map_task } => {
                 runner.exchange.send(to, encode(&Message::Collect(job.id, map_task)))
             }
-            CoordinatorAction::Store(job_state) => {
+            CoordinatorAction::Store(mut job_state) => {
                 // Only the write that ends the job saves an answer.
-                let answer = if job_state.ending.is_some() { self.answer.take() } else { None };
+                let mut answer = if job_state.ending.is_some() { self.answer.take() } else { None };
+                // An answer is exact only if its files are confirmed. Without that, it only satisfies `until_error`.
+                if job_state.ending == Some(Ending::Finished) && self.file_warnings().is_none() {
+                    job_state.ending = Some(Ending::Stopped);
+                    answer.iter_mut().for_each(|answer| answer.reason = Some(StopReason::UntilError));
+                }
                 let warnings = || self.file_warnings().unwrap_or_else(|| vec![events::UNCHECKED.to_owned()]);
                 let answer = answer.map(|answer| ArrowAnswer { warnings: warnings(), ..answer });
                 let rows = self.external_rows.clone();

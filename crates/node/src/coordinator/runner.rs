@@ -245,9 +245,12 @@ impl CoordinatorRunner {
             }
             outcome => outcome?,
         };
-        if commit.complete {
+        // A job that would have stopped with an estimate need not wait for a store just because it has read every row.
+        let options = &job.plan.options;
+        let may_stop = options.until_error.is_some() && options.output.is_none() && finished.spilled.is_none();
+        if commit.complete && !may_stop {
             file_check.await?;
-        } else if finished.precision == Precision::Sufficient {
+        } else if commit.complete || finished.precision == Precision::Sufficient {
             await_unless_a_store_is_away(file_check).await?;
         }
         let verdict = match finished.precision {
