@@ -5,10 +5,10 @@ These were found by reading, or seen once. None has a test yet.
 - A node that freezes for over 65 minutes between reading a batch and appending it would count a resent batch twice. Two attempts to provoke it held (streams, by reading).
 - Windows of our own topics may stall for as long as one broker is cut off from the other two. It was seen in one cut of three, on busy cores (windows 9).
 - A stream that is created while only one broker is visible has one replica for good, with a warning (streams, by reading).
-- On a starved machine, a live node once lost its lease in the embedded store. A renewal is a write to a file, which may wait for the file system's journal; that is a guess.
+- A renewal of a lease in the embedded store is a write to a file, so a disk that stalls may still cost a live node its lease.
+- A background merge that lets urgent work run on its thread waits with that work, if it then waits for a store (by reading).
 - When a partition healed, a job was once taken from its healthy coordinator, perhaps on a stale suspicion.
 - A submit whose hint alone is not written is started by garbage collection an hour after its 503.
-- The page may, like the other clients before, try each node on the smaller side of a partition in turn.
 - A query whose only large table is in a scalar subquery has no early answers.
 - With 740 million rows, one fault delayed a refresh by 11.4 s. The timer now leaves 4 s for a fault, but `make bench NAME=limits ARGS=loss` has not been run again.
 - From the journal and the guides: 300,000 wide rows with one reducer may run out of memory (89); one `seq` may have two versions (54); a nondeterministic later stage of a Rust program may mix two attempts; slow senders may fill their user's ingest buffer (69); early answers shuffle over 1.25 times what `--blocking` does on small tables (16); 200 nodes on 8 cores lost their leases.

@@ -74,7 +74,7 @@ impl KeyFiles {
             if !file.is_stamped() {
                 sync_whole_path(&folder)?;
                 self.stamp(version)?;
-            } else if file.has_expired()? {
+            } else if if_found(file.has_expired(&self.value_path(version), version))?.unwrap_or(true) {
                 self.remove(&folder, version)?;
                 continue;
             }

@@ -58,6 +58,19 @@ fn writes_and_conflicts_leave_no_files_behind() {
 }
 
 #[test]
+fn a_reader_that_was_paused_does_not_expire_a_lease_that_was_renewed_meanwhile() {
+    let (dir, files, _) = store_with_one_key();
+    let ttl = Duration::from_millis(50);
+    let Put::Written(lease) = files.put_if("lease", None, b"", Some(ttl)).unwrap() else { panic!("the key is new") };
+    let path = value(dir.path(), lease);
+    let read_before_the_pause = ValueFile::read(&path, lease).unwrap();
+    std::thread::sleep(2 * ttl);
+    assert!(read_before_the_pause.has_expired(&path, lease).unwrap());
+    assert!(files.renew("lease", lease).unwrap());
+    assert!(!read_before_the_pause.has_expired(&path, lease).unwrap());
+}
+
+#[test]
 fn a_lease_from_before_a_reboot_has_expired() {
     let dir = tempfile::tempdir().unwrap();
     let files = KeyFiles::open(dir.path()).unwrap();

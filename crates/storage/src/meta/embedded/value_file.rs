@@ -77,8 +77,10 @@ impl ValueFile {
     }
 
     /// Whether the ttl has passed. A timestamp far in the future is from before the last reboot, and has expired too.
-    pub(super) fn has_expired(&self) -> io::Result<bool> {
-        Ok(self.ttl_ms != NO_TTL && uptime_ms()?.abs_diff(self.stamp_ms) > self.ttl_ms)
+    pub(super) fn has_expired(&self, path: &Path, version: Version) -> io::Result<bool> {
+        let seems_expired = self.ttl_ms != NO_TTL && uptime_ms()?.abs_diff(self.stamp_ms) > self.ttl_ms;
+        // This process may have been paused since it read the file, while the lease's holder went on renewing.
+        Ok(seems_expired && Self::read(path, version)?.stamp_ms == self.stamp_ms)
     }
 }
 
