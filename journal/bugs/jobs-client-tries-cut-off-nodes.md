@@ -10,6 +10,7 @@
 **Cause.** The client tried nodes in the order of its list, and each took 2 s to find that it could not reach the
 coordinator.
 
-**Fix.** When it reconnects, the Rust or Python client reads the coordinator's name from `started`, and goes straight there.
+**Fix.** When it reconnects, the Rust or Python client, or the page, reads the coordinator's name from `started`, and goes
+straight there.
 
 **Cost.** A reconnect may take one more request.

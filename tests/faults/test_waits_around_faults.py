@@ -16,7 +16,9 @@ from pathlib import Path
 
 import pytest
 
+from support.api import Api
 from support.binary import WITH_PACKAGE, Firstlight
+from support.browser import Tab, running_chromium
 from support.cluster import running_cluster
 from support.etcd import running_etcd
 from support.processes import wait_until
@@ -66,7 +68,9 @@ def test_a_join_is_refreshed_in_time_while_its_coordinator_is_slow(tmp_path, pau
 
 
 @pytest.mark.parametrize(
-    ("cut_off", "kind"), [(4, "command"), (4, "python"), (0, "command")], ids=["command", "python", "control"]
+    ("cut_off", "kind"),
+    [(4, "command"), (4, "python"), (4, "page"), (0, "command")],
+    ids=["command", "python", "page", "control"],
 )
 def test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time(tmp_path, cut_off, kind):
     """Four of nine nodes, with the job's coordinator, lose the other five. The client can reach them all, so it must
@@ -88,6 +92,24 @@ class EitherClient(CommandClient):
         events = Events(Nodes(list(urls), token, None), events_of(self.next(60, ["started"])["job"], 0))
         self.events = queue.Queue()
         threading.Thread(target=lambda: [*map(self.events.put, iter(events.next, None))], daemon=True).start()
+
+    def follow_in_the_page(self, api: Api) -> None:
+        """The same, for the web page. Its list of nodes starts with the first, and here goes on with the second."""
+        job, answers = self.next(60, ["started"])["job"], queue.Queue()
+        self.events = answers
+
+        def watch() -> None:
+            with running_chromium() as browser:
+                tab, coverage = Tab(browser), 0.0
+                tab.page.add_init_script("Math.random = () => 0")
+                tab.sign_in(api, f"{api.url}/#/jobs/{job}")
+                while True:
+                    if (shown := tab.coverage) > coverage:
+                        coverage = shown
+                        answers.put({"type": "estimate"})
+                    time.sleep(0.1)
+
+        threading.Thread(target=watch, daemon=True).start()
 
 
 def waits_around_a_partition(folder: Path, cut_off: int, kind: str) -> list[float]:
@@ -125,6 +147,8 @@ def waits_around_a_partition(folder: Path, cut_off: int, kind: str) -> list[floa
         ) as client:
             if kind == "python":
                 client.follow_in_python(urls, firstlight.variables["FIRSTLIGHT_TOKEN"])
+            if kind == "page":
+                client.follow_in_the_page(Api(urls[0], firstlight.variables["FIRSTLIGHT_TOKEN"]))
             client.waits(1)
             for n in range(9) if cut_off else ():
                 others = ", ".join(hosts[cut_off:] if n < cut_off else hosts[:cut_off])

@@ -74,6 +74,12 @@ export function moveOnFrom(failed: string) {
   if (node.value === failed) node.value = ring[(ring.indexOf(failed) + 1) % ring.length]!;
 }
 
+/** The origin of the member that has this name. */
+export function originOf(name: string) {
+  const member = members.value.find(({ id }) => id === name);
+  return member && new URL(member.url).origin;
+}
+
 /** Retries at one node after another until a request succeeds. `read` runs within each attempt's timeout. */
 export async function send<T>(
   path: string,

@@ -3,7 +3,7 @@
 // Invariant: what is passed on never goes backward, whichever nodes it comes from. `started` and each window pass once,
 // each estimate covers more than the last, and no number loses a digit.
 
-import { get, moveOnFrom, pause, Refusal, send } from "./cluster";
+import { get, moveOnFrom, node, originOf, pause, Refusal, send } from "./cluster";
 import { claimConnection, mayHoldConnection } from "./tabs";
 import type { JobEvent, Progress, Submission } from "./types";
 
@@ -22,6 +22,8 @@ export async function* follow(target: Target, signal: AbortSignal): AsyncGenerat
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   let [seq, coverage, hasStarted] = ["job" in target ? target.after : 0, -1, false];
   let polled: Progress | undefined;
+  /** The nodes that have been lost, or turned to as the coordinator, since the last answer. */
+  const tried = new Set<string>();
   claimConnection();
   addEventListener("focus", claimConnection, { signal });
   for (let losses = 0; ; losses++) {
@@ -34,7 +36,7 @@ export async function* follow(target: Target, signal: AbortSignal): AsyncGenerat
             { method: "POST", body: JSON.stringify(target.submission), headers: { "Idempotency-Key": key } },
           ];
     const response = await send(path, { ...request, signal }, async (response) => response);
-    const began = performance.now();
+    const [origin, began] = [new URL(response.url).origin, performance.now()];
     const isTurnOver = () =>
       hasStarted &&
       !mayHoldConnection() &&
@@ -46,6 +48,12 @@ export async function* follow(target: Target, signal: AbortSignal): AsyncGenerat
         target = { job: event.job, after: 0 };
         if (!hasStarted) yield event;
         hasStarted = true;
+        // A node that has failed may be one of many that are cut off from the job, so the rest are not waited for.
+        const coordinator = originOf(event.coordinator);
+        if (tried.size > 0 && coordinator && coordinator !== origin && !tried.has(coordinator)) {
+          tried.add((node.value = coordinator));
+          break;
+        }
       } else if (event.type === "error") {
         throw new Refusal(event.message);
       } else if (event.type === "final" || event.type === "stopped") {
@@ -54,6 +62,7 @@ export async function* follow(target: Target, signal: AbortSignal): AsyncGenerat
       } else if (event.type === "estimate" || event.type === "window") {
         if (event.seq <= seq || (event.type === "estimate" && event.coverage <= coverage)) continue;
         [seq, coverage, losses] = [event.seq, event.type === "estimate" ? event.coverage : coverage, 0];
+        tried.clear();
         yield event;
       } else if (event.type !== "provisional" || event.published >= seq) {
         yield event;
@@ -61,7 +70,8 @@ export async function* follow(target: Target, signal: AbortSignal): AsyncGenerat
     }
     signal.throwIfAborted();
     if (isTurnOver()) continue;
-    moveOnFrom(new URL(response.url).origin);
+    tried.add(origin);
+    moveOnFrom(origin);
     if (losses > 0) await pause();
   }
 }

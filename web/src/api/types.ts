@@ -34,7 +34,14 @@ export type TimeWindow = {
   error?: string;
   skipped_records?: number;
 };
-export type Started = { type: "started"; job: string; columns: Column[]; stream?: string; keys?: string[] };
+export type Started = {
+  type: "started";
+  job: string;
+  coordinator: string;
+  columns: Column[];
+  stream?: string;
+  keys?: string[];
+};
 
 export type JobEvent =
   | Started
