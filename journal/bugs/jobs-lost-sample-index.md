@@ -13,7 +13,7 @@ folder's marker was listed as a copy, and its absence was taken for a race with 
 
 **Fix.** The first job to pin a segment stores a copy of its index in `pinned-indexes/`, which running jobs fall back on
 while the sample is built again. The index cannot be derived again, since it depends on the history of merges. So that
-copy is like a table's own index: a job that loses it too fails. A listed copy that is not there is now passed over.
+copy is like a table's own index: [a job that loses it too fails](jobs-both-indexes-are-lost.md). A listed copy that is not there is now passed over.
 
 **Cost.** Each index that is queried is stored twice. A node's first query of a segment waits for one listing, and for
 at most 2 s if it makes the copy.

@@ -14,8 +14,9 @@ from pathlib import Path
 import pytest
 
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import running_cluster
-from support.processes import kill
+from support.processes import kill, wait_until
 from support.slow_jobs import BY_DEPOT, SMALL, slow, write_query, write_table
 from support.timed_clients import CommandClient
 from support.valve import cluster_behind_valve
@@ -91,8 +92,15 @@ def test_a_sample_that_was_lost_from_s3_is_built_again(tmp_path, is_lost):
         assert waiting.wait() == 0, f"the sample is not built after 30 s: {waiting.stderr.read()}"
 
 
-@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "control"])
-def test_a_running_job_outlives_the_index_of_its_sample(tmp_path, is_lost):
+@pytest.mark.parametrize(
+    "lost_from",
+    [
+        pytest.param(["indexes"], id="lost"),
+        pytest.param(["indexes", "pinned-indexes"], id="with its copy", marks=known_bug("jobs-both-indexes-are-lost")),
+        pytest.param([], id="control"),
+    ],
+)
+def test_a_running_job_outlives_the_index_of_its_sample(tmp_path, lost_from):
     """A lost sample is promised to cost only time. Here its index goes while a job runs, and the nodes restart."""
     folder = write_query(tmp_path / "t", "SELECT i AS id FROM range(100000) AS r(i)", block_rows=2048, files=1)
     slow = "levenshtein(repeat((id + 100000000)::VARCHAR, 25), repeat('x', 200)) >= 0"
@@ -102,7 +110,9 @@ def test_a_running_job_outlives_the_index_of_its_sample(tmp_path, is_lost):
         cluster.add_table("t", folder, sample="1/2", sample_seed=1)
         cluster.run("table", "wait", "t")
         job = cluster.api.submit(f"SELECT count(*) AS n FROM t WHERE {slow}")
-        for index in set(cluster.store_folder.glob("indexes/*")) - of_table if is_lost else []:
+        if "pinned-indexes" in lost_from:
+            wait_until(lambda: any(cluster.store_folder.glob("pinned-indexes/*/*")), "the copy is made")
+        for index in {index for place in lost_from for index in cluster.store_folder.glob(f"{place}/*")} - of_table:
             shutil.rmtree(index)
         for node in cluster.nodes:
             os.kill(node.pid, signal.SIGKILL)
