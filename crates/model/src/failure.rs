@@ -19,17 +19,22 @@ pub enum Failure {
 const OUTAGE: &str = "(the store may be away)";
 
 /// Signs that a store is there, and will go on refusing until somebody mends something.
-const REFUSALS: [&str; 11] = [
+const REFUSALS: [&str; 16] = [
     "No space left",
     "quota exceeded",
     "QuotaExceeded",
     "File too large",
+    "File name too long",
     "Permission denied",
+    "Operation not permitted",
     "AccessControlException",
     "NoSuchBucket",
     "400 Bad Request",
     "401 Unauthorized",
     "403 Forbidden",
+    "405 Method Not Allowed",
+    "413 Payload Too Large",
+    "501 Not Implemented",
     "507 Insufficient Storage",
 ];
 
