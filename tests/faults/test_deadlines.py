@@ -17,6 +17,7 @@ import pytest
 from bench.questions import questions
 from support import endless
 from support.binary import Firstlight
+from support.clients import create_stream, line, stored
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
 from support.processes import last_cores, pinned_to, wait_until
@@ -242,3 +243,20 @@ def test_a_client_is_told_within_10_s_that_an_answer_takes_longer(folder):
         (answered, _), (told, status) = client.events[seen - 1 : seen + 1]
     assert status.get("state") == "waiting", status
     assert told - answered <= REFRESH_S
+
+
+def test_a_continuous_query_that_has_fallen_behind_catches_up_beside_other_users_jobs(folder):
+    """Its next cut needs 18 s of the one thread. With only a fair share of that, it would fall ever further behind."""
+    batch = {"steps": [{"mapper": "sleep 0.3; cat", "reducer": "cat"}]}
+    program = {"input": {"lines": str(write_lines(folder / "lines", 1000))}, "code": {"commands": batch}}
+    with running_cluster(Firstlight(), folder, nodes=1, threads=1, memory="1GiB") as cluster:
+        create_stream(cluster, lateness="0s")
+        for number in range(60):
+            cluster.api.json("POST", "/v1/streams/s/records", line(number))
+            wait_until(lambda sent=number + 1: stored(cluster.api) == sent, "the record is a chunk of its own")
+        users = [as_user(cluster, f"user{number}", role="programmer") for number in range(8)]
+        others = [TimedClient(user, program=program, reducers=1, blocking=True) for user in users]
+        wait_until(lambda: all(other.job for other in others), "their jobs have begun")
+        query = {"stream": "s", "window": "1s", "since": "start", "mapper": "sleep 0.3; cat", "reducer": "wc -l"}
+        with CommandClient(cluster.firstlight, "mapreduce", reducers=1, cluster=cluster.urls, **query) as client:
+            assert client.next(50, ["window"]), "no window in 50 s"

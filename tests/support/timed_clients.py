@@ -66,8 +66,8 @@ class TimedClient(threading.Thread):
         return len(self.answer_times()) >= count
 
 
-def as_user(cluster: Cluster, user: str, node: int = 0) -> Api:
-    token = cluster.api.json("POST", "/v1/tokens", {"user": user, "role": "analyst"})["token"]
+def as_user(cluster: Cluster, user: str, node: int = 0, role: str = "analyst") -> Api:
+    token = cluster.api.json("POST", "/v1/tokens", {"user": user, "role": role})["token"]
     return replace(cluster.nodes[node].api, token=token)
 
 

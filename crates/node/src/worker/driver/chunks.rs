@@ -92,7 +92,9 @@ impl WorkerDriver {
         }
         let is_mapping_due = is_live || now - cut_at > MAPPING_DUE_AFTER;
         let awaited = if is_mapping_due { worker.awaited_mapping() } else { AwaitedMapping::Nothing };
-        let deadline = earlier_cut_at + REFRESH_MAX;
+        // The later a live job's cut, the more windows its next must close. If its claim ran out, it would never catch up.
+        let renewals = if is_live { (now - cut_at).div_duration_f32(REFRESH_MAX) as u32 } else { 0 };
+        let deadline = earlier_cut_at + REFRESH_MAX * (1 + renewals);
         Some(Refresh {
             deadline,
             is_pressing: is_mapping_due || now + PRESSING_WITHIN > deadline,
