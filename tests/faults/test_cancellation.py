@@ -19,7 +19,7 @@ from support.api import RefusedError
 from support.cluster import Cluster, Node, running_cluster
 from support.endless import next_estimate
 from support.events import final
-from support.processes import cpu_s, is_running, kill, memory_bytes, wait_until
+from support.processes import cpu_s, is_running, kill, memory_bytes, send_signal, wait_until
 
 SMALL_BUDGET = 128 << 20
 
@@ -80,7 +80,7 @@ def killed_above(limit_bytes: int, nodes: list[Node]) -> Iterator[None]:
             for node in nodes:
                 with suppress(OSError, IndexError):
                     if memory_bytes(node.pid, "RssAnon") > limit_bytes:
-                        os.kill(node.pid, signal.SIGKILL)
+                        send_signal(node.pid, signal.SIGKILL)
 
     with ThreadPoolExecutor() as pool:
         watching = pool.submit(watch)

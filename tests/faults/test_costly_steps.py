@@ -3,8 +3,6 @@
 A case called "control" takes the same steps without the trigger.
 """
 
-import os
-import signal
 import threading
 import time
 from contextlib import suppress
@@ -25,7 +23,7 @@ from support.guarded import (
     request_unread,
     resident_mib,
 )
-from support.processes import is_running
+from support.processes import is_running, kill
 
 pytestmark = pytest.mark.measured
 
@@ -158,7 +156,7 @@ def test_wide_cube_beside_another_key_harms_only_itself(tmp_path, keys):
             time.sleep(0.02)
         survived = is_running(pid)
         if survived and peak >= 1024:
-            os.kill(pid, signal.SIGKILL)
+            kill(pid)
         assert survived, "the query ended the node"
         assert peak < 512, f"a node with a budget of 256 MiB grew to {peak} MiB"
 
@@ -190,4 +188,4 @@ def test_cancelled_text_search_frees_its_thread(tmp_path, function):
             assert answers == ["final"], "a sum of six rows had no answer 20 s after both queries were cancelled"
         finally:
             if not answers:
-                os.kill(cluster.nodes[0].pid, signal.SIGKILL)
+                kill(cluster.nodes[0].pid)

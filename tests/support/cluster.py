@@ -11,6 +11,7 @@ from support.api import Api
 from support.binary import Firstlight
 from support.etcd import running_etcd
 from support.events import Event
+from support.processes import Pid
 from support.tables import Table, Tables
 
 STORES = ("embedded", "etcd")
@@ -49,7 +50,7 @@ class Cluster:
         token = described["token"]
         trust = ssl.create_default_context(cafile=described["ca"]) if "ca" in described else None
         self.nodes = [
-            Node(n["id"], n["pid"], Path(n["dir"]), Api(n["url"], token, trust=trust), n.get("postgres"))
+            Node(n["id"], Pid(n["pid"]), Path(n["dir"]), Api(n["url"], token, trust=trust), n.get("postgres"))
             for n in described["nodes"]
         ]
         if trust:

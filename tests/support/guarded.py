@@ -23,10 +23,10 @@ import pytest
 
 from support import processes
 from support.api import Api, RefusedError
-from support.binary import Firstlight, flags
+from support.binary import RELEASE_BUILD, Firstlight, flags
 from support.cluster import Cluster
 from support.etcd import running_etcd
-from support.processes import is_running
+from support.processes import is_running, send_signal
 
 CEILING_MIB = 1024
 
@@ -69,8 +69,8 @@ def happens(condition, within_s: float) -> bool:
 class Guarded(Cluster):
     """A cluster whose nodes are killed when they pass the ceiling."""
 
-    def __init__(self, folder: Path, node_options: tuple[str, ...] = (), **options):
-        super().__init__(Firstlight(), folder, **options)
+    def __init__(self, folder: Path, node_options: tuple[str, ...] = (), binary: Path = RELEASE_BUILD, **options):
+        super().__init__(Firstlight(binary), folder, **options)
         self.node_options = ("--", *node_options) if node_options else ()
         self.measure, self.ceilings, self.killed, self.is_watched = resident_mib, {}, {}, True
 
@@ -81,23 +81,18 @@ class Guarded(Cluster):
     def watch(self) -> None:
         while self.is_watched:
             for node in self.nodes:
-                if node.pid not in self.killed and self.measure(node.pid) > self.ceilings.get(node.pid, CEILING_MIB):
+                is_over = self.measure(node.pid) > self.ceilings.get(node.pid, CEILING_MIB)
+                if is_over and node.pid not in self.killed and is_running(node.pid):
                     self.killed[node.pid] = node.id
-                    self.kill(node.pid)
+                    send_signal(node.pid, signal.SIGKILL)
             time.sleep(0.005)
-
-    def kill(self, pid: int) -> None:
-        """Kills a node, but not a process that has been given a dead node's id."""
-        with suppress(OSError):
-            if os.fsencode(self.folder) in Path(f"/proc/{pid}/cmdline").read_bytes():
-                os.kill(pid, signal.SIGKILL)
 
     def user(self, name: str, role: str = "analyst", node: int = 0) -> Api:
         token = self.api.json("POST", "/v1/tokens", {"user": name, "role": role})["token"]
         return replace(self.nodes[node].api, token=token, silence_s=30)
 
     def dead(self) -> list[str]:
-        return [node.id for node in self.nodes if not resident_mib(node.pid)]
+        return [node.id for node in self.nodes if not is_running(node.pid)]
 
     def cpu_s(self) -> float:
         return sum(processes.cpu_s(node.pid) for node in self.nodes if is_running(node.pid))
@@ -126,14 +121,14 @@ class Guarded(Cluster):
 
 
 @contextmanager
-def guarded(tmp_path: Path, etcd: bool = False, **options) -> Iterator[Guarded]:
+def guarded(tmp_path: Path, etcd: bool = False, binary: Path = RELEASE_BUILD, **options) -> Iterator[Guarded]:
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
     options = {"nodes": 1, "threads": 2, "memory": "512MiB", "disk": "1GiB"} | options
     with ExitStack() as stack:
         stack.callback(shutil.rmtree, tmp_path, ignore_errors=True)
         if etcd:
             options["etcd"] = stack.enter_context(running_etcd(tmp_path / "etcd")).endpoints
-        cluster = Guarded(tmp_path / "cluster", **options)
+        cluster = Guarded(tmp_path / "cluster", binary=binary, **options)
         threading.Thread(target=cluster.watch, daemon=True).start()
         try:
             cluster.up()
@@ -141,7 +136,7 @@ def guarded(tmp_path: Path, etcd: bool = False, **options) -> Iterator[Guarded]:
         finally:
             # A wedged node would not drain.
             for node in cluster.nodes:
-                cluster.kill(node.pid)
+                send_signal(node.pid, signal.SIGKILL)
             cluster.firstlight.attempt("cluster", "down", dir=cluster.folder)
             cluster.is_watched = False
 

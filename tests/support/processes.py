@@ -56,10 +56,27 @@ def pinned_to(cores: set[int]) -> Iterator[None]:
         os.sched_setaffinity(0, before)
 
 
+class Pid(int):
+    """A process's id, which `is_running` and `kill` do not take for a later process or thread with the same id."""
+
+    def __init__(self, number: int):
+        self.started = _start_time(number)
+
+
+def _start_time(pid: int) -> str | None:
+    with suppress(OSError):
+        return _stat(pid)[19]
+    return None
+
+
+def _is_stale(pid: int) -> bool:
+    return isinstance(pid, Pid) and _start_time(pid) != pid.started
+
+
 def is_running(pid: int) -> bool:
     """Whether any thread is alive. A process's first thread may be a zombie while the others still hold its sockets."""
     try:
-        return _stat(pid)[0] != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
+        return not _is_stale(pid) and (_stat(pid)[0] != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1)
     except (FileNotFoundError, ProcessLookupError):
         return False
 
@@ -68,9 +85,16 @@ def is_stopped(pid: int) -> bool:
     return _stat(pid)[0] == "T"
 
 
-def kill(pid: int) -> None:
+def send_signal(pid: int, number: int) -> None:
+    """Signals a process that may have died long ago."""
     with suppress(ProcessLookupError):
-        os.kill(pid, signal.SIGKILL)
+        if not _is_stale(pid):
+            os.kill(pid, number)
+
+
+def kill(pid: int) -> None:
+    pid = pid if isinstance(pid, Pid) else Pid(pid)
+    send_signal(pid, signal.SIGKILL)
     wait_until(lambda: not is_running(pid), f"process {pid} is gone")
 
 

@@ -1,14 +1,13 @@
 """Slows and freezes nodes, and reads how far a job has got from their metrics."""
 
-import os
 import signal
 import threading
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 from support.cluster import Cluster, Node
-from support.processes import wait_until
+from support.processes import send_signal, wait_until
 
 # Far below a heartbeat, so that a slowed node is never taken for a dead one.
 PERIOD_S = 0.1
@@ -16,8 +15,7 @@ PERIOD_S = 0.1
 
 def _signal(nodes: Iterable[Node], number: int) -> None:
     for node in nodes:
-        with suppress(ProcessLookupError):
-            os.kill(node.pid, number)
+        send_signal(node.pid, number)
 
 
 @contextmanager

@@ -4,7 +4,6 @@ No check depends on the machine's speed: a cancel is judged by the processor tim
 """
 
 import json
-import os
 import signal
 import threading
 import time
@@ -18,7 +17,7 @@ from select import select
 from support.api import RefusedError
 from support.binary import Firstlight
 from support.cluster import Cluster, running_cluster
-from support.processes import cpu_s, is_running, memory_bytes, peak_memory_bytes, reset_peak_memory
+from support.processes import cpu_s, is_running, memory_bytes, peak_memory_bytes, reset_peak_memory, send_signal
 from support.tables import Tables
 
 BUDGET_BYTES = 512 << 20
@@ -153,7 +152,7 @@ def _killed_at_twice_the_budget(cluster: Cluster, outcome: Outcome) -> Iterator[
                 with suppress(OSError, IndexError):
                     outcome.peak_bytes = max(outcome.peak_bytes, peak_memory_bytes(node.pid))
                     if memory_bytes(node.pid, "VmRSS") > 2 * BUDGET_BYTES:
-                        os.kill(node.pid, signal.SIGKILL)
+                        send_signal(node.pid, signal.SIGKILL)
 
     for node in cluster.nodes:
         reset_peak_memory(node.pid)
