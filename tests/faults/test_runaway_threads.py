@@ -3,14 +3,23 @@
 If a better estimate comes to refuse one of these queries, give the test another that it does not foresee.
 """
 
+import shutil
+import signal
 import time
 from contextlib import suppress
 
 import pytest
 
-from support.guarded import Guarded, ending, guarded, happens
+from support.binary import RELEASE_BUILD
+from support.bugs import known_bug
+from support.guarded import Guarded, ending, guarded, happens, request_unread
+from support.processes import is_running, send_signal, wait_until
+from support.throttling import frozen
 
 pytestmark = pytest.mark.measured
+
+# A list of nulls takes no memory, but copying one takes eight bytes for each.
+UNFORESEEN = "SELECT max(cardinality(array_repeat(array_repeat(NULL, 3000000 + id), 60))) FROM scans WHERE id = 1"
 
 
 def restarts(cluster: Guarded) -> int:
@@ -45,9 +54,42 @@ def test_a_node_gets_back_a_thread_that_ignores_its_cancel(tmp_path):
 
 
 def test_a_node_outlives_a_step_that_ignores_the_memory_alarm(tmp_path):
-    """A list of nulls takes no memory, but copying one takes eight bytes for each."""
-    sql = "SELECT max(cardinality(array_repeat(array_repeat(NULL, 3000000 + id), 60))) FROM scans WHERE id = 1"
     with guarded(tmp_path) as cluster:
         cluster.add_scans()
-        assert ending(cluster.user("ana"), sql) in ("error", "broken")
+        assert ending(cluster.user("ana"), UNFORESEEN) in ("error", "broken")
         assert_serves_again(cluster)
+
+
+def test_a_node_restarts_though_an_upgrade_has_replaced_its_file(tmp_path):
+    binary = tmp_path / "firstlight"
+    shutil.copy(RELEASE_BUILD, binary)
+    with guarded(tmp_path, binary=binary) as cluster:
+        cluster.add_scans()
+        binary.unlink()
+        binary.symlink_to(RELEASE_BUILD)
+        ending(cluster.user("ana"), UNFORESEEN)
+        assert_serves_again(cluster)
+
+
+def test_a_node_that_is_told_to_stop_while_it_drains_to_restart_stays_stopped(tmp_path):
+    """The other node is frozen, so that the drain takes a while."""
+    with guarded(tmp_path, etcd=True, nodes=2) as cluster:
+        cluster.add_scans()
+        ana, (node, other) = cluster.user("ana"), cluster.nodes
+        ana.submit("SELECT sum(levenshtein(repeat(depot, 999), repeat(id::VARCHAR, 999))) FROM scans", blocking=True)
+        with frozen([other]):
+            with request_unread(ana, "POST", "/v1/jobs", {"sql": UNFORESEEN}):
+                wait_until(lambda: restarts(cluster), "the node begins to restart")
+            send_signal(node.pid, signal.SIGTERM)
+            assert happens(lambda: not is_running(node.pid), 20), "the node came back"
+
+
+@known_bug("security-restarts-without-end")
+def test_another_spelling_of_a_runaway_query_restarts_no_node(tmp_path):
+    with guarded(tmp_path) as cluster:
+        cluster.add_scans()
+        ana = cluster.user("ana")
+        ending(ana, UNFORESEEN)
+        assert_serves_again(cluster)
+        ending(ana, f"{UNFORESEEN} AND id < 2")
+        assert not happens(lambda: restarts(cluster) > 1, 20)

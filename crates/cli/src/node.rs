@@ -29,7 +29,7 @@ pub async fn serve(settings: Settings) -> Result<()> {
     let serve_and_drain = async {
         tokio::select! {
             _ = terminate.recv() => {}
-            () = node.asked_to_drain() => {}
+            () = node.asked_to_drain() => restart::call_off(),
             () = needs_restart.cancelled() => is_restarting = true,
             failure = node.failed() => return Err(failure),
         }

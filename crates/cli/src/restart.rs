@@ -5,11 +5,13 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::{Context, Result};
 use firstlight_node::runaway;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -17,8 +19,14 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// The runaway thread may hold a lock that draining needs, and the node is short of a thread or of memory meanwhile.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
+static IS_CALLED_OFF: AtomicBool = AtomicBool::new(false);
+
 /// Returns a token that is cancelled when the node should drain and call [`now`]. If it does not, it restarts anyway.
 pub fn when_needed() -> Result<CancellationToken> {
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let mut signals = signal(kind)?;
+        tokio::spawn(async move { signals.recv().await.inspect(|()| call_off()) });
+    }
     let needed = CancellationToken::new();
     let tell = needed.clone();
     let watch = move || {
@@ -36,9 +44,20 @@ pub fn when_needed() -> Result<CancellationToken> {
     Ok(needed)
 }
 
-/// Runs this command again in place of this process. It returns only if that fails.
+/// Notes that the node has been told to stop, and so must not come back.
+pub fn call_off() {
+    IS_CALLED_OFF.store(true, Relaxed);
+}
+
+/// Runs this command again in place of this process, or exits if that is [called off](call_off). It returns only if it
+/// fails.
 pub fn now() -> anyhow::Error {
-    let error =
-        env::current_exe().map_or_else(|error| error, |it| Command::new(it).args(env::args_os().skip(1)).exec());
+    if IS_CALLED_OFF.load(Relaxed) {
+        std::process::exit(0)
+    }
+    // An upgrade may have replaced the file. Linux can still run the old one, but then names the process `exe`.
+    let program = env::current_exe().ok().filter(|it| it.exists()).unwrap_or_else(|| "/proc/self/exe".into());
+    let mut words = env::args_os();
+    let error = Command::new(program).arg0(words.next().unwrap_or_default()).args(words).exec();
     anyhow::Error::from(error).context("could not restart the node")
 }
