@@ -10,6 +10,6 @@
 **Cause.** The rows were stored as plain Arrow, and twice: as a spill, and as its copy in the result.
 
 **Fix.** They are compressed with LZ4 and written once, below `rows/JOB`. The result names that object. There is still
-no quota on a user's stored bytes.
+[no quota](security-no-quota-on-stored-bytes.md) on a user's stored bytes.
 
 **Cost.** A new stored shape for large results; old ones read as before. Time to compress, not measured.

@@ -15,7 +15,7 @@ These were found by reading, or seen once. None has a test yet.
 - Five ingested records with a key of 15 MB once failed another user's continuous `GROUP BY` as out of memory. A record's size is limited only by its batch's.
 - A large `GROUP BY` on a list 70 deep once failed after 51 s with "a page was damaged". Only types in `FROM` are held to 32 levels.
 - The page's "Download CSV" does not neutralise a leading `=`, `+`, `-` or `@`. Doing so would change the exported values.
-- No quota limits the bytes of one user's outputs or stored results, nor the number of their ended jobs and of `names/` records in etcd.
+- No quota limits the number of one user's ended jobs and of `names/` records in etcd.
 - An analyst can write an output into a table's folder, if that is below `--allow-output` and has no `_SUCCESS`.
 - `/readyz` reads the metadata store for each request, with no token. A flood of 1,800 connections locked nobody out.
 - Each PostgreSQL session is bounded, but not one user's 4,096 sessions together, nor their suspended portals' read-ahead.

@@ -16,6 +16,7 @@ import pytest
 
 from support import data, endless
 from support.api import RefusedError
+from support.bugs import known_bug
 from support.guarded import (
     cases,
     ending,
@@ -194,7 +195,7 @@ def test_more_jobs_than_one_page_of_etcd_holds_are_all_listed(tmp_path):
 
 def test_a_long_text_and_a_large_answer_are_kept_as_long_as_their_jobs(tmp_path, endless_tables):
     comment = f"-- {'x' * 20_000}"
-    with guarded(tmp_path, retention="2s") as cluster:
+    with guarded(tmp_path, retention="6s") as cluster:
         cluster.add_scans(200_000)
         cluster.add_tables(endless_tables)
         running = cluster.api.submit(f"{endless.SQL} {comment}")
@@ -206,3 +207,36 @@ def test_a_long_text_and_a_large_answer_are_kept_as_long_as_their_jobs(tmp_path,
         assert (stored("queries"), stored("rows")) == (2, 1)
         assert happens(lambda: (stored("queries"), stored("rows")) == (1, 0), 60)
         assert cluster.api.json("GET", f"/v1/jobs/{running}")["sql"].endswith(comment)
+
+
+def test_another_users_state_is_spilled_before_a_query_fails(tmp_path):
+    """Bob's query needs most of the node for a moment, and fits when it is alone."""
+    large = "SELECT length(repeat(depot, 25000000)) AS n FROM scans WHERE id = 1"
+    eight = "(VALUES (1), (2), (3), (4), (5), (6), (7), (8)) v(x)"
+    groups = f"SELECT md5(id::VARCHAR || '/' || x::VARCHAR) FROM scans, {eight} GROUP BY 1 HAVING count(*) > 1"
+    with guarded(tmp_path, disk="4GiB") as cluster:
+        cluster.add_scans(2_000_000)
+        ana, bob = cluster.user("ana"), cluster.user("bob")
+        assert bob.run(large)[-1]["rows"] == [{"n": 100_000_000}]
+        job = ana.submit(f"SELECT count(*) AS n FROM ({groups})", blocking=True)
+
+        def held_mib() -> float:
+            metrics = cluster.api.metrics().items()
+            return sum(held for name, held in metrics if "state_bytes" in name and "memory" in name) / (1 << 20)
+
+        assert happens(lambda: held_mib() > 170, 60)
+        assert bob.run(large)[-1].get("rows") == [{"n": 100_000_000}]
+        assert list(ana.watch(job))[-1]["rows"] == [{"n": 0}]
+
+
+@known_bug("security-no-quota-on-stored-bytes")
+def test_one_users_unread_answers_take_only_a_share_of_the_store(tmp_path):
+    """Nothing tells a node how large the shared store is, so here its own disk budget stands for that."""
+    with guarded(tmp_path, disk="64MiB") as cluster:
+        cluster.add_scans(200_000)
+        ana = cluster.user("ana")
+        with suppress(RefusedError):
+            for number in range(8):
+                job = ana.submit(f"SELECT md5(id || 'a{number}') AS a, md5(id || 'b{number}') AS b FROM scans")
+                assert happens(lambda job=job: ana.json("GET", f"/v1/jobs/{job}")["state"] != "running", 60)
+        assert folder_mib(cluster.store_folder) <= 64

@@ -12,7 +12,8 @@
 //! **If the heap and the reservations together pass the node's budget, and queries' working memory is more than a
 //! quarter of that budget, the query with the most of it fails.**
 //!
-//! So a query may use whatever the node has free, and none is blamed for a heap that something else has filled.
+//! So a query may use whatever the node has free, and none is blamed for a heap that something else has filled. Nor
+//! does one fail if spilling runs, whoever's they are, makes the room.
 
 mod alarm;
 mod continuous;
@@ -53,7 +54,11 @@ struct Shared {
     /// The sum of the accounts' reservations. It only lets most checks skip the lock; no query is failed on its value.
     reserved_bytes: AtomicU64,
     accounts: Mutex<Vec<Weak<Charges>>>,
+    spill: OnceLock<Spill>,
 }
+
+/// Frees this many bytes of the heap by spilling runs, if they hold so much.
+type Spill = Box<dyn Fn(u64) + Send + Sync>;
 
 /// One query's working memory on one node. Clones are the same account.
 #[derive(Clone)]
@@ -84,7 +89,14 @@ impl Budget {
     /// The budget of a node that has `memory_bytes` in all.
     pub fn new(memory_bytes: u64) -> Budget {
         let limit_bytes = memory_bytes.max(LEAST_LIMIT.as_u64());
-        Budget(Arc::new(Shared { limit_bytes, reserved_bytes: AtomicU64::new(0), accounts: Mutex::default() }))
+        let (reserved_bytes, accounts, spill) = Default::default();
+        Budget(Arc::new(Shared { limit_bytes, reserved_bytes, accounts, spill }))
+    }
+
+    /// Has the budget call `spill` with the bytes that it lacks, before it fails a query.
+    pub fn spilling_with(self, spill: impl Fn(u64) + Send + Sync + 'static) -> Budget {
+        self.0.spill.get_or_init(|| Box::new(spill));
+        self
     }
 
     /// Opens an account, which lasts as long as any clone of it.
@@ -107,22 +119,18 @@ impl Budget {
 
     /// Fails the query with the most working memory, if the rule in the module's documentation calls for that.
     fn enforce(&self) {
-        let Shared { limit_bytes, reserved_bytes, accounts } = &*self.0;
+        let Shared { limit_bytes, reserved_bytes, accounts, spill } = &*self.0;
         if heap::process_bytes() + reserved_bytes.load(Relaxed) <= *limit_bytes {
             return;
         }
+        if let Some(spill) = spill.get() {
+            // Spilling waits for the disk, so the lock is not held meanwhile.
+            let Some((lacking_bytes, _)) = self.shortage(&accounts.lock()) else { return };
+            spill(lacking_bytes);
+        }
         // The lock is held throughout, so that two threads do not each fail a query for the same excess.
         let accounts = accounts.lock();
-        // Failing a continuous job would not free its program, which so counts as something else that fills the heap.
-        let working = accounts.iter().filter_map(Weak::upgrade).filter(|it| it.spender != Spender::ContinuousJob);
-        let (failed, live): (Vec<_>, Vec<_>) = working.partition(|account| account.failure.get().is_some());
-        // What failed queries hold is about to be freed, and what they reserved will never be allocated. The heap is
-        // read after their accounts, so that memory which they free meanwhile is not taken for someone else's.
-        let failed_bytes: u64 = failed.iter().map(|account| account.held_bytes.load(Relaxed)).sum();
-        let lasting_bytes = heap::process_bytes().saturating_sub(failed_bytes);
-        let coming_bytes: u64 = live.iter().map(|account| account.reserved_bytes.load(Relaxed)).sum();
-        if lasting_bytes + coming_bytes > *limit_bytes
-            && live.iter().map(|account| account.bytes()).sum::<u64>() > limit_bytes / 4
+        if let Some((_, live)) = self.shortage(&accounts)
             && let Some(largest) = live.iter().max_by_key(|account| account.bytes())
         {
             let (needed, limit) = (ByteSize(largest.bytes()), ByteSize(*limit_bytes));
@@ -133,5 +141,20 @@ impl Budget {
             );
             _ = largest.failure.set(continuous::failure_of(largest, &live, *limit_bytes, why));
         }
+    }
+
+    /// If the rule calls for a failure: how many bytes the node lacks, and the accounts that may be failed.
+    fn shortage(&self, accounts: &[Weak<Charges>]) -> Option<(u64, Vec<Arc<Charges>>)> {
+        // Failing a continuous job would not free its program, which so counts as something else that fills the heap.
+        let working = accounts.iter().filter_map(Weak::upgrade).filter(|it| it.spender != Spender::ContinuousJob);
+        let (failed, live): (Vec<_>, Vec<_>) = working.partition(|account| account.failure.get().is_some());
+        // What failed queries hold is about to be freed, and what they reserved will never be allocated. The heap is
+        // read after their accounts, so that memory which they free meanwhile is not taken for someone else's.
+        let failed_bytes: u64 = failed.iter().map(|account| account.held_bytes.load(Relaxed)).sum();
+        let lasting_bytes = heap::process_bytes().saturating_sub(failed_bytes);
+        let coming_bytes: u64 = live.iter().map(|account| account.reserved_bytes.load(Relaxed)).sum();
+        let lacking_bytes = (lasting_bytes + coming_bytes).saturating_sub(self.0.limit_bytes);
+        let working_bytes: u64 = live.iter().map(|account| account.bytes()).sum();
+        (lacking_bytes > 0 && working_bytes > self.0.limit_bytes / 4).then_some((lacking_bytes, live))
     }
 }

@@ -87,6 +87,18 @@ impl RunStore {
         self.0.evicted_runs.load(Relaxed)
     }
 
+    /// A function that spills so many bytes, to make room for queries' working memory. It spills nothing if all the
+    /// pages in memory would not be enough, and does not keep the store open.
+    pub fn spiller(&self) -> impl Fn(u64) + Send + Sync + use<> {
+        let store = Arc::downgrade(&self.0);
+        move |bytes| {
+            let Some(store) = store.upgrade().map(RunStore) else { return };
+            let Some(left_bytes) = store.0.counters.total().memory_bytes.checked_sub(bytes) else { return };
+            // Other threads allocate meanwhile. If the disk has no room, the query fails for want of memory.
+            _ = store.spill_down_to(left_bytes.saturating_sub(store.0.budget.held_bytes / 4));
+        }
+    }
+
     pub(super) fn budget(&self) -> DerivedLimits {
         self.0.budget
     }
@@ -128,7 +140,10 @@ impl RunStore {
     /// Brings memory back within its budget, after `added_bytes` were charged to it.
     pub(super) fn make_room(&self, added_bytes: u64) -> Result<()> {
         self.0.written_bytes.fetch_add(added_bytes, Relaxed);
-        let held_bytes = self.0.budget.held_bytes;
+        self.spill_down_to(self.0.budget.held_bytes)
+    }
+
+    fn spill_down_to(&self, held_bytes: u64) -> Result<()> {
         let is_over = |bytes: u64| self.0.counters.total().memory_bytes > bytes;
         while is_over(held_bytes) {
             // With no victim, the excess is pages that other threads are already spilling.

@@ -103,7 +103,7 @@ impl Node {
         let run_store = RunStore::new(&settings.dir.join("spills"), limits)?;
         let allowed_outputs = AllowedOutputs::open(&settings.allow_output)?;
         let cache = DiskCache::open(&settings.dir.join("cache"), settings.cache.as_u64());
-        let budget = Budget::new(settings.memory.as_u64());
+        let budget = Budget::new(settings.memory.as_u64()).spilling_with(run_store.spiller());
         objects::set_wait_check(budget::check_while_waiting);
         let lifecycle = Lifecycle::on_current_runtime();
         let program_pool =
