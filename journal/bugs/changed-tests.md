@@ -20,6 +20,13 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_result.py::test_a_large_result_that_is_damaged_breaks_off`: its helper looks for the rows below `rows/JOB`, where they now are. It still cuts the object that holds them in half, and demands the same.
 - `tests/faults/test_large_values.py::test_a_job_whose_error_quotes_a_long_value_fails`: as brought in, it also accepted a refusal of the submit. It now demands that the job fails, which is stricter.
 - `tests/faults/test_fair_shares.py::test_one_users_planning_does_not_stop_all_mapping`: it follows the job with the project's own client, with the same load and the same 20 s.
+- `crates/storage/src/tables/tests/text.rs::a_header_is_told_from_a_record`: two cases expected NULL for a declared column that no header has, which hides a misspelling. They moved to `a_declared_column_must_be_in_some_header`, which asserts the refusal, and then the same NULLs once another file has the column.
+- `crates/storage/src/tables/tests/splitting.rs::tiny_blocks_of_awkward_text_hold_every_record_once`: a quoted empty field is expected as the empty string, which Spark and DuckDB mean by it. Same seeds and texts, and it now tells the two apart.
+- `crates/storage/src/tables/tests/folders.rs::the_version_follows_the_files_and_the_bytes_hold_the_whole_index` names encoding 5, and `crates/storage/src/output/tests.rs::a_target_that_is_taken_meanwhile_is_never_replaced` expects the same message as `Publication::Taken`. Nothing else in them changed.
+- `crates/storage/src/tables/tests/refreshing.rs::text_is_refreshed_too_and_a_copied_header_is_not_reused`: it took the first line of a later file for the header of an earlier one with none, which is the guess that drops records. It now asserts the refusal, and then makes the same comparison with a header in front, and checks the names too.
+- `tests/api/test_result.py::test_a_large_result_that_is_damaged_breaks_off`: its helper looks for the rows below `rows/JOB`, where they now are. It still cuts the object that holds them in half, and demands the same. Second reader: only the path differs; as strict.
+- `tests/faults/test_large_values.py::test_a_job_whose_error_quotes_a_long_value_fails`: as brought in, it also accepted a refusal of the submit. It now demands that the job fails, which is stricter. Second reader: stricter.
+- `tests/faults/test_fair_shares.py::test_one_users_planning_does_not_stop_all_mapping`: it follows the job with the project's own client, with the same load and the same 20 s. Second reader: the same load and limit; as strict.
 - `tests/sql/test_estimates.py` (every user of `assert_honest`): a usable and a stopped answer are no longer required from blocks, where a few unread ones could hold much of a small group. They are required from a sample of the same table instead (from blocks still, for twenty inflated blocks), in at least one run. The gate on all three answers from blocks stays, and now also judges the worst cell.
 - `tests/sql/test_estimates.py::test_until_error_stops_with_intervals_that_tight`: the table has a sample, since blocks rule out a missing group only at 31%. Its limits are the same.
 - `tests/api/test_api.py::test_options_go_by_their_names`, `tests/api/test_basis.py` (`BY_BLOCKS`), `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: the job that stops from blocks has no `GROUP BY`, for the same reason. In `test_python.py` and `test_postgres.py` it has a cheaper filter. No assertion changed.
@@ -33,6 +40,8 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/streams/test_failed_windows.py::test_a_continuous_query_outlives_another_users_large_job`: both jobs are one user's, which the budget does not look at. The ceiling of 1 GiB is checked against the node's peak, and no window may have an error.
 - `tests/faults/test_cancellation.py::test_a_statement_that_ends_one_node_is_refused_by_the_others`: it waited for the statement to get its node killed, which no longer happens, since the node stops the thread and restarts itself. The test now kills the node at that point, and demands the same refusals of all three.
 - `tests/sql/slt/unlike_duckdb.slt`: seven records pinned values that DuckDB and PostgreSQL both call wrong (`1e300::FLOAT`, an offset in a `TIMESTAMP`, the hours of a difference, `$0`, NULL in `list_has_any` and after `||`, a NULL inside a list under `DESC`, slashes in a date and a fraction of a month). Each now has the right value, or has moved to `test_values.py` or `test_conversions.py`, which compare it with DuckDB's. Second reader: the old values were wrong, and the two that moved are checked as strictly. `[1] || NULL` now has PostgreSQL's value, where DuckDB gives NULL; the old one was neither's.
+- `tests/faults/test_cancellation.py::test_a_statement_that_ends_one_node_is_refused_by_the_others`: it waited for the statement to get its node killed, which no longer happens, since the node stops the thread and restarts itself. The test now kills the node at that point, and demands the same refusals of all three. Second reader: the old wait could no longer end, and the refusals demanded are the same; as strict.
+- `tests/sql/slt/unlike_duckdb.slt`: seven records pinned values that DuckDB and PostgreSQL both call wrong (`1e300::FLOAT`, an offset in a `TIMESTAMP`, the hours of a difference, `$0`, NULL in `list_has_any` and after `||`, a NULL inside a list under `DESC`, slashes in a date and a fraction of a month). Each now has the right value, or has moved to `test_values.py` or `test_conversions.py`, which compare it with DuckDB's.
 - `tests/streams/test_ingest_memory.py::test_a_node_stays_within_its_memory_however_many_records_it_has_taken`: also holds the node's peak to the same 160 MiB. A look after each 5 million records caught a spike only by luck.
 - `tests/audit/streams/check.py`, "P50 the windows' table equals them": expected no row for a failed window, which would show it as an empty one. It now demands exactly one, of nulls and with the event's error, and all other rows as before.
 - `tests/sql/test_staged_samples.py::test_each_branch_of_a_union_is_scaled_by_its_own_coverage`: the cases with no sample are now `measured`, with their limits unchanged. Their bound on the first interval's coverage measures how long a cut takes against the mapping that goes on meanwhile, and 2 of 72 missed it on a saturated machine.

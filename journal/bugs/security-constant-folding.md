@@ -15,3 +15,7 @@ has.
 cost model says that it takes one step, and a budget check comes before each call. Any other call is left for run time.
 
 **Cost.** Two more walks of the plan, not measured. A large constant is computed for each batch rather than once.
+
+**Attacked.** DataFusion's simplifications were searched for comparisons by type or by value. The wrapper hid
+`make_array` from `array_has`, which cost a simplification and no answer; it is now exempt. Constants too costly to fold
+gave the right answers in a filter, a projection and `VALUES`. A `LIMIT` that is such a call is refused.

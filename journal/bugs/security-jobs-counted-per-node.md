@@ -15,3 +15,5 @@ node counts by user from the hints and the plans, and before it refuses it leave
 
 **Cost.** One submit in each 250 ms waits for a read of the metadata store. Beyond half of `--max-jobs`, each submit
 lists the hints.
+
+**Attacked.** 80 queries at once under one token, and a small job with `maps: 6000, reducers: 200`, were all admitted.

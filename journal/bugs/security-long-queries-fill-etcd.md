@@ -16,3 +16,5 @@ output's intent none. etcd is listed in pages of 2,048 keys at one revision.
 
 **Cost.** A new variant of the stored `PlanRecord`; old records read as before. A query of over 8 KiB needs the shared
 store to be submitted or found.
+
+**Attacked.** A query with a list of 20,000 ids gave the right count on three nodes.

@@ -18,3 +18,6 @@ served one for each thread at a time, and wait 200 ms between looks. Each action
 value, they took hundreds of megabytes.
 
 **Cost.** In such a job an action may start up to 200 ms later.
+
+**Attacked.** A join of three copies of 300,000 rows on three nodes gave the right count with 200, 257 and 800 reducers,
+and with 800 while a node was killed.

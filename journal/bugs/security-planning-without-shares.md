@@ -14,3 +14,6 @@
 explain or PostgreSQL's describe. On a busy node a leaky bucket holds each user's planning to half of the threads' time.
 
 **Cost.** A user who plans without pause waits on a busy node.
+
+**Attacked.** 80 queries at once under one token all ended, within 2 s. By reading, 64 slow plannings of one user left
+no place for the attempts that race them; there are now 128.

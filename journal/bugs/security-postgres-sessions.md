@@ -17,3 +17,5 @@ query runs in batches of 256 rows, with 8 KiB of long constants and 64 MiB of an
 backstop](security-runaway-threads.md).
 
 **Cost.** One user's catalog queries run one at a time on a node.
+
+**Attacked.** 80 sessions under one token listed a table's columns at once, and all were answered within half a second.

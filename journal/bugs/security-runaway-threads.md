@@ -17,5 +17,10 @@ again, under the same process id. Other jobs move or recover, as after any drain
 rejected: it may hold a lock, and its memory never comes back.
 
 **Cost.** Such a query costs each node that it reached a restart, and that node's clients a failover, so a determined
-analyst can still make others late. A step of a job that nobody cancels keeps its thread. Private and embedded nodes do
+analyst can [still make others late](security-restarts-without-end.md). A step of a job that nobody cancels keeps its thread. Private and embedded nodes do
 not restart.
+
+**Attacked.** A cancelled query held a thread on each of three nodes at once: all three restarted, and another user's
+job ended with the right sum. 80 queries at a time, wide joins and queries refused for memory caused no restart. Two
+faults were found and [mended](security-restart-at-the-wrong-time.md), and another spelling [still restarts a
+node](security-restarts-without-end.md).

@@ -14,3 +14,6 @@ holds the most loses the one that stalled first. A node also sends only one larg
 once, half of them to one user. A fixed deadline was rejected, since it would cut off a lone reader in a pager.
 
 **Cost.** A stalled client may be disconnected, and must resume.
+
+**Attacked.** 80 clients under one token each read an answer of 30,000 rows at once from a node of 512 MiB, and none was
+cut off.

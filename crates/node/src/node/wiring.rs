@@ -270,8 +270,8 @@ impl Wiring {
             pool: self.pool.clone(),
             hosting: self.loader.hosting.clone(),
             outputs: self.outputs.clone(),
-            // One of the submits is the one that is being planned.
             shares: Default::default(),
+            // One of the submits is the one that is being planned.
             is_busy: Box::new(move || submits.count() > 1 || coordinators.count() + workers.count() > 0),
         });
         let submitter = Arc::new(Submitter {

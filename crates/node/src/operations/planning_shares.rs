@@ -14,8 +14,9 @@ use tokio::time::sleep;
 
 use crate::scheduler::Pool;
 
-/// How many of a user's tasks may wait for an object store at once. Each has a thread of its own.
-const WAITING_TASKS_MAX: usize = 64;
+/// How many of a user's tasks may wait for an object store at once, each on a thread of its own. A user may have 64
+/// submits being planned, and the attempt that races a slow one must not wait for it.
+const WAITING_TASKS_MAX: usize = 128;
 
 /// How far a user may get ahead of their share, and how much of a debt is remembered.
 const BURST: Duration = Duration::from_secs(5);

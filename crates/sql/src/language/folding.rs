@@ -25,7 +25,8 @@ pub(super) fn limited(
     optimize: impl FnOnce(LogicalPlan) -> Result<LogicalPlan>,
 ) -> Result<LogicalPlan> {
     // These recognise each other by their types, which a wrapper would hide, and give no more than they are given.
-    let is_exempt = |function: &ScalarUDF| ["get_field", "named_struct", "struct"].contains(&function.name());
+    let is_exempt =
+        |function: &ScalarUDF| ["get_field", "make_array", "named_struct", "struct"].contains(&function.name());
     let wrap = |function: &Arc<ScalarUDF>| (!is_exempt(function)).then(|| Arc::new(Limited(function.clone()).into()));
     let unwrap = |function: &Arc<ScalarUDF>| Some(function.inner().downcast_ref::<Limited>()?.0.clone());
     replace_functions(optimize(replace_functions(plan, wrap)?)?, unwrap)
