@@ -20,3 +20,4 @@ while that is recent. A sequencer that finds a gap of over 3 s in its partition'
 
 **Attacked.** During a `stream send` of 1,500 old records, all three nodes, and then two of the three, were killed or
 frozen for 15 s. Every record was on time.
+A log that refused appends but could still be read [broke it](streams-unwritable-log-taken-for-silence.md).

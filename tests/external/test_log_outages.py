@@ -26,7 +26,9 @@ from support.scans import PER_SECOND, answer, create, deliver, status, tabled, w
 from support.streams import post, scan
 
 
-@pytest.mark.parametrize("fault", ["one_partition_unreachable", "one_kafka_broker_frozen", "control"])
+@pytest.mark.parametrize(
+    "fault", ["one_partition_unreachable", "one_partition_unwritable", "one_kafka_broker_frozen", "control"]
+)
 def test_a_load_of_old_records_survives_an_outage_of_a_few_seconds(tmp_path, fault):
     """`stream send` loads old records in order and never pauses, but one partition makes it wait for eight seconds.
     That is not an idle stream, so every record must still be on time, and be in its window."""
@@ -49,8 +51,8 @@ def test_a_load_of_old_records_survives_an_outage_of_a_few_seconds(tmp_path, fau
 
         threading.Thread(target=feed, daemon=True).start()
         assert within(30, lambda: status(cluster.api)["records"]["on_time"] >= 100)
-        if fault == "one_partition_unreachable":
-            with away(next(cluster.folder.glob("shared/log/*/0"))):
+        if folder := {"one_partition_unreachable": "0", "one_partition_unwritable": "0/drafts"}.get(fault):
+            with away(next(cluster.folder.glob(f"shared/log/*/{folder}"))):
                 time.sleep(8)
         elif kafka:
             kafka.brokers[0].process.send_signal(signal.SIGSTOP)

@@ -165,8 +165,13 @@ impl Log for FolderLog {
         self.run(|folder| Ok((folder.floor()?, folder.end()?))).await
     }
 
+    /// A log on a full or read-only disk gives no end, as in Kafka: its senders are held up, and not silent.
     async fn confirm_end(&self) -> Result<u64, Failure> {
-        self.run(FolderLog::end).await
+        self.run(|folder| {
+            tempfile::tempfile_in(folder.path.join("drafts"))?.write_all(&[0])?;
+            folder.end()
+        })
+        .await
     }
 
     async fn trim(&self, offset: u64) -> Result<(), Failure> {
