@@ -14,3 +14,6 @@ of etcd counted against it.
 with no rows and that cut's coverage.
 
 **Cost.** Such a `stopped` has no rows, though its coverage is above zero. It has a warning that says so.
+
+**Attacked.** Reading showed that such a `stopped` had the `seq` of the lost estimate, which clients may have seen with
+rows. It now has the next one.

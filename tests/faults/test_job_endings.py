@@ -122,3 +122,5 @@ def test_a_cancelled_job_stops_after_its_coordinator_has_died(folder, endless_pa
             survivor.cancel(client.job)
         ending = list(survivor.watch(client.job))[-1]
         assert ending["type"] == "stopped", ending
+        same_seq = [it for _, it in client.events if it["type"] == "estimate" and it["seq"] == ending["seq"]]
+        assert all(it["row_count"] == ending["row_count"] for it in same_seq), "one seq has two answers"

@@ -131,7 +131,8 @@ pub(super) fn late_event() -> EncodedEvent {
 }
 
 /// The empty answer that ends a continuous job, or one that is stopped with no estimate at hand. If clients may have seen
-/// an estimate that is now lost, it is for the stored cut, so that their coverage does not go backward.
+/// an estimate that is now lost, it is for the stored cut, so that their coverage does not go backward. It then has the
+/// next `seq`, since one `seq` never names two answers.
 fn no_answer(job: &Job, job_state: &JobState) -> ArrowAnswer {
     let windows_before = job.plan.continuous.as_ref().map_or(0, |continuous| continuous.windows_before);
     let Commit { seq, complete, .. } = job_state.commit;
@@ -160,5 +161,5 @@ fn no_answer(job: &Job, job_state: &JobState) -> ArrowAnswer {
         stats: Stats::default(),
     };
     let coverage = coverage(&job.plan, &job_state.commit);
-    if is_lost { ArrowAnswer { seq, coverage, warnings: vec![ROWS_LOST.to_owned()], ..empty } } else { empty }
+    if is_lost { ArrowAnswer { seq: seq + 1, coverage, warnings: vec![ROWS_LOST.to_owned()], ..empty } } else { empty }
 }
