@@ -17,3 +17,6 @@ continuous ones hold little, or if the window alone needs three quarters of the 
 
 **Cost.** A window that does not fit waits for as long as batch jobs share its node. Joined tables no longer count
 towards the quarter of the budget above which queries are blamed.
+
+**Attacked.** Reading showed that the tables which another continuous query joins to did not count as another job's
+memory, so they could give a window an `error`. They now count (`crates/compute/src/budget/tests.rs`).

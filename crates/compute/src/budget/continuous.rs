@@ -5,7 +5,7 @@
 //!
 //! Invariant: such a failure is permanent only if one window, or the loading of the job, is too large by itself.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use firstlight_model::Failure;
 
@@ -52,11 +52,18 @@ pub fn for_one_window<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
     }
 }
 
-/// The failure of `largest`, which is one of the `live` accounts on a node that is out of memory.
-pub(super) fn failure_of(largest: &Charges, live: &[Arc<Charges>], limit_bytes: u64, why: String) -> Failure {
+/// The failure of `largest`, which is one of the `accounts` on a node that is out of memory.
+pub(super) fn failure_of(largest: &Arc<Charges>, accounts: &[Weak<Charges>], limit_bytes: u64, why: String) -> Failure {
+    let job_of = |account: &Charges| account.alarms.owner().and_then(|owner| owner.job);
+    let is_own = |account: &Arc<Charges>| {
+        Arc::ptr_eq(account, largest)
+            || (account.spender == Spender::ContinuousJob && job_of(account) == job_of(largest))
+    };
+    let live = accounts.iter().filter_map(Weak::upgrade).filter(|account| account.failure.get().is_none());
+    let others = Vec::from_iter(live.filter(|account| !is_own(account)));
     // A job that will end may hold much that is charged to no account, such as runs that are not yet spilled.
-    let has_rival = live.iter().any(|account| account.spender == Spender::Query)
-        || live.iter().map(|account| account.bytes()).sum::<u64>().saturating_sub(largest.bytes()) > limit_bytes / 4;
+    let has_rival = others.iter().any(|account| account.spender == Spender::Query)
+        || others.iter().map(|account| account.bytes()).sum::<u64>() > limit_bytes / 4;
     let is_permanent = match largest.spender {
         Spender::Query => true,
         Spender::Step => !has_rival || largest.bytes() > limit_bytes / 4 * 3,

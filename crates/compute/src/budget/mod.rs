@@ -139,7 +139,7 @@ impl Budget {
                  node's {limit}. Look for a join, a window or a function whose output is far larger than its input, and \
                  filter or aggregate before it; or give the nodes more --memory"
             );
-            _ = largest.failure.set(continuous::failure_of(largest, &live, *limit_bytes, why));
+            _ = largest.failure.set(continuous::failure_of(largest, &accounts, *limit_bytes, why));
         }
     }
 

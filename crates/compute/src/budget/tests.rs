@@ -50,3 +50,19 @@ fn a_reservation_that_is_being_withdrawn_fails_no_other_query() {
     budget.0.reserved_bytes.fetch_add(1 << 40, Relaxed);
     assert!(budget.account().run(never_pauses(), || reserve(200 * MIB)).is_ok());
 }
+
+#[test]
+fn the_tables_that_another_continuous_job_joins_to_only_delay_a_window() {
+    let budget = Budget::new(512 << 20);
+    let open = |job: &str| {
+        budget.account().owned_by(Owner { job: Some(job.parse().unwrap()), statement: 0 }).for_continuous_job()
+    };
+    let (joining, other) = (open("0000000000000001"), open("0000000000000002"));
+    joining.charges.held_bytes.fetch_add(300 << 20, Relaxed);
+    let failure_in = |job: &Account| {
+        let window = job.for_task(Spender::Step);
+        continuous::failure_of(&window.charges, &budget.0.accounts.lock(), 512 << 20, String::new())
+    };
+    assert!(matches!(failure_in(&other), Failure::Transient(_)));
+    assert!(matches!(failure_in(&joining), Failure::Permanent(_)));
+}
