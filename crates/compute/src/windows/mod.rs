@@ -58,6 +58,7 @@ pub struct Windowed {
     inner: Arc<dyn PaneProgram>,
     records: OnTimeRecords,
     windowing: Windowing,
+    partitions: u32,
     run_store: RunStore,
 }
 
@@ -75,23 +76,30 @@ impl Windowed {
         stream: Arc<Stream>,
         runtime: Handle,
         windowing: Windowing,
+        partitions: u32,
         run_store: RunStore,
     ) -> Windowed {
-        Windowed { inner, records: OnTimeRecords { stream, runtime }, windowing, run_store }
+        Windowed { inner, records: OnTimeRecords { stream, runtime }, windowing, partitions, run_store }
     }
 
     fn combine_pane(&self, parts: Vec<PaneState>) -> Result<PaneState> {
         let (mut pages, mut failures) = (Vec::new(), Vec::new());
-        for part in parts {
+        for part in &parts {
             match part {
-                PaneState::Rows(page) => pages.push(page),
-                PaneState::Failed { hash, why } => failures.push((why, hash)),
+                PaneState::Rows(page) => pages.push(page.clone()),
+                PaneState::Failed { why, .. } => failures.push(why),
             }
         }
-        match failures.into_iter().min() {
-            Some((why, hash)) => Ok(PaneState::Failed { hash, why }),
-            None => state_of(pages[0].hashes()[0], || self.inner.combine(&pages)),
-        }
+        let combined = match failures.into_iter().min() {
+            Some(why) => Err(why.clone()),
+            None => attempt(|| self.inner.combine(&pages))?,
+        };
+        Ok(combined.map_or_else(|why| PaneState::failed_in_place_of(&parts, why, self.partitions), PaneState::Rows))
+    }
+
+    fn map_pane(&self, pane: Pane, batches: &[RecordBatch]) -> Result<PaneState> {
+        let mapped = attempt(|| self.inner.map_pane(pane, batches))?;
+        Ok(mapped.map_or_else(|why| PaneState::failed_everywhere(why, self.partitions), PaneState::Rows))
     }
 
     /// Splits the state by pane in one pass, into runs that can spill. A pane that has failed has its error instead.
@@ -142,10 +150,6 @@ fn attempt<T>(work: impl FnOnce() -> Result<T>) -> Result<Result<T, String>> {
     }
 }
 
-fn state_of(hash: u32, work: impl FnOnce() -> Result<Page>) -> Result<PaneState> {
-    Ok(attempt(work)?.map_or_else(|why| PaneState::Failed { hash, why }, PaneState::Rows))
-}
-
 impl Program for Windowed {
     fn schema(&self) -> SchemaRef {
         self.inner.schema()
@@ -163,8 +167,7 @@ impl Program for Windowed {
                 by_pane.entry(pane).or_default().push(part);
             }
         }
-        let pages =
-            by_pane.iter().map(|(&pane, batches)| Ok((pane, state_of(0, || self.inner.map_pane(pane, batches))?)));
+        let pages = by_pane.iter().map(|(&pane, batches)| Ok((pane, self.map_pane(pane, batches)?)));
         Ok(MapOutput { page: panes::join(pages, &*self.inner)?, weight, skipped_records: 0 })
     }
 

@@ -2,6 +2,8 @@
 //!
 //! A row with an error is no state. It says that some of its pane's records could not be mapped or combined, and it
 //! travels to a reducer as any row does, so that the failure is committed with exactly the chunks that caused it.
+//! Every partition that loses rows by the failure gets such a row. A partition is rebuilt alone, and the work may fail
+//! one time and not the other, as for want of memory, so no partition can rely on another to know.
 //!
 //! Invariant: rows that share a hash are in the order of their panes, and otherwise as the program left them. So a
 //! pane's rows, taken out again, are the very page that the program made.
@@ -18,7 +20,7 @@ use arrow::error::ArrowError;
 use firstlight_model::{Failure, Pane};
 
 use crate::error::Result;
-use crate::page::Page;
+use crate::page::{HashRange, Page};
 use crate::program::Program;
 
 /// Removes the panes before `first` from a page of a continuous job's state.
@@ -35,8 +37,36 @@ pub fn forget_before(first: Pane, page: Page) -> Result<Page> {
 pub(super) enum PaneState {
     /// The inner program's page.
     Rows(Page),
-    /// The pane has no result. `hash` says which reducer is to know that.
-    Failed { hash: u32, why: String },
+    /// The pane has no result. `hashes` rise, and say which partitions are to know that.
+    Failed { hashes: Vec<u32>, why: String },
+}
+
+impl PaneState {
+    /// The failure to map a pane, any of whose `partitions` might have had rows.
+    pub(super) fn failed_everywhere(why: String, partitions: u32) -> PaneState {
+        let first_hash = |partition| HashRange::of(partition, partitions).start as u32;
+        PaneState::Failed { hashes: (0..partitions).map(first_hash).collect(), why }
+    }
+
+    /// The failure that takes the place of `parts`. It has the first of their hashes in each of the `partitions`.
+    pub(super) fn failed_in_place_of(parts: &[PaneState], why: String, partitions: u32) -> PaneState {
+        let first_in = |partition| {
+            let HashRange { start, end } = HashRange::of(partition, partitions);
+            let first_of = |part: &PaneState| {
+                let hashes = part.hashes();
+                hashes.get(hashes.partition_point(|&hash| u64::from(hash) < start)).copied()
+            };
+            parts.iter().filter_map(first_of).min().filter(|&hash| u64::from(hash) < end)
+        };
+        PaneState::Failed { hashes: (0..partitions).filter_map(first_in).collect(), why }
+    }
+
+    fn hashes(&self) -> &[u32] {
+        match self {
+            PaneState::Rows(page) => page.hashes(),
+            PaneState::Failed { hashes, .. } => hashes,
+        }
+    }
 }
 
 /// Splits a page into its state for each pane. Of several errors in one pane, the least stands for all.
@@ -45,7 +75,7 @@ pub(super) fn split(page: &Page) -> Result<Vec<(Pane, PaneState)>> {
         part.remove_column(part.num_columns() - 1);
         let (errors, page) = (part.remove_column(part.num_columns() - 1), Page::new(part));
         match min_string(errors.as_string::<i32>()) {
-            Some(why) => (pane, PaneState::Failed { hash: page.hashes()[0], why: why.to_owned() }),
+            Some(why) => (pane, PaneState::Failed { hashes: page.hashes().to_vec(), why: why.to_owned() }),
             None => (pane, PaneState::Rows(page)),
         }
     };
@@ -56,7 +86,7 @@ pub(super) fn split(page: &Page) -> Result<Vec<(Pane, PaneState)>> {
 pub(super) fn join(states: impl Iterator<Item = Result<(Pane, PaneState)>>, program: &dyn Program) -> Result<Page> {
     let page_of = |(pane, state)| match state {
         PaneState::Rows(page) => tag(pane, None, &page),
-        PaneState::Failed { hash, why } => tag(pane, Some(&why), &placeholder(hash, program)?),
+        PaneState::Failed { hashes, why } => tag(pane, Some(&why), &placeholder(hashes, program)?),
     };
     let mut pages: Vec<Page> = states.map(|state| state.and_then(page_of)).collect::<Result<_>>()?;
     match pages.len() {
@@ -67,8 +97,8 @@ pub(super) fn join(states: impl Iterator<Item = Result<(Pane, PaneState)>>, prog
     }
 }
 
-/// One row in the schema of `program`'s pages, whose values mean nothing.
-fn placeholder(hash: u32, program: &dyn Program) -> Result<Page> {
+/// A row for each hash, in the schema of `program`'s pages, whose values mean nothing.
+fn placeholder(hashes: Vec<u32>, program: &dyn Program) -> Result<Page> {
     fn zeroed(nulls: ArrayData) -> Result<ArrayData, ArrowError> {
         if matches!(nulls.data_type(), DataType::Null | DataType::Dictionary(..)) {
             return Ok(nulls);
@@ -76,9 +106,10 @@ fn placeholder(hash: u32, program: &dyn Program) -> Result<Page> {
         let children = nulls.child_data().iter().cloned().map(zeroed).collect::<Result<_, _>>()?;
         nulls.into_builder().nulls(None).child_data(children).build()
     }
-    let schema = program.combine(&[])?.batch().schema();
-    let zeros = schema.fields().iter().skip(1).map(|it| zeroed(ArrayData::new_null(it.data_type(), 1)).map(make_array));
-    let columns = [Ok(Arc::new(UInt32Array::from(vec![hash])) as ArrayRef)].into_iter().chain(zeros);
+    let (schema, rows) = (program.combine(&[])?.batch().schema(), hashes.len());
+    let zeros =
+        schema.fields().iter().skip(1).map(|it| zeroed(ArrayData::new_null(it.data_type(), rows)).map(make_array));
+    let columns = [Ok(Arc::new(UInt32Array::from(hashes)) as ArrayRef)].into_iter().chain(zeros);
     let columns = columns.collect::<Result<_, _>>().map_err(failure)?;
     RecordBatch::try_new(schema, columns).map(Page::new).map_err(failure)
 }
@@ -119,4 +150,27 @@ fn panes_of(page: &Page) -> &[Pane] {
 
 pub(super) fn failure(error: ArrowError) -> Failure {
     Failure::Permanent(format!("cannot sort rows into windows: {error}; this is a bug, please report it"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn partitions_told(state: &PaneState) -> Vec<u32> {
+        state.hashes().iter().map(|hash| hash >> 30).collect()
+    }
+
+    #[test]
+    fn a_failure_reaches_every_partition_that_loses_rows_by_it() {
+        let rows = |hashes: Vec<u32>| {
+            let hashes: ArrayRef = Arc::new(UInt32Array::from(hashes));
+            PaneState::Rows(Page::new(RecordBatch::try_from_iter([("hash", hashes)]).unwrap()))
+        };
+        assert_eq!(partitions_told(&PaneState::failed_everywhere(String::new(), 4)), [0, 1, 2, 3]);
+
+        let first = PaneState::failed_in_place_of(&[rows(vec![9, 3 << 30]), rows(vec![7, 8])], String::new(), 4);
+        assert_eq!(first.hashes(), [7, 3 << 30]);
+        let second = PaneState::failed_in_place_of(&[first, rows(vec![1 << 30, u32::MAX])], String::new(), 4);
+        assert_eq!(partitions_told(&second), [0, 1, 3]);
+    }
 }

@@ -152,6 +152,13 @@ impl ProgramLoader {
             }
             Work::Sample { .. } => return Err(Failure::Permanent("a stream's windows have no sample".to_owned())),
         };
-        Ok(Arc::new(Windowed::new(per_window, stream, Handle::current(), windowing, self.run_store.clone())))
+        Ok(Arc::new(Windowed::new(
+            per_window,
+            stream,
+            Handle::current(),
+            windowing,
+            job.plan.reducers,
+            self.run_store.clone(),
+        )))
     }
 }
