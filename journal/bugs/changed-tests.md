@@ -34,16 +34,16 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/estimator/src/tests/gate.rs` (independent rows, drift, rare events, days) and `rows.rs` (60 mixed groups): the demands that small groups be usable from blocks moved to `small_groups_are_usable_from_a_sample_of_200_000_rows`. Blocks must make one group usable, and take over for two. Every honesty gate stays, and Pareto 0.5 has its 40 groups again. The job that must wait for a key in the index is judged when it is usable, which is sooner than when it stops.
 - `crates/estimator/src/tests` (the cases with no bounds, and `an_outlier_among_the_unobserved_blocks_widens_the_interval`): they demanded intervals where nothing bounds a value. One test now demands that there be none, and no stop.
 - `crates/estimator/src/tests/cases.rs`, `crates/sql/src/tests/{early,proportions,unknowns}.rs`: the same verdicts are asked at later cuts, where unread blocks allow them. A zero rate leaves room for three blocks, not three rows. The precision that rises is a count's. The threshold that must be undecided is 40 rows away, not 100. An outlier is filtered out by `<`, which bounds can prove, not by `%`.
-- `tests/faults/test_stream_damage.py::test_one_damaged_batch_in_the_log_does_not_take_the_later_ones_with_it`: waits its 15 s for the rows themselves, not for the stream's counts, which leave out salvaged records; and also demands the note of the loss.
-- `tests/faults/test_stream_damage.py::test_a_damaged_page_of_decisions_does_not_silently_stop_a_stream_for_ever`: gains a case with both copies damaged, and checks the warning.
+- `tests/faults/test_stream_damage.py::test_one_damaged_batch_in_the_log_does_not_take_the_later_ones_with_it`: waits its 15 s for the rows themselves, not for the stream's counts, which leave out salvaged records; and also demands the note of the loss. Second reader: stricter, and the original passes too.
+- `tests/faults/test_stream_damage.py::test_a_damaged_page_of_decisions_does_not_silently_stop_a_stream_for_ever`: gains a case with both copies damaged, and checks the warning. Second reader: stricter, and the original passes too.
 - `tests/api/test_stored_answers.py::test_a_finished_answer_outlives_the_tables_sample`: reads the events over HTTP, with no retry and the same 20 s, and adds a job with a receipt.
-- `tests/streams/test_failed_windows.py::test_a_continuous_query_outlives_another_users_large_job`: both jobs are one user's, which the budget does not look at. The ceiling of 1 GiB is checked against the node's peak, and no window may have an error.
+- `tests/streams/test_failed_windows.py::test_a_continuous_query_outlives_another_users_large_job`: both jobs are one user's, which the budget does not look at. The ceiling of 1 GiB is checked against the node's peak, and no window may have an error. Second reader: it lacked the original's demand that more windows come, which is restored.
 - `tests/faults/test_cancellation.py::test_a_statement_that_ends_one_node_is_refused_by_the_others`: it waited for the statement to get its node killed, which no longer happens, since the node stops the thread and restarts itself. The test now kills the node at that point, and demands the same refusals of all three.
 - `tests/sql/slt/unlike_duckdb.slt`: seven records pinned values that DuckDB and PostgreSQL both call wrong (`1e300::FLOAT`, an offset in a `TIMESTAMP`, the hours of a difference, `$0`, NULL in `list_has_any` and after `||`, a NULL inside a list under `DESC`, slashes in a date and a fraction of a month). Each now has the right value, or has moved to `test_values.py` or `test_conversions.py`, which compare it with DuckDB's. Second reader: the old values were wrong, and the two that moved are checked as strictly. `[1] || NULL` now has PostgreSQL's value, where DuckDB gives NULL; the old one was neither's.
 - `tests/faults/test_cancellation.py::test_a_statement_that_ends_one_node_is_refused_by_the_others`: it waited for the statement to get its node killed, which no longer happens, since the node stops the thread and restarts itself. The test now kills the node at that point, and demands the same refusals of all three. Second reader: the old wait could no longer end, and the refusals demanded are the same; as strict.
 - `tests/sql/slt/unlike_duckdb.slt`: seven records pinned values that DuckDB and PostgreSQL both call wrong (`1e300::FLOAT`, an offset in a `TIMESTAMP`, the hours of a difference, `$0`, NULL in `list_has_any` and after `||`, a NULL inside a list under `DESC`, slashes in a date and a fraction of a month). Each now has the right value, or has moved to `test_values.py` or `test_conversions.py`, which compare it with DuckDB's.
-- `tests/streams/test_ingest_memory.py::test_a_node_stays_within_its_memory_however_many_records_it_has_taken`: also holds the node's peak to the same 160 MiB. A look after each 5 million records caught a spike only by luck.
-- `tests/audit/streams/check.py`, "P50 the windows' table equals them": expected no row for a failed window, which would show it as an empty one. It now demands exactly one, of nulls and with the event's error, and all other rows as before.
+- `tests/streams/test_ingest_memory.py::test_a_node_stays_within_its_memory_however_many_records_it_has_taken`: also holds the node's peak to the same 160 MiB. A look after each 5 million records caught a spike only by luck. Second reader: stricter, and sound: the budget is for all times.
+- `tests/audit/streams/check.py`, "P50 the windows' table equals them": expected no row for a failed window, which would show it as an empty one. It now demands exactly one, of nulls and with the event's error, and all other rows as before. Second reader: right, since no client may show a failed window as an empty one; every row is still compared, and a table that lacks the row or the column fails.
 - `tests/sql/test_staged_samples.py::test_each_branch_of_a_union_is_scaled_by_its_own_coverage`: the cases with no sample are now `measured`, with their limits unchanged. Their bound on the first interval's coverage measures how long a cut takes against the mapping that goes on meanwhile, and 2 of 72 missed it on a saturated machine.
 - `tests/sql/test_fuzz.py` (`support/promises.py`, `support/samples.py`): the coverage of a sampled text table is checked against the sample's nominal share, which the engine uses, to within 0.005. The old check used the share of rows that happened to be drawn, to within 0.03 to 0.1, which a table of 30 rows misses by chance (seeds 770004 and 770013). Other tests keep the old check.
 - `tests/support/oracle.py`: DuckDB now reads a quoted empty CSV field as the empty string, which is what the fuzzer wrote there and what Firstlight now reads. Before, both read it as NULL. Second reader: agreed. It now tells the two apart; seeds 770013 and 770014 agree again.
@@ -52,3 +52,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_changing_members.py::test_a_reader_of_windows_carries_on_at_a_node_that_joined_after_it_started`: its second record is dated 8 s ahead, since a send that took 2 s on a busy machine would rightly have been late. The wait for the reader, which begins once the window is published, is unchanged.
 - `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: the job that must stop has a costly filter that passes every row. It read up to 70% of the table between two estimates, so it could reach its last cut, which the next query of the test now covers. No assertion changed.
 - `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: also demands that the job with `GROUP BY` stops, as at 96875c7, even when it reads every block. Taking that job out hid a hang, which is now fixed.
+- `tests/faults/test_job_endings.py::test_a_cancelled_job_stops_after_its_coordinator_has_died`: also demands that the `stopped` does not give an estimate's `seq` to other rows.

@@ -18,3 +18,6 @@ MiB at 110 million. The 70-minute run has not been repeated. The plan: scale the
 count streams' memory when the budget is divided.
 
 **Cost.** A node of under 8 GiB caches fewer indexes, and one of under 1 GiB writes smaller files for its streams.
+
+**Attacked.** On a fully optimised build, the peak passed 160 MiB at 40 million records, after 43 s, and was 237 MiB at
+70 million and 268 MiB at 135 million. So the test fails by a wide margin, and the spikes grow with the table.

@@ -17,3 +17,7 @@ stream is dropped.
 
 **Cost.** A `window` event may lack `rows`. A table of windows may have a column `window_error`. A continuous job's
 state has one more column, which is null.
+
+**Attacked.** With a mapper and a reducer that failed for 25 s on any input, which found
+`windows-program-outage-fails-windows`; and by killing one or two of three nodes after a failure that would not recur.
+Reading found `windows-failure-known-to-one-partition`.

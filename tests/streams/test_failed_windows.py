@@ -108,6 +108,32 @@ def test_a_program_that_fails_on_one_windows_records_goes_on(tmp_path, role):
         assert f"the {role}" in failed["error"]
 
 
+@pytest.mark.parametrize("role", ["mapper", "reducer"])
+@pytest.mark.parametrize("sound_before", [1, 0], ids=["later", "at_the_start"])
+def test_an_outage_of_what_a_program_calls_only_delays_its_windows(tmp_path, role, sound_before):
+    """The command needs a service for each record. A record that it cannot take still fails its window afterwards."""
+    down, calls = tmp_path / "down", tmp_path / "calls"
+    command = f"""awk '/poison/ || system("test ! -e {down}") {{print "x" >> "{calls}"; exit 3}} {{print}}'"""
+    with stream(tmp_path / "cluster", lateness="1s", partitions=1, idle="1s", cluster_options={"nodes": 1}) as cluster:
+        step = {"mapper": "cat", "reducer": "cat"} | {role: command}
+        program = {"input": {"windows": {"stream": "s", "size": "1s"}}, "code": {"commands": {"steps": [step]}}}
+        job = cluster.api.json("POST", "/v1/jobs", {"program": program, "since": "start"})["job"]
+        if sound_before:
+            send(cluster, record(time.time()))
+            first_windows(cluster, job, 1)
+        down.touch()
+        if sound_before:
+            soon = time.time() + 5
+            send(cluster, *(record(soon + second, second, code) for second, code in enumerate(["1", "poison", "3"])))
+        else:
+            send_seconds(cluster, "1", "poison", "3")
+        assert eventually(lambda: calls.exists() and len(calls.read_text().split()) >= 5, 60)
+        time.sleep(12 * sound_before)
+        down.unlink()
+        found = first_windows(cluster, job, sound_before + 3)[sound_before:]
+        assert [(it["row_count"], "error" in it) for it in found] == [(1, False), (0, True), (1, False)], found
+
+
 def test_a_window_that_is_too_large_for_a_node_fails_alone(tmp_path):
     with stream(tmp_path, lateness="1s", cluster_options={"nodes": 1, "memory": "256MiB"}, partitions=1) as cluster:
         send_seconds(cluster, "1", "28000000", "1")
@@ -178,5 +204,6 @@ def test_a_continuous_query_outlives_another_users_large_job(tmp_path, has_rival
         eventually(lambda: send_and_look()["state"] != "running", 30 if has_rival else 10)
         progress = send_and_look()
         assert progress["state"] == "running", progress["error"]
+        assert eventually(lambda: send_and_look()["windows"] > progress["windows"], 60), "no more windows come"
         assert not [it for it in windows(cluster, continuous) if "error" in it]
         assert peak_memory_bytes(cluster.nodes[0].pid) <= 1 << 30

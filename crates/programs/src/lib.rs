@@ -19,6 +19,7 @@ mod input;
 mod mapreduce;
 mod memory;
 mod namespaces;
+mod outages;
 mod pairs;
 mod process;
 mod registry;

@@ -9,6 +9,7 @@ use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::path::Path;
 use std::process::Command;
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use bytes::Bytes;
 use firstlight_compute::Result;
@@ -19,6 +20,7 @@ use tempfile::TempDir;
 
 use super::host::{Files, Host, Pause};
 use super::namespaces::Namespaces;
+use super::outages::{self, KeptInput, Outages};
 use super::pairs::{count, count_all};
 use super::process::{LineSink, Process, SHELL, TaskError, TaskIo};
 
@@ -61,11 +63,21 @@ pub(super) struct Shell {
     unpacked: Mutex<Option<Arc<TempDir>>>,
     /// The namespaces that mask the node's secrets. They are created for the first task, if this machine allows it.
     namespaces: OnceLock<Option<Namespaces>>,
+    /// Only a continuous job waits for a command that is down.
+    outages: Option<Outages>,
 }
 
 impl Shell {
-    pub(super) fn new(commands: Commands, files: Files, host: Arc<dyn Host>) -> Shell {
-        Shell { commands, host, idle: Mutex::default(), files, unpacked: Mutex::default(), namespaces: OnceLock::new() }
+    pub(super) fn new(commands: Commands, files: Files, host: Arc<dyn Host>, is_continuous: bool) -> Shell {
+        Shell {
+            commands,
+            host,
+            idle: Mutex::default(),
+            files,
+            unpacked: Mutex::default(),
+            namespaces: OnceLock::new(),
+            outages: is_continuous.then(Outages::default),
+        }
     }
 
     /// Runs a task, and adds to `counters`. `begin` gives each attempt its input, and somewhere to put its output.
@@ -76,15 +88,20 @@ impl Shell {
         begin: impl Fn() -> Result<(Input, Output)>,
     ) -> Result<(Input, Output)> {
         let CommandTask { role, command, subject, .. } = task;
-        let mut attempt = 1;
+        let (mut attempt, began) = (1, Instant::now());
         loop {
             let (mut input, mut output) = begin()?;
-            let mut stderr = Stderr::default();
-            let outcome = self.attempt(&task, &mut input, &mut output, &mut stderr);
+            let (mut stderr, mut kept) = (Stderr::default(), KeptInput::default());
+            let keep =
+                |blob: &Result<Bytes>| blob.iter().filter(|_| self.outages.is_some()).for_each(|it| kept.add(it));
+            let outcome = self.attempt(&task, &mut input.by_ref().inspect(keep), &mut output, &mut stderr);
             let what = match outcome {
                 Ok(()) => {
                     if !stderr.lines.is_empty() {
                         self.host.log(format!("{role} on {subject}\n{}", stderr.last(usize::MAX)));
+                    }
+                    if let Some(outages) = &self.outages {
+                        outages.on_success(role, command, kept);
                     }
                     count_all(counters, &stderr.counters);
                     return Ok((input, output));
@@ -94,6 +111,11 @@ impl Shell {
                 Err(TaskError::Program(what)) => what,
             };
             self.host.log(format!("{role} on {subject}: attempt {attempt} {what}\n{}", stderr.last(usize::MAX)));
+            if task.is_needed && self.is_down(&task)? {
+                drop((input, output, kept));
+                outages::wait(began.elapsed())?;
+                continue;
+            }
             if attempt == ATTEMPTS || !task.is_needed {
                 let stderr_tail = match stderr.last(SHOWN_LINES).trim_end() {
                     "" => "It wrote nothing to standard error".to_owned(),
@@ -105,6 +127,16 @@ impl Shell {
             }
             attempt += 1;
         }
+    }
+
+    fn is_down(&self, task: &CommandTask<'_>) -> Result<bool> {
+        let Some(outages) = &self.outages else { return Ok(false) };
+        outages.is_down(task.role, task.command, |input| {
+            match self.attempt(task, &mut input.into_iter().map(Ok), &mut Discarded, &mut Stderr::default()) {
+                Err(TaskError::Engine(failure)) => Err(failure),
+                outcome => Ok(outcome.is_err()),
+            }
+        })
     }
 
     fn attempt(
@@ -184,6 +216,14 @@ pub fn remove_task_folders(scratch: &Path) -> io::Result<()> {
         }
     }
     outcome
+}
+
+struct Discarded;
+
+impl LineSink for Discarded {
+    fn take(&mut self, _: &[u8]) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// What one attempt wrote to standard error: its counters, and the end of the rest.
