@@ -49,7 +49,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/support/oracle.py`: DuckDB now reads a quoted empty CSV field as the empty string, which is what the fuzzer wrote there and what Firstlight now reads. Before, both read it as NULL. Second reader: agreed. It now tells the two apart; seeds 770013 and 770014 agree again.
 - `tests/sql/test_staged_samples.py::test_each_branch_of_a_union_is_scaled_by_its_own_coverage`: the cases with no sample are now `measured`, with their limits unchanged. Their bound on the first interval's coverage measures how long a cut takes against the mapping that goes on meanwhile, and 2 of 72 missed it on a saturated machine. Some missed it on quiet cores too, since the whole job lasted about a second, so its filter now costs seven times as much. The bound is the same, and holds more estimates to their 10%.
 - `tests/faults/chaos/checks.py::one_history`: when a `stopped` is compared with the estimate of the same `seq`, its `reason` and its warning that the files were not yet checked are left out, as its `type` always was. Both are new, and tell of the ending, which no estimate can foresee, so the old check failed for every cancelled job. Every field that was compared before still is, as is any other warning, and all copies of the ending must still agree in full. `test_fault_checks.py` has three new corruptions to show it.
-- `tests/faults/test_changing_members.py::test_a_reader_of_windows_carries_on_at_a_node_that_joined_after_it_started`: its second record is dated 8 s ahead, since a send that took 2 s on a busy machine would rightly have been late. The wait for the reader, which begins once the window is published, is unchanged.
-- `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: the job that must stop has a costly filter that passes every row. It read up to 70% of the table between two estimates, so it could reach its last cut, which the next query of the test now covers. No assertion changed.
+- `tests/faults/test_changing_members.py::test_a_reader_of_windows_carries_on_at_a_node_that_joined_after_it_started`: its second record is dated 8 s ahead, since a send that took 2 s on a busy machine would rightly have been late. The wait for the reader, which begins once the window is published, is unchanged. Second reader: as strict; a late record is not what this test is about.
+- `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: the job that must stop has a costly filter that passes every row. It read up to 70% of the table between two estimates, so it could reach its last cut, which the next query of the test now covers. No assertion changed. Second reader: the workload changed, but the old one raced its own last cut; every assertion stands.
 - `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: also demands that the job with `GROUP BY` stops, as at 96875c7, even when it reads every block. Taking that job out hid a hang, which is now fixed.
 - `tests/faults/test_job_endings.py::test_a_cancelled_job_stops_after_its_coordinator_has_died`: also demands that the `stopped` does not give an estimate's `seq` to other rows.

@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from support.bugs import known_bug
 from support.live_stream import (
     SECONDS,
     eventually,
@@ -105,3 +106,12 @@ def test_a_misdated_first_record_makes_no_backfill_late(tmp_path):
         for second in range(30):
             send(cluster, record(start + second))
         assert timings(cluster, 32) == {"on_time": 32}
+
+
+@known_bug("windows-lone-misdated-first-batch")
+def test_a_misdated_first_batch_that_is_alone_makes_no_backfill_late(tmp_path):
+    with stream(tmp_path, idle="1h", partitions=1) as cluster:
+        send(cluster, record(time.time(), id=1))
+        for second in range(10):
+            send(cluster, record(time.time() - 7200 + second))
+        assert timings(cluster, 11) == {"on_time": 11}
