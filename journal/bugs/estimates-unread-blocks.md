@@ -19,3 +19,6 @@ are not within 450. On the reference data in 1,000 blocks, no query has a usable
 test table stops at 31% for 4 groups. Sums and means of unsampled text have no interval. With no groups, on 4,096 well-mixed
 blocks and three seeds, a sum stops at 2% after 182 blocks (46 to 182 before), and a rate of 5% after 363 (46 to 182
 before). Both stop at 5% within 256 blocks, as before.
+
+**Attacked.** The tests of the guides, the notebook, the page, the benchmarks and samples' faults were run, in case one waited for an
+interval that no longer comes. None did.

@@ -23,3 +23,7 @@ side has over 4 million rows. Times are not screened for extreme rows, so a mean
 1970. A joined table is read once more on each node, for its range or, in stages, its most matches. A segment's index gains
 a census after its old fields, so old ones stay readable. The late rate by depot needs no more rows: on all five layouts of
 24 million rows, with a sample of one half, both builds were first usable at the whole sample.
+
+**Attacked.** About 80 arguments, joins and unions were run on a sample, some with three rare rows. That found [bounds that were too
+narrow](estimates-narrow-bounds.md), a [census that was lost](estimates-lost-census.md), and a cast to `FLOAT` with no bound; all are
+mended. Samples of Parquet, CSV and keys that 96875c7 stored gave right answers, and could be extended. Its sample of CSV bounds no sum.

@@ -29,7 +29,7 @@ use firstlight_compute::{ArrowRows, Coverage, Fetch, MapOutput, Page, Pages, Pro
 use firstlight_model::{BlockId, Chunk, EXTREME_LEVEL, Failure, JobId, Level, Options, Plan, Scan, StageGraph, Work};
 use firstlight_storage::shared::{SharedStore, is_damage};
 use firstlight_storage::tables::{
-    Sample, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen, Table, Tally, Thresholds,
+    Census, Sample, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen, Table, Tally, Thresholds,
 };
 use futures::FutureExt;
 use tokio::runtime::Handle;
@@ -101,11 +101,11 @@ pub(crate) fn sources_of(table: &Table, scan: &Scan) -> Vec<BlockId> {
     sources
 }
 
-/// The files that a finished build has written. `None` if their list is lost.
-pub(crate) async fn files_of(store: &SharedStore, build: JobId) -> Result<Option<Vec<SampleFile>>> {
+/// The files that a finished build has written, and its census. `None` if their list is lost, or has an older form.
+pub(crate) async fn files_of(store: &SharedStore, build: JobId) -> Result<Option<(Vec<SampleFile>, Census)>> {
     match store.get(&list_key(build)).await {
         Err(failure) if is_damage(&failure) => Ok(None),
-        list => list?.map(|list| decode(&list)).transpose(),
+        list => Ok(list?.and_then(|list| decode(&list).ok())),
     }
 }
 
@@ -276,12 +276,14 @@ impl Program for SampleBuild {
         let mut store_file = |bytes: Bytes| self.store_file(&bytes);
         let mut writer = SampleWriter::new(&self.table, &self.design, &mut store_file)?;
         let (mut thresholds, mut unwritten, mut their_level) = (Thresholds::default(), Coalescer::default(), 0);
+        let mut census = Census::default();
         for page in state {
             for entries in Vec::from_iter(Entry::all_in(&page?)).chunk_by(|a, b| a.level() == b.level()) {
                 let Some(level) = entries[0].level() else {
                     let tally = entries[0].tally()?;
                     thresholds = Thresholds::choose(&self.screen, &tally);
-                    writer.set_thresholds(thresholds.clone(), &tally);
+                    census = tally.census(&thresholds);
+                    writer.set_thresholds(thresholds.clone());
                     continue;
                 };
                 if level != their_level {
@@ -296,12 +298,12 @@ impl Program for SampleBuild {
             }
         }
         unwritten.take()?.map_or(Ok(()), |rows| writer.write(their_level, &rows))?;
-        Ok(encode(&(thresholds, writer.finish()?)))
+        Ok(encode(&(thresholds, census, writer.finish()?)))
     }
 
     fn finish(&self, partitions: &[Bytes], _: &Coverage) -> Result<ProgramAnswer> {
         let partitions =
-            partitions.iter().map(|it| decode(it)).collect::<Result<Vec<(Thresholds, Vec<SampleFile>)>>>()?;
+            partitions.iter().map(|it| decode(it)).collect::<Result<Vec<(Thresholds, Census, Vec<SampleFile>)>>>()?;
         // Reducers that disagreed could have put a row in two levels, or in none.
         if partitions.windows(2).any(|pair| pair[0].0 != pair[1].0) {
             return Err(Failure::Permanent(
@@ -309,8 +311,11 @@ impl Program for SampleBuild {
                     .into(),
             ));
         }
-        let files = Vec::from_iter(partitions.into_iter().flat_map(|(_, files)| files));
-        budget::block_on_uncharged(&self.runtime, async { self.store.put(&list_key(self.job), encode(&files)).await })?;
+        // Every reducer has the census of the whole build.
+        let census = partitions.first().map(|(_, census, _)| census.clone()).unwrap_or_default();
+        let files = Vec::from_iter(partitions.into_iter().flat_map(|(_, _, files)| files));
+        let list = encode(&(&files, census));
+        budget::block_on_uncharged(&self.runtime, async { self.store.put(&list_key(self.job), list).await })?;
         let count = Arc::new(UInt64Array::from_value(files.len() as u64, 1));
         let answer = RecordBatch::try_new(answer_schema(), vec![count]).map_err(uncopyable)?;
         Ok(ProgramAnswer::plain(1, ArrowRows::encode(&answer)?))

@@ -149,12 +149,27 @@ impl<'a> BoundsBuilder<'a> {
     fn function(&mut self, call: &ScalarFunction, depth: usize, guards: &[&Expr]) -> Result<ArgumentBounds> {
         let arguments = call.args.iter().map(|argument| self.expression(argument, depth, guards));
         let mut arguments = arguments.collect::<Result<Vec<_>>>()?;
-        let name = call.name().to_owned();
+        let (name, schema) = (call.name().to_owned(), self.schema(depth));
+        let type_of = |expr: &Expr| expr.get_type(schema).unwrap_or(DataType::Null);
+        if name.contains("cast_to_") {
+            let to = type_of(&Expr::ScalarFunction(call.clone()));
+            return Ok(converted(arguments.remove(0), &type_of(&call.args[0]), &to));
+        }
+        // The parts of a length of time have a sign, and its days have no limit.
+        let name = match &call.args[..] {
+            [_, Expr::ScalarFunction(length)] if name == "date_part" && length.name() == "days_and_hours" => {
+                "length_part".to_owned()
+            }
+            [_, length] if name == "date_part" && matches!(type_of(length), DataType::Interval(_)) => {
+                return Ok(constant(ValueRange::ANY));
+            }
+            _ => name,
+        };
         let constants = || call.args.iter().filter_map(|it| bare(it).as_literal()).map(arithmetic::literal);
         // `nullif(n, 0)` guards a division, and a constant caps `least` or `greatest`, which skip only NULLs.
         let limit = match (&*name, &call.args[..]) {
-            ("nullif", [value, _]) if bare(value).get_type(self.schema(depth)).is_ok_and(|it| it.is_integer()) => {
-                let excluded = constants().next().unwrap_or(ValueRange::EMPTY);
+            ("nullif", [value, other]) if type_of(bare(value)).is_integer() => {
+                let excluded = bare(other).as_literal().map_or(ValueRange::EMPTY, arithmetic::literal);
                 arguments[0] = mapped(arguments[0].clone(), move |range| without_integer(range, excluded));
                 ValueRange::ANY
             }
@@ -292,6 +307,9 @@ fn converted(bounds: ArgumentBounds, from: &DataType, to: &DataType) -> Argument
         (Some(from), Some(to)) if to > from => mapped(bounds, move |range| rounded(range, to)),
         (Some(tick), None) if to.is_numeric() => scaled(bounds, 1.0 / tick),
         (None, Some(tick)) if from.is_numeric() => scaled(bounds, tick),
+        _ if let DataType::Decimal128(_, scale) | DataType::Decimal256(_, scale) = *to => {
+            mapped(bounds, move |range| rounded(range, 10_f64.powi(-i32::from(scale))))
+        }
         _ => bounds,
     }
 }

@@ -118,8 +118,12 @@ pub(super) fn function(name: &str, unit: Option<&str>, arguments: &[ValueRange])
             arguments.iter().copied().fold(ValueRange::EMPTY, ValueRange::hull)
         }
         ("nullif", &[value, _]) => value,
-        _ if arguments.iter().any(|range| range.is_empty()) => ValueRange::EMPTY,
-        ("comparable" | "length_of" | "to_timestamp", &[value]) => value,
+        // Each function below is NULL if an argument is. One that is not understood need not be.
+        _ if arguments.iter().any(|range| range.is_empty()) => {
+            let ordinary = vec![ValueRange::of([2.0]); arguments.len()];
+            if function(name, unit, &ordinary) == ValueRange::ANY { ValueRange::ANY } else { ValueRange::EMPTY }
+        }
+        ("comparable" | "length_of" | "to_timestamp" | "from_seconds" | "days_and_hours", &[value]) => value,
         ("floor", &[value]) => rising(value, f64::floor),
         ("ceil", &[value]) => rising(value, f64::ceil),
         ("round" | "round_to_even" | "trunc" | "to_unixtime", &[value]) => rounded(value, 1.0),
@@ -144,6 +148,7 @@ pub(super) fn function(name: &str, unit: Option<&str>, arguments: &[ValueRange])
         ("asin" | "atan", _) => ValueRange::of([-FRAC_PI_2, FRAC_PI_2]),
         ("acos" | "atan2", _) => ValueRange::of([-PI, PI]),
         ("date_part", &[_, time]) => date_part(unit.unwrap_or_default(), time),
+        ("length_part", &[_, length]) => length_part(unit.unwrap_or_default(), length),
         ("date_trunc", &[_, time]) => ValueRange { low: time.low - unit.map_or(f64::INFINITY, longest), ..time },
         _ => ValueRange::ANY,
     }
@@ -167,6 +172,18 @@ fn date_part(unit: &str, time: ValueRange) -> ValueRange {
         _ => return ValueRange::ANY,
     };
     ValueRange { low: 0.0, high: most }
+}
+
+/// A part of the difference of two times, which is split into days and what is left of them.
+fn length_part(unit: &str, length: ValueRange) -> ValueRange {
+    let (seconds, most) = match unit.to_lowercase().trim_end_matches('s') {
+        "day" => return rounded(monotonic(length, |seconds| seconds / DAY_SECONDS), 1.0),
+        "hour" => (3600.0, 24.0),
+        "minute" => (60.0, 60.0),
+        "second" => (1.0, 60.0),
+        _ => return ValueRange::ANY,
+    };
+    binary(monotonic(length, |length| length / seconds), Operator::Modulo, ValueRange::of([most]))
 }
 
 /// The most seconds that truncating a time to `unit` can take off it.

@@ -62,8 +62,8 @@ use self::inspection::BlockSizes;
 pub use self::names::Format;
 pub use self::parquet::limit_cached_footers;
 pub use self::sample::{
-    EXAMINED_ROWS, Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen, Segment,
-    SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows, decoded_bytes,
+    Census, EXAMINED_ROWS, Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen,
+    Segment, SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows, decoded_bytes,
 };
 pub use self::seal::finish_sealed;
 pub use self::statistics::ColumnStatistics;

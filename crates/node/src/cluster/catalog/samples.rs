@@ -15,7 +15,7 @@ use firstlight_model::{BlockId, Failure, JobId, PinnedTable, SampleKey, SegmentI
 use firstlight_storage::meta::{Listing, Put, Snapshot, Version};
 use firstlight_storage::shared::is_damage;
 use firstlight_storage::streams::{Stream, StreamTable};
-use firstlight_storage::tables::{SampleCoverage, SampleFile, Segment, Table};
+use firstlight_storage::tables::{Census, SampleCoverage, SampleFile, Segment, Table};
 use futures::future::join_all;
 use tokio::sync::watch;
 
@@ -175,14 +175,15 @@ impl Catalog {
         table: &SampledTable,
         job: JobId,
         BuildInput { table: input, blocks }: BuildInput,
-        files: Vec<SampleFile>,
+        (files, census): (Vec<SampleFile>, Census),
     ) -> Result<(), Failure> {
         // A watch lags behind this node's own writes, and indexing a large segment twice would take long.
         if self.if_still_building(table).await?.is_none() {
             return Ok(());
         }
         let (source, design) = (input.clone(), table.sample.design.clone());
-        let (segment, bytes) = run_blocking(move || Segment::index(job, &source, design, &blocks, files)).await?;
+        let (segment, bytes) =
+            run_blocking(move || Segment::index(job, &source, design, &blocks, files, &census)).await?;
         blobs::put(&self.store, &index_name(segment.id().index), bytes).await?;
         let segment = self.segments.get_or_insert_with(&segment.id(), || Ok::<_, Failure>(Arc::new(segment)))?;
         self.change_sample(table, &SampleChange::Built { job, input, segment }).await

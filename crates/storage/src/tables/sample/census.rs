@@ -23,7 +23,7 @@ const KEYS_MAX: usize = 256;
 
 /// The census of some of a table's blocks.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(super) struct Census {
+pub struct Census {
     /// How many rows were read.
     pub(super) rows: u64,
     /// By column, the least and the greatest value in the blocks that have no sure bounds. A time is in its type's unit.

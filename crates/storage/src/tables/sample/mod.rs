@@ -37,6 +37,7 @@ use firstlight_model::api::BlockReceipt;
 use firstlight_model::{BlockId, EXTREME_LEVEL, Failure, Level, PinnedTable, SampleLevel, SegmentId, TableVersion};
 use xxhash_rust::xxh3::xxh3_128;
 
+pub use self::census::Census;
 pub use self::coverage::{SampleCoverage, SegmentCoverage};
 pub use self::design::{Ranks, SampleDesign, SampledRow};
 pub use self::encodings::EXAMINED_ROWS;

@@ -20,7 +20,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::census::Census;
-use super::{Ranks, SampleDesign};
+use super::{Ranks, SampleDesign, Thresholds};
 use crate::tables::{BATCH_ROWS, Format, Table};
 
 /// Every query reads the extreme rows before its first estimate, so there are at most this many...
@@ -79,7 +79,9 @@ pub struct Tally {
     pub(super) rows: u64,
     /// By column, and then by bucket.
     counts: BTreeMap<(usize, u16), u64>,
-    pub(super) census: Census,
+    /// By column, the furthest bucket of any value that its block had no room to give as a candidate.
+    passed_over: BTreeMap<usize, u16>,
+    census: Census,
 }
 
 impl Screen {
@@ -124,12 +126,16 @@ impl Screen {
             let values = batch.column(usual.column);
             let is_beyond = usual.is_exceeded(values)?;
             let earlier: u64 = tally.buckets(usual.column).map(|(_, count)| count).sum();
-            if earlier <= BLOCK_CANDIDATES_MAX + tally.rows / TABLE_ROWS_PER_EXTREME {
+            let has_room = earlier <= BLOCK_CANDIDATES_MAX + tally.rows / TABLE_ROWS_PER_EXTREME;
+            if has_room {
                 is_candidate = &is_candidate | &is_beyond;
             }
             for value in floats(&filter(values, &is_beyond.into())?)?.values() {
                 let bucket = ((value - usual.centre).abs().min(f64::INFINITY).to_bits() >> BUCKET_SHIFT) as u16;
                 *tally.counts.entry((usual.column, bucket)).or_default() += 1;
+                if !has_room {
+                    tally.pass_over(usual.column, bucket);
+                }
             }
         }
         Ok(is_candidate)
@@ -208,6 +214,22 @@ impl Tally {
         self.rows += other.rows;
         self.census.add(&other.census);
         other.counts.iter().for_each(|(&bucket, count)| *self.counts.entry(bucket).or_default() += count);
+        other.passed_over.iter().for_each(|(&column, &bucket)| self.pass_over(column, bucket));
+    }
+
+    /// The census of the rows that `thresholds` do not make extreme.
+    pub fn census(&self, thresholds: &Thresholds) -> Census {
+        self.census.clone().within(thresholds)
+    }
+
+    /// Whether every value of a column that lies at least this `distance` out is in a candidate.
+    pub(super) fn has_all_candidates_from(&self, column: usize, distance: f64) -> bool {
+        self.passed_over.get(&column).is_none_or(|&furthest| furthest < (distance.to_bits() >> BUCKET_SHIFT) as u16)
+    }
+
+    fn pass_over(&mut self, column: usize, bucket: u16) {
+        let furthest = self.passed_over.entry(column).or_default();
+        *furthest = bucket.max(*furthest);
     }
 
     /// One column's buckets, nearest first: the distances in each, and its count.

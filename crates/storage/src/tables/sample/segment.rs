@@ -65,27 +65,27 @@ pub(super) struct SegmentLevel {
 
 impl Segment {
     /// Indexes what `build` wrote of the sorted `blocks` of `table`, and gives the bytes to store. The `files` are what
-    /// its writers gave, with each level's in the table's order.
+    /// its writers gave, with each level's in the table's order, and `scanned` is the census of the blocks that it read.
     pub fn index(
         build: JobId,
         table: &Table,
         design: SampleDesign,
         blocks: &[BlockId],
         mut files: Vec<SampleFile>,
+        scanned: &Census,
     ) -> Result<(Segment, Bytes), Failure> {
         let (source_files, mut sources) = describe_sources(table, blocks);
         for (source, rows) in files.iter_mut().flat_map(|file| &mut file.groups).flat_map(|group| &mut group.sources) {
             *source = blocks.binary_search(source).map_err(|_| not_as_written())? as u32;
             sources[*source as usize].sampled_weight += u64::from(*rows);
         }
-        let scanned = files.iter().find_map(|file| file.census.clone());
         if table.format() != Format::Parquet {
-            weigh_in_bytes(table, blocks, &mut sources, scanned.as_ref().map_or(0, |census| census.rows));
+            weigh_in_bytes(table, blocks, &mut sources, scanned.rows);
         }
         note_extreme_rows(table, blocks, &files, &mut sources);
         let of_merged = table.sample().map_or(Some(Census::default()), |merged| merged.census());
-        let census = scanned.zip(of_merged).map(|(scanned, mut all)| {
-            all.add(&scanned);
+        let census = of_merged.map(|mut all| {
+            all.add(scanned);
             all
         });
         files.sort_by_key(|file| file.level);

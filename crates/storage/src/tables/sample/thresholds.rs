@@ -65,7 +65,9 @@ fn best_threshold(column: &ScreenedColumn, tally: &Tally, query_rows: f64) -> Op
         let squares_of_count = (rows_beyond as f64 * distances.start.min(DISTANCE_MAX)).powi(2) / tally.rows as f64;
         let gain = all_squares / (squares_within + squares_of_count);
         let saving = query_rows * gain.ln() - rows_beyond as f64;
-        if gain >= GAIN_MIN && gain.is_finite() && saving > best_saving {
+        // A threshold serves as a bound, which it is only if every row beyond it can be taken.
+        let is_bound = tally.has_all_candidates_from(column.usual.column, distances.start);
+        if is_bound && gain >= GAIN_MIN && gain.is_finite() && saving > best_saving {
             (best, best_saving) = (Some((within, rows_beyond)), saving);
         }
         // The threshold hugs the rows that are left, however far away the next one is, since it serves as their bound.

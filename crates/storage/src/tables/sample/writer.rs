@@ -13,10 +13,9 @@ use firstlight_model::{BlockId, EXTREME_LEVEL, Failure, Level};
 use parquet::arrow::ArrowWriter;
 use serde::{Deserialize, Serialize};
 
-use super::census::Census;
 use super::checksums::Checksums;
 use super::encodings::properties_for;
-use super::{SampleDesign, Tally, Thresholds};
+use super::{SampleDesign, Thresholds};
 use crate::tables::Table;
 
 /// The columns that name the row which was copied.
@@ -46,8 +45,6 @@ pub struct SampleFile {
     /// In a file of extreme rows, each row's position in its file of the table, and the thresholds that chose them.
     pub(super) extreme_positions: Vec<u64>,
     pub(super) thresholds: Thresholds,
-    /// The census of all that the build has read. Only the first file of each writer has it.
-    pub(super) census: Option<Census>,
 }
 
 /// One row group of a sample's file, which is one block of the sample.
@@ -68,7 +65,6 @@ pub struct SampleWriter<'a> {
     table: &'a Table,
     design: &'a SampleDesign,
     thresholds: Thresholds,
-    census: Option<Census>,
     schema: SchemaRef,
     store: StoreFile<'a>,
     open: Option<OpenFile>,
@@ -97,22 +93,11 @@ impl<'a> SampleWriter<'a> {
         let fields = table.schema().fields().iter().cloned().chain(addresses.map(Arc::new));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
         let thresholds = Thresholds::default();
-        Ok(SampleWriter {
-            table,
-            design,
-            thresholds,
-            census: None,
-            schema,
-            store,
-            open: None,
-            last_source: None,
-            files: Vec::new(),
-        })
+        Ok(SampleWriter { table, design, thresholds, schema, store, open: None, last_source: None, files: Vec::new() })
     }
 
-    /// Notes the `tally` of the whole build, and the thresholds that chose its extreme rows, before any row is written.
-    pub fn set_thresholds(&mut self, thresholds: Thresholds, tally: &Tally) {
-        self.census = Some(tally.census.clone().within(&thresholds));
+    /// Notes the thresholds that chose the extreme rows, before any of those is written.
+    pub fn set_thresholds(&mut self, thresholds: Thresholds) {
         self.thresholds = thresholds;
     }
 
@@ -171,7 +156,6 @@ impl<'a> SampleWriter<'a> {
             groups: Vec::new(),
             extreme_positions: Vec::new(),
             thresholds: if level == EXTREME_LEVEL { self.thresholds.clone() } else { Thresholds::default() },
-            census: None,
         };
         Ok(OpenFile { writer, description, decoded_bytes: 0 })
     }
@@ -223,7 +207,6 @@ impl<'a> SampleWriter<'a> {
         for (group, metadata) in description.groups.iter_mut().zip(&written) {
             group.checksums = Checksums::of(metadata, &bytes);
         }
-        description.census = self.census.take();
         description.location = (self.store)(bytes)?;
         self.files.push(description);
         Ok(())

@@ -54,7 +54,9 @@ fn segment(table: &Table, blocks: &[u32], folder: &TempDir) -> Arc<Segment> {
         }
     }
     let files = writer.finish().unwrap();
-    Arc::new(Segment::index(JobId(1), table, DESIGN.clone(), blocks, files).unwrap().0)
+    Arc::new(
+        Segment::index(JobId(1), table, DESIGN.clone(), blocks, files, &crate::tables::Census::default()).unwrap().0,
+    )
 }
 
 fn ids(column: &ArrayRef) -> Vec<i64> {
