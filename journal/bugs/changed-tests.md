@@ -36,6 +36,18 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/estimator/src/tests/cases.rs`, `crates/sql/src/tests/{early,proportions,unknowns}.rs`: the same verdicts are asked at later cuts, where unread blocks allow them. A zero rate leaves room for three blocks, not three rows. The precision that rises is a count's. The threshold that must be undecided is 40 rows away, not 100. An outlier is filtered out by `<`, which bounds can prove, not by `%`.
 - `tests/faults/test_stream_damage.py::test_one_damaged_batch_in_the_log_does_not_take_the_later_ones_with_it`: waits its 15 s for the rows themselves, not for the stream's counts, which leave out salvaged records; and also demands the note of the loss. Second reader: stricter, and the original passes too.
 - `tests/faults/test_stream_damage.py::test_a_damaged_page_of_decisions_does_not_silently_stop_a_stream_for_ever`: gains a case with both copies damaged, and checks the warning. Second reader: stricter, and the original passes too.
+- `tests/api/test_result.py::test_a_large_result_that_is_damaged_breaks_off`: its helper looks for the rows below `rows/JOB`, where they now are. It still cuts the object that holds them in half, and demands the same.
+- `tests/faults/test_large_values.py::test_a_job_whose_error_quotes_a_long_value_fails`: as brought in, it also accepted a refusal of the submit. It now demands that the job fails, which is stricter.
+- `tests/faults/test_fair_shares.py::test_one_users_planning_does_not_stop_all_mapping`: it follows the job with the project's own client, with the same load and the same 20 s.
+- `tests/sql/test_estimates.py` (every user of `assert_honest`): a usable and a stopped answer are no longer required from blocks, where a few unread ones could hold much of a small group. They are required from a sample of the same table instead (from blocks still, for twenty inflated blocks), in at least one run. The gate on all three answers from blocks stays, and now also judges the worst cell. Second reader: the move is right, but one run in 40 was looser than the 20 that were needed. It needs 20 again, for both answers. Twenty inflated blocks get 120 tries for those, not 40: a job with groups may now stop only past 78% of that table, and about a third give no estimate so late.
+- `tests/sql/test_estimates.py::test_until_error_stops_with_intervals_that_tight`: the table has a sample, since blocks rule out a missing group only at 31%. Its limits are the same. Second reader: as strict.
+- `tests/api/test_api.py::test_options_go_by_their_names`, `tests/api/test_basis.py` (`BY_BLOCKS`), `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: the job that stops from blocks has no `GROUP BY`, for the same reason. In `test_python.py` and `test_postgres.py` it has a cheaper filter. No assertion changed. Second reader: as strict; none of them is about groups from blocks.
+- `tests/sql/test_staged_samples.py::test_each_branch_of_a_union_is_scaled_by_its_own_coverage`: the limit of 0.8 is on the sampled branch's own share, which is what coverage was. Second reader: as strict.
+- `crates/estimator/src/tests/gate.rs` (independent rows, drift, rare events, days) and `rows.rs` (60 mixed groups): the demands that small groups be usable from blocks moved to `small_groups_are_usable_from_a_sample_of_200_000_rows`. Blocks must make one group usable, and take over for two. Every honesty gate stays, and Pareto 0.5 has its 40 groups again. The job that must wait for a key in the index is judged when it is usable, which is sooner than when it stops. Second reader: the old demands were on the median of many seeds, and the moved one was on a single sample. It is now on the median of nine.
+- `crates/estimator/src/tests` (the cases with no bounds, and `an_outlier_among_the_unobserved_blocks_widens_the_interval`): they demanded intervals where nothing bounds a value. One test now demands that there be none, and no stop. Second reader: right: with no bound, no interval is honest.
+- `crates/estimator/src/tests/cases.rs`, `crates/sql/src/tests/{early,proportions,unknowns}.rs`: the same verdicts are asked at later cuts, where unread blocks allow them. A zero rate leaves room for three blocks, not three rows. The precision that rises is a count's. The threshold that must be undecided is 40 rows away, not 100. An outlier is filtered out by `<`, which bounds can prove, not by `%`. Second reader: the old cuts asked for intervals that one unread block could break. Each verdict is still demanded both ways.
+- `tests/faults/test_stream_damage.py::test_one_damaged_batch_in_the_log_does_not_take_the_later_ones_with_it`: waits its 15 s for the rows themselves, not for the stream's counts, which leave out salvaged records; and also demands the note of the loss.
+- `tests/faults/test_stream_damage.py::test_a_damaged_page_of_decisions_does_not_silently_stop_a_stream_for_ever`: gains a case with both copies damaged, and checks the warning.
 - `tests/api/test_stored_answers.py::test_a_finished_answer_outlives_the_tables_sample`: reads the events over HTTP, with no retry and the same 20 s, and adds a job with a receipt.
 - `tests/streams/test_failed_windows.py::test_a_continuous_query_outlives_another_users_large_job`: both jobs are one user's, which the budget does not look at. The ceiling of 1 GiB is checked against the node's peak, and no window may have an error. Second reader: it lacked the original's demand that more windows come, which is restored.
 - `tests/faults/test_cancellation.py::test_a_statement_that_ends_one_node_is_refused_by_the_others`: it waited for the statement to get its node killed, which no longer happens, since the node stops the thread and restarts itself. The test now kills the node at that point, and demands the same refusals of all three.

@@ -116,12 +116,18 @@ def assert_honest(cluster: Cluster, query: Query, truth: Truth, until_error: str
 def assert_usable_from_a_sample(
     cluster: Cluster, tables: Tables, sql: str, truth: Truth, until_error: str, sample: str = "1/2"
 ) -> None:
-    """A job may end before it gives an estimate, and that run then counts for nothing."""
+    """Both answers must come early in twenty runs. Those share one sample, so the gate on their intervals is in
+    `test_sample_estimates.py`, which draws a new one for each."""
     cluster.add_sampled_tables(tables, sample)
-    usable = (truth.first_usable(cluster.api.run(sql, seed=seed, every="10ms")) for seed in SEEDS)
-    assert any(answer["type"] == "estimate" for answer in usable)
-    endings = (cluster.api.run(sql, seed=seed, every="10ms", until_error=until_error)[-1] for seed in SEEDS)
-    assert any(ending["type"] == "stopped" and truth.has_every_scored_group(ending) for ending in endings)
+    usable, stopped = Gate(), Gate()
+    # Blocks rule out a missing group only at 78% of such a table, and a third of the jobs give no estimate after that.
+    for seed in range(3 * len(SEEDS)) if sample == "off" else SEEDS:
+        if not usable.conclusive:
+            usable.add(truth, truth.first_usable(cluster.api.run(sql, seed=seed, every="10ms")))
+        if not stopped.conclusive:
+            ending = cluster.api.run(sql, seed=seed, every="10ms", until_error=until_error)[-1]
+            stopped.add(truth, ending if truth.has_every_scored_group(ending) else None)
+    assert (len(usable.runs), len(stopped.runs)) == (GATE_RUNS, GATE_RUNS)
 
 
 @pytest.fixture

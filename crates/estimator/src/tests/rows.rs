@@ -207,8 +207,10 @@ fn small_groups_are_usable_from_a_sample_of_200_000_rows() {
     ];
     for (name, row, outputs) in cases {
         let query = TestQuery::new(log(&[8000; 400], 1, |rng, at| Some(row(rng, at))), name == "by day");
-        let (answer, _) = SampledJob::new(&query, JOB).answer(SAMPLE_CHUNKS, &outputs);
-        assert!(is_usable(&outputs, &query.exact(&outputs), &answer), "{name}");
+        let exact = query.exact(&outputs);
+        let answers = (0..9).map(|seed| SampledJob::new(&query, Job { seed, ..JOB }).answer(SAMPLE_CHUNKS, &outputs).0);
+        let usable = answers.filter(|answer| is_usable(&outputs, &exact, answer)).take(5).count();
+        assert_eq!(usable, 5, "{name} is not usable from most samples");
     }
 }
 
