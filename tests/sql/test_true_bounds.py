@@ -50,7 +50,7 @@ def test_three_rare_rows_do_not_leave_a_narrow_interval(cluster, tmp_path, call)
 
 
 def test_a_giant_value_that_a_crowded_block_cannot_offer_is_still_allowed_for(cluster, tmp_path):
-    """A compressed file offers only so many rows to be kept as extreme. It has a giant before that limit, and one after."""
+    """A compressed file offers only so many rows as extreme. It has a giant before that limit, and one after."""
     random, row = np.random.default_rng(2), np.arange(ROWS)
     values = np.where(row > ROWS // 2, 10, 1) * random.uniform(1, 2, ROWS)
     values[[100_000, ROWS - 100]] = 1e7
