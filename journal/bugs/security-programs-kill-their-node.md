@@ -16,3 +16,7 @@ since runtimes reserve far more than they use.
 
 **Cost.** One more `fork` for each task. A command that needs more than `--memory` now fails. One that exits with 129 to
 143 is reported as killed by that signal.
+
+**Attacked.** On a node of 512 MiB, commands that held 400 MiB, mapped 8 GiB untouched, or shared 300 MiB among four
+processes all finished. One of 700 MiB failed with the cause. Exit statuses, signals and standard error came through the
+new parent.

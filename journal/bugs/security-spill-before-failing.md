@@ -14,3 +14,7 @@ million groups it failed for good: "needs at least 172 MiB".
 spills nothing if all its pages would not be enough, so a hopeless query slows nobody.
 
 **Cost.** The other job reads those pages back from disk. Not measured.
+
+**Attacked.** By its own author only. A query that needs 640 MiB of 1 GiB ran in 8 tries of 8 beside the large job, and
+in none of 4 on 96875c7. One that needs 381 MiB of 512 still failed in 3 tries of 7, all late in that job; what filled
+the heap then was not traced.

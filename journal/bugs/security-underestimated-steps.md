@@ -14,3 +14,5 @@ twice the budget. `strpos` of long values, 80,000 keys of a window and 2,000 sta
 keys, or 8 uses of one `*`. What no estimate foresees is [caught by a backstop](security-runaway-threads.md).
 
 **Cost.** Queries beyond those limits are refused. So is a `strpos` whose two lengths multiply to over 8 billion.
+
+**Attacked.** 75 fresh seeds of the abuse fuzzer, on 2 million rows, harmed no node.

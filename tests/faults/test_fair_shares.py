@@ -211,21 +211,22 @@ def test_a_long_text_and_a_large_answer_are_kept_as_long_as_their_jobs(tmp_path,
 
 def test_another_users_state_is_spilled_before_a_query_fails(tmp_path):
     """Bob's query needs most of the node for a moment, and fits when it is alone."""
-    large = "SELECT length(repeat(depot, 25000000)) AS n FROM scans WHERE id = 1"
+    large = "SELECT length(repeat(depot, 42000000)) AS n FROM scans WHERE id = 1"
     eight = "(VALUES (1), (2), (3), (4), (5), (6), (7), (8)) v(x)"
     groups = f"SELECT md5(id::VARCHAR || '/' || x::VARCHAR) FROM scans, {eight} GROUP BY 1 HAVING count(*) > 1"
-    with guarded(tmp_path, disk="4GiB") as cluster:
+    with guarded(tmp_path, memory="1GiB", disk="4GiB") as cluster:
+        cluster.ceilings[cluster.nodes[0].pid] = 2048
         cluster.add_scans(2_000_000)
         ana, bob = cluster.user("ana"), cluster.user("bob")
-        assert bob.run(large)[-1]["rows"] == [{"n": 100_000_000}]
+        assert bob.run(large)[-1]["rows"] == [{"n": 168_000_000}]
         job = ana.submit(f"SELECT count(*) AS n FROM ({groups})", blocking=True)
 
         def held_mib() -> float:
             metrics = cluster.api.metrics().items()
             return sum(held for name, held in metrics if "state_bytes" in name and "memory" in name) / (1 << 20)
 
-        assert happens(lambda: held_mib() > 170, 60)
-        assert bob.run(large)[-1].get("rows") == [{"n": 100_000_000}]
+        assert happens(lambda: held_mib() > 430, 60)
+        assert bob.run(large)[-1].get("rows") == [{"n": 168_000_000}]
         assert list(ana.watch(job))[-1]["rows"] == [{"n": 0}]
 
 
