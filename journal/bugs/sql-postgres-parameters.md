@@ -19,3 +19,5 @@ way.
 **Attacked.** About 30 shapes of pattern, with comments, casts, subqueries and the `~~` operators. The `ESCAPE` was put
 in the middle of a pattern that had `FILTER`, `OVER` or a sign, which made a syntax error; that is mended. `SIMILAR TO`
 still took a backslash for a letter, and now refuses it on this port.
+Of about 35 parameters of no stated type, the items of `ANY` and `ALL` were rounded to a decimal column's scale, and now get
+up to 18 places. Beside a decimal in a `CASE` or `coalesce`, such a parameter takes its scale, as text does in DuckDB.

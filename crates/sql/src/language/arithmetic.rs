@@ -22,7 +22,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
-use super::common_type::{self, coerce_alternatives, literal_type, promote_to_float};
+use super::common_type::{self, coerce_alternatives, item_type, literal_type, promote_to_float};
 use super::functions::conform;
 use super::{casts, intervals, nested};
 use crate::semantics::floats::has_floats;
@@ -130,7 +130,7 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
                     }
                     // `ANY` and `ALL` of a list are planned with these, which would rank its items as text.
                     Expr::ScalarFunction(call) if matches!(call.name(), "array_max" | "array_min") => {
-                        let items = DataType::new_list(literal_type(&other), true);
+                        let items = DataType::new_list(item_type(&other), true);
                         call.args[0] = cast(std::mem::take(&mut call.args[0]), items);
                     }
                     _ => {}
@@ -184,6 +184,16 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             unify(alternatives);
         }
         Expr::ScalarFunction(call) if call.name() == "nullif" => compare(call.args.iter_mut().collect()),
+        // `= ANY` of a list is planned with this.
+        Expr::ScalarFunction(call)
+            if let ("array_has", [texts, value]) = (call.name(), &call.args[..])
+                && is(texts, |list| casts::item_of(list).is_some_and(DataType::is_string))
+                && is(value, DataType::is_decimal) =>
+        {
+            let item = item_type(&call.args[1].get_type(schema)?);
+            let types = [DataType::new_list(item.clone(), true), item];
+            call.args = call.args.drain(..).zip(types).map(|(argument, wanted)| cast(argument, wanted)).collect();
+        }
         // Each argument of these keeps its own type.
         Expr::ScalarFunction(call)
             if matches!(call.name(), "struct" | "named_struct" | "map" | "concat" | "concat_ws") => {}

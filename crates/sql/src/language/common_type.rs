@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, TimeUnit};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, TimeUnit};
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::binary::comparison_coercion;
 use datafusion::logical_expr::{
@@ -98,6 +98,19 @@ pub(super) fn literal_type(other: &DataType) -> DataType {
             DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
         }
         _ => other.clone(),
+    }
+}
+
+/// The type as which to read the texts of a list that are compared with a value of type `other`. A decimal gets more
+/// places, so that an item is not rounded to a value that it does not equal.
+pub(super) fn item_type(other: &DataType) -> DataType {
+    const PLACES: i8 = 18;
+    match *other {
+        DataType::Decimal128(digits, scale @ 0..PLACES) => {
+            let spare = (DECIMAL128_MAX_PRECISION - digits) as i8;
+            DataType::Decimal128(DECIMAL128_MAX_PRECISION, PLACES.min(scale + spare))
+        }
+        _ => literal_type(other),
     }
 }
 
