@@ -65,3 +65,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: the job that must stop has a costly filter that passes every row. It read up to 70% of the table between two estimates, so it could reach its last cut, which the next query of the test now covers. No assertion changed. Second reader: the workload changed, but the old one raced its own last cut; every assertion stands.
 - `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: also demands that the job with `GROUP BY` stops, as at 96875c7, even when it reads every block. Taking that job out hid a hang, which is now fixed.
 - `tests/faults/test_job_endings.py::test_a_cancelled_job_stops_after_its_coordinator_has_died`: also demands that the `stopped` does not give an estimate's `seq` to other rows.
+- `tests/sql/test_key_samples.py::test_a_distinct_count_that_is_too_large_for_a_list_is_scaled_by_all_the_levels`: its job is usable at 6%, and nothing promises another estimate before the exact answer, so it failed now and then for lack of one to judge. It now judges the first run that has an estimate on the whole sample, by the same 2%.
