@@ -6,11 +6,11 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_terminal.py::test_an_error_does_not_pass_a_records_escapes_to_the_terminal`: runs on the plain harness with the administrator's token, and also demands that the value is quoted. Second reader: stricter.
 - `tests/api/test_early_endings.py::test_the_command_fails_if_someone_else_cancels_its_job` and `tests/api/test_stale_tables.py`: waiting for the job to start, and for the command, uses the harness's timeouts. What they assert is unchanged. Second reader: as strict.
 - `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: also demands the warning on the unchecked estimate. Second reader: stricter.
-- `crates/sim/tests/stories/stages.rs::estimates_take_at_most_a_third_of_a_long_job`: its stages took 6 s, so it demanded 18 s between refreshes, against the promise. It keeps its bounds with stages of 1.5 s, and a new story demands under 10 s, and some mapping, with the old 6 s.
-- `crates/node/src/scheduler/run_queue/tests.rs::a_stream_of_new_queries_leaves_half_the_time_to_a_job_that_is_overdue`: it demanded that a third job get nothing, which was the bug. It now demands exact shares of 44, 50 and 6.
-- `crates/protocol/src/coordinator/termination.rs::a_successor_stops_only_once_it_has_an_estimate_of_its_own`: it demanded that a cut with no answer keep a cancelled job running. It still demands that a successor try first. The simulator's client now reads a `stopped` with no estimate as the node sends it, with the stored cut's coverage, and `RisingCoverage` still judges that.
-- `tests/faults/chaos/targeting.py::frozen_at_final_commit`: it polled for a result's folder and then raced the commit, and on a busy machine always lost. The kernel now stops the coordinator as it creates the result's file, which is the same moment. The check that the job is uncommitted is unchanged.
-- `tests/faults/test_limits.py::test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping`: now `measured`, with its limits unchanged. It demands that no live node be silent for 3 s, which a machine at eight times its cores cannot give.
+- `crates/sim/tests/stories/stages.rs::estimates_take_at_most_a_third_of_a_long_job`: its stages took 6 s, so it demanded 18 s between refreshes, against the promise. It keeps its bounds with stages of 1.5 s, and a new story demands under 10 s, and some mapping, with the old 6 s. Second reader: agreed. The old story cannot hold together with the 10 s, and the two new ones pin both sides.
+- `crates/node/src/scheduler/run_queue/tests.rs::a_stream_of_new_queries_leaves_half_the_time_to_a_job_that_is_overdue`: it demanded that a third job get nothing, which was the bug. It now demands exact shares of 44, 50 and 6. Second reader: agreed. The foreground keeps exactly its half, and the shares are still exact.
+- `crates/protocol/src/coordinator/termination.rs::a_successor_stops_only_once_it_has_an_estimate_of_its_own`: it demanded that a cut with no answer keep a cancelled job running. It still demands that a successor try first. The simulator's client now reads a `stopped` with no estimate as the node sends it, with the stored cut's coverage, and `RisingCoverage` still judges that. Second reader: the unit test is right, but the simulator had been loosened: any stop with no rows passed, even by a successor that never tried. It now passes only if the scenario gives the stored cut no answer. 40,000 seeds hold.
+- `tests/faults/chaos/targeting.py::frozen_at_final_commit`: it polled for a result's folder and then raced the commit, and on a busy machine always lost. The kernel now stops the coordinator as it creates the result's file, which is the same moment. The check that the job is uncommitted is unchanged. Second reader: agreed. The moment is the same, and a strike counts only if the job is still uncommitted.
+- `tests/faults/test_limits.py::test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping`: now `measured`, with its limits unchanged. It demands that no live node be silent for 3 s, which a machine at eight times its cores cannot give. Second reader: the mark alone was no fix. [A cause of the lost lease](jobs-live-node-loses-its-lease.md) is now fixed. The mark may stay, since the limits are the same.
 - `tests/sql/slt/unlike_duckdb.slt`: two records are gone, which required that an alias hide a column in `ORDER BY id + 0`, and that `*` move a `USING` column. Both were wrong answers. `joins.slt` and `test_row_order.py` require DuckDB's answers to the same queries.
 - `tests/sql/test_row_order.py`, `test_subqueries.py`, `test_values.py`: the audit's cases run on the suite's four nodes, not on three of their own. In the first two, a refusal no longer passes, and most cases also run in stages.
 - `crates/storage/src/tables/tests/text.rs::a_header_is_told_from_a_record`: two cases expected NULL for a declared column that no header has, which hides a misspelling. They moved to `a_declared_column_must_be_in_some_header`, which asserts the refusal, and then the same NULLs once another file has the column. Second reader: agreed. A column of NULLs for a name that no file has was a wrong answer, and the old rows are still asserted.
@@ -57,9 +57,11 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/streams/test_ingest_memory.py::test_a_node_stays_within_its_memory_however_many_records_it_has_taken`: also holds the node's peak to the same 160 MiB. A look after each 5 million records caught a spike only by luck. Second reader: stricter, and sound: the budget is for all times.
 - `tests/audit/streams/check.py`, "P50 the windows' table equals them": expected no row for a failed window, which would show it as an empty one. It now demands exactly one, of nulls and with the event's error, and all other rows as before. Second reader: right, since no client may show a failed window as an empty one; every row is still compared, and a table that lacks the row or the column fails.
 - `tests/sql/test_staged_samples.py::test_each_branch_of_a_union_is_scaled_by_its_own_coverage`: the cases with no sample are now `measured`, with their limits unchanged. Their bound on the first interval's coverage measures how long a cut takes against the mapping that goes on meanwhile, and 2 of 72 missed it on a saturated machine.
+- `tests/streams/test_ingest_memory.py::test_a_node_stays_within_its_memory_however_many_records_it_has_taken`: also holds the node's peak to the same 160 MiB. A look after each 5 million records caught a spike only by luck.
+- `tests/audit/streams/check.py`, "P50 the windows' table equals them": expected no row for a failed window, which would show it as an empty one. It now demands exactly one, of nulls and with the event's error, and all other rows as before.
 - `tests/sql/test_fuzz.py` (`support/promises.py`, `support/samples.py`): the coverage of a sampled text table is checked against the sample's nominal share, which the engine uses, to within 0.005. The old check used the share of rows that happened to be drawn, to within 0.03 to 0.1, which a table of 30 rows misses by chance (seeds 770004 and 770013). Other tests keep the old check.
 - `tests/support/oracle.py`: DuckDB now reads a quoted empty CSV field as the empty string, which is what the fuzzer wrote there and what Firstlight now reads. Before, both read it as NULL. Second reader: agreed. It now tells the two apart; seeds 770013 and 770014 agree again.
-- `tests/sql/test_staged_samples.py::test_each_branch_of_a_union_is_scaled_by_its_own_coverage`: the cases with no sample are now `measured`, with their limits unchanged. Their bound on the first interval's coverage measures how long a cut takes against the mapping that goes on meanwhile, and 2 of 72 missed it on a saturated machine. Some missed it on quiet cores too, since the whole job lasted about a second, so its filter now costs seven times as much. The bound is the same, and holds more estimates to their 10%.
+- `tests/sql/test_staged_samples.py::test_each_branch_of_a_union_is_scaled_by_its_own_coverage`: the cases with no sample are now `measured`, with their limits unchanged. Their bound on the first interval's coverage measures how long a cut takes against the mapping that goes on meanwhile, and 2 of 72 missed it on a saturated machine. Some missed it on quiet cores too, since the whole job lasted about a second, so its filter now costs seven times as much. The bound is the same, and holds more estimates to their 10%. Second reader: accepted. The 0.8 is there so that a missing scale factor shows, and no promise bounds the coverage of a first interval in a job of one second. Every bound is unchanged, and the deadline itself has an open entry and `test_union_first_estimate.py`.
 - `tests/faults/chaos/checks.py::one_history`: when a `stopped` is compared with the estimate of the same `seq`, its `reason` and its warning that the files were not yet checked are left out, as its `type` always was. Both are new, and tell of the ending, which no estimate can foresee, so the old check failed for every cancelled job. Every field that was compared before still is, as is any other warning, and all copies of the ending must still agree in full. `test_fault_checks.py` has three new corruptions to show it.
 - `tests/faults/test_changing_members.py::test_a_reader_of_windows_carries_on_at_a_node_that_joined_after_it_started`: its second record is dated 8 s ahead, since a send that took 2 s on a busy machine would rightly have been late. The wait for the reader, which begins once the window is published, is unchanged. Second reader: as strict; a late record is not what this test is about.
 - `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: the job that must stop has a costly filter that passes every row. It read up to 70% of the table between two estimates, so it could reach its last cut, which the next query of the test now covers. No assertion changed. Second reader: the workload changed, but the old one raced its own last cut; every assertion stands.

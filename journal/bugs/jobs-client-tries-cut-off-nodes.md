@@ -14,3 +14,5 @@ coordinator.
 straight there.
 
 **Cost.** A reconnect may take one more request.
+
+**Attacked.** The same partition was tried with the web page, which waited 29.5 s. It now has the same fix, and its own case.

@@ -21,3 +21,7 @@ stays in the foreground for its next 2 s.
 **Cost.** Work that is done by deadline is not charged to its user's share, so on a busy node blocking jobs and exact
 answers get less. While a stage runs, its own job maps for about an eighth of the time, and no longer half. Neither was
 measured.
+
+**Attacked.** The chaos test of a stream was run on starved cores, with this build and with 96875c7. In both, a continuous program
+fell ever further behind. The limit of 8 s made that worse: a cut that needed 18 s beside eight other users had no window
+in 50 s. With its claim renewed it has, and the chaos test passed once on two busy cores.

@@ -17,3 +17,5 @@ copy is like a table's own index: [a job that loses it too fails](jobs-both-inde
 
 **Cost.** Each index that is queried is stored twice. A node's first query of a segment waits for one listing, and for
 at most 2 s if it makes the copy.
+
+**Attacked.** The copy was deleted too. The job fails with a clear error, which has an open entry of its own.

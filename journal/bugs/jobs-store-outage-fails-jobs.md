@@ -16,3 +16,6 @@ counted as one of the job's eight tries.
 is not counted. A cancel ends the wait.
 
 **Cost.** A job whose store fails in a way that is not recognised as lasting now waits, until it is cancelled.
+
+**Attacked.** By reading only: five more refusals that no wait can mend, such as a name that is too long or a 405, would have
+been retried for ever, and now fail the job. A read-only file system still counts as an outage.

@@ -213,11 +213,14 @@ impl World {
                 None => then(world, &job_state, holds_lease),
                 Some(Ending::Failed(_)) => {}
                 Some(_) if job_state.window_progress.is_some() => {}
-                // A job that stops with no estimate at hand has no rows, and the coverage of its stored cut.
-                Some(_) => {
-                    let result = world.store.results[&job_state.epoch].clone();
-                    world.give_answer(stream.client, result.as_ref().map_or(&job_state.commit, |answer| &answer.commit))
-                }
+                Some(_) => match world.store.results[&job_state.epoch].clone() {
+                    Some(answer) => world.give_answer(stream.client, &answer.commit),
+                    // If the stored cut has no answer, the job stops with its coverage, and no rows.
+                    None if world.cannot_answer(&job_state.commit) => {
+                        world.give_answer(stream.client, &job_state.commit)
+                    }
+                    None => world.check_coverage(stream.client, world.clients[stream.client].seen.1, 0),
+                },
             }
         });
     }
@@ -307,6 +310,11 @@ impl World {
         if let Some(answer) = coordinator_driver.shown.clone() {
             self.pass_on(owner, via, stream, answer);
         }
+    }
+
+    fn cannot_answer(&self, commit: &Commit) -> bool {
+        let fails_in_a_stage = self.spec.runs_stages_at(commit) && self.culprit_at_cut(commit.seq).is_some();
+        self.has_no_answer(commit) || fails_in_a_stage && !commit.complete
     }
 
     fn give_answer(&mut self, client: usize, commit: &Commit) {

@@ -273,7 +273,7 @@ impl World {
     }
 
     /// As when a partial count is a divisor, some cuts of some jobs have none.
-    fn has_no_answer(&self, commit: &Commit) -> bool {
+    pub(crate) fn has_no_answer(&self, commit: &Commit) -> bool {
         !commit.complete && (self.scenario.blocking || self.scenario.poison.is_some() && commit.seq.is_multiple_of(2))
     }
 

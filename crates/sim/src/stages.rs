@@ -103,11 +103,15 @@ impl World {
         });
     }
 
-    fn fails_at_cut(&mut self, run: StageRun, seq: u64) -> bool {
+    /// The stage and the partition whose run fails at this early cut, if any does.
+    pub(crate) fn culprit_at_cut(&self, seq: u64) -> Option<(StageId, Partition)> {
         let rng = &mut Rng::new(mix(self.scenario.seed, seq));
         let culprit = (rng.within(0..=self.spec.stage_graph.stages().end - 1), rng.within(0..=self.spec.reducers - 1));
-        let fails_at_cut = rng.percent(self.scenario.no_answer_percent)
-            && culprit == (run.stage_output.stage, run.reduce_task.partition);
+        rng.percent(self.scenario.no_answer_percent).then_some(culprit)
+    }
+
+    fn fails_at_cut(&mut self, run: StageRun, seq: u64) -> bool {
+        let fails_at_cut = self.culprit_at_cut(seq) == Some((run.stage_output.stage, run.reduce_task.partition));
         if fails_at_cut {
             self.mark(Mark::CutWithoutAnswer);
         }
