@@ -12,6 +12,7 @@ import pytest
 
 import firstlight
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.live_stream import (
     SCHEMA,
@@ -132,6 +133,19 @@ def test_an_outage_of_what_a_program_calls_only_delays_its_windows(tmp_path, rol
         down.unlink()
         found = first_windows(cluster, job, sound_before + 3)[sound_before:]
         assert [(it["row_count"], "error" in it) for it in found] == [(1, False), (0, True), (1, False)], found
+
+
+@known_bug("windows-program-outage-on-new-node")
+def test_a_long_outage_only_delays_the_windows_of_a_program_that_has_yet_to_succeed_on_its_node(tmp_path):
+    (down := tmp_path / "down").touch()
+    with stream(tmp_path / "cluster", lateness="1s", partitions=1, cluster_options={"nodes": 1}) as cluster:
+        step = {"mapper": f"test ! -e {down} && cat", "reducer": "cat"}
+        program = {"input": {"windows": {"stream": "s", "size": "1s"}}, "code": {"commands": {"steps": [step]}}}
+        send_seconds(cluster, "1")
+        job = cluster.api.json("POST", "/v1/jobs", {"program": program, "since": "start"})["job"]
+        eventually(lambda: cluster.api.json("GET", f"/v1/jobs/{job}")["windows"], 90)
+        down.unlink()
+        assert "error" not in first_windows(cluster, job, 1)[0]
 
 
 def test_a_window_that_is_too_large_for_a_node_fails_alone(tmp_path):
