@@ -48,6 +48,16 @@ def test_order_of_a_subquery_outlasts_the_joins_that_other_subqueries_become(jud
     assert judge.ask(sql, small_rows=small_rows) == [(6, 0), (5, 1)]
 
 
+@pytest.mark.parametrize("small_rows", [None, 1], ids=["whole", "in stages"])
+def test_order_of_a_subquery_outlasts_another_window_s(judge, small_rows):
+    numbered = "SELECT id, row_number() OVER () n, rank() OVER (ORDER BY k) r FROM (SELECT * FROM t ORDER BY id DESC)"
+    for sql in [
+        f"SELECT count(*), max(r) FROM ({numbered}) WHERE n = 9 - id",
+        f"WITH q AS ({numbered}) SELECT count(*), max(b.r) FROM q a JOIN q b ON a.n = 9 - b.id AND a.id = b.id",
+    ]:
+        assert judge.ask(sql, small_rows=small_rows) == [(8, 7)]
+
+
 def test_order_that_nothing_can_see_is_not_sorted(judge):
     """A sort would end the estimates."""
     assert "Sort" not in judge.cluster.run("explain", "SELECT sum(due) FROM (SELECT * FROM scans ORDER BY id) q")
@@ -87,6 +97,10 @@ def test_a_limited_subquery_is_one_set_of_rows(judge, sql):
     group_by="SELECT id % 2 AS id, count(*) FROM t GROUP BY id ORDER BY 1",
     unnamed_subquery="SELECT -id AS id FROM (SELECT id + 1 AS id FROM t) ORDER BY id + 0",
     qualified="SELECT -id AS id FROM t ORDER BY t.id",
+    merged="SELECT -id AS id FROM t JOIN u USING (id) ORDER BY id + 0",
+    merged_key="SELECT coalesce(k, 0) AS k, count(*) FROM t FULL JOIN u USING (k) GROUP BY k ORDER BY k IS NULL, k",
+    merged_distinct="SELECT DISTINCT -k AS k FROM t JOIN u USING (k) ORDER BY -k",
+    bracketed="(SELECT -id AS id FROM t) ORDER BY id + 0",
     bare_alias="SELECT -id AS id FROM t ORDER BY (id)",
 )
 def test_a_column_wins_over_an_alias_inside_an_order_by_expression(judge, sql):

@@ -56,14 +56,26 @@ pub(super) fn keep_visible_sorts(plan: LogicalPlan, is_visible: bool, names: &Na
         let sorted = LogicalPlan::Sort(Sort { expr, input: Arc::new(input), fetch: None });
         return project(keep_visible_sorts(sorted, true, names)?, columns_of(plan.schema()));
     }
+    // The windows of one `SELECT` are stacked, and a lower one may have put the rows in its own order.
+    if let LogicalPlan::Window(window) = &plan
+        && reads_in_order(window)
+        && matches!(*window.input, LogicalPlan::Window(_))
+        && let Some((input, expr)) = with_sort_keys(&window.input, names)?
+    {
+        let sorted = LogicalPlan::Sort(Sort { expr, input: Arc::new(input), fetch: None });
+        return keep_visible_sorts(
+            with_input(&plan, project(sorted, columns_of(window.input.schema()))?)?,
+            is_visible,
+            names,
+        );
+    }
     let shows_input = match &plan {
         LogicalPlan::Sort(sort) if !is_visible => return keep_visible_sorts((*sort.input).clone(), false, names),
         LogicalPlan::Limit(_) => true,
         LogicalPlan::Window(window) => {
             let is_plain =
                 |call: &WindowFunction| call.params.partition_by.is_empty() && call.params.order_by.is_empty();
-            calls_of(window).any(|call| call.params.order_by.is_empty() && sees_ties(call))
-                || is_visible && calls_of(window).all(is_plain)
+            reads_in_order(window) || is_visible && calls_of(window).all(is_plain)
         }
         LogicalPlan::Projection(_)
         | LogicalPlan::Filter(_)
@@ -74,6 +86,10 @@ pub(super) fn keep_visible_sorts(plan: LogicalPlan, is_visible: bool, names: &Na
     };
     let plan = plan.map_subqueries(|inner| keep_visible_sorts(inner, false, names).map(Transformed::yes))?.data;
     Ok(plan.map_children(|input| keep_visible_sorts(input, shows_input, names).map(Transformed::yes))?.data)
+}
+
+fn reads_in_order(window: &Window) -> bool {
+    calls_of(window).any(|call| call.params.order_by.is_empty() && sees_ties(call))
 }
 
 fn becomes_a_join(expr: &Expr) -> bool {
@@ -92,8 +108,11 @@ fn with_sort_keys(plan: &LogicalPlan, names: &Names) -> Result<Option<(LogicalPl
         let values = sort.expr.iter().zip(&keys).map(|(key, named)| key.expr.clone().alias(named.expr.to_string()));
         return Ok(Some((project(plan.clone(), columns_of(plan.schema()).into_iter().chain(values))?, keys)));
     }
-    let (LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Limit(_)) =
-        plan
+    let (LogicalPlan::Projection(_)
+    | LogicalPlan::Filter(_)
+    | LogicalPlan::SubqueryAlias(_)
+    | LogicalPlan::Limit(_)
+    | LogicalPlan::Window(_)) = plan
     else {
         return Ok(None);
     };
@@ -139,7 +158,7 @@ pub(super) fn repeatable(plan: LogicalPlan) -> Result<LogicalPlan> {
             Ok(Transformed::yes(LogicalPlan::Limit(Limit { input: Arc::new(input), ..limit })))
         }
         LogicalPlan::Window(window) if calls_of(&window).any(sees_ties) => {
-            let input = with_total_sort(&window.input)?;
+            let input = with_total_sort_under_windows(&window.input)?;
             let is_sorted = input.is_some();
             let settle = |expr: Expr| match expr.clone().unalias() {
                 Expr::WindowFunction(mut call)
@@ -172,6 +191,11 @@ fn with_total_sort(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
         }
         _ => Ok(None),
     }
+}
+
+fn with_total_sort_under_windows(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    let LogicalPlan::Window(window) = plan else { return with_total_sort(plan) };
+    with_total_sort_under_windows(&window.input)?.map(|input| with_input(plan, input)).transpose()
 }
 
 fn sorted(input: Arc<LogicalPlan>, mut expr: Vec<SortExpr>) -> LogicalPlan {

@@ -93,6 +93,16 @@ impl<F: FnMut(&mut Select, Option<&mut OrderBy>)> Selects<F> {
 impl<F: FnMut(&mut Select, Option<&mut OrderBy>)> VisitorMut for Selects<F> {
     type Break = ();
 
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        // The `ORDER BY` of `(SELECT ...) ORDER BY ...` is that `SELECT`'s own.
+        while let (SetExpr::Query(inner), Some(_)) = (&*query.body, &query.order_by)
+            && let Query { with: None, order_by: None, limit_clause: None, body, .. } = &**inner
+        {
+            query.body = body.clone();
+        }
+        ControlFlow::Continue(())
+    }
+
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
         let has_probe = |query: &Query| query.body.as_select().is_some_and(|select| probe_of(select).is_some());
         let had_probe = has_probe(query);

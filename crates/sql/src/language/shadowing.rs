@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
-use super::{aggregates, macros, syntax};
+use super::{aggregates, macros, syntax, using};
 
 /// The prefix of the columns that only hold a sort's keys. The query's own names are in lower case.
 const SORT_KEY: &str = "SORT_KEY";
@@ -25,9 +25,11 @@ pub(super) fn may_apply(select: &Select, order: Option<&OrderBy>) -> bool {
 /// Qualifies the names that are to mean one of `columns`, which are those of the `FROM`. DataFusion cannot sort by a
 /// column beside an alias of the same name, so each such key becomes a column of the `SELECT`, for [`hide_keys`] to hide.
 pub(super) fn prefer_columns(select: &mut Select, order: Option<&mut OrderBy>, columns: &[Column]) {
+    let mut spell = using::speller(select);
     let changed = changed_keys(select, order.as_deref(), &mut |name| {
         let [column] = Vec::from_iter(columns.iter().filter(|column| column.name == name.value))[..] else {
-            return None;
+            let merged = spell(&Expr::Identifier(name.clone()));
+            return (!matches!(merged, Expr::Identifier(_))).then_some(merged);
         };
         let table = Ident::with_quote_and_span('"', name.span, column.relation.as_ref()?.table());
         Some(Expr::CompoundIdentifier(vec![table, name.clone()]))
@@ -66,14 +68,15 @@ fn changed_keys(
 ) -> Vec<(usize, Expr)> {
     let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = order else { return Vec::new() };
     let aliases = aliases_of(select).cloned().collect();
-    let mut uses = Uses { aliases, keys: keys_of(select, order), replace, subqueries: 0, readable: Vec::new() };
+    let (groups, spell) = (keys_of(select, order), &mut using::speller(select));
+    let mut uses = Uses { aliases, keys: groups, replace, spell, subqueries: 0, readable: Vec::new() };
     // Only what is selected can order the rows of a `DISTINCT`.
     let is_distinct = matches!(select.distinct, Some(Distinct::Distinct));
     let is_shown = |key: &Expr| select.projection.iter().any(|item| expr_of(item).is_some_and(|it| alike(it, key)));
     let mut changed = Vec::new();
     for (place, key) in keys.iter().map(|key| &key.expr).enumerate() {
         let mut rewritten = key.clone();
-        if !matches!(bare(key), Expr::Identifier(_)) && (!is_distinct || is_shown(key)) {
+        if !matches!(bare(key), Expr::Identifier(_)) && (!is_distinct || is_shown(&(uses.spell)(key))) {
             let _ = VisitMut::visit(&mut rewritten, &mut uses);
         }
         let is_qualified = matches!(key, Expr::CompoundIdentifier(path) if path.last().is_some_and(|it| uses.aliases.contains(&it.value)));
@@ -115,6 +118,8 @@ struct Uses<'a> {
     aliases: Vec<String>,
     keys: Option<Vec<Expr>>,
     replace: &'a mut dyn FnMut(&Ident) -> Option<Expr>,
+    /// Spells out the columns that `USING` merges, as they are in the keys.
+    spell: &'a mut dyn FnMut(&Expr) -> Expr,
     /// How many subqueries down the visit is. They have their own scopes, and are left alone.
     subqueries: usize,
     /// For each expression around the visit, whether the columns of `FROM` may be read in it.
@@ -135,7 +140,10 @@ impl VisitorMut for Uses<'_> {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        let is_key = self.keys.as_ref().is_none_or(|keys| keys.iter().any(|key| alike(key, expr)));
+        let is_key = self.keys.as_ref().is_none_or(|keys| {
+            let spelled = (self.spell)(expr);
+            keys.iter().any(|key| alike(key, expr) || alike(key, &spelled))
+        });
         self.readable.push(self.readable.last() == Some(&true) || is_key || is_aggregate(expr));
         ControlFlow::Continue(())
     }

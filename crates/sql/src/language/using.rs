@@ -128,6 +128,18 @@ impl Shared {
     }
 }
 
+/// A function that spells out the merged columns in an expression, as [`spell_out`] has in those of `select`.
+pub(super) fn speller(select: &Select) -> impl FnMut(&Expr) -> Expr + use<> {
+    let mut shared = Shared::default();
+    // `spell_out` has refused the joins that would fail here.
+    let _ = select.from.iter().try_for_each(|tables| shared.find_in(tables, false));
+    move |expr| {
+        let mut spelled = expr.clone();
+        let _ = spelled.visit(&mut shared);
+        spelled
+    }
+}
+
 pub(super) fn merges_columns(select: &Select) -> bool {
     select.from.iter().any(|tables| !merging_joins(tables).is_empty())
 }
@@ -180,9 +192,10 @@ pub(super) fn expand_stars(select: &mut Select, columns: &[Column]) {
         if let Some(except) = star.opt_except.take() {
             excluded.extend([except.first_element].into_iter().chain(except.additional_elements).map(ObjectName::from));
         }
-        let is_excluded = |column: &Column| excluded.iter().any(|name| macros::last_part(name) == column.name);
-        // A name that no table has is left in, for the planner to report.
-        let unknown = excluded.iter().filter(|name| columns.iter().all(|it| it.name != macros::last_part(name)));
+        let names = |name: &ObjectName, column: &Column| name.0.len() == 1 && macros::last_part(name) == column.name;
+        let is_excluded = |column: &Column| excluded.iter().any(|name| names(name, column));
+        // A name that is qualified, or that no table has, is left in for the planner to report.
+        let unknown = excluded.iter().filter(|name| !columns.iter().any(|column| names(name, column)));
         let stars = columns.chunk_by(|a, b| a.relation == b.relation).map(|own| {
             let hidden = own.iter().filter(|it| is_copy(it) || is_excluded(it)).map(|it| quoted(&it.name));
             let hidden = Vec::from_iter(hidden.chain(unknown.clone().cloned()));
