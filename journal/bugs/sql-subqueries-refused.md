@@ -1,4 +1,4 @@
-# Some valid subqueries are refused, such as a correlated one in `ORDER BY` or inside an aggregate
+# Some valid subqueries are refused, such as a correlated one in `ORDER BY` or `GROUP BY`
 
 - **Status:** open
 - **Class:** 5
@@ -12,7 +12,8 @@ gets a wrong answer.
 an aggregate above a total. And `language/ambiguity.rs` refuses a qualified outer column if any joined subquery uses the
 same name bare.
 
-**Tried.** Nothing yet. The plan is to compute such a subquery in a projection below its node, to hide an uncorrelated
+**Tried.** A correlated subquery in an aggregate's argument or a join's `ON` is now computed below its node
+(`language/correlation/places.rs`). The plan is to do so for the other places, to hide an uncorrelated
 `IN` from DataFusion's decorrelation as a correlated one is, and to match bare names by their place in the text.
 
 **Cost.** None.

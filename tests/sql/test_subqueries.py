@@ -45,12 +45,35 @@ def test_correlated_subquery_over_a_join_keeps_its_tables_apart(judge, sql):
         WHERE v.id = u.id + t.id AND v.x > 0))""",
     outer_total="""SELECT n FROM (SELECT count(*) - 7 n FROM t) a
         WHERE n IN (SELECT count(*) FROM u WHERE u.k > a.n GROUP BY y)""",
+    renamed_below="SELECT id, (SELECT count(*) FROM (SELECT id k FROM u WHERE u.k = t.k) u WHERE u.k = t.id) FROM t",
+    in_aggregate="SELECT sum((SELECT count(*) FROM u WHERE u.k = t.k)) FROM t",
+    in_two_aggregates="""SELECT k, sum(CASE WHEN EXISTS (SELECT 1 FROM u WHERE u.id = t.id) THEN x END),
+        count(*) FILTER (WHERE EXISTS (SELECT 1 FROM u WHERE u.id = t.id)) FROM t GROUP BY k""",
+    lateral_count="SELECT * FROM t, LATERAL (SELECT count(*) + 1 id FROM u WHERE u.k = t.k) q",
+    not_in_total="SELECT id, x NOT IN (SELECT max(y) FROM u WHERE u.k = t.id) FROM t",
+    grouped_date="SELECT id, (SELECT count(*) FROM t b WHERE b.dt = t.ts GROUP BY b.dt) FROM t",
     full_join="""SELECT id, (SELECT count(*) FROM (SELECT * FROM u WHERE u.id < t.id) a FULL JOIN u b ON a.id = b.k)
         FROM t""",
 )
 def test_other_correlated_subqueries(judge, sql):
     """Turning these subqueries into joins loses the row of an empty aggregate, a HAVING or a DISTINCT, or repeats
     rows."""
+    judge.check(sql)
+    judge.check(sql, small_rows=1)
+
+
+LATEST = "(SELECT max(id) FROM u b WHERE b.k = a.k)"
+
+
+@cases(
+    is_in="SELECT t.id, u.id FROM t JOIN u ON u.id IN (SELECT max(id) FROM u b WHERE b.k = u.k) AND u.k = t.k",
+    value=f"SELECT t.id, a.id FROM t JOIN u a ON a.k = t.k AND a.id = {LATEST}",
+    left_in=f"SELECT t.id, a.id FROM t LEFT JOIN u a ON a.k = t.k AND a.id IN {LATEST}",
+    left_value="SELECT t.id, a.id FROM t LEFT JOIN u a ON a.id = (SELECT max(id) FROM u b WHERE b.k = t.k)",
+    names_of_other_side="""SELECT u.id, a.id FROM t u LEFT JOIN u a ON a.k = 1
+        AND EXISTS (SELECT 1 FROM zeros z WHERE z.id = u.id - 3)""",
+)
+def test_correlated_subquery_in_a_join_s_condition(judge, sql):
     judge.check(sql)
     judge.check(sql, small_rows=1)
 
@@ -98,6 +121,10 @@ def test_star_keeps_a_using_column_in_its_place(judge, sql):
     position gets another column's values. PostgreSQL and DuckDB both put `k` first here."""
     judge.check(sql)
     judge.check(sql, small_rows=1)
+
+
+def test_qualified_name_does_not_exclude_another_table_s_column(judge):
+    judge.check("SELECT * EXCLUDE (a.k) FROM u z JOIN t a USING (id)", may_refuse=True)
 
 
 @cases(
@@ -148,9 +175,14 @@ def test_key_of_a_map_is_not_folded_to_lower_case(judge):
     assert judge.ask(f"SELECT m['Key'], m.key FROM {maps}") == [(1, 2)]
 
 
+@known_bug("sql-outer-negative-zero")
+def test_subquery_sees_the_sign_of_an_outer_zero(judge):
+    sql = "SELECT (SELECT max(b.id + sign(1 / zeros.f)) FROM zeros b) FROM zeros ORDER BY id"
+    assert judge.ask(sql) == [(2,), (4,), (4,)]
+
+
 @known_bug("sql-subqueries-refused")
 @cases(
-    in_aggregate="SELECT sum((SELECT count(*) FROM u WHERE u.k = t.k)) FROM t",
     in_order_by="SELECT id FROM t ORDER BY (SELECT count(*) FROM u WHERE u.k = t.k), id",
     in_full_join="SELECT t.id, u.id FROM t FULL JOIN u ON t.k = u.k AND EXISTS (SELECT 1 FROM signs)",
     total_of_total="SELECT id FROM t WHERE id IN (SELECT max(n) FROM (SELECT count(*) n FROM u))",

@@ -59,7 +59,7 @@ fn filters_groups_of_windows(node: &LogicalPlan) -> bool {
     }
 }
 
-fn reads_windows(plan: &LogicalPlan) -> bool {
+pub(super) fn reads_windows(plan: &LogicalPlan) -> bool {
     plan.exists(|node| Ok(CatalogTable::of(node).is_some_and(|table| table.name == WINDOWED))).unwrap_or(false)
 }
 

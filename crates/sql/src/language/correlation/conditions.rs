@@ -1,7 +1,9 @@
 //! The conditions of a subquery's `WHERE`, divided into those that read the outer query and those that do not.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::utils::split_conjunction;
@@ -9,7 +11,7 @@ use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Filter, LogicalP
 
 use super::filtered;
 use super::references::{has_subquery, is_correlated};
-use crate::language::build::{Names, columns_of, project};
+use crate::language::build::{Names, columns_of, project, with_input};
 
 pub(super) struct Conditions {
     /// The rows that pass the uncorrelated conditions. They do not depend on the outer query.
@@ -26,6 +28,41 @@ impl Conditions {
         let rows = filtered((*filter.input).clone(), own)?;
         let is_separable = !is_correlated(&rows)? && !correlated.iter().any(has_subquery);
         Ok(is_separable.then_some(Conditions { rows, correlated }))
+    }
+
+    /// Like [`Conditions::of`], but also lifts the conditions of lower filters through the projections and aliases between.
+    /// `rows` then has further columns, which those conditions read.
+    pub(super) fn lifted(plan: &LogicalPlan, names: &Names) -> Result<Option<Conditions>> {
+        if !is_correlated(plan)? {
+            return Ok(Some(Conditions { rows: plan.clone(), correlated: Vec::new() }));
+        }
+        let is_liftable = match plan {
+            LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => true,
+            LogicalPlan::Projection(projection) => projection.expr.iter().all(is_plain),
+            _ => false,
+        };
+        let Some(below) = is_liftable.then(|| Conditions::lifted(plan.inputs()[0], names)).transpose()?.flatten()
+        else {
+            return Ok(None);
+        };
+        if let LogicalPlan::Filter(filter) = plan {
+            let own = Conditions::of(&Filter::try_new(filter.predicate.clone(), Arc::new(below.rows))?)?;
+            return Ok(own.map(|own| Conditions { correlated: [below.correlated, own.correlated].concat(), ..own }));
+        }
+        let (rows, copies, correlated) = below.isolated(names)?;
+        let copies = copies.into_iter().map(Expr::Column);
+        let rows = match plan {
+            LogicalPlan::Projection(projection) => project(rows, projection.expr.iter().cloned().chain(copies))?,
+            _ => {
+                // An alias qualifies the copies too, whereas the conditions read them unqualified.
+                let aliased = with_input(plan, rows)?;
+                let mut columns = columns_of(aliased.schema());
+                let qualified = columns.split_off(plan.schema().fields().len());
+                let bare = qualified.into_iter().zip(copies).map(|(column, copy)| column.alias(copy.to_string()));
+                project(aliased, columns.into_iter().chain(bare))?
+            }
+        };
+        Ok(Some(Conditions { rows, correlated }))
     }
 
     pub(super) fn are_equalities(&self) -> bool {
@@ -50,12 +87,27 @@ impl Conditions {
     }
 }
 
+/// Whether an expression reads only the columns of its own input.
+pub(super) fn is_plain(expr: &Expr) -> bool {
+    !expr.contains_outer() && !has_subquery(expr)
+}
+
 /// The two sides of `inner column = outer expression`, if just one value of the column can satisfy it. A cast may merge
 /// several, as it does `'7'` and `'07'`.
 pub(super) fn equated<'a>(condition: &'a Expr, schema: &DFSchema) -> Option<(&'a Column, &'a Expr)> {
     let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else { return None };
     [(left, right), (right, left)].into_iter().find_map(|(inner, outer)| {
-        let column = inner.try_as_col().filter(|_| !outer.any_column_refs() && !has_subquery(outer))?;
+        let uncast = match &**inner {
+            // This cast merges no two dates.
+            Expr::Cast(cast)
+                if matches!(cast.field.data_type(), DataType::Timestamp(_, None))
+                    && cast.expr.get_type(schema).ok()? == DataType::Date32 =>
+            {
+                &cast.expr
+            }
+            _ => inner,
+        };
+        let column = uncast.try_as_col().filter(|_| !outer.any_column_refs() && !has_subquery(outer))?;
         let (own, other) = (inner.get_type(schema).ok()?, outer.get_type(schema).ok()?);
         (own == other || own.is_integer() && other.is_integer()).then_some((column, &**outer))
     })

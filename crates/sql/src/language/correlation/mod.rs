@@ -9,6 +9,7 @@
 
 mod conditions;
 mod domain;
+mod places;
 mod references;
 
 use std::sync::Arc;
@@ -19,16 +20,18 @@ use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::expr_rewriter::{NamePreserver, strip_outer_reference};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Subquery,
+    Distinct, Expr, ExprSchemable, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit,
+    scalar_subquery,
 };
 use datafusion::optimizer::rewrite_set_comparison::RewriteSetComparison;
 use datafusion::optimizer::{OptimizerContext, OptimizerRule};
 use firstlight_compute::budget::check_or_unwind;
 
-use self::conditions::{Conditions, has_one_row_at_most};
+use self::conditions::{Conditions, has_one_row_at_most, is_plain};
 use self::domain::Domain;
 use self::references::{is_correlated, outer_columns};
 use super::build::{Names, columns_of, project, renamed, with_input};
+use super::optimizer::reads_windows;
 use super::ordering;
 use crate::semantics::rewrite::rewrite_expressions;
 
@@ -72,6 +75,11 @@ pub(super) fn simplify(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> 
     let simplified = plan.transform_down_with_subqueries(|node| {
         check_or_unwind();
         let node = match node {
+            LogicalPlan::Join(join) => places::out_of_join(join, names)?,
+            LogicalPlan::Aggregate(aggregate) => places::out_of_aggregates(aggregate, names)?,
+            other => other,
+        };
+        let node = match node {
             LogicalPlan::Join(join) if is_correlated(&join.right)? => join_laterally(join, names)?,
             other => simplify_subqueries_of(other, names)?,
         };
@@ -92,24 +100,23 @@ impl Decorrelated {
     /// `outer` is the input that the subquery reads, if it reads just one. It may be replaced by an equivalent plan.
     fn new(subquery: &LogicalPlan, outer: Option<&mut LogicalPlan>, names: &Names) -> Result<Decorrelated> {
         let (exprs, below) = match unwrapped(subquery) {
-            LogicalPlan::Projection(projection) => (projection.expr.clone(), as_filter(&projection.input)),
-            other => (columns_of(other.schema()), as_filter(other)),
+            LogicalPlan::Projection(projection) => (projection.expr.clone(), &*projection.input),
+            other => (columns_of(other.schema()), other),
         };
-        let is_plain = exprs.iter().all(|expr| !expr.contains_outer() && !references::has_subquery(expr));
-        let (rows, exprs, keys, conditions) =
-            match below.filter(|_| is_plain).map(Conditions::of).transpose()?.flatten() {
-                Some(conditions) => {
-                    let (rows, keys, conditions) = conditions.isolated(names)?;
-                    (rows, exprs, keys, conditions)
-                }
-                None => {
-                    let Some(outer) = outer else {
-                        return plan_err!("This subquery cannot read both sides of a join; move it from ON to WHERE");
-                    };
-                    let (rows, keys, conditions) = Domain::evaluate(subquery, outer, names)?;
-                    (rows, columns_of(subquery.schema()), keys, conditions)
-                }
-            };
+        let lifted = if exprs.iter().all(is_plain) { Conditions::lifted(below, names)? } else { None };
+        let (rows, exprs, keys, conditions) = match lifted {
+            Some(conditions) => {
+                let (rows, keys, conditions) = conditions.isolated(names)?;
+                (rows, exprs, keys, conditions)
+            }
+            None => {
+                let Some(outer) = outer else {
+                    return plan_err!("This subquery cannot read both sides of a join; move it from ON to WHERE");
+                };
+                let (rows, keys, conditions) = Domain::evaluate(subquery, outer, names)?;
+                (rows, columns_of(subquery.schema()), keys, conditions)
+            }
+        };
         let values = Vec::from_iter(exprs.iter().map(|_| names.column("VALUE")));
         let named = exprs.into_iter().zip(&values).map(|(expr, value)| expr.unalias().alias(&value.name));
         let rows = project(rows, named.chain(keys.into_iter().map(Expr::Column)))?;
@@ -145,7 +152,7 @@ fn simplify_subqueries_of(node: LogicalPlan, names: &Names) -> Result<LogicalPla
         }
         let side = inputs.iter().position(|input| read.iter().all(|column| input.schema().has_column(column)));
         let plain = if !is_scalar {
-            let plan = if is_exists { deciding_existence(&plan)? } else { &plan };
+            let plan = if is_exists { deciding_existence(&plan)? } else { without_distinct(&plan) };
             Decorrelated::new(plan, side.map(|side| &mut inputs[side]), names)?.into_subquery()?
         } else if let Some(total) = total_by_equalities(&plan, names)? {
             total
@@ -163,8 +170,12 @@ fn simplify_subqueries_of(node: LogicalPlan, names: &Names) -> Result<LogicalPla
             Subquery { outer_ref_columns: plain.all_out_ref_exprs(), subquery: Arc::new(plain), ..subquery.clone() };
         Ok(Transformed::yes(expr))
     };
-    let mut simplify_all = |expr: Expr| {
+    let takes_values = matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Filter(_));
+    let mut simplify_all = |mut expr: Expr| {
         let name = preserver.save(&expr);
+        if takes_values {
+            expr = expr.transform_up(|part| in_total_as_comparison(part, names))?.data;
+        }
         Ok(expr.transform_up(&mut simplify)?.update_data(|expr| name.restore(expr)))
     };
     let node = match node {
@@ -185,11 +196,37 @@ fn simplify_subqueries_of(node: LogicalPlan, names: &Names) -> Result<LogicalPla
     with_only(node.recompute_schema()?, &schema)
 }
 
+/// A `LATERAL` total as one scalar subquery for each of its values, if those do not need the left side a second time.
+fn total_as_values(join: &Join, names: &Names) -> Result<Option<LogicalPlan>> {
+    let LogicalPlan::Projection(total) = unwrapped(&join.right) else { return Ok(None) };
+    let keeps_every_row = matches!(join.join_type, JoinType::Inner | JoinType::Left)
+        && join.on.is_empty()
+        && join.filter.as_ref().is_none_or(|filter| *filter == lit(true));
+    // Each value becomes a join, so several are worth it only beside windows, which cannot be read twice.
+    if !keeps_every_row || total.expr.len() > 1 && !reads_windows(&join.left) {
+        return Ok(None);
+    }
+    let mut values = Vec::new();
+    for expr in &total.expr {
+        let value = ordering::repeatable(project(total.input.clone(), [expr.clone()])?)?;
+        if total_by_equalities(&value, names)?.is_none() {
+            return Ok(None);
+        }
+        names.count_copy_of(&value)?;
+        values.push(scalar_subquery(Arc::new(value)));
+    }
+    let columns = columns_of(join.left.schema()).into_iter().chain(renamed(values, join.right.schema()));
+    simplify_subqueries_of(project(join.left.clone(), columns)?, names).map(Some)
+}
+
 fn join_laterally(mut join: Join, names: &Names) -> Result<LogicalPlan> {
     let keeps_left =
         matches!(join.join_type, JoinType::Inner | JoinType::Left | JoinType::LeftSemi | JoinType::LeftAnti);
     if !keeps_left || !outer_columns(&join.right)?.iter().all(|column| join.left.schema().has_column(column)) {
         return plan_err!("A LATERAL subquery may read only the tables to its left, in an inner or a left join");
+    }
+    if let Some(values) = total_as_values(&join, names)? {
+        return Ok(values);
     }
     let (schema, mut left) = (join.schema.clone(), Arc::unwrap_or_clone(join.left));
     let Decorrelated { rows, values, conditions } = Decorrelated::new(&join.right, Some(&mut left), names)?;
@@ -205,12 +242,11 @@ fn join_laterally(mut join: Join, names: &Names) -> Result<LogicalPlan> {
 fn total_by_equalities(subquery: &LogicalPlan, names: &Names) -> Result<Option<LogicalPlan>> {
     let LogicalPlan::Projection(projection) = subquery else { return Ok(None) };
     let total @ LogicalPlan::Aggregate(aggregate) = &*projection.input else { return Ok(None) };
-    let LogicalPlan::Filter(filter) = &*aggregate.input else { return Ok(None) };
-    let mut exprs = projection.expr.iter().chain(&aggregate.aggr_expr);
-    if !aggregate.group_expr.is_empty() || exprs.any(|expr| expr.contains_outer() || references::has_subquery(expr)) {
+    if !aggregate.group_expr.is_empty() || !projection.expr.iter().chain(&aggregate.aggr_expr).all(is_plain) {
         return Ok(None);
     }
-    let Some(conditions) = Conditions::of(filter)?.filter(Conditions::are_equalities) else { return Ok(None) };
+    let lifted = Conditions::lifted(&aggregate.input, names)?;
+    let Some(conditions) = lifted.filter(Conditions::are_equalities) else { return Ok(None) };
     let (rows, _, conditions) = conditions.isolated(names)?;
     with_input(subquery, with_input(total, filtered(rows, conditions)?)?).map(Some)
 }
@@ -228,6 +264,24 @@ fn deciding_existence(plan: &LogicalPlan) -> Result<&LogicalPlan> {
         }
         _ => Ok(plan),
     }
+}
+
+/// An `IN` cannot tell how often a row is repeated.
+fn without_distinct(plan: &LogicalPlan) -> &LogicalPlan {
+    if let LogicalPlan::Distinct(Distinct::All(input)) = plan { input } else { plan }
+}
+
+/// Spells `x IN (total)` as `x = (total)`, which does not need the outer rows a second time.
+fn in_total_as_comparison(expr: Expr, names: &Names) -> Result<Transformed<Expr>> {
+    if let Expr::InSubquery(InSubquery { expr: value, subquery, negated }) = &expr
+        && matches!(&subquery.subquery.schema().fields()[..], [only] if !only.data_type().is_nested())
+        && is_correlated(&subquery.subquery)?
+        && total_by_equalities(&subquery.subquery, names)?.is_some()
+    {
+        let (value, total) = ((**value).clone(), Expr::ScalarSubquery(subquery.clone()));
+        return Ok(Transformed::yes(if *negated { value.not_eq(total) } else { value.eq(total) }));
+    }
+    Ok(Transformed::no(expr))
 }
 
 /// A subquery without the nodes at its top that only name it.
