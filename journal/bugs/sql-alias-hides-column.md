@@ -12,3 +12,6 @@
 **Fix.** Such a name is qualified with its table wherever the column may be read (`language/shadowing.rs`).
 
 **Cost.** One more attempt at planning for each `SELECT` whose `ORDER BY` has an alias in an expression.
+
+**Attacked.** About 100 queries by hand against DuckDB. The alias still won over a column that `USING` merges, and in
+`(SELECT ...) ORDER BY`. Both are mended and in the test.

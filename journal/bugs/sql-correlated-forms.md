@@ -18,3 +18,8 @@ equalities with no lossy cast. Every other is unnested by pushing the distinct o
 **Cost.** Unless equalities give all the outer values, and also for a total with `HAVING` or in `LATERAL`, the outer
 table is read a second time for its distinct values. A continuous query cannot read its windows twice, so it is refused
 in those forms.
+
+**Attacked.** About 200 queries by hand, whole and in stages on three nodes, against DuckDB and 96875c7. Four kinds of
+query that 96875c7 answered had become errors: a subquery in `ON`, one that two aggregates share, and one grouped by a
+date that equals a timestamp are mended; for continuous queries see sql-window-subqueries-refused.md. One wrong answer
+is open: sql-outer-negative-zero.md.

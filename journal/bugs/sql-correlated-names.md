@@ -15,3 +15,6 @@ wins.
 subquery gives, gets a name that is unique in the plan (`language/correlation/`).
 
 **Cost.** None.
+
+**Attacked.** Subqueries by hand whose aliases repeat other tables' names. One in a join's `ON` was wrong
+(sql-subquery-in-join-condition.md).

@@ -15,3 +15,6 @@ its keys, even after a join has repeated them.
 
 **Cost.** A `DISTINCT`, a join or a key that a true dependency made needless is now run. Selecting a column that is
 neither grouped nor aggregated is refused even if the keys determine it, as in DuckDB.
+
+**Attacked.** `explain` of 81 queries over a large table, beside 96875c7's, some with a needless `DISTINCT`, key or
+join: none lost its estimates.

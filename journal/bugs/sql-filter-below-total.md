@@ -14,3 +14,6 @@ no columns.
 **Fix.** That rule is not run on a filter over a total or over grouping sets (`language/optimizer.rs`).
 
 **Cost.** None.
+
+**Attacked.** Ten queries by hand with constant conditions over totals, rollups, joins of totals and windows. None was
+wrong.

@@ -12,3 +12,6 @@
 **Fix.** That rule is not run on such a join, so the `=` stays a filter of it (`language/optimizer.rs`).
 
 **Cost.** None.
+
+**Attacked.** Six joins by hand that mix `=` with `IS NOT DISTINCT FROM` or `INTERSECT`, of two and three tables. None
+was wrong.

@@ -15,3 +15,7 @@ holds a digest of the logical plan, and a node that derives another fails the jo
 
 **Cost.** The stored `Plan` gains a last field, `digest`. An older record reads as having none, and is not checked. Any
 further variation in DataFusion's planning now fails a job, even where it would have been harmless.
+
+**Attacked.** About 480 queries by hand, each twice on three nodes, among them hidden sort keys, `now()`, `UNION BY
+NAME`, long `IN` lists and repeated subexpressions. The digest never failed one. By reading, a plan that another build
+stored loses its digest, so a continuous query outlives an upgrade.

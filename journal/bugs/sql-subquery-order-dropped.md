@@ -14,3 +14,6 @@
 
 **Cost.** A sort that is now kept takes time. One that feeds a window, or that has a subquery above it, must fit on one
 node.
+
+**Attacked.** About 40 queries by hand. `row_number() OVER ()` lost the order when the same `SELECT` had another window
+with an order of its own. That is mended: `test_order_of_a_subquery_outlasts_another_window_s`.

@@ -17,3 +17,6 @@ keys, where we take the merged column to be `t.k`.
 **Fix.** `*` is expanded table by table, without the right-hand copies (`language/using.rs`).
 
 **Cost.** One more attempt at planning for each such `SELECT`.
+
+**Attacked.** About 45 queries by hand. `* EXCLUDE (a.k)`, which 96875c7 refused, had come to drop the `k` of every
+table. It is refused again: `test_qualified_name_does_not_exclude_another_table_s_column`.
