@@ -11,8 +11,8 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/protocol/src/coordinator/termination.rs::a_successor_stops_only_once_it_has_an_estimate_of_its_own`: it demanded that a cut with no answer keep a cancelled job running. It still demands that a successor try first. The simulator's client now reads a `stopped` with no estimate as the node sends it, with the stored cut's coverage, and `RisingCoverage` still judges that. Second reader: the unit test is right, but the simulator had been loosened: any stop with no rows passed, even by a successor that never tried. It now passes only if the scenario gives the stored cut no answer. 40,000 seeds hold.
 - `tests/faults/chaos/targeting.py::frozen_at_final_commit`: it polled for a result's folder and then raced the commit, and on a busy machine always lost. The kernel now stops the coordinator as it creates the result's file, which is the same moment. The check that the job is uncommitted is unchanged. Second reader: agreed. The moment is the same, and a strike counts only if the job is still uncommitted.
 - `tests/faults/test_limits.py::test_a_dead_reducer_is_rebuilt_with_a_fetch_for_each_node_and_little_mapping`: now `measured`, with its limits unchanged. It demands that no live node be silent for 3 s, which a machine at eight times its cores cannot give. Second reader: the mark alone was no fix. [A cause of the lost lease](jobs-live-node-loses-its-lease.md) is now fixed. The mark may stay, since the limits are the same.
-- `tests/sql/slt/unlike_duckdb.slt`: two records are gone, which required that an alias hide a column in `ORDER BY id + 0`, and that `*` move a `USING` column. Both were wrong answers. `joins.slt` and `test_row_order.py` require DuckDB's answers to the same queries.
-- `tests/sql/test_row_order.py`, `test_subqueries.py`, `test_values.py`: the audit's cases run on the suite's four nodes, not on three of their own. In the first two, a refusal no longer passes, and most cases also run in stages.
+- `tests/sql/slt/unlike_duckdb.slt`: two records are gone, which required that an alias hide a column in `ORDER BY id + 0`, and that `*` move a `USING` column. Both were wrong answers. `joins.slt` and `test_row_order.py` require DuckDB's answers to the same queries. Second reader: agreed; DuckDB gives the new answers to both.
+- `tests/sql/test_row_order.py`, `test_subqueries.py`, `test_values.py`: the audit's cases run on the suite's four nodes, not on three of their own. In the first two, a refusal no longer passes, and most cases also run in stages. Second reader: the first two are stricter than the audit's.
 - `crates/storage/src/tables/tests/text.rs::a_header_is_told_from_a_record`: two cases expected NULL for a declared column that no header has, which hides a misspelling. They moved to `a_declared_column_must_be_in_some_header`, which asserts the refusal, and then the same NULLs once another file has the column. Second reader: agreed. A column of NULLs for a name that no file has was a wrong answer, and the old rows are still asserted.
 - `crates/storage/src/tables/tests/splitting.rs::tiny_blocks_of_awkward_text_hold_every_record_once`: a quoted empty field is expected as the empty string, which Spark and DuckDB mean by it. Same seeds and texts, and it now tells the two apart. Second reader: agreed. It is stricter, and the random draws keep their order.
 - `crates/storage/src/tables/tests/folders.rs::the_version_follows_the_files_and_the_bytes_hold_the_whole_index` names encoding 5, and `crates/storage/src/output/tests.rs::a_target_that_is_taken_meanwhile_is_never_replaced` expects the same message as `Publication::Taken`. Nothing else in them changed. Second reader: agreed. Neither is looser.
@@ -59,7 +59,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_staged_samples.py::test_each_branch_of_a_union_is_scaled_by_its_own_coverage`: the cases with no sample are now `measured`, with their limits unchanged. Their bound on the first interval's coverage measures how long a cut takes against the mapping that goes on meanwhile, and 2 of 72 missed it on a saturated machine.
 - `tests/streams/test_ingest_memory.py::test_a_node_stays_within_its_memory_however_many_records_it_has_taken`: also holds the node's peak to the same 160 MiB. A look after each 5 million records caught a spike only by luck.
 - `tests/audit/streams/check.py`, "P50 the windows' table equals them": expected no row for a failed window, which would show it as an empty one. It now demands exactly one, of nulls and with the event's error, and all other rows as before.
-- `tests/sql/test_fuzz.py` (`support/promises.py`, `support/samples.py`): the coverage of a sampled text table is checked against the sample's nominal share, which the engine uses, to within 0.005. The old check used the share of rows that happened to be drawn, to within 0.03 to 0.1, which a table of 30 rows misses by chance (seeds 770004 and 770013). Other tests keep the old check.
+- `tests/sql/test_fuzz.py`: also runs seed 770004, whose sampled text table is tiny. Second reader: the check of its coverage is the old one, with the old limits; the engine was mended (estimates-text-coverage.md).
 - `tests/support/oracle.py`: DuckDB now reads a quoted empty CSV field as the empty string, which is what the fuzzer wrote there and what Firstlight now reads. Before, both read it as NULL. Second reader: agreed. It now tells the two apart; seeds 770013 and 770014 agree again.
 - `tests/sql/test_staged_samples.py::test_each_branch_of_a_union_is_scaled_by_its_own_coverage`: the cases with no sample are now `measured`, with their limits unchanged. Their bound on the first interval's coverage measures how long a cut takes against the mapping that goes on meanwhile, and 2 of 72 missed it on a saturated machine. Some missed it on quiet cores too, since the whole job lasted about a second, so its filter now costs seven times as much. The bound is the same, and holds more estimates to their 10%. Second reader: accepted. The 0.8 is there so that a missing scale factor shows, and no promise bounds the coverage of a first interval in a job of one second. Every bound is unchanged, and the deadline itself has an open entry and `test_union_first_estimate.py`.
 - `tests/faults/chaos/checks.py::one_history`: when a `stopped` is compared with the estimate of the same `seq`, its `reason` and its warning that the files were not yet checked are left out, as its `type` always was. Both are new, and tell of the ending, which no estimate can foresee, so the old check failed for every cancelled job. Every field that was compared before still is, as is any other warning, and all copies of the ending must still agree in full. `test_fault_checks.py` has three new corruptions to show it.
