@@ -15,3 +15,7 @@ chunks then went first.
 before its chunks.
 
 **Cost.** None.
+
+**Attacked.** The estimate came after 3.6 to 5.3 s in seven runs on a busy machine, and after 9 to 18 s on a quarter of a
+core. With still less, it missed the 20 s. When chunks are slow, the shuffle thread evaluates while mapping goes on beside
+it, which at most doubles the wait.

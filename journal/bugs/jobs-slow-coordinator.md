@@ -15,3 +15,6 @@ A starved coordinator whose answer is late hands the job over, unless its
 state would take longer to rebuild.
 
 **Cost.** None.
+
+**Attacked.** Its test was run once more on a machine at four times its cores, and held. One earlier wait of 12.1 s was
+not reproduced.
