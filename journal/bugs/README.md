@@ -2,16 +2,23 @@
 
 | Class | Fixed | Open |
 | --- | ---: | ---: |
-| Lost data | 4 | 0 |
-| Wrong answers | 19 | 0 |
-| Crashes and hangs | 5 | 0 |
-| Security | 1 | 0 |
-| Other broken promises | 6 | 0 |
-| **All** | 35 | 0 |
+| Lost data | 14 | 1 |
+| Wrong answers | 69 | 7 |
+| Crashes and hangs | 36 | 1 |
+| Security | 7 | 3 |
+| Other broken promises | 36 | 6 |
+| **All** | 162 | 18 |
 
 ## Open, and losing data or giving a wrong answer
 
-None is known.
+- Without a sample, a sum has a finite interval until the block with its NaN is read. ([More](estimates-nan-in-an-unread-block.md))
+- On the PostgreSQL port, a column or an expression that is cast to a bare `numeric` is rounded to 12 decimal places. ([More](sql-numeric-column-rounds.md))
+- Inside some correlated subqueries, an outer `-0.0` is read as `0.0`. ([More](sql-outer-negative-zero.md))
+- If etcd is lost, a stream's records cannot be recovered exactly once. ([More](streams-lost-etcd-abandons-records.md))
+- Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
+- An HDFS file that is replaced by one with the same size, time, start and end is read as it was. ([More](tables-hdfs-middle-overwritten.md))
+- A time in CSV or JSON loses its digits after the microsecond. ([More](tables-text-loses-nanoseconds.md))
+- A backfill is late if its very first batch is mostly dated now, and is alone in the stream. ([More](windows-lone-misdated-first-batch.md))
 
 ## Every bug
 
@@ -26,9 +33,20 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | Bug | Status | Reported as |
 | --- | --- | --- |
 | [`stream send` drops what it has read when it is stopped, and cannot be resumed exactly](clients-stream-send-stopped.md) | fixed | clients 4 |
+| [A node deletes a `programs` folder that it did not make](programs-node-deletes-users-folder.md) | fixed | tables 26 |
+| [One damaged batch in the log keeps all later ones out of the table](streams-damaged-batch-strands-others.md) | fixed | streams 12 |
 | [A node that wakes from a suspend can acknowledge a batch for a stream that has been dropped](streams-lease-across-suspend.md) | fixed | streams, by hand |
 | [A node with a wrong clock that is alone for a moment makes fresh records late for hours, and forgets idempotency keys](streams-lone-clock-believed.md) | fixed | streams 2, windows 5 |
+| [If etcd is lost, a stream's records cannot be recovered exactly once](streams-lost-etcd-abandons-records.md) | **open** | streams (by hand) |
+| [After a long outage a stream's table never takes another record](streams-manifest-outgrows-etcd.md) | fixed | streams 9 |
+| [A large stream is unreadable once its stopped cluster is restored from a backup, or moved](streams-unreadable-after-move.md) | fixed | streams 8 |
+| [An upgrade that changes the stored format abandons every stream](streams-upgrade-abandons-records.md) | fixed | streams (by hand) |
 | [One wrong date cuts `--retention` to about an hour](streams-wrong-date-cuts-retention.md) | fixed | streams 13b |
+| [A node on an unmounted, empty or old shared store writes records there and trims the log](streams-wrong-shared-store.md) | fixed | streams 4 |
+| [One value that cannot be cast ends a continuous query, and its windows are then deleted](windows-bad-value-ends-query.md) | fixed | windows 4 |
+| [A continuous query ends for good when a table that it joins to is refreshed](windows-joined-table-ends-query.md) | fixed | windows 2, tables 2 |
+| [While a service that a continuous program calls is down, its windows are published with errors, for good](windows-program-outage-fails-windows.md) | fixed | new |
+| [Published windows and finished answers cannot be read once their stream, joined file or sample is gone](windows-stored-answers-load-their-inputs.md) | fixed | streams 5, windows 1, batch 1 |
 
 ### Wrong answers
 
@@ -36,6 +54,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | --- | --- | --- |
 | [A job that someone else cancels passes for a success, with an estimate for its answer](clients-cancel-as-success.md) | fixed | tables 6, clients 8 |
 | [The frame of an early stop silently lacks all but 10,000 of its groups](clients-early-stop-lacks-rows.md) | fixed | clients 10 |
+| [A batch that is stored counts twice if its retry meets a proxy with a smaller limit](clients-halved-for-a-proxy.md) | fixed | new |
 | [A small answer loses an interval's nanoseconds](clients-interval-nanoseconds.md) | fixed | clients 21 |
 | [A batch that is retried after its key's hour counts twice](clients-key-expired.md) | fixed | clients (by reading) |
 | [Large integers inside lists and structs are rounded in pandas, and saved as strings by the page](clients-nested-integers.md) | fixed | clients 14, clients 19 |
@@ -46,28 +65,125 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A `db.send` that fails midway hides what it stored, so a retry doubles it](clients-send-fails-midway.md) | fixed | clients 3 |
 | [The shell runs other SQL than it was given](clients-shell-rewrites.md) | fixed | clients 16 |
 | [The page replaces a query with the one before it](clients-stale-query.md) | fixed | clients 18 |
+| [The table's blocks replaced one group's right interval with a narrow, wrong one](estimates-handover.md) | fixed | samples 1 |
+| [With `--sample-by`, a job stopped without a large group and said that none could be missing](estimates-large-key.md) | fixed | samples 9 |
+| [Without a sample, a sum has a finite interval until the block with its NaN is read](estimates-nan-in-an-unread-block.md) | **open** | samples 10 |
+| [The bound on an unread row was too narrow for some expressions, and for a crowded compressed file](estimates-narrow-bounds.md) | fixed | new |
+| [A sum that is infinite or NaN had a narrow, finite interval from the sample](estimates-not-finite.md) | fixed | samples 10 |
+| [`--until-error` stopped with NULL in a cell that has a value](estimates-null-at-stop.md) | fixed | samples 3 |
+| [Intervals from blocks were too narrow where a few unread blocks are unlike the rest](estimates-unread-blocks.md) | fixed | samples 4, batch 4 |
+| [Intervals from a sample were narrow and wrong where a few rare rows or one key decide the answer](estimates-unread-rows.md) | fixed | samples 2, samples 5, samples 7 |
+| [With `--sample-by`, counts of the rows read so far were shown as estimates](estimates-unscaled-keys.md) | fixed | samples 8 |
+| [Keys that are not UTF-8 are merged into one](programs-bytes-merged.md) | fixed | tables 21 |
+| [A Python counter is lost after a `print` with no newline](programs-counter-after-print.md) | fixed | tables 27 |
+| [What a command's child writes after the command exits is lost](programs-late-output-lost.md) | fixed | tables 15 |
+| [`--output` writes NULL for infinity, NaN and the empty string](programs-output-writes-null.md) | fixed | tables 16 |
+| [Python jobs turn decimals and NumPy numbers into strings](programs-python-numbers-become-text.md) | fixed | tables 5 |
+| [In an expression in `ORDER BY`, an alias hides the column of the same name](sql-alias-hides-column.md) | fixed | sql 13 |
+| [A cast to `BOOLEAN`, or a `TRY_CAST`, in a filter selects the wrong rows](sql-casts-in-filters.md) | fixed | sql 17 |
+| [Some correlated subqueries lose a `HAVING`, a `DISTINCT` or the row of an empty total, or repeat outer rows](sql-correlated-forms.md) | fixed | sql 8 |
+| [A correlated subquery that has a join confuses columns of one name](sql-correlated-names.md) | fixed | sql 2 |
+| [After a grouped subquery is joined and grouped again, a later `DISTINCT`, join, or key of `GROUP BY` or `ORDER BY` is dropped](sql-false-unique-keys.md) | fixed | new |
+| [A filter above a grand total leaves a row of zeros](sql-filter-below-total.md) | fixed | sql 3 |
+| [Some functions give a wrong value, such as `extract(minute FROM a - b)`](sql-function-values.md) | fixed | sql 14 |
+| [A `WITH` query that has a `LIMIT` gives other rows at each use](sql-limit-differs-at-each-use.md) | fixed | sql 9 |
+| [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
+| [`=` in a `WHERE` is true of two NULLs after a join whose NULLs match](sql-null-equals-null.md) | fixed | sql 4 |
+| [On the PostgreSQL port, a column or an expression that is cast to a bare `numeric` is rounded to 12 decimal places](sql-numeric-column-rounds.md) | **open** | new |
+| [Inside some correlated subqueries, an outer `-0.0` is read as `0.0`](sql-outer-negative-zero.md) | **open** | new |
+| [Arithmetic on constants, and a window's sum of wide decimals, wrap around](sql-overflow-wraps.md) | fixed | sql 16 |
+| [`ORDER BY` an expression of two columns that are not selected gives random rows on a cluster](sql-plans-differ-between-nodes.md) | fixed | sql 1 |
+| [On the PostgreSQL port, some parameters and patterns change their meaning](sql-postgres-parameters.md) | fixed | sql 15 |
+| [A value changes silently when it is converted, as in `WHERE dt > 2024-01-01`](sql-silent-conversions.md) | fixed | sql 12 |
+| [A correlated subquery in a join's `ON` reads the wrong table, or is refused](sql-subquery-in-join-condition.md) | fixed | new |
+| [A subquery's `ORDER BY` is dropped, so that a wrapped top three is the bottom three](sql-subquery-order-dropped.md) | fixed | sql 5 |
+| [`time_bucket` starts weeks on Saturday, or months on the 3rd, unless its width is a plain literal](sql-time-bucket-origin.md) | fixed | sql 11 |
+| [`SELECT *` puts the column of a `USING` join in a place that depends on the names of the tables](sql-using-column-moves.md) | fixed | sql 10 |
+| [Zeros and NaNs inside lists compare by their bits, and -0.0 loses its sign](sql-zeros-and-nans.md) | fixed | sql 18 |
 | [On an existing topic, a deposed Kafka leader makes records late, or stops the stream for good](streams-deposed-kafka-leader.md) | fixed | streams 7 |
+| [A flipped bit in a stream's table, or in a table of windows, gives a wrong exact answer](streams-flipped-bit-in-table.md) | fixed | streams 6 |
 | [After a machine sleeps, good records are called `future` for up to 10 s](streams-future-after-suspend.md) | fixed | streams 13a |
 | [An outage of a few seconds during a load of old records makes all the rest late](streams-outage-taken-for-silence.md) | fixed | streams 3 |
+| [An embedded log that can be read but not written makes the rest of a load of old records late](streams-unwritable-log-taken-for-silence.md) | fixed | new |
+| [CSV with CR line endings counts no rows, or hangs `table add`](tables-csv-cr-line-endings.md) | fixed | tables 14 |
+| [Among several CSV files, one's first record is taken for a header, and the rest of that file is hidden](tables-csv-header-guessed-per-file.md) | fixed | tables 3 |
+| [Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one](tables-csv-lone-first-line.md) | **open** | tables 3 |
+| [Spark's CSV is mangled, and a stray quote swallows records](tables-csv-text-after-quote.md) | fixed | tables 4 |
+| [A declared schema gives a column another value](tables-declared-schema-changes-values.md) | fixed | tables 20 |
+| [An HDFS file that is replaced by one with the same size, time, start and end is read as it was](tables-hdfs-middle-overwritten.md) | **open** | tables 17 |
+| [An HDFS file that is replaced by one of the same size and time is read as it was, even after `table add`](tables-hdfs-overwrite-unseen.md) | fixed | tables 17 |
+| [A link to a folder of the same table counts it twice](tables-link-counted-twice.md) | fixed | tables 18 |
+| [A column whose name differs in case between files is read as NULL](tables-names-in-another-case.md) | fixed | tables 1 |
+| [INT96 timestamps and intervals inside a struct or a list are wrong](tables-nested-int96-and-interval.md) | fixed | tables 12 |
 | [An exact answer leaves out files that arrived after `table add`, and does not say so](tables-new-files-unmentioned.md) | fixed | tables 19 |
+| [A pipe is read as an empty file](tables-pipe-read-as-empty.md) | fixed | tables 13 |
+| [Records that are skipped in a joined or united table are not reported](tables-skipped-records-unreported.md) | fixed | tables 8 |
+| [`WHERE day = 2` misses the folder `day=2` if its files store another day](tables-stored-column-beats-folder.md) | fixed | tables 22 |
+| [A time in CSV or JSON loses its digits after the microsecond](tables-text-loses-nanoseconds.md) | **open** | new |
 | [`--until-error` ends with an estimate of files that were replaced](tables-until-error-replaced-files.md) | fixed | tables 10 |
+| [Values and JSON keys that inference did not see are altered or dropped](tables-values-beyond-inference.md) | fixed | tables 7 |
 | [Once a stream has been live, a sender that falls behind or goes offline has its records called late, whatever `--idle` says](windows-clock-followed-without-silence.md) | fixed | windows 3 |
+| [A window whose records failed to map only once could be published without those records](windows-failure-known-to-one-partition.md) | fixed | new |
+| [A backfill is late if its very first batch is mostly dated now, and is alone in the stream](windows-lone-misdated-first-batch.md) | **open** | new |
+| [A misdated record among a stream's first batches makes the rest of a backfill late](windows-misdated-first-record.md) | fixed | new |
 | [One misdated record makes the rest of a backfill late](windows-misdated-record-moves-watermark.md) | fixed | windows 3 |
+| [A restore of etcd that loses under a second can publish a window again with other rows](windows-reissued-after-restore.md) | fixed | streams 14 |
 
 ### Crashes and hangs
 
 | Bug | Status | Reported as |
 | --- | --- | --- |
 | [`cluster up` discards a new option, or stores one with which no node can start](clients-cluster-up-options.md) | fixed | tables 24, tables 25, clients 5 |
+| [On a running Ray cluster, `cluster up` stores an option that parses but stops a node from starting, such as a missing `--config` file](clients-ray-unusable-option.md) | **open** | new |
 | [`cluster up` from another shell takes the store's keys from the nodes that start later on Ray](clients-ray-variables.md) | fixed | clients 5 |
 | [The page hangs in a seventh tab](clients-seventh-tab.md) | fixed | clients 9 |
 | [Python cannot read a struct that has a map before another field](clients-struct-with-map.md) | fixed | clients 20 |
+| [Builds whose table was out of reach kept other tables from getting their samples](estimates-stalled-builds.md) | fixed | samples (by reading) |
+| [A sample of wide rows made a query run out of memory](estimates-wide-rows.md) | fixed | samples 6 |
+| [A job that must map a very large block again may never finish](jobs-huge-block-is-never-recomputed.md) | fixed | suite 1 |
+| [A job whose state etcd refuses hangs, and cannot be cancelled](jobs-job-state-too-large.md) | fixed | protocol 5 |
+| [One job that is late with a refresh takes all of a node's time, and under load refreshes come over 10 s apart](jobs-late-job-takes-the-node.md) | fixed | protocol 1, protocol 4 |
+| [The loss of a sample's index fails a running job, and on S3 hangs its client and blocks `table add`](jobs-lost-sample-index.md) | fixed | batch 2, samples 12 |
+| [A job's own mapping starves its estimate, so its refreshes stop](jobs-mapping-starves-its-own-estimate.md) | fixed | protocol 2 |
+| [A query waits for a sample that is out of reach, though its table is at hand](jobs-query-waits-for-its-sample.md) | fixed | batch 7 |
+| [A submit whose plan etcd refuses counts as a running job for an hour](jobs-refused-plan-keeps-its-slot.md) | fixed | protocol (by reading) |
+| [With the store away, a job with `--until-error` never ends if it reads every block before an estimate is tight enough](jobs-until-error-waits-for-the-store.md) | fixed | new |
+| [While the store is away, one job that writes to it stops every other query](jobs-waiting-for-a-store-holds-threads.md) | fixed | protocol 3, batch 3 |
+| [A hundred bytes of constants wedge or kill a node while the query is planned](security-constant-folding.md) | fixed | security 3 |
+| [A deeply nested Parquet file kills every node at `table add`](security-deep-parquet-schemas.md) | fixed | tables 9 |
+| [A small answer with long names kills every node that is asked for it](security-json-outside-the-budget.md) | fixed | security 1 |
+| [An error that quotes a long value hangs its job and floods the log](security-long-error-messages.md) | fixed | security 5 |
+| [A Parquet file with long values kills the node that reads it or builds its sample](security-long-parquet-values.md) | fixed | security 9 |
+| [A job with 2,000 reducers on few nodes keeps them from answering anybody](security-many-reducers.md) | fixed | security 10 |
+| [One user's planning keeps out others' submits, and stops all mapping](security-planning-without-shares.md) | fixed | security 14, protocol 9 |
+| [One PostgreSQL session can kill its node, or lock everybody out of the catalog](security-postgres-sessions.md) | fixed | security 8, security 15 |
+| [A command that signals its parent, or takes too much memory, kills every node after every restart](security-programs-kill-their-node.md) | fixed | security 4 |
+| [A node that must restart comes back after being told to stop, or dies if its file was replaced](security-restart-at-the-wrong-time.md) | fixed | new |
+| [A step that ignores the memory alarm or a cancel kills or wedges its node](security-runaway-threads.md) | fixed | security 6, security 16 |
+| [One acknowledged batch of sparse records kills each node that sequences it](security-sparse-batches.md) | fixed | security 2 |
+| [Some functions, `unnest`s and long lists take a node's memory or thread in one step](security-underestimated-steps.md) | fixed | security 6, security 16, sql 6, sql 7 |
+| [Clients that do not read their replies hold unlimited memory](security-unread-replies.md) | fixed | security 12 |
+| [`lpad` with a negative length, a join on two functions of one column, or a huge frame fails inside the engine](sql-valid-query-fails.md) | fixed | sql 19 |
+| [A damaged page of decisions stops a partition for ever, with no warning](streams-damaged-page-of-decisions.md) | fixed | streams 12 |
 | [A Kafka fetch that takes over 2 s is abandoned and repeated for ever](streams-slow-kafka-fetch.md) | fixed | streams 11 |
+| [A log line that cannot be written kills its thread, and acknowledged records never reach the table](streams-task-dies-unnoticed.md) | fixed | streams 1 |
+| [A leap second in a TIME, or a far DATE, is accepted and then makes answers unreadable](streams-value-that-cannot-be-shown.md) | fixed | streams 15 |
+| [A link that starts to loop holds a table's exact answers for ever](tables-link-loop-holds-answer.md) | fixed | tables (by reading) |
+| [A damaged window makes its readers reconnect for ever, with no error](windows-damaged-event-hangs-readers.md) | fixed | new |
 
 ### Security
 
 | Bug | Status | Reported as |
 | --- | --- | --- |
+| [One user can take every place for a job by submitting to each node in turn](security-jobs-counted-per-node.md) | fixed | security 18 |
+| [An unread `SELECT` stores many times its table](security-large-results-fill-the-store.md) | fixed | security 17 |
+| [One analyst's long queries fill etcd, and break the list of jobs](security-long-queries-fill-etcd.md) | fixed | security 13, protocol 6 |
+| [One analyst's unread answers can fill the shared store](security-no-quota-on-stored-bytes.md) | **open** | security 17 |
+| [An output named `_SUCCESS` stops everybody's outputs for good](security-output-named-like-the-marker.md) | fixed | security 11 |
+| [A command that looks for its node and kills it does so again after every restart](security-programs-that-seek-out-their-node.md) | **open** | security 4 |
+| [A refused output tells an analyst which files exist on the node](security-refusals-show-files.md) | fixed | security 21 |
+| [Each new spelling of a runaway query makes the nodes that it reaches restart again](security-restarts-without-end.md) | **open** | security 6, security 16 |
+| [A revoked token can finish a request that it held open, and so make a new token](security-revoked-mid-request.md) | fixed | security 19 |
 | [An error passes a record's escape sequences on to the terminal](security-terminal-escapes.md) | fixed | security 20 |
 
 ### Other broken promises
@@ -75,8 +191,44 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | Bug | Status | Reported as |
 | --- | --- | --- |
 | [`stream send` fails on valid input with long lines](clients-batch-size.md) | fixed | clients 15, streams (by hand) |
+| [A long run of short bad lines stops a send, and stops it again at every resume](clients-many-bad-lines.md) | fixed | new |
 | [A client that runs for long dies once the nodes that it first knew have been replaced](clients-new-members.md) | fixed | clients 1 |
 | [`cluster down` on Ray reports success and leaves a node running](clients-ray-down.md) | fixed | clients 2 |
 | [Starting Ray again soon after losing its head puts a second node on a machine](clients-ray-second-node.md) | fixed | clients 6 |
 | [The terminal shows an estimate's maximum of text or time as if it were final](clients-text-so-far.md) | fixed | clients 17 |
+| [Appending a tiny file ended the intervals of every sum over a sampled text table](estimates-lost-census.md) | fixed | new |
+| [Rows of a skipped block failed a query, if that block was wholly in the sample](estimates-skipped-block-in-sample.md) | fixed | samples 13 |
+| [Coverage was off for a small text table with a sample](estimates-text-coverage.md) | fixed | suite 3 |
+| [The coverage of a `UNION ALL` left out the branches that were read whole](estimates-union-coverage.md) | fixed | samples 11, batch 6 |
+| [A running job fails if the store loses both the index of its table's sample and the jobs' copy of it](jobs-both-indexes-are-lost.md) | **open** | batch 2 |
+| [A cancel takes 30 s and fails the job, if its coordinator has died and its cut has no answer](jobs-cancel-fails-the-job.md) | fixed | protocol 10 |
+| [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
+| [A client hears nothing while an answer takes over 10 s, or while cuts have no answer](jobs-late-answer-is-not-announced.md) | fixed | protocol (by reading) |
+| [With the embedded store, a node that is paused can take away a healthy node's lease](jobs-live-node-loses-its-lease.md) | fixed | suite 2 |
+| [A query is refused, or not, by whether its planning sample runs out of memory before it runs out of time](jobs-planning-sample-runs-out-of-memory.md) | fixed | new |
+| [The timer of refreshes lets over 10 s pass by its own choice, and after an outage is silent for as long again](jobs-refresh-timer-passes-10-s.md) | fixed | protocol 8, batch 8 |
+| [A coordinator whose node is slow, but not dead, holds refreshes for 10 to 21 s](jobs-slow-coordinator.md) | fixed | batch 10 |
+| [A temporary fault of the store fails a job](jobs-store-outage-fails-jobs.md) | fixed | protocol 7, batch 11 |
+| [A `UNION ALL` has no estimate until its other branches have been read whole, and a small one has none](jobs-union-has-no-early-estimate.md) | **open** | batch 5 |
+| [A job with a combiner gives another result once its table's sample is built](programs-combiner-depends-on-sample.md) | fixed | tables 28 |
+| [A job is `finished` although its output is partial, or is another job's](programs-finished-with-partial-output.md) | fixed | tables 11, tables (by reading), tables (seen once) |
+| [A command with no cluster leaves its output's hidden folder when it is terminated](programs-hidden-folder-after-sigterm.md) | fixed | tables (seen once) |
+| [A reducer's output loses each CR before an LF](programs-reducer-output-altered.md) | fixed | tables 23 |
+| [A query that fits fails as out of memory, because another user's state is not spilled for it](security-spill-before-failing.md) | fixed | security 7 |
+| [A `SET` stays in force though a later statement of the same message fails](sql-setting-outlives-failed-message.md) | fixed | new |
+| [Some valid subqueries are refused, such as a correlated one in `ORDER BY` or `GROUP BY`](sql-subqueries-refused.md) | **open** | new |
+| [A continuous query is refused if a correlated subquery has a `HAVING` on its total, or a further subquery in its value or its correlation](sql-window-subqueries-refused.md) | **open** | new |
+| [A small node that takes in records at full speed goes over its memory budget](streams-ingest-passes-small-budget.md) | **open** | windows 6 |
+| [A node that spells --store otherwise silently founds an empty cluster of its own](streams-other-spelling-of-store.md) | fixed | streams (by hand) |
+| [An empty `x.csv` among Parquet files has the table refused](tables-empty-file-mixes-formats.md) | fixed | tables (by reading) |
+| [A query that returns DuckDB's infinite date fails](tables-infinite-date.md) | fixed | tables 30 |
+| [Python cannot add a Polars frame with a Categorical column](tables-polars-categorical.md) | fixed | tables 29 |
+| [Python raises `ArrowInvalid` for a date after the year 9999](tables-python-distant-dates.md) | fixed | tables (seen once) |
+| [A continuous query does not report the records that are skipped in a table that it joins](tables-windows-hide-skipped-records.md) | fixed | new |
 | [A reader of windows is not told that records were left out as late](windows-late-records-not-reported.md) | fixed | windows 3 |
+| [A window with records is left out if a HAVING on its group key removes them all](windows-left-out-for-having.md) | fixed | windows 8 |
+| [Another user's large job, or one large window, ends a continuous query for good](windows-memory-ends-query.md) | fixed | security 7, windows 4 |
+| [A query's name gives 404 while it is being used again](windows-name-unknown-while-reused.md) | fixed | windows 7 |
+| [A program's windows are not the table `windows_JOB`](windows-program-has-no-table.md) | fixed | windows 8 |
+| [A continuous program's windows get errors if what it calls is down for over 10 s on a node where it has yet to succeed](windows-program-outage-on-new-node.md) | **open** | new |
+| [An upgrade fails every continuous query, and submitting it again leaves windows out](windows-upgrade-skips-windows.md) | fixed | streams 10 |
