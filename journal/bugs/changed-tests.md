@@ -17,28 +17,11 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/storage/src/tables/tests/splitting.rs::tiny_blocks_of_awkward_text_hold_every_record_once`: a quoted empty field is expected as the empty string, which Spark and DuckDB mean by it. Same seeds and texts, and it now tells the two apart. Second reader: agreed. It is stricter, and the random draws keep their order.
 - `crates/storage/src/tables/tests/folders.rs::the_version_follows_the_files_and_the_bytes_hold_the_whole_index` names encoding 5, and `crates/storage/src/output/tests.rs::a_target_that_is_taken_meanwhile_is_never_replaced` expects the same message as `Publication::Taken`. Nothing else in them changed. Second reader: agreed. Neither is looser.
 - `crates/storage/src/tables/tests/refreshing.rs::text_is_refreshed_too_and_a_copied_header_is_not_reused`: it took the first line of a later file for the header of an earlier one with none, which is the guess that drops records. It now asserts the refusal, and then makes the same comparison with a header in front, and checks the names too. Second reader: agreed. A later header says nothing of the order of an earlier file's fields, and the refresh is still compared with a fresh index.
-- `tests/api/test_result.py::test_a_large_result_that_is_damaged_breaks_off`: its helper looks for the rows below `rows/JOB`, where they now are. It still cuts the object that holds them in half, and demands the same.
-- `tests/faults/test_large_values.py::test_a_job_whose_error_quotes_a_long_value_fails`: as brought in, it also accepted a refusal of the submit. It now demands that the job fails, which is stricter.
-- `tests/faults/test_fair_shares.py::test_one_users_planning_does_not_stop_all_mapping`: it follows the job with the project's own client, with the same load and the same 20 s.
-- `crates/storage/src/tables/tests/text.rs::a_header_is_told_from_a_record`: two cases expected NULL for a declared column that no header has, which hides a misspelling. They moved to `a_declared_column_must_be_in_some_header`, which asserts the refusal, and then the same NULLs once another file has the column.
-- `crates/storage/src/tables/tests/splitting.rs::tiny_blocks_of_awkward_text_hold_every_record_once`: a quoted empty field is expected as the empty string, which Spark and DuckDB mean by it. Same seeds and texts, and it now tells the two apart.
-- `crates/storage/src/tables/tests/folders.rs::the_version_follows_the_files_and_the_bytes_hold_the_whole_index` names encoding 5, and `crates/storage/src/output/tests.rs::a_target_that_is_taken_meanwhile_is_never_replaced` expects the same message as `Publication::Taken`. Nothing else in them changed.
-- `crates/storage/src/tables/tests/refreshing.rs::text_is_refreshed_too_and_a_copied_header_is_not_reused`: it took the first line of a later file for the header of an earlier one with none, which is the guess that drops records. It now asserts the refusal, and then makes the same comparison with a header in front, and checks the names too.
 - `tests/api/test_result.py::test_a_large_result_that_is_damaged_breaks_off`: its helper looks for the rows below `rows/JOB`, where they now are. It still cuts the object that holds them in half, and demands the same. Second reader: only the path differs; as strict.
 - `tests/faults/test_large_values.py::test_a_job_whose_error_quotes_a_long_value_fails`: as brought in, it also accepted a refusal of the submit. It now demands that the job fails, which is stricter. Second reader: stricter.
 - `tests/faults/test_fair_shares.py::test_one_users_planning_does_not_stop_all_mapping`: it follows the job with the project's own client, with the same load and the same 20 s. Second reader: the same load and limit; as strict.
-- `tests/sql/test_estimates.py` (every user of `assert_honest`): a usable and a stopped answer are no longer required from blocks, where a few unread ones could hold much of a small group. They are required from a sample of the same table instead (from blocks still, for twenty inflated blocks), in at least one run. The gate on all three answers from blocks stays, and now also judges the worst cell.
-- `tests/sql/test_estimates.py::test_until_error_stops_with_intervals_that_tight`: the table has a sample, since blocks rule out a missing group only at 31%. Its limits are the same.
-- `tests/api/test_api.py::test_options_go_by_their_names`, `tests/api/test_basis.py` (`BY_BLOCKS`), `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: the job that stops from blocks has no `GROUP BY`, for the same reason. In `test_python.py` and `test_postgres.py` it has a cheaper filter. No assertion changed.
-- `tests/sql/test_staged_samples.py::test_each_branch_of_a_union_is_scaled_by_its_own_coverage`: the limit of 0.8 is on the sampled branch's own share, which is what coverage was.
-- `crates/estimator/src/tests/gate.rs` (independent rows, drift, rare events, days) and `rows.rs` (60 mixed groups): the demands that small groups be usable from blocks moved to `small_groups_are_usable_from_a_sample_of_200_000_rows`. Blocks must make one group usable, and take over for two. Every honesty gate stays, and Pareto 0.5 has its 40 groups again. The job that must wait for a key in the index is judged when it is usable, which is sooner than when it stops.
-- `crates/estimator/src/tests` (the cases with no bounds, and `an_outlier_among_the_unobserved_blocks_widens_the_interval`): they demanded intervals where nothing bounds a value. One test now demands that there be none, and no stop.
-- `crates/estimator/src/tests/cases.rs`, `crates/sql/src/tests/{early,proportions,unknowns}.rs`: the same verdicts are asked at later cuts, where unread blocks allow them. A zero rate leaves room for three blocks, not three rows. The precision that rises is a count's. The threshold that must be undecided is 40 rows away, not 100. An outlier is filtered out by `<`, which bounds can prove, not by `%`.
 - `tests/faults/test_stream_damage.py::test_one_damaged_batch_in_the_log_does_not_take_the_later_ones_with_it`: waits its 15 s for the rows themselves, not for the stream's counts, which leave out salvaged records; and also demands the note of the loss. Second reader: stricter, and the original passes too.
 - `tests/faults/test_stream_damage.py::test_a_damaged_page_of_decisions_does_not_silently_stop_a_stream_for_ever`: gains a case with both copies damaged, and checks the warning. Second reader: stricter, and the original passes too.
-- `tests/api/test_result.py::test_a_large_result_that_is_damaged_breaks_off`: its helper looks for the rows below `rows/JOB`, where they now are. It still cuts the object that holds them in half, and demands the same.
-- `tests/faults/test_large_values.py::test_a_job_whose_error_quotes_a_long_value_fails`: as brought in, it also accepted a refusal of the submit. It now demands that the job fails, which is stricter.
-- `tests/faults/test_fair_shares.py::test_one_users_planning_does_not_stop_all_mapping`: it follows the job with the project's own client, with the same load and the same 20 s.
 - `tests/sql/test_estimates.py` (every user of `assert_honest`): a usable and a stopped answer are no longer required from blocks, where a few unread ones could hold much of a small group. They are required from a sample of the same table instead (from blocks still, for twenty inflated blocks), in at least one run. The gate on all three answers from blocks stays, and now also judges the worst cell. Second reader: the move is right, but one run in 40 was looser than the 20 that were needed. It needs 20 again, for both answers. Twenty inflated blocks get 120 tries for those, not 40: a job with groups may now stop only past 78% of that table, and about a third give no estimate so late.
 - `tests/sql/test_estimates.py::test_until_error_stops_with_intervals_that_tight`: the table has a sample, since blocks rule out a missing group only at 31%. Its limits are the same. Second reader: as strict.
 - `tests/api/test_api.py::test_options_go_by_their_names`, `tests/api/test_basis.py` (`BY_BLOCKS`), `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: the job that stops from blocks has no `GROUP BY`, for the same reason. In `test_python.py` and `test_postgres.py` it has a cheaper filter. No assertion changed. Second reader: as strict; none of them is about groups from blocks.
@@ -46,25 +29,18 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/estimator/src/tests/gate.rs` (independent rows, drift, rare events, days) and `rows.rs` (60 mixed groups): the demands that small groups be usable from blocks moved to `small_groups_are_usable_from_a_sample_of_200_000_rows`. Blocks must make one group usable, and take over for two. Every honesty gate stays, and Pareto 0.5 has its 40 groups again. The job that must wait for a key in the index is judged when it is usable, which is sooner than when it stops. Second reader: the old demands were on the median of many seeds, and the moved one was on a single sample. It is now on the median of nine.
 - `crates/estimator/src/tests` (the cases with no bounds, and `an_outlier_among_the_unobserved_blocks_widens_the_interval`): they demanded intervals where nothing bounds a value. One test now demands that there be none, and no stop. Second reader: right: with no bound, no interval is honest.
 - `crates/estimator/src/tests/cases.rs`, `crates/sql/src/tests/{early,proportions,unknowns}.rs`: the same verdicts are asked at later cuts, where unread blocks allow them. A zero rate leaves room for three blocks, not three rows. The precision that rises is a count's. The threshold that must be undecided is 40 rows away, not 100. An outlier is filtered out by `<`, which bounds can prove, not by `%`. Second reader: the old cuts asked for intervals that one unread block could break. Each verdict is still demanded both ways.
-- `tests/faults/test_stream_damage.py::test_one_damaged_batch_in_the_log_does_not_take_the_later_ones_with_it`: waits its 15 s for the rows themselves, not for the stream's counts, which leave out salvaged records; and also demands the note of the loss.
-- `tests/faults/test_stream_damage.py::test_a_damaged_page_of_decisions_does_not_silently_stop_a_stream_for_ever`: gains a case with both copies damaged, and checks the warning.
-- `tests/api/test_stored_answers.py::test_a_finished_answer_outlives_the_tables_sample`: reads the events over HTTP, with no retry and the same 20 s, and adds a job with a receipt.
+- `tests/api/test_stored_answers.py::test_a_finished_answer_outlives_the_tables_sample`: reads the events over HTTP, with no retry and the same 20 s, and adds a job with a receipt. Second reader: as strict; the same rows are demanded, with no retry.
 - `tests/streams/test_failed_windows.py::test_a_continuous_query_outlives_another_users_large_job`: both jobs are one user's, which the budget does not look at. The ceiling of 1 GiB is checked against the node's peak, and no window may have an error. Second reader: it lacked the original's demand that more windows come, which is restored.
-- `tests/faults/test_cancellation.py::test_a_statement_that_ends_one_node_is_refused_by_the_others`: it waited for the statement to get its node killed, which no longer happens, since the node stops the thread and restarts itself. The test now kills the node at that point, and demands the same refusals of all three.
 - `tests/sql/slt/unlike_duckdb.slt`: seven records pinned values that DuckDB and PostgreSQL both call wrong (`1e300::FLOAT`, an offset in a `TIMESTAMP`, the hours of a difference, `$0`, NULL in `list_has_any` and after `||`, a NULL inside a list under `DESC`, slashes in a date and a fraction of a month). Each now has the right value, or has moved to `test_values.py` or `test_conversions.py`, which compare it with DuckDB's. Second reader: the old values were wrong, and the two that moved are checked as strictly. `[1] || NULL` now has PostgreSQL's value, where DuckDB gives NULL; the old one was neither's.
 - `tests/faults/test_cancellation.py::test_a_statement_that_ends_one_node_is_refused_by_the_others`: it waited for the statement to get its node killed, which no longer happens, since the node stops the thread and restarts itself. The test now kills the node at that point, and demands the same refusals of all three. Second reader: the old wait could no longer end, and the refusals demanded are the same; as strict.
-- `tests/sql/slt/unlike_duckdb.slt`: seven records pinned values that DuckDB and PostgreSQL both call wrong (`1e300::FLOAT`, an offset in a `TIMESTAMP`, the hours of a difference, `$0`, NULL in `list_has_any` and after `||`, a NULL inside a list under `DESC`, slashes in a date and a fraction of a month). Each now has the right value, or has moved to `test_values.py` or `test_conversions.py`, which compare it with DuckDB's.
 - `tests/streams/test_ingest_memory.py::test_a_node_stays_within_its_memory_however_many_records_it_has_taken`: also holds the node's peak to the same 160 MiB. A look after each 5 million records caught a spike only by luck. Second reader: stricter, and sound: the budget is for all times.
 - `tests/audit/streams/check.py`, "P50 the windows' table equals them": expected no row for a failed window, which would show it as an empty one. It now demands exactly one, of nulls and with the event's error, and all other rows as before. Second reader: right, since no client may show a failed window as an empty one; every row is still compared, and a table that lacks the row or the column fails.
-- `tests/sql/test_staged_samples.py::test_each_branch_of_a_union_is_scaled_by_its_own_coverage`: the cases with no sample are now `measured`, with their limits unchanged. Their bound on the first interval's coverage measures how long a cut takes against the mapping that goes on meanwhile, and 2 of 72 missed it on a saturated machine.
-- `tests/streams/test_ingest_memory.py::test_a_node_stays_within_its_memory_however_many_records_it_has_taken`: also holds the node's peak to the same 160 MiB. A look after each 5 million records caught a spike only by luck.
-- `tests/audit/streams/check.py`, "P50 the windows' table equals them": expected no row for a failed window, which would show it as an empty one. It now demands exactly one, of nulls and with the event's error, and all other rows as before.
 - `tests/sql/test_fuzz.py`: also runs seed 770004, whose sampled text table is tiny. Second reader: the check of its coverage is the old one, with the old limits; the engine was mended (estimates-text-coverage.md).
 - `tests/support/oracle.py`: DuckDB now reads a quoted empty CSV field as the empty string, which is what the fuzzer wrote there and what Firstlight now reads. Before, both read it as NULL. Second reader: agreed. It now tells the two apart; seeds 770013 and 770014 agree again.
 - `tests/sql/test_staged_samples.py::test_each_branch_of_a_union_is_scaled_by_its_own_coverage`: the cases with no sample are now `measured`, with their limits unchanged. Their bound on the first interval's coverage measures how long a cut takes against the mapping that goes on meanwhile, and 2 of 72 missed it on a saturated machine. Some missed it on quiet cores too, since the whole job lasted about a second, so its filter now costs seven times as much. The bound is the same, and holds more estimates to their 10%. Second reader: accepted. The 0.8 is there so that a missing scale factor shows, and no promise bounds the coverage of a first interval in a job of one second. Every bound is unchanged, and the deadline itself has an open entry and `test_union_first_estimate.py`.
-- `tests/faults/chaos/checks.py::one_history`: when a `stopped` is compared with the estimate of the same `seq`, its `reason` and its warning that the files were not yet checked are left out, as its `type` always was. Both are new, and tell of the ending, which no estimate can foresee, so the old check failed for every cancelled job. Every field that was compared before still is, as is any other warning, and all copies of the ending must still agree in full. `test_fault_checks.py` has three new corruptions to show it.
+- `tests/faults/chaos/checks.py::one_history`: when a `stopped` is compared with the estimate of the same `seq`, its `reason` and its warning that the files were not yet checked are left out, as its `type` always was. Both are new, and tell of the ending, which no estimate can foresee, so the old check failed for every cancelled job. Every field that was compared before still is, as is any other warning, and all copies of the ending must still agree in full. `test_fault_checks.py` has three new corruptions to show it. Second reader: as strict; three new doctored records show that a changed estimate, warning or reason is still caught.
 - `tests/faults/test_changing_members.py::test_a_reader_of_windows_carries_on_at_a_node_that_joined_after_it_started`: its second record is dated 8 s ahead, since a send that took 2 s on a busy machine would rightly have been late. The wait for the reader, which begins once the window is published, is unchanged. Second reader: as strict; a late record is not what this test is about.
 - `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: the job that must stop has a costly filter that passes every row. It read up to 70% of the table between two estimates, so it could reach its last cut, which the next query of the test now covers. No assertion changed. Second reader: the workload changed, but the old one raced its own last cut; every assertion stands.
-- `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: also demands that the job with `GROUP BY` stops, as at 96875c7, even when it reads every block. Taking that job out hid a hang, which is now fixed.
-- `tests/faults/test_job_endings.py::test_a_cancelled_job_stops_after_its_coordinator_has_died`: also demands that the `stopped` does not give an estimate's `seq` to other rows.
-- `tests/sql/test_key_samples.py::test_a_distinct_count_that_is_too_large_for_a_list_is_scaled_by_all_the_levels`: its job is usable at 6%, and nothing promises another estimate before the exact answer, so it failed now and then for lack of one to judge. It now judges the first run that has an estimate on the whole sample, by the same 2%.
+- `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`: also demands that the job with `GROUP BY` stops, as at 96875c7, even when it reads every block. Taking that job out hid a hang, which is now fixed. Second reader: stricter.
+- `tests/faults/test_job_endings.py::test_a_cancelled_job_stops_after_its_coordinator_has_died`: also demands that the `stopped` does not give an estimate's `seq` to other rows. Second reader: stricter.
+- `tests/sql/test_key_samples.py::test_a_distinct_count_that_is_too_large_for_a_list_is_scaled_by_all_the_levels`: its job is usable at 6%, and nothing promises another estimate before the exact answer, so it failed now and then for lack of one to judge. It now judges the first run that has an estimate on the whole sample, by the same 2%. Second reader: as strict; it runs again only for want of an estimate, and never after a wrong one.
