@@ -175,9 +175,10 @@ def judge(
         due = sum(row["n"] for row in exact(out, sql, version)) - whole
         problem = f"it says {whole_rows}, and the other branches have {due}"
         found.append(("P63 whole_rows are the other branches' rows", None if whole_rows == due else problem))
-    elif ask["query"].startswith("union") and plan.get("also_whole"):
-        problem = None if 0 < whole_rows <= len(chunks.rows) else f"it says {whole_rows} of {len(chunks.rows)}"
-        found.append(("P63 whole_rows are the other branches' rows", problem))
+    elif ask["query"].startswith("union"):
+        due = len(chunks.rows) if plan.get("also_whole") else 0  # Each branch of `union_self` needs every block.
+        problem = f"it says {whole_rows}, and the other branch has {due}"
+        found.append(("P63 whole_rows are the other branches' rows", None if whole_rows == due else problem))
     for answer in early:
         blocks, seq, shown = chunks.blocks(answer["receipt"]["cut"]), answer["seq"], answer["receipt"]["rows"]
         share = (chunks.weight(blocks) + whole_rows) / (whole + whole_rows)

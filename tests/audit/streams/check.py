@@ -66,7 +66,8 @@ class Checker:
             for n, sends in self.sends.items()
             if (times := [it["t"] for it in sends if it["status"] == 200])
         }
-        texts = {it["digest"]: it["event"] for it in record["text"]}
+        # Two readers may note the same text at once. The first copy counts, since errors are planted in that one.
+        texts = {it["digest"]: it["event"] for it in reversed(record["text"])}
         self.events = [it | {"event": texts[it["digest"]]} for it in record["event"]]
         self.windows = defaultdict(dict)  # by job and seq, the first sight of each
         for it in self.events:
@@ -432,8 +433,8 @@ class Checker:
             got = {round(seconds(it["event"]["start"])): it["event"] for it in self.windows[job].values()}
             for start, event in got.items():
                 is_impossible = oracle.get(start, []) is None
-                if is_impossible or event.get("error"):
-                    is_right = is_impossible and "n/a" in (event.get("error") or "") and not event.get("rows")
+                if is_impossible or "error" in event:
+                    is_right = is_impossible and "n/a" in (event.get("error") or "") and "rows" not in event
                     is_right &= seconds(event["end"]) == start + query.size
                     self.expect("P62 just the impossible windows have an error", is_right, submit["name"], event)
                     continue
