@@ -92,3 +92,65 @@ had not recovered in 180 s; that is mended, and those two runs' tables were neve
   etcd; flipped bits in a stream's files; upgrades, backups and loss of power; `--retention`; memory over a long ingest.
 - Bad files and formats of tables; the Python client, the page and Ray.
 - P10 to P13, P25, P40, P53 to P58, and nearly all of P66 to P80, which the recorders do not check.
+
+## 2. The build of 8d7aa8b, after the first fixes
+
+**No record was lost or doubled, and no answer or window was wrong. One promise was broken: P2, the refresh within 10 s.**
+Nothing was left out of these runs, so the batch runs had hostile statements beside the ordinary ones. A second auditor,
+who wrote neither the engine nor the recorders, ran each seed once. Three or four runs shared eight of 32 cores, on a
+machine whose load was 85 to 224. The limits were not changed for it.
+
+| Run | Recorder and options | Seed | Faults | Took | Broken |
+| --- | --- | --- | --- | --- | --- |
+| b4 | `batch --seconds 300` | 4211 | 17 | 441 s | P2: 5 of 942 |
+| b5 | `batch --seconds 300` | 4216 | 17 | 453 s | P2: 1 of 1,416 |
+| k2 | `streams --setup kafka --seconds 300` | 4212 | 12 | 436 s | none |
+| k3 | `streams --setup kafka --seconds 260`, with 11 kinds of fault of etcd, Kafka and the logs' disk | 4217 | 14 | 413 s | none |
+| t2 | `streams --setup topic --seconds 240 --fault-seconds 8`, with 9 kinds of fault of the services and the logs' disk, and a lone fast clock | 4215 | 13 | 389 s | none |
+| e7 | `streams --setup embedded --seconds 110 --fault-seconds 4 --faults missing_mount,fill_log_disk,lone_fast_clock,lone_slow_clock` | 4213 | 5 | 224 s | none |
+| e8 | `streams --setup embedded --seconds 150 --wrong-clock 3600` | 4214 | 7 | 275 s | none |
+
+### Broken
+
+| Run | Job | Wait | Fault | Load |
+| --- | --- | --- | --- | --- |
+| b4 | a union; a join in stages | 10.4 s; 13.3 s | a node cut from its peers | 148 |
+| b4 | two unions | 10.4 s; 10.9 s | a deaf node | 128 |
+| b4 | a union | 10.5 s | a paused node woke, and was then cut from the store | 145 |
+| b5 | a program | 10.6 s | nodes killed during a recovery, just after etcd had lost its quorum | 193 |
+
+In the first four, the nodes' logs show that the work was moved within 4 s of the fault, and that doing it again took the
+rest. The other two were not diagnosed. No test shows these every time, so they are [listed as
+unconfirmed](../bugs/unconfirmed.md). Whether they also happen on quiet cores is not known.
+
+Before these runs, three short ones tried the recorders on an earlier build (seeds 4201 to 4203; the last was cut short
+when this build was ready). The batch one got wrong values for six everyday statements, all of which this build passes.
+It also broke P1, in 1 of 50: a small union had no answer for 20.9 s, which is [an open
+bug](../bugs/jobs-union-has-no-early-estimate.md).
+
+### Held
+
+| Promise | Checks in b4 and b5 | | Promise | Checks in the five streams runs |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 296 | | P7 the same window for every reader | 54,163 |
+| P3 coverage, with unions' | 2,228 | | P8 no acknowledged record is lost | 620,450 |
+| P4, P35 exact answers of the main load | 470 | | P43 none that came in time is late | 518,910 |
+| P4 sort keys, subqueries, everyday SQL | 1,086 | | P44 a window equals DuckDB's | 11,974 |
+| P5 receipts recompute | 2,228 | | P50 windows outlive their stream | 832 |
+| P6 never backward | 2,960 | | P51 just the topic's committed messages | 148,332 |
+| P16 jobs outlive a restart | 541 | | P60 a backlog in order is on time | 7,403 |
+| P38 memory within 1.25 budgets | 35 | | P60 `late_records` add up | 112 |
+| P63 `whole_rows`; P64 `reason` | 74; 110 | | P62 just the impossible windows fail | 279 |
+
+Every other check held too, so each check that the first audit had never seen pass has now passed.
+
+### Changes to the checks
+
+Two were made stricter before these runs: see [the changed tests](../bugs/changed-tests.md). `--corrupt` missed one of its
+15 errors, which it had planted in a second copy of a window that the checker did not read. Both now use the first copy,
+and all 15 are found.
+
+### Not exercised
+
+- Commits after 8d7aa8b, a quiet machine, batch jobs on the embedded stores, and `--plant`.
+- All that the first audit lists, except for its first item and hostile statements on etcd.
