@@ -23,3 +23,5 @@ in those forms.
 query that 96875c7 answered had become errors: a subquery in `ON`, one that two aggregates share, and one grouped by a
 date that equals a timestamp are mended; for continuous queries see sql-window-subqueries-refused.md. One wrong answer
 is open: sql-outer-negative-zero.md.
+`make fuzz ARGS=--nested` found no wrong answer: before these mends, seeds 910000 to 910059 gave 11,926 agreed and 74
+refused; after them, seeds 930000 to 930011 gave 2,381 and 19.
