@@ -97,13 +97,14 @@ had not recovered in 180 s; that is mended, and those two runs' tables were neve
 
 **No record was lost or doubled, and no answer or window was wrong. One promise was broken: P2, the refresh within 10 s.**
 Nothing was left out of these runs, so the batch runs had hostile statements beside the ordinary ones. A second auditor,
-who wrote neither the engine nor the recorders, ran each seed once. Three or four runs shared eight of 32 cores, on a
+who wrote neither the engine nor the recorders, ran each seed once. Up to four runs shared eight of 32 cores, on a
 machine whose load was 85 to 224. The limits were not changed for it.
 
 | Run | Recorder and options | Seed | Faults | Took | Broken |
 | --- | --- | --- | --- | --- | --- |
 | b4 | `batch --seconds 300` | 4211 | 17 | 441 s | P2: 5 of 942 |
 | b5 | `batch --seconds 300` | 4216 | 17 | 453 s | P2: 1 of 1,416 |
+| b6 | `batch --seconds 110 --faults kill_two delete_sample_indexes store_away`, the three kinds that those two missed | 4218 | 6 | 183 s | none |
 | k2 | `streams --setup kafka --seconds 300` | 4212 | 12 | 436 s | none |
 | k3 | `streams --setup kafka --seconds 260`, with 11 kinds of fault of etcd, Kafka and the logs' disk | 4217 | 14 | 413 s | none |
 | t2 | `streams --setup topic --seconds 240 --fault-seconds 8`, with 9 kinds of fault of the services and the logs' disk, and a lone fast clock | 4215 | 13 | 389 s | none |
@@ -153,4 +154,6 @@ and all 15 are found.
 ### Not exercised
 
 - Commits after 8d7aa8b, a quiet machine, batch jobs on the embedded stores, and `--plant`.
-- All that the first audit lists, except for its first item and hostile statements on etcd.
+- Many kinds of fault on the embedded and `topic` set-ups, and `stutter_node`, `kill_most`, `silence`, `kill_store` and
+  `lone_fast_clock` on the `kafka` one.
+- All that the first audit lists after its first item, except for hostile statements on etcd.
