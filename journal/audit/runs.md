@@ -157,3 +157,53 @@ and all 15 are found.
 - Many kinds of fault on the embedded and `topic` set-ups, and `stutter_node`, `kill_most`, `silence`, `kill_store` and
   `lone_fast_clock` on the `kafka` one.
 - All that the first audit lists after its first item, except for hostile statements on etcd.
+
+## 3. The build of 52ca643, after the last fixes
+
+**No record was lost or doubled, and no answer or window was wrong. Two promises were broken: P38, memory within 1.25
+budgets, and P1, a first answer in 20 s.** A third auditor, who wrote neither the engine nor the recorders, ran each seed
+once and left nothing out. Each run had four of 32 cores, on a machine whose load was 24 to 48.
+
+| Run | Recorder and options | Seed | Faults | Took | Broken |
+| --- | --- | --- | --- | --- | --- |
+| b7 | `batch --seconds 300` | 9301 | 16 | 430 s | P38: 1 of 24 |
+| b8 | `batch --embedded --seconds 300` | 9305 | 20 | 394 s | P38: 4 of 43; P1: 1 of 281 |
+| k4 | `streams --setup kafka --seconds 300` | 9302 | 19 | 444 s | none |
+| e9 | `streams --setup embedded --seconds 110 --fault-seconds 4 --faults missing_mount,fill_log_disk,lone_fast_clock,lone_slow_clock` | 9303 | 5 | 209 s | none |
+| e10 | `streams --setup embedded --seconds 100 --wrong-clock 3600` | 9304 | 5 | 186 s | none |
+
+### Broken
+
+**P38.** Five processes reached 1.27 to 1.52 times their 768 MiB. Each peak came with the hostile statement `cross_join`,
+`SELECT count(DISTINCT a.id * 7 + b.id * 1000003) FROM half a, trips b`, in 3 of the 12 times that it became a job. No
+node died or reached twice its budget, and no ordinary job failed. The record does not show what held the memory, and
+the second audit did not see this, so it is not known whether it is new. It has [no test yet](../bugs/unconfirmed.md).
+
+| Run | Peaks | When | Load |
+| --- | --- | --- | --- |
+| b8 | 1.31 | 2 s after the submit, before any of the job's work was moved | 35 |
+| b8 | 1.27, 1.33, 1.52 | 11 to 14 s after the submit; the coordinator was paused, so the job had moved and the cancel was late | 45 |
+| b7 | 1.30 | 3.5 s **after the cancel**, on the job's former coordinator, which had been cut from its peers until then | 33 |
+
+**P1.** A small union's first answer was its exact one, after 21.1 s, at a load of 35. Its coordinator was killed 8 s in,
+and doing the work again took 13 s. That such a union has no estimate is [an open
+bug](../bugs/jobs-union-has-no-early-estimate.md).
+
+### Held
+
+| Promise | Checks in b7 and b8 | | Promise | Checks in the three streams runs |
+| --- | ---: | --- | --- | ---: |
+| P2 a refresh in 10 s | 3,425 | | P7 the same window for every reader | 28,834 |
+| P4 exact answers of the main load | 785 | | P8 no acknowledged record is lost | 348,146 |
+| P4 sort keys, subqueries, everyday SQL | 1,653 | | P8 none counts twice | 355,339 |
+| P5 receipts recompute | 3,356 | | P43 none that came in time is late | 282,231 |
+| P6 never backward | 4,472 | | P44 a window equals DuckDB's | 6,319 |
+| P63 `whole_rows` | 145 | | P62 just the impossible windows fail | 143 |
+
+Every other check held too.
+
+### Not exercised
+
+- The `topic` set-up, a quiet machine, `--plant` and `--corrupt`.
+- The kinds of fault that these seeds did not reach: b7 had 16 kinds, b8 13, k4 18, and the embedded streams runs 7.
+- All that the first audit lists after its first item, except for hostile statements on etcd.
