@@ -177,7 +177,7 @@ once and left nothing out. Each run had four of 32 cores, on a machine whose loa
 **P38.** Five processes reached 1.27 to 1.52 times their 768 MiB. Each peak came with the hostile statement `cross_join`,
 `SELECT count(DISTINCT a.id * 7 + b.id * 1000003) FROM half a, trips b`, in 3 of the 12 times that it became a job. No
 node died or reached twice its budget, and no ordinary job failed. The record does not show what held the memory, and
-the second audit did not see this, so it is not known whether it is new. It has [no test yet](../bugs/unconfirmed.md).
+the second audit did not see this, so it is not known whether it is new. It is [an open bug](../bugs/security-cross-join-passes-the-budget.md).
 
 | Run | Peaks | When | Load |
 | --- | --- | --- | --- |

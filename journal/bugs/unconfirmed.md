@@ -27,4 +27,3 @@ These were found by reading, or seen once. None has a test yet.
 - The waits of over 10 s that [the guarantees](../../docs/guarantees.md#aims-that-are-met-only-in-part) still list, most of them for slow nodes and large state, have not been reproduced since the scheduler and the timer changed.
 - An embedded log whose disk has room for a probe's one byte, but not for a batch, would pass for silent while its senders are held up (by reading).
 - Around a fault on a starved machine (load 128 to 193 on 32 cores), 6 of 2,916 refreshes took 10.4 to 13.3 s: four of unions, one of a join in stages and one of a program. [The audit](../audit/runs.md) recorded them, but no test shows them every time.
-- A distinct count over a cross join took 5 of 67 processes to between 1.27 and 1.52 times `--memory`, which breaks P38. [The audit](../audit/runs.md) recorded it in both batch runs of 52ca643, so it is real, but it has no test and no fix yet.

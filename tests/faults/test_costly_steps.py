@@ -14,6 +14,7 @@ import pytest
 
 from support.api import RefusedError
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.guarded import (
     cases,
@@ -23,7 +24,7 @@ from support.guarded import (
     request_unread,
     resident_mib,
 )
-from support.processes import is_running, kill
+from support.processes import is_running, kill, peak_memory_bytes
 
 pytestmark = pytest.mark.measured
 
@@ -189,3 +190,17 @@ def test_cancelled_text_search_frees_its_thread(tmp_path, function):
         finally:
             if not answers:
                 kill(cluster.nodes[0].pid)
+
+
+@known_bug("security-cross-join-passes-the-budget")
+def test_a_distinct_count_over_a_cross_join_stays_within_a_quarter_over_the_budget(tmp_path):
+    """How far it goes depends on how the threads interleave, so several shapes are tried."""
+    for attempt, (budget_mib, others, threads) in enumerate([(384, 60, 4), (384, 100, 2), (768, 300, 1)] * 3):
+        (folder := tmp_path / str(attempt)).mkdir()
+        with guarded(folder, memory=f"{budget_mib}MiB", threads=threads) as cluster:
+            cluster.add_scans(600_000)
+            pq.write_table(pa.table({"id": range(others)}), folder / "others.parquet")
+            cluster.add_table("others", folder / "others.parquet")
+            cluster.api.submit("SELECT count(DISTINCT a.id * 7 + b.id * 1000003) FROM scans a, others b")
+            pid, limit_bytes = cluster.nodes[0].pid, 1.25 * (budget_mib << 20)
+            assert not happens(lambda pid=pid, limit=limit_bytes: peak_memory_bytes(pid) > limit, 8)

@@ -110,10 +110,17 @@ impl Background {
         if choice == Choice::Deadline {
             return self.owed_to_tenants.earn(took / DEADLINE_WEIGHT);
         }
-        if self.owed_to_tenants.is_positive() {
+        let is_beside_deadlines = self.owed_to_tenants.is_positive();
+        if is_beside_deadlines {
             self.owed_to_tenants.spend(took);
         }
-        self.tenants.charge(tenant, if matches!(tenant, Tenant::User(_)) { took } else { took * USER_WEIGHT });
+        let weight = match tenant {
+            Tenant::User(_) => 1,
+            // Upkeep never goes by deadline, so its part must not shrink with the time that is left for the shares.
+            Tenant::Upkeep if is_beside_deadlines => USER_WEIGHT / (DEADLINE_WEIGHT + 1),
+            _ => USER_WEIGHT,
+        };
+        self.tenants.charge(tenant, took * weight);
         let Some(jobs) = self.jobs_of.get_mut(tenant) else { return };
         match choice {
             Choice::LeastLeft => jobs.owed_to_ageing.earn(took / LEAST_LEFT_WEIGHT),

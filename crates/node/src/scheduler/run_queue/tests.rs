@@ -218,6 +218,12 @@ fn upkeep_gives_way_to_users_but_does_not_starve() {
 }
 
 #[test]
+fn upkeep_keeps_its_share_beside_answers_that_go_by_deadline() {
+    let mut queue = busy_with(&[("ann", Demand { refresh: Some(PRESSING), ..USABLE }), ("(upkeep)", USABLE)]);
+    assert!((19..=21).contains(&count_of(&run(&mut queue, 320), 1)));
+}
+
+#[test]
 fn unwatched_jobs_together_get_a_small_share_until_they_are_watched_again() {
     let mut queue = busy_with(&[[("ann", USABLE)].as_slice(), &[("bob", UNWATCHED); 20]].concat());
     assert_eq!(count_of(&run(&mut queue, 320), 0), 300);
