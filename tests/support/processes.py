@@ -9,11 +9,14 @@ import socket
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
+from functools import cache
+from itertools import cycle, islice
 from pathlib import Path
 
 TIMEOUT_S = 120
 
-SERVER_PORTS = range(10_000, 32_768)
+# Above the kernel's ephemeral range, and outside that from which `cluster up` draws.
+SERVER_PORTS = range(61_000, 65_536)
 
 
 def wait_until(condition: Callable[[], object], what: str):
@@ -25,12 +28,20 @@ def wait_until(condition: Callable[[], object], what: str):
     return result
 
 
+@cache
+def _own_ports() -> Iterator[int]:
+    """This worker's share of the ports, round and round, so that one is not given again while its server is down."""
+    worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+    ports = SERVER_PORTS[worker :: int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))]
+    return islice(cycle(ports), random.SystemRandom().randrange(len(ports)), None)
+
+
 def free_ports(count: int) -> list[int]:
-    """Ports below the kernel's ephemeral range, so that no outgoing connection takes one before its server binds it."""
+    """Ports that no outgoing connection, node or other worker takes before their servers bind them."""
     ports = []
     with ExitStack() as stack:
         while len(ports) < count:
-            port = random.SystemRandom().choice(SERVER_PORTS)
+            port = next(_own_ports())
             with suppress(OSError):
                 stack.enter_context(socket.create_server(("127.0.0.1", port)))
                 ports.append(port)
