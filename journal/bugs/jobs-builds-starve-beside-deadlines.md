@@ -3,14 +3,19 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
-- **Tests:** `crates/node/src/scheduler/run_queue/tests.rs::upkeep_keeps_its_share_beside_answers_that_go_by_deadline`, `tests/faults/test_faults.py::test_every_promise_holds_while_a_streams_sample_follows_it`
+- **Tests:** `crates/node/src/scheduler/run_queue/tests.rs::upkeep_keeps_its_share_beside_answers_that_go_by_deadline`, `crates/node/src/scheduler/run_queue/tests.rs::brief_builds_together_get_one_users_share`, `crates/node/src/scheduler/run_queue/tests.rs::a_slow_step_of_a_long_build_does_not_hold_up_a_brief_one`, `tests/faults/test_faults.py::test_every_promise_holds_while_a_streams_sample_follows_it`
 
 **How it showed.** The fault test failed with "the sample was extended less than twice". One build of a tiny table had
 run for 60 s.
 
 **Cause.** [The new order of work](jobs-late-job-takes-the-node.md) gives three quarters of the background to answers
-that are due. Builds have no deadlines, so their sixteenth became a sixteenth of the last quarter.
+that are due. Builds have no deadlines, so their sixteenth became a sixteenth of the last quarter. And all builds shared
+one account, so a single step that took a second, such as a slow write, held up every build until each user had had 15 s.
 
-**Fix.** While deadlines take their share, a build's time weighs three times a user's, and not fifteen.
+**Fix.** While deadlines take their share, a build's time weighs three times a user's, and not fifteen. That alone was
+not enough: the test still failed one run of two. So a build is also *brief* for its first 2 s of a node's time, and the
+brief ones together count as one user. On three cores, the test's run then had 5 to 8 extensions, where it had had 2, and
+96875c7 had 8. A change that made the test strike for longer was refused by its second reader, and the test is as it was.
 
-**Cost.** Beside a build and one user, that user's work with no deadline gets 3/16 of the background, and not 15/64.
+**Cost.** While small builds run, the jobs that have a usable estimate share the node with one more user. Beside a long
+build and one user, that user's work with no deadline gets 3/16 of the background, and not 15/64.

@@ -115,7 +115,7 @@ impl Background {
             self.owed_to_tenants.spend(took);
         }
         let weight = match tenant {
-            Tenant::User(_) => 1,
+            Tenant::User(_) | Tenant::BriefUpkeep => 1,
             // Upkeep never goes by deadline, so its part must not shrink with the time that is left for the shares.
             Tenant::Upkeep if is_beside_deadlines => USER_WEIGHT / (DEADLINE_WEIGHT + 1),
             _ => USER_WEIGHT,

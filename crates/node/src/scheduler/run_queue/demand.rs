@@ -30,6 +30,9 @@ const CHEAP_ANSWER_MAX: Duration = Duration::from_secs(1);
 /// An answer that has had this much cannot be on time. Until its job's next cut, it gets only its user's fair share.
 const ANSWER_ALLOWANCE: Duration = Duration::from_secs(8);
 
+/// Upkeep is *brief* until it has had this much time.
+const BRIEF_UPKEEP_MAX: Duration = Duration::from_secs(2);
+
 /// Reruns are in the foreground as if in this round, which puts them behind new queries only.
 const RERUN_ROUND: u32 = 8;
 
@@ -83,6 +86,9 @@ pub(in crate::scheduler) enum Tenant {
     User(Arc<str>),
     /// The cluster's own jobs, such as building a table's sample.
     Upkeep,
+    /// Those of them that are still brief, which together count as one user. At upkeep's weight, one slow write would
+    /// hold up every small build for fifteen times as long.
+    BriefUpkeep,
     /// All users' jobs that nobody is watching.
     Unwatched,
 }
@@ -157,7 +163,11 @@ impl JobRecord {
     }
 
     pub(super) fn tenant(&self) -> Tenant {
-        if self.demand.is_unwatched { Tenant::Unwatched } else { self.owner.clone() }
+        match self.owner {
+            _ if self.demand.is_unwatched => Tenant::Unwatched,
+            Tenant::Upkeep if self.service.total < BRIEF_UPKEEP_MAX => Tenant::BriefUpkeep,
+            _ => self.owner.clone(),
+        }
     }
 
     pub(super) fn places(&self, queued: Queued) -> Places {

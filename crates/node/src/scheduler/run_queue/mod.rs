@@ -234,8 +234,9 @@ impl<E> RunQueue<E> {
         }
         let time = took / self.threads;
         let tenant = self.update(job, |entry| {
+            let tenant = entry.record.tenant();
             entry.record.charge(time, share);
-            entry.record.tenant()
+            tenant
         });
         if let (Share::Background(choice), Some(tenant)) = (share, tenant) {
             self.background.charge(&tenant, choice, took);

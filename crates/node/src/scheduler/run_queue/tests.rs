@@ -212,14 +212,39 @@ fn a_long_exact_job_is_short_only_on_trial() {
     assert_shares(&mut queue, &[20, 300]);
 }
 
+/// A user's job, beside a build that has already had the node to itself for 2 s.
+fn beside_a_long_build(demand: Demand) -> RunQueue<()> {
+    let mut queue = busy_with(&[("ann", Demand::NOTHING_YET), ("(upkeep)", USABLE)]);
+    run(&mut queue, 3200);
+    queue.set_demand(JobId(0), demand);
+    queue
+}
+
 #[test]
 fn upkeep_gives_way_to_users_but_does_not_starve() {
-    assert_shares(&mut busy_with(&[("ann", USABLE), ("(upkeep)", USABLE)]), &[150, 10]);
+    let mut queue = beside_a_long_build(USABLE);
+    assert_shares(&mut queue, &[150, 10]);
+}
+
+#[test]
+fn brief_builds_together_get_one_users_share() {
+    assert_shares(&mut busy_with(&[("ann", USABLE), ("(upkeep)", USABLE)]), &[80, 80]);
+    let mut queue = busy_with(&[[("ann", USABLE)].as_slice(), &[("(upkeep)", USABLE); 20]].concat());
+    assert_eq!(count_of(&run(&mut queue, 320), 0), 160);
+}
+
+#[test]
+fn a_slow_step_of_a_long_build_does_not_hold_up_a_brief_one() {
+    let mut queue = beside_a_long_build(USABLE);
+    run_costing(&mut queue, 20, |job| if job == 1 { Duration::from_secs(1) } else { CHUNK });
+    queue.register(JobId(2), Tenant::Upkeep, DateTime::UNIX_EPOCH);
+    queue.set_demand(JobId(2), USABLE);
+    assert_shares(&mut queue, &[50, 0, 50]);
 }
 
 #[test]
 fn upkeep_keeps_its_share_beside_answers_that_go_by_deadline() {
-    let mut queue = busy_with(&[("ann", Demand { refresh: Some(PRESSING), ..USABLE }), ("(upkeep)", USABLE)]);
+    let mut queue = beside_a_long_build(Demand { refresh: Some(PRESSING), ..USABLE });
     assert!((19..=21).contains(&count_of(&run(&mut queue, 320), 1)));
 }
 
