@@ -55,6 +55,13 @@ fn a_huge_block_that_must_be_mapped_again_is_not_taken_from_node_after_node() {
 }
 
 #[test]
+fn a_cancelled_job_stops_with_rows_if_only_an_earlier_cut_had_no_answer() {
+    for seed in [410_361_546, 1_410_050_569, 1_410_096_689, 1_410_098_000, 1_410_154_782, 1_410_211_959] {
+        assert_eq!(Scenario::random(seed).run().violation, None, "seed {seed}");
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in [0, FIRST_STAGED_SEED, FIRST_CONTINUOUS_SEED, FIRST_SAMPLED_SEED]
         .into_iter()

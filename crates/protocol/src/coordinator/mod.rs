@@ -293,7 +293,7 @@ impl Coordinator {
         if let Err(why) = self.failures.retry(now, &mut self.writer, &mut self.peers, &mut self.recovery) {
             self.fail(why);
         }
-        if let Some(ending) = self.termination.take_ending() {
+        if let Some(ending) = self.termination.take_ending(self.writer.state().commit.seq) {
             let state = self.writer.edit();
             state.ending = Some(ending);
             state.map_tasks.clear();
@@ -334,7 +334,7 @@ impl Coordinator {
     /// A cut before the last has been answered, or skipped. `effort` is how long that took from the making of the cut.
     fn on_answered(&mut self, now: Time, effort: Duration, verdict: Verdict) {
         self.has_unshown_answer |= verdict != Verdict::NoAnswer;
-        self.termination.on_answered(verdict);
+        self.termination.on_answered(self.writer.state().commit.seq, verdict);
         self.cuts.on_answered(now, effort, verdict, &self.writer.state().commit, self.recovery.is_under_way());
         self.recovery.on_answered(now);
         self.recomputes = Recomputes::default();
