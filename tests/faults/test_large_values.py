@@ -13,6 +13,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from support import data
 from support.api import Api, RefusedError
 from support.binary import Firstlight
 from support.bugs import known_bug
@@ -203,3 +204,14 @@ def test_a_program_that_kills_nodes_does_not_kill_them_after_every_restart(tmp_p
         else:
             happens(cluster.dead, 12)
         assert not cluster.dead(), "nodes still die after three restarts"
+
+
+def test_an_early_answer_does_not_hold_the_text_of_the_rows_that_it_leaves_out(tmp_path):
+    """`md5` gives views, and a few views keep all of their batch's text alive."""
+    rows = data.select("SELECT i AS id, i::VARCHAR AS a FROM range(1500000) AS r(i)")
+    wide = data.write_parquet_folder(tmp_path / "wide", rows, 10_000)
+    sql = "SELECT id, md5(a), md5(a || 'x'), md5(a || 'y') FROM wide ORDER BY id"
+    with running_cluster(Firstlight(), tmp_path, nodes=3, threads=2, memory="512MiB") as cluster:
+        cluster.add_table("wide", wide.path)
+        answer = cluster.run("sql", sql, reducers=1, every="100ms", format="csv")
+    assert answer.count("\n") == 1 + rows.num_rows

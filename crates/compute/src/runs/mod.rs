@@ -42,5 +42,6 @@ pub use merge::Combine;
 pub use run::{Run, RunWriter};
 pub use run_set::RunSet;
 pub(crate) use sizing::copy;
+pub use sizing::unshared;
 pub use snapshot::Snapshot;
 pub use store::RunStore;

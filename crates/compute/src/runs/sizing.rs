@@ -73,6 +73,11 @@ pub(crate) fn copy(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     Ok(copied)
 }
 
+/// The same values, without those of other rows that views and dictionaries keep alive. Other arrays are not copied.
+pub fn unshared(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    without_unused_values(array.to_data()).map(make_array)
+}
+
 /// Views and dictionaries point into values that even a copy shares with its original.
 fn without_unused_values(data: ArrayData) -> Result<ArrayData, ArrowError> {
     fn shares_values(data: &ArrayData) -> bool {

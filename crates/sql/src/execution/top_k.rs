@@ -115,6 +115,6 @@ impl TopKBuffer<'_> {
     }
 
     fn best_of(&self, rows: RowBatch) -> Result<RowBatch> {
-        if rows.count > self.length { self.order.first(&rows, self.length) } else { Ok(rows) }
+        if rows.count > self.length { self.order.first(&rows, self.length) } else { Ok(rows.unshared()?) }
     }
 }

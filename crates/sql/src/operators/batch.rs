@@ -12,7 +12,7 @@ use arrow::compute::FilterBuilder;
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 use datafusion::common::DFSchema;
-use firstlight_compute::Page;
+use firstlight_compute::{Page, runs};
 
 use super::sizes::{bytes_in, concat, decoded_bytes, reserve, take};
 
@@ -90,6 +90,11 @@ impl RowBatch {
     /// The same rows, with every dictionary decoded.
     pub(crate) fn decoded(&self) -> Result<RowBatch> {
         self.rebuild(self.count, decode)
+    }
+
+    /// The same rows, no longer pinning the text of the rows from among which they were picked.
+    pub(crate) fn unshared(&self) -> Result<RowBatch> {
+        self.rebuild(self.count, runs::unshared)
     }
 
     /// Concatenates decoded batches, or returns `None` if there are none.

@@ -61,7 +61,8 @@ impl Order {
             indices.truncate(most);
         }
         indices.sort_unstable_by(compare);
-        Ok(rows.take(&UInt32Array::from(indices))?)
+        let first = rows.take(&UInt32Array::from(indices))?;
+        Ok(if first.count < rows.count { first.unshared()? } else { first })
     }
 }
 
