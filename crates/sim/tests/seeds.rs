@@ -55,6 +55,11 @@ fn a_huge_block_that_must_be_mapped_again_is_not_taken_from_node_after_node() {
 }
 
 #[test]
+fn a_huge_block_does_not_start_again_for_each_map_that_shares_its_task() {
+    assert_eq!(Scenario::random(420_463_629).run().violation, None);
+}
+
+#[test]
 fn a_cancelled_job_stops_with_rows_if_only_an_earlier_cut_had_no_answer() {
     for seed in [410_361_546, 1_410_050_569, 1_410_096_689, 1_410_098_000, 1_410_154_782, 1_410_211_959] {
         assert_eq!(Scenario::random(seed).run().violation, None, "seed {seed}");

@@ -17,6 +17,9 @@ use crate::{JobSpec, MapPurpose, MapTask, MapTaskId, Reason, Remedy, Time};
 /// Map rates are measured with warm caches, and a speculative run starts cold. Ignoring that floods the object store.
 const COLD_CACHE_SLOWDOWN: u32 = 16;
 
+/// A speculative run of more maps than this does not give each a task of its own, which bounds the job state.
+const SEPARATE_MAPS_MAX: usize = 64;
+
 /// Watches for map tasks that lag long enough to be worth a speculative run.
 #[derive(Default)]
 pub(super) struct Speculation {
@@ -74,7 +77,14 @@ fn speculate(spec: &JobSpec, writer: &mut StateWriter, id: MapTaskId, idle: &[No
     if let Some(MapTask { todo, purpose: MapPurpose::Advance { attempt, speculated }, .. }) = task
         && !std::mem::replace(speculated, true)
     {
-        let (by_node, next_attempt) = (assign_by_affinity(todo, idle), *attempt + 1);
+        let (mut by_node, next_attempt) = (assign_by_affinity(todo, idle), *attempt + 1);
+        // Chunks that straggle twice probably include a very large block. A task is withdrawn once any of its maps is
+        // overtaken, so that block would start again for each map that shared its task.
+        if next_attempt > 1 && todo.spans().len() <= SEPARATE_MAPS_MAX {
+            let each_map =
+                by_node.iter().flat_map(|(node, maps)| maps.spans().iter().map(|&map| (*node, vec![map].into())));
+            by_node = each_map.collect();
+        }
         map_tasks::add(spec, writer, by_node, next_attempt);
     }
 }
