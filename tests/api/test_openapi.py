@@ -157,7 +157,8 @@ def test_every_request_and_every_kind_of_event_fits_it(cluster, endless_tables, 
     follow_until("window", job)
     follow_until("provisional", job)
     assert re.search(r"running, \d+ windows? published", cluster.run("progress", job))
-    ask("get", "/v1/streams/{name}", name="scans")
+    stream = ask("get", "/v1/streams/{name}", name="scans")
+    ask("put", "/v1/streams/{name}/recovery/{id}", name="scans", id=stream["id"])
     ask("get", "/v1/streams/{name}/columns", name="scans")
     for listing in ("jobs", "tables", "streams", "tokens", "me", "openapi.json"):
         assert ask("get", f"/v1/{listing}")

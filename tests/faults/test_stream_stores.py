@@ -12,7 +12,6 @@ import pytest
 
 from faults.chaos import sandbox
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
 from support.machines import SMALL, Nodes, away, run_in_sandbox
@@ -218,18 +217,3 @@ def test_a_node_that_spells_the_store_otherwise_founds_no_second_cluster(tmp_pat
         nodes.options["store"] = tmp_path / "alias"
         assert nodes.start("b") is None
         assert f"call the store {tmp_path}/mnt" in (tmp_path / "b.log").read_text()
-
-
-@known_bug("streams-lost-etcd-abandons-records")
-def test_a_streams_records_can_be_salvaged_once_each_after_etcd_is_lost(tmp_path):
-    """The guide's advice is to read the stream's folder as a table. The last record is only in the log."""
-    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
-        api = cluster.api
-        create(api, partitions=1)
-        deliver(api, [scan(0, time.time())], "0")
-        assert within(60, lambda: tabled(api) == 1)
-        with away(folder := next(cluster.store_folder.glob("streams/*/table"))):
-            deliver(api, [scan(1, time.time())], "1")
-            kill(cluster.nodes[0].pid)
-    *_, final = Firstlight().events("sql", "SELECT id FROM old ORDER BY id", table=f"old={folder}")
-    assert final["rows"] == [{"id": 0}, {"id": 1}]

@@ -64,6 +64,18 @@ pub enum StreamCommand {
         #[command(flatten)]
         remote: Remote,
     },
+    /// Take over a stream from a cluster that lost its etcd, once its folder has been moved to this cluster's
+    #[command(after_help = "Example:
+  mkdir -p /store/cluster-NEW/streams && mv /store/cluster-OLD/streams/* /store/cluster-NEW/streams
+  firstlight stream recover scans 5f1c0e8a9b7d3c42")]
+    Recover {
+        /// The name that the stream had. Its folder holds the file NAME.definition
+        name: String,
+        /// The name of its folder, below streams/
+        id: String,
+        #[command(flatten)]
+        remote: Remote,
+    },
     /// Delete a stream and its tables. Its queries end, and a topic that it only read is left as it is
     Drop {
         /// The stream
@@ -94,6 +106,12 @@ impl StreamCommand {
                 streams.iter().for_each(warn);
                 let names = ["stream", "partitions", "on time", "late", "future", "rejected", "lag", "watermark"];
                 output::print(Table::new(names, streams.iter().map(row).collect()).lines())
+            }
+            StreamCommand::Recover { name, id, remote } => {
+                let stream = remote.client()?.recover_stream(&name, &id).await?;
+                warn(&stream);
+                let name = stream.name;
+                output::print([format!("Recovered the stream {name}. Its table is catching up with its log.")])
             }
             StreamCommand::Drop { name, remote } => {
                 remote.client()?.drop_stream(&name).await?;

@@ -181,6 +181,11 @@ impl Client {
         self.fetch(ApiRequest::new(Method::PUT, &["streams", name]).json(definition)?, Timeouts::PLANNING).await
     }
 
+    /// Takes over a stream whose folder, `streams/ID`, has been moved from a cluster that lost its metadata store.
+    pub async fn recover_stream(&self, name: &str, id: &str) -> Result<StreamStatus, Error> {
+        self.fetch(ApiRequest::new(Method::PUT, &["streams", name, "recovery", id]), Timeouts::PLANNING).await
+    }
+
     /// Appends a batch of JSON lines to a stream. An idempotency key makes it count once, despite retries.
     pub async fn send_records(&self, stream: &str, lines: Vec<u8>) -> Result<Ingested, Error> {
         self.send_batch(stream, BatchKey::random(), lines).await

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use firstlight_model::Failure;
 use firstlight_model::api::Column;
-use firstlight_model::stream::{StreamDefinition, StreamStatus};
+use firstlight_model::stream::{StreamDefinition, StreamId, StreamStatus};
 use firstlight_storage::streams::Streams;
 use futures::future::try_join_all;
 
@@ -32,6 +32,16 @@ impl StreamsApi {
     pub async fn create(&self, name: &str, definition: StreamDefinition) -> Result<StreamStatus, Failure> {
         refuse_name_in_use(&self.records, name).await?;
         let stream = self.catalog.add_stream(name, definition).await?;
+        status_of(&self.membership, &stream).await
+    }
+
+    /// Takes over the stream that had this name and `id` in a cluster that lost its metadata store.
+    pub async fn recover(&self, name: &str, id: &str) -> Result<StreamStatus, Failure> {
+        let no_id =
+            |_| Failure::Permanent(format!("{id:?} is no stream's id: give the name of its folder in streams/"));
+        let id = StreamId(u64::from_str_radix(id, 16).map_err(no_id)?);
+        refuse_name_in_use(&self.records, name).await?;
+        let stream = self.catalog.recover_stream(name, id).await?;
         status_of(&self.membership, &stream).await
     }
 

@@ -75,6 +75,7 @@ pub(crate) fn routes(api: &NodeApi, tokens: Arc<Tokens>, quotas: Arc<Quotas>, in
         .routes(routes!(streams::create, streams::show, streams::remove))
         .routes(routes!(streams::ingest))
         .routes(routes!(streams::columns))
+        .routes(routes!(streams::recover))
         .routes(routes!(cluster::nodes))
         .routes(routes!(cluster::drain))
         .routes(routes!(tokens::holder))

@@ -59,6 +59,21 @@ pub(super) async fn create(
     Ok(Json(streams.create(&name, parse(&body)?).await?))
 }
 
+/// Takes over a stream whose folder has been moved here from a cluster that lost its metadata store.
+#[utoipa::path(
+    put,
+    path = "/v1/streams/{name}/recovery/{id}",
+    operation_id = "recover_stream",
+    params(("name" = String, Path), ("id" = String, Path)),
+    responses((status = OK, body = StreamStatus))
+)]
+pub(super) async fn recover(
+    State(streams): State<StreamsApi>,
+    Path((name, id)): Path<(String, String)>,
+) -> Result<Json<StreamStatus>, Refused> {
+    Ok(Json(streams.recover(&name, &id).await?))
+}
+
 /// Every stream.
 #[utoipa::path(
     get, path = "/v1/streams", operation_id = "list_streams", responses((status = OK, body = Vec<StreamStatus>))

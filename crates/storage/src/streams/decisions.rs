@@ -216,7 +216,7 @@ impl Stream {
         }
     }
 
-    fn head_key(&self, partition: u32) -> String {
+    pub(super) fn head_key(&self, partition: u32) -> String {
         format!("{}{partition}", heads_prefix(self.id()))
     }
 

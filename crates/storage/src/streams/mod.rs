@@ -7,6 +7,7 @@
 //!            pins/ID                     which decisions queries still need           (`pins`)
 //! store      streams/ID/decisions/...    earlier decisions, by the page
 //!            streams/ID/{table,rejected}/...
+//!            streams/ID/checkpoints/...  copies of the heads and the manifests        (`recovery`)
 //! ```
 //!
 //! **A decided chunk yields the same rows in the same order wherever and whenever it is read.** They come from memory
@@ -27,6 +28,7 @@ mod chunk;
 mod decisions;
 mod log;
 mod pins;
+mod recovery;
 mod salvage;
 mod shared_read;
 mod sparse;
@@ -294,7 +296,7 @@ impl Streams {
         let (id, created) = (StreamId(rand::random()), chrono::Utc::now().timestamp_micros());
         let mut entry = StreamEntry { id, name: name.to_owned(), definition, created, topic_id, partitions, warnings };
         // Opening validates the definition, before anything is stored.
-        let stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
+        let mut stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
         let Some(reservation) = self.reserve(name).await? else { return Ok(None) };
         // If this creation dies from here on, the tombstone gets its topic and files purged.
         self.write_tombstone(&entry).await?;
@@ -303,7 +305,9 @@ impl Streams {
             entry.topic_id = made.description.id;
             entry.warnings = made.warnings;
         }
+        stream.entry = entry.clone();
         stream.create_tables().await?;
+        stream.store_definition().await?;
         Ok(Some((entry, reservation)))
     }
 

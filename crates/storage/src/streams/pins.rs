@@ -11,7 +11,7 @@ use firstlight_model::{Failure, JobId};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use super::{Stream, decode, update};
+use super::{Stream, decode, encode, update};
 
 /// The most pages that one call deletes.
 const PAGES_AT_ONCE: u64 = 1024;
@@ -116,6 +116,12 @@ impl Stream {
             }
         }
         Ok(found)
+    }
+
+    /// Records how far back a recovered stream's decisions go, unless an earlier try has.
+    pub(super) async fn restore_floors(&self, floors: Vec<u64>) -> Result<(), Failure> {
+        let pins = Pins { floors, held: BTreeMap::new() };
+        self.stores.meta.put_if(&key_of(self.id()), None, encode(&pins)).await.map(drop)
     }
 
     async fn pins(&self) -> Result<Pins, Failure> {

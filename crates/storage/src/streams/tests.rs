@@ -248,3 +248,44 @@ fn a_huge_batch_of_sparse_records_that_is_already_logged_is_held_in_little_memor
     let values = column.as_primitive::<Decimal128Type>().iter().enumerate();
     assert!(values.into_iter().all(|(row, value)| value == (row % 100 == 7).then_some(row as i128 * 100)));
 }
+
+/// Recoveries between the steps of a table writer, among them merges, deletions, trims and takeovers.
+#[test]
+fn a_stream_can_be_recovered_whenever_its_metadata_is_lost() {
+    let mut fixture = StreamFixture::new();
+    let store = fixture.stream.stores.store.clone();
+    let open_on = |meta: &str| {
+        let (_runtime, folder) = (fixture.runtime.enter(), fixture.dir.path());
+        let (meta, logs) = (MetaStore::embedded(folder.join(meta)).unwrap(), Logs::embedded(&folder.join("log")));
+        Streams::new(meta, store.clone(), Some(logs), 64 << 20)
+    };
+    let mut successors = Vec::from_iter((0..12).map(|number| open_on(&format!("meta-{number}"))));
+    let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
+    let mut recovered_seqs = HashSet::new();
+    for step in 1..=108 {
+        let decision = fixture.decide();
+        fixture.add(&mut writer, &decision);
+        writer.commit(0).unwrap();
+        if step % 20 == 0 {
+            let (stream, first_needed) = (&fixture.stream, writer.checkpoint().unwrap());
+            fixture.runtime.block_on(stream.log(0).trim(writer.committed().offset)).unwrap();
+            fixture.runtime.block_on(stream.forget(0, first_needed, YEAR)).unwrap();
+        } else if step % 13 == 0 {
+            writer.collect_garbage(YEAR, &HashSet::new()).unwrap();
+        } else if step % 17 == 0 {
+            writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
+        }
+        let Some(successor) = successors.pop_if(|_| step % 9 == 0) else { continue };
+        fixture.runtime.block_on(async {
+            let stream = successor.recover("s", fixture.stream.id()).await.unwrap();
+            let in_table = stream.table_positions().await.unwrap()[0];
+            let table = successor.table(&stream.table_snapshot(StreamTable::Records).await.unwrap()).await.unwrap();
+            assert_eq!(table.total_weight(), 2 * in_table.seq);
+            assert!(stream.log(0).bounds().await.unwrap().0 <= in_table.offset);
+            assert_eq!(stream.positions().await.unwrap()[0], in_table);
+            stream.pin_from(JobId(1), 0).await.unwrap();
+            recovered_seqs.insert(in_table.seq);
+        });
+    }
+    assert!(recovered_seqs.len() > 8);
+}

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::api::{NewTable, TableSummary};
-use firstlight_model::stream::StreamDefinition;
+use firstlight_model::stream::{StreamDefinition, StreamId};
 use firstlight_model::{Failure, PinnedTable, SegmentId, TableVersion};
 use firstlight_sql::Tables;
 use firstlight_storage::meta::{MetaStore, Put};
@@ -203,13 +203,22 @@ impl Catalog {
 
     /// Creates a stream, which is also the tables `NAME` and `NAME_rejected`.
     pub(crate) async fn add_stream(&self, name: &str, definition: StreamDefinition) -> Result<Arc<Stream>, Failure> {
+        self.streams.create(&self.name_for_stream(name).await?, definition).await
+    }
+
+    /// Takes over a stream of a cluster that lost its metadata store, unless a table has either of its names.
+    pub(crate) async fn recover_stream(&self, name: &str, id: StreamId) -> Result<Arc<Stream>, Failure> {
+        self.streams.recover(&self.name_for_stream(name).await?, id).await
+    }
+
+    async fn name_for_stream(&self, name: &str) -> Result<String, Failure> {
         let name = normalised_name(name)?;
         for table in [name.clone(), normalised_name(&format!("{name}{REJECTED_SUFFIX}"))?] {
             if name.ends_with(REJECTED_SUFFIX) || self.meta.get(&format!("{PREFIX}{table}")).await?.is_some() {
                 return Err(Failure::Permanent(format!("the name {table} is taken by a table: choose another")));
             }
         }
-        self.streams.create(&name, definition).await
+        Ok(name)
     }
 
     /// Which of a stream's files and chunks a version is made of. `None` if it is not a version of a stream's table.

@@ -1,8 +1,8 @@
 //! Drives one partition's [`TableWriter`], and deletes what the table makes redundant: the log behind it, files that
 //! were compacted, and old decisions.
 //!
-//! Invariant: the log is trimmed only up to the table's committed position, so every decided chunk is always in the log
-//! or in the table.
+//! Invariant: the log is trimmed only up to the table's last checkpoint, so every decided chunk is always in the log
+//! or in the table, even if the metadata store is lost.
 
 use std::time::{Duration, Instant};
 
@@ -82,6 +82,7 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         if is_gc_due {
             collected_at = Instant::now();
             let now = now()?;
+            let first_needed = writer.checkpoint()?;
             if writer.has_garbage(now) {
                 writer.collect_garbage(now, &owned.wait(node.pinned_parts(stream.id()))?)?;
             }
@@ -98,7 +99,7 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
                     }
                     Ok(())
                 };
-                if let Err(failure) = trimming.await.and(stream.forget(partition, in_table.seq, now).await) {
+                if let Err(failure) = trimming.await.and(stream.forget(partition, first_needed, now).await) {
                     tracing::warn!(stream = stream.name(), partition, %failure, "cannot trim; will try again");
                 }
             });
@@ -120,6 +121,7 @@ fn salvage(owned: &OwnedPartition, writer: &mut TableWriter) -> Result<(), Failu
     if owned.wait(stream.check_topic())?.is_some() {
         return Ok(());
     }
+    writer.checkpoint()?;
     let mut salvage = Salvage::start(stream.clone(), *partition, &head, writer.position())?;
     loop {
         let now = owned.wait(node.cluster_clock.now())?;

@@ -25,7 +25,8 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
-use self::manifest::{Manifest, TablePart};
+pub(super) use self::manifest::Manifest;
+use self::manifest::TablePart;
 pub(super) use self::memory::FileMemory;
 pub use self::writer::TableWriter;
 use super::chunk::REJECTED;
@@ -161,6 +162,25 @@ impl Stream {
         Ok(())
     }
 
+    /// The keys of all the files that the tables need, if a partition has this manifest.
+    pub(super) async fn files_of(&self, manifest: &Manifest) -> Result<Vec<String>, Failure> {
+        let mut keys = Vec::new();
+        for kind in StreamTable::BOTH {
+            keys.push(kind.key(self.id(), FIRST_FILE));
+            for part in &manifest.parts[kind as usize] {
+                let key = kind.key(self.id(), &part.name);
+                if is_file(&key) {
+                    keys.push(key);
+                    continue;
+                }
+                let index = self.stores.part(key).await?;
+                let paths = (0..index.block_count()).map(|block| index.path(block));
+                keys.extend(paths.filter_map(|path| Some(kind.key(self.id(), path.file_name()?.to_str()?))));
+            }
+        }
+        Ok(keys)
+    }
+
     /// Reads `rows` of a partition, counted from its first row. `None` if the table does not have them all yet.
     pub(super) fn read_from_table(
         &self,
@@ -210,7 +230,7 @@ impl Stream {
         stored.map(|stored| stored.map_or(Ok(Manifest::default()), |stored| decode(&stored.value))).collect()
     }
 
-    fn manifest_key(&self, partition: u32) -> String {
+    pub(super) fn manifest_key(&self, partition: u32) -> String {
         format!("{}{partition}", manifests_prefix(self.id()))
     }
 }

@@ -22,6 +22,7 @@ use parquet::schema::types::ColumnPath;
 use super::StreamTable;
 use super::manifest::{FULL_BYTES, Manifest, Merge, TablePart, merged, next_merge};
 use crate::meta::Version;
+use crate::streams::recovery::Checkpoint;
 use crate::streams::{ChunkRows, Stream, decode, encode, fenced_put};
 use crate::tables::{Table, finish_sealed};
 
@@ -54,6 +55,8 @@ pub struct TableWriter {
     position: Position,
     buffers: [Option<ParquetBuffer>; 2],
     is_in_backlog: bool,
+    /// The serial of this writer's last checkpoint, and the first decision that it needs.
+    checkpointed: Option<(u64, u64)>,
 }
 
 impl TableWriter {
@@ -62,8 +65,16 @@ impl TableWriter {
         let stored = stream.stores.runtime.block_on(stream.stores.meta.get(&stream.manifest_key(partition)))?;
         let manifest = stored.as_ref().map_or(Ok(Manifest::default()), |stored| decode(&stored.value))?;
         let (position, version) = (manifest.position, stored.map(|stored| stored.version));
-        let mut writer =
-            TableWriter { stream, partition, manifest, version, position, buffers: [None, None], is_in_backlog: false };
+        let mut writer = TableWriter {
+            stream,
+            partition,
+            manifest,
+            version,
+            position,
+            buffers: [None, None],
+            is_in_backlog: false,
+            checkpointed: None,
+        };
         let has_room = writer.manifest.retired.len() < RETIRED_MAX;
         // The previous writer may have stored these files without committing them, so schedule their deletion.
         for kind in StreamTable::BOTH.into_iter().filter(|_| has_room) {
@@ -156,6 +167,25 @@ impl TableWriter {
         Ok(())
     }
 
+    /// Makes what is committed recoverable without the metadata store. Only then may the log be trimmed to it, or a
+    /// retired part be deleted. Returns the first decision that must be kept.
+    pub fn checkpoint(&mut self) -> Result<u64, Failure> {
+        let stream = self.stream.clone();
+        match self.checkpointed {
+            Some((serial, first_needed)) if serial == self.manifest.serial => return Ok(first_needed),
+            Some(_) => {}
+            // An older release may have created the stream.
+            None => stream.stores.runtime.block_on(stream.store_definition())?,
+        }
+        let head = stream.stores.runtime.block_on(stream.head(self.partition))?.map(|(head, _)| head);
+        // The fenced write comes after the read, so a checkpoint with a higher serial never has an earlier head.
+        self.store_manifest()?;
+        let checkpoint = Checkpoint { manifest: self.manifest.clone(), head };
+        stream.stores.runtime.block_on(stream.store_checkpoint(self.partition, &checkpoint))?;
+        self.checkpointed = Some((self.manifest.serial, checkpoint.first_needed()));
+        Ok(checkpoint.first_needed())
+    }
+
     /// Whether [`TableWriter::collect_garbage`] might find something to delete.
     pub fn has_garbage(&self, now: Micros) -> bool {
         self.manifest.retired.iter().any(|&(_, _, since)| since + micros(GRACE) < now)
@@ -163,6 +193,7 @@ impl TableWriter {
 
     /// Deletes the retired parts whose grace period ended before `now`, except those whose keys are `pinned`.
     pub fn collect_garbage(&mut self, now: Micros, pinned: &HashSet<String>) -> Result<(), Failure> {
+        self.checkpoint()?;
         let stores = &self.stream.stores;
         for (kind, name, since) in std::mem::take(&mut self.manifest.retired) {
             let key = kind.key(self.stream.id(), &name);

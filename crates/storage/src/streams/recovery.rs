@@ -1,0 +1,153 @@
+//! Copies to the shared store what only the metadata store knows of a stream, so that a new cluster can take it over.
+//!
+//! ```text
+//! streams/ID/NAME.definition                 the stream's entry
+//! streams/ID/checkpoints/PARTITION/SERIAL    a manifest, and the head as it was just before that was written
+//! ```
+//!
+//! Invariant: **nothing that a partition's latest checkpoint needs is deleted**: not its files, nor its decisions, nor
+//! the log from its manifest's position on. So a recovered partition is one whose nodes all crashed at that checkpoint.
+//! It decides the rest of its log again, with the same idempotency keys, and each record reaches its table once.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use firstlight_model::Failure;
+use firstlight_model::stream::{Head, PAGE_DECISIONS, StreamId};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::table::Manifest;
+use super::{DROPPED_PREFIX, LEASE_EXPIRY, Stream, StreamEntry, Streams, decode, dropped, encode, key_of};
+use crate::shared::is_damage;
+
+/// One partition's records in the metadata store. The head is not behind the manifest.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Checkpoint {
+    pub(super) manifest: Manifest,
+    pub(super) head: Option<Head>,
+}
+
+impl Checkpoint {
+    /// The first decision that a recovery would read.
+    pub(super) fn first_needed(&self) -> u64 {
+        self.head.as_ref().map_or(0, |head| head.keys_from.min(self.manifest.position.seq))
+    }
+}
+
+impl Streams {
+    /// Takes over the stream whose folder, `streams/ID`, has been moved here from a cluster that lost its metadata
+    /// store. A repeat changes nothing, and nor does a failure: it writes no tombstone, so no purge follows.
+    pub async fn recover(&self, name: &str, id: StreamId) -> Result<Arc<Stream>, Failure> {
+        let (meta, store) = (&self.stores.meta, &self.stores.store);
+        loop {
+            if let Some(stream) = self.named(name).await? {
+                let taken = format!("another stream has the name {name}: run `firstlight stream drop` first");
+                return if stream.id() == id { Ok(stream) } else { Err(Failure::Permanent(taken)) };
+            }
+            let entry: StreamEntry = self.read_moved(&definition_key(id, name)).await?;
+            let stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
+            // The reservation comes before the check, since a purge revokes it before it deletes anything.
+            let Some(reservation) = self.reserve(name).await? else { continue };
+            if meta.get(&format!("{DROPPED_PREFIX}{id}")).await?.is_some() {
+                return Err(dropped(name));
+            }
+            let keys = HashSet::from_iter(store.list(&format!("streams/{id}")).await?);
+            let (mut checkpoints, mut floors) = (Vec::new(), Vec::new());
+            for partition in 0..stream.partitions() {
+                let checkpoint = self.latest_checkpoint(&stream, partition, &keys).await?;
+                if let Some(key) = stream.files_of(&checkpoint.manifest).await?.iter().find(|&key| !keys.contains(key))
+                {
+                    return Err(self.not_moved(key));
+                }
+                floors.push(self.first_kept_decision(&stream, partition, &checkpoint, &keys)?);
+                checkpoints.push(checkpoint);
+            }
+            // Each write is conditional, so a recovery that is slow cannot undo the work that followed a quicker one.
+            for (partition, Checkpoint { manifest, head }) in (0..).zip(checkpoints) {
+                if let Some(head) = head {
+                    _ = meta.put_if(&stream.head_key(partition), None, encode(&head)).await?;
+                }
+                _ = meta.put_if(&stream.manifest_key(partition), None, encode(&manifest)).await?;
+            }
+            stream.restore_floors(floors).await?;
+            tokio::time::sleep(LEASE_EXPIRY).await;
+            _ = meta.put_if(&key_of(name), Some(reservation), encode(&entry)).await?;
+        }
+    }
+
+    /// A partition that has no checkpoint starts from nothing, which is right only if its log is still whole.
+    async fn latest_checkpoint(
+        &self,
+        stream: &Stream,
+        partition: u32,
+        keys: &HashSet<String>,
+    ) -> Result<Checkpoint, Failure> {
+        let unreachable = |failure| Failure::Permanent(format!("a recovery needs the stream's log: {failure}"));
+        let (first_offset, _) = stream.log(partition).bounds().await.map_err(unreachable)?;
+        let prefix = checkpoints_prefix(stream.id(), partition);
+        match keys.iter().filter(|key| key.starts_with(&prefix)).max() {
+            Some(key) => self.read_moved(key).await,
+            None if first_offset == 0 => Ok(Checkpoint::default()),
+            None => Err(self.not_moved(&prefix)),
+        }
+    }
+
+    /// Where the unbroken run of pages that ends at the checkpoint's head begins.
+    fn first_kept_decision(
+        &self,
+        stream: &Stream,
+        partition: u32,
+        checkpoint: &Checkpoint,
+        keys: &HashSet<String>,
+    ) -> Result<u64, Failure> {
+        let Some(head) = &checkpoint.head else { return Ok(0) };
+        let head_page = head.page.first().map_or(0, |first| first.from.seq / PAGE_DECISIONS);
+        let is_gone = |&page: &u64| !stream.page_keys(partition, page).iter().any(|key| keys.contains(key));
+        match (0..head_page).rev().find(is_gone) {
+            Some(page) if page >= checkpoint.first_needed() / PAGE_DECISIONS && head.halted.is_none() => {
+                Err(self.not_moved(&stream.page_keys(partition, page)[0]))
+            }
+            gone => Ok(gone.map_or(0, |page| (page + 1) * PAGE_DECISIONS)),
+        }
+    }
+
+    async fn read_moved<T: DeserializeOwned>(&self, key: &str) -> Result<T, Failure> {
+        match self.stores.store.get(key).await {
+            Err(failure) if is_damage(&failure) => Err(Failure::Permanent(failure.to_string())),
+            stored => decode(&stored?.ok_or_else(|| self.not_moved(key))?),
+        }
+    }
+
+    fn not_moved(&self, key: &str) -> Failure {
+        Failure::Permanent(format!(
+            "there is no {}: move the stream's whole folder there from the old cluster's, and then recover it",
+            self.stores.store.location_of(key)
+        ))
+    }
+}
+
+impl Stream {
+    pub(super) async fn store_definition(&self) -> Result<(), Failure> {
+        self.stores.store.put(&definition_key(self.id(), self.name()), encode(&self.entry)).await
+    }
+
+    /// Stores a checkpoint, and deletes the earlier ones. A deposed writer's has a lower serial, and so never counts.
+    pub(super) async fn store_checkpoint(&self, partition: u32, checkpoint: &Checkpoint) -> Result<(), Failure> {
+        let (store, prefix) = (&self.stores.store, checkpoints_prefix(self.id(), partition));
+        let key = format!("{prefix}{:020}", checkpoint.manifest.serial);
+        store.put(&key, encode(checkpoint)).await?;
+        for earlier in store.list(&prefix).await?.iter().filter(|&other| *other < key) {
+            store.delete(earlier).await?;
+        }
+        Ok(())
+    }
+}
+
+fn definition_key(id: StreamId, name: &str) -> String {
+    format!("streams/{id}/{name}.definition")
+}
+
+fn checkpoints_prefix(id: StreamId, partition: u32) -> String {
+    format!("streams/{id}/checkpoints/{partition}/")
+}
