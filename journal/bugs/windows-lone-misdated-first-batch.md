@@ -1,18 +1,20 @@
-# A backfill is late if its very first batch is mostly dated now, and is alone in the stream
+# A backfill is late if its very first batch is mostly dated now, and a pause follows it
 
 - **Status:** open
 - **Class:** 2
 - **Reported as:** new
-- **Tests:** `tests/streams/test_watermarks.py::test_a_misdated_first_batch_that_is_alone_makes_no_backfill_late`
+- **Tests:** `tests/streams/test_watermarks.py::test_a_misdated_first_batch_that_a_pause_follows_makes_no_backfill_late`
 
-**How it showed.** A second reader sent one record dated now to a new stream of one partition, and then old records in
-order. All of those were late. With several partitions it takes a pause of a second after the first batch.
+**How it showed.** It is what two fixes leave: [for one partition](windows-misdated-first-batch-of-one-partition.md), and
+[for several](windows-misdated-first-record.md). One record dated now is sent to a new stream, the sender pauses, and then
+sends old records in order. All of those are late. The pause must be 5 s with one partition, and about 1 s with several.
 
-**Cause.** A stream's first batch has nothing to be compared with, so its median is believed.
+**Cause.** During the pause the stream is in no way different from a live one that has had one batch. That one must get
+its watermark, and a watermark never goes back, since windows and timings rest on it. Whatever the wait, a longer pause
+defeats it, and after `--idle` the clock makes old records late by design.
 
-**Tried.** [It is now held to the other partitions' first records](windows-misdated-first-record.md). What remains looks
-just like a live stream whose second batch is late, which `test_awkward_records_are_stored_counted_and_queryable`
-requires to be called late. The plan is to start no watermark until three batches have come or `--idle` has passed. That
-test would then have to send more before its late record, and a stream of one batch would wait out `--idle`.
+**Tried.** Both fixes wait for more batches. Waiting for all of `--idle` would leave a stream of one batch, such as a
+loaded file, with no window for that long. With several partitions, a wait of 5 s would call on time the records that a
+live stream sends too late in its first seconds: no sequencer sees enough batches to tell the two apart.
 
-**Cost.** None yet.
+**Cost.** None. The records are in the table, marked `late`, and windows report them in `late_records`.

@@ -108,10 +108,26 @@ def test_a_misdated_first_record_makes_no_backfill_late(tmp_path):
         assert timings(cluster, 32) == {"on_time": 32}
 
 
-@known_bug("windows-lone-misdated-first-batch")
 def test_a_misdated_first_batch_that_is_alone_makes_no_backfill_late(tmp_path):
     with stream(tmp_path, idle="1h", partitions=1) as cluster:
         send(cluster, record(time.time(), id=1))
+        for second in range(10):
+            send(cluster, record(time.time() - 7200 + second))
+        assert timings(cluster, 11) == {"on_time": 11}
+
+
+def test_a_lone_first_batch_is_believed_if_too_few_contradict_it(tmp_path):
+    with stream(tmp_path, idle="1h", partitions=1) as cluster:
+        send(cluster, record(time.time()))
+        send(cluster, record(time.time() - 7200))
+        assert timings(cluster, 2) == {"on_time": 1, "late": 1}
+
+
+@known_bug("windows-lone-misdated-first-batch")
+def test_a_misdated_first_batch_that_a_pause_follows_makes_no_backfill_late(tmp_path):
+    with stream(tmp_path, idle="1h") as cluster:
+        send(cluster, record(time.time(), id=1))
+        eventually(lambda: cluster.api.json("GET", "/v1/streams/s")["watermark"], 90)
         for second in range(10):
             send(cluster, record(time.time() - 7200 + second))
         assert timings(cluster, 11) == {"on_time": 11}

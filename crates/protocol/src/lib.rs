@@ -67,7 +67,7 @@ pub use job_state::{
     ChunkTotals, Commit, Costs, Digest, Ending, JobState, MapPurpose, MapTask, MapTaskId, ParcelId, ReduceTask,
 };
 pub use message::{Assignment, MapTaskReport, Offer, RebuildReport, Report, Slice, Stall, Task, TaskFailure};
-pub use sequencer::{Probe, Sequencer};
+pub use sequencer::{NextStep, Probe, Sequencer};
 pub use spec::{JobSpec, REFRESH_MAX, Time};
 pub use stage_output::{Pull, StageOutputId, StageProgress, StageReport, StageRun, StageSlice};
 pub use takeover::{Shard, Succession, TakeoverStep};

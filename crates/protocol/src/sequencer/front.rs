@@ -7,7 +7,7 @@
 use firstlight_model::stream::{EventTimes, MIN_TIME, Micros};
 
 /// How many messages must agree before the front crosses a gap.
-const VOTES_MIN: usize = 3;
+pub const VOTES_MIN: usize = 3;
 
 pub struct Front {
     time: Micros,

@@ -19,6 +19,7 @@
 //! If a log records no times of arrival, a probe bounds them: every record past the confirmed end arrived after the
 //! clock was read. A probe is also the sequencer's heartbeat: see [`Head::caught_up`].
 
+mod first_batch;
 mod front;
 mod keys;
 #[cfg(test)]
@@ -28,6 +29,7 @@ use firstlight_model::stream::{
     Admission, BatchId, Decision, EventTimes, Head, MIN_TIME, Micros, PAGE_DECISIONS, Position, Rules,
 };
 
+pub use self::first_batch::NextStep;
 use self::front::Front;
 use self::keys::Keys;
 
@@ -69,9 +71,12 @@ pub struct Sequencer {
     /// When the partition may next be probed for silence.
     next_probe: Micros,
     front: Front,
-    /// When the front began, while it has yet to be compared with the other partitions' first records. Until then it
-    /// moves no watermark.
+    /// When the front began, while it has yet to be compared with other records. Until then it moves no watermark.
     unchecked_since: Option<Micros>,
+    /// When a lone partition's first batch arrived, if this sequencer read it.
+    first_arrived: Option<Micros>,
+    /// How many batches of the open chunk contradict that batch.
+    votes_against: usize,
     /// When the partition last had a record that was on time or late, or came back from an outage. Other records say
     /// nothing of its event time, so they do not keep it from following the other partitions.
     active: Micros,
@@ -92,6 +97,8 @@ impl Sequencer {
         Sequencer {
             front: Front::at(if is_unchecked { least } else { front_of(&head, rules) }),
             unchecked_since: is_unchecked.then_some(head.heard),
+            first_arrived: None,
+            votes_against: 0,
             active: head.heard,
             recovered: MIN_TIME,
             rules,
@@ -180,12 +187,7 @@ impl Sequencer {
         let conflicts = std::mem::take(&mut self.conflicts);
         let keys = self.keys.decide(from.seq, clock);
         let decision = Decision { from, to, times: chunk.span(), clock, duplicates, conflicts, keys };
-        // A full page is in the shared store by now, so the head starts the next.
-        if self.head.page.len() as u64 == PAGE_DECISIONS {
-            self.head.page.clear();
-        }
-        self.head.page.push(decision.clone());
-        self.head.position = to;
+        self.record(decision.clone());
         self.head.keys_from = self.keys.first_seq().unwrap_or(to.seq);
         Some(decision)
     }
@@ -225,13 +227,23 @@ impl Sequencer {
         let is_held_back = self.checked_front().min(clock) > front_of(&self.head, self.rules);
         let is_heartbeat = clock.saturating_sub(last_at_work(&self.head)) >= HEARTBEAT_PERIOD;
         let lacks_bound = self.rules.is_external || self.head.position.watermark == MIN_TIME;
-        let is_due = is_heartbeat || (lacks_bound && is_held_back);
+        let is_wait_over = self.first_arrived.is_some() && self.is_unsettled() && clock >= self.first_batch_deadline();
+        let is_due = is_heartbeat || (lacks_bound && is_held_back) || is_wait_over;
         (is_due && self.confirmed.is_none()).then_some(Probe { asked: clock, reached: None })
     }
 
     /// The log has confirmed that all it had acknowledged when the probe was made is before `end`.
     pub fn on_confirmed(&mut self, probe: Probe, end: u64) {
         self.confirmed = Some((probe, end));
+    }
+
+    fn record(&mut self, decision: Decision) {
+        // A full page is in the shared store by now, so the head starts the next.
+        if self.head.page.len() as u64 == PAGE_DECISIONS {
+            self.head.page.clear();
+        }
+        self.head.position = decision.to;
+        self.head.page.push(decision);
     }
 
     /// Ends the partition's silence if the chunk that ends at `to` has records, or is the first after an outage.

@@ -327,3 +327,49 @@ fn keys_are_kept_for_an_hour_and_then_let_go() {
     assert_eq!(world.replay().len(), 1);
     assert_eq!(world.head.keys_from, world.head.position.seq);
 }
+
+/// Gives a lone partition a first batch at `START`, and then a batch each second, with these times. Returns how many
+/// records were late, once the sender has paused.
+fn late_after_a_lone_first_batch(later: &[&[Micros]], is_taken_over: bool) -> u64 {
+    let mut lone = Sequencer::resume(RULES, Head::start(ME, 0), [].iter());
+    let mut log: Vec<(Micros, &[Micros])> = vec![(START, &[START])];
+    for turn in 0..later.len() + 7 {
+        let clock = START + turn as Micros * SECOND;
+        log.extend(turn.checked_sub(1).and_then(|at| later.get(at)).map(|&times| (clock, times)));
+        if is_taken_over && turn == 2 {
+            lone = Sequencer::resume(RULES, lone.head().clone(), [].iter());
+        }
+        let read = |mut position: Position| {
+            let mut chunk = EventTimes::default();
+            for &(arrival, times) in &log[position.offset as usize..] {
+                position.classify(RULES, Arrival::at(arrival), times, drop);
+                chunk.push(Arrival::at(arrival), times.iter().copied().filter(|&time| time >= position.watermark));
+            }
+            (position, chunk)
+        };
+        let end = log.len() as u64;
+        lone.probe_end(clock).inspect(|&probe| lone.on_confirmed(probe, end));
+        let (_, chunk) = read(lone.head().position);
+        if !(lone.is_unsettled() && lone.check_first_batch(end, &chunk, false, clock) == NextStep::KeepOpen) {
+            let (classified, chunk) = read(lone.head().position);
+            lone.decide(end, classified, &chunk, clock);
+        }
+        assert!(clock - last_at_work(lone.head()) <= HEARTBEAT_PERIOD, "a standby would take over");
+    }
+    let Position { offset, watermark, counts, .. } = lone.head().position;
+    assert!(offset == log.len() as u64 && watermark > MIN_TIME);
+    counts.late
+}
+
+#[test]
+fn the_batches_after_a_lone_first_one_decide_whether_it_was_misdated() {
+    let (old, live): (&[Micros], &[Micros]) = (&[HOUR], &[START]);
+    for is_taken_over in [false, true] {
+        assert_eq!(late_after_a_lone_first_batch(&[old; 5], is_taken_over), 0);
+        assert_eq!(late_after_a_lone_first_batch(&[&[HOUR; 100]], is_taken_over), 0);
+        assert_eq!(late_after_a_lone_first_batch(&[live, old, old, old], is_taken_over), 3);
+        assert_eq!(late_after_a_lone_first_batch(&[], is_taken_over), 0);
+    }
+    assert_eq!(late_after_a_lone_first_batch(&[old], false), 1);
+    assert_eq!(late_after_a_lone_first_batch(&[old, old, live], false), 2);
+}

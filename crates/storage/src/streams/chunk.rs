@@ -155,6 +155,12 @@ impl ChunkBuilder<'_> {
         classified.map(|(rows, times)| (rows, position, times)).map_err(|error| self.failure(&error))
     }
 
+    /// The times that [`ChunkBuilder::finish`] would give now. More messages may follow.
+    pub fn times_so_far(&mut self, mut position: Position, clock: Micros) -> Result<EventTimes, Failure> {
+        let classified = self.end_batch().and_then(|()| self.classify(&mut position, clock, Watermark::Fixed));
+        classified.map(|(_, times)| times).map_err(|error| self.failure(&error))
+    }
+
     /// Returns the rows of a chunk that has been decided, or `None` if the messages no longer yield that decision.
     pub(super) fn replay(mut self, decision: &Decision) -> Result<Option<ChunkRows>, Failure> {
         self.end_batch().map_err(|error| self.failure(&error))?;

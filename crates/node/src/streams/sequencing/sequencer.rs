@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
 use firstlight_model::stream::{Admission, Head, PAGE_DECISIONS};
-use firstlight_protocol::{Probe, Sequencer};
+use firstlight_protocol::{NextStep, Probe, Sequencer};
 use firstlight_storage::meta::Version;
 use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Reader};
 use futures::{StreamExt, TryStreamExt};
@@ -42,6 +42,7 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         sequencer,
         version,
         reader,
+        open_chunk: None,
         probing: None,
         confirmed_end: 0,
         last_progress: Instant::now(),
@@ -104,6 +105,8 @@ struct SequencerDriver<'a> {
     sequencer: Sequencer,
     version: Version,
     reader: Box<dyn Reader>,
+    /// A chunk that has been kept open, and the offset up to which it has been read.
+    open_chunk: Option<(ChunkBuilder<'a>, u64)>,
     /// A request for the log's end offset that has not been answered yet.
     probing: Option<(Probe, oneshot::Receiver<Result<u64, Failure>>)>,
     /// The end offset that the log last confirmed.
@@ -119,7 +122,8 @@ impl SequencerDriver<'_> {
         let sequencer = &mut self.sequencer;
         // The first batch is a chunk by itself, so that the next is compared with a watermark.
         let ends_at_first_batch = !sequencer.has_begun() && !stream.rules().is_external;
-        let mut builder = ChunkBuilder::new(stream);
+        let (mut builder, read_from) =
+            self.open_chunk.take().unwrap_or_else(|| (ChunkBuilder::new(stream), sequencer.head().position.offset));
         let read = self.reader.read(Instant::now() + CHUNK_PERIOD, u64::MAX, &mut |message| {
             let admit = |(batch, arrival)| sequencer.admit(message.offset, batch, arrival);
             let admission = stream.key_of(&message).map(admit);
@@ -155,7 +159,7 @@ impl SequencerDriver<'_> {
         }
         let Head { position, caught_up, .. } = *sequencer.head();
         // A reader that makes no progress, although the log is known to hold more, is stuck: open a new one.
-        if offset > position.offset || offset >= self.confirmed_end {
+        if offset > read_from || offset >= self.confirmed_end {
             self.last_progress = Instant::now();
         } else if self.last_progress.elapsed() > owned.reader_backoff.timeout() {
             owned.reader_backoff.on_timeout();
@@ -164,8 +168,21 @@ impl SequencerDriver<'_> {
         }
 
         let clock = owned.wait(node.cluster_clock.now())?;
-        let (rows, classified, times) = builder.finish(position, clock)?;
-        if sequencer.is_beginning(&times) {
+        let is_alone = stream.partitions() == 1 && !stream.rules().is_external;
+        if is_alone && sequencer.is_unsettled() {
+            let (times, is_full) = (builder.times_so_far(position, clock)?, builder.is_full() || sequencer.is_full());
+            match sequencer.check_first_batch(offset, &times, is_full, clock) {
+                NextStep::Decide => {}
+                NextStep::StoreThenDecide => self.store(None)?,
+                NextStep::KeepOpen => {
+                    self.open_chunk = Some((builder, offset));
+                    return if sequencer.head().caught_up == caught_up { Ok(()) } else { self.store(None) };
+                }
+            }
+        }
+        let sequencer = &mut self.sequencer;
+        let (rows, classified, times) = builder.finish(sequencer.head().position, clock)?;
+        if !is_alone && sequencer.is_beginning(&times) {
             sequencer.check_beginning(&times, &other_heads(owned)?, clock);
         }
         let Some(decision) = sequencer.decide(offset, classified, &times, clock) else {
