@@ -1,18 +1,19 @@
 # A continuous program's windows get errors if what it calls is down for over 10 s on a node where it has yet to succeed
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
-- **Tests:** `tests/streams/test_failed_windows.py::test_a_long_outage_only_delays_the_windows_of_a_program_that_has_yet_to_succeed_on_its_node`
+- **Tests:** `tests/streams/test_failed_windows.py::test_a_long_outage_only_delays_the_windows_of_a_program_that_has_ever_succeeded`
 
-**How it showed.** It is what the fix for `windows-program-outage-fails-windows` leaves. The same holds on a node where
-every input that the command has taken was over 4 MiB.
+**How it showed.** It is what the fix for `windows-program-outage-fails-windows` left: a node that had restarted or
+taken over during an outage published errors after 10 s. So did a node where every input had been over 4 MiB.
 
-**Cause.** With no input that is known to be sound, a node cannot tell an outage from a command that never works, or
-from bad records.
+**Cause.** An outage is told from bad records by an input that is known to be sound. A node kept that only in its memory,
+and only if it could keep all of it.
 
-**Tried.** Such a node tries for 10 s. The plan: keep a sound input in the shared store, so that a node which has
-restarted or taken over has one. A command that has never succeeded anywhere can be told only by a status of its own,
-such as `EX_TEMPFAIL`.
+**Fix.** A node also puts such an input in the shared store, at its first success and then once a minute, and a node
+that has none reads it there. Of a larger input it keeps the start, once the command has succeeded on that alone.
+[A command that has never succeeded](windows-program-outage-before-first-success.md) still has only 10 s.
 
-**Cost.** The first error of a command that never works comes 10 s later.
+**Cost.** For each command of a continuous job, a node writes up to 4 MiB a minute below `sound-inputs/`, and with large
+inputs runs the command once more each minute.

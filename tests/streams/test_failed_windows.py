@@ -19,6 +19,7 @@ from support.live_stream import (
     SECONDS,
     eventually,
     record,
+    restart_every_node,
     send,
     send_live,
     starting_after,
@@ -26,7 +27,7 @@ from support.live_stream import (
     stream,
     windows,
 )
-from support.processes import peak_memory_bytes
+from support.processes import peak_memory_bytes, wait_until
 from support.streams import rows
 
 
@@ -135,7 +136,27 @@ def test_an_outage_of_what_a_program_calls_only_delays_its_windows(tmp_path, rol
         assert [(it["row_count"], "error" in it) for it in found] == [(1, False), (0, True), (1, False)], found
 
 
-@known_bug("windows-program-outage-on-new-node")
+@pytest.mark.parametrize("case", ["restarted", "large_inputs"])
+def test_a_long_outage_only_delays_the_windows_of_a_program_that_has_ever_succeeded(tmp_path, case):
+    down, calls = tmp_path / "down", tmp_path / "calls"
+    with stream(tmp_path / "cluster", lateness="1s", partitions=1, idle="1s", cluster_options={"nodes": 1}) as cluster:
+        step = {"mapper": f"if test -e {down}; then touch {calls}; exit 3; fi; cut -c 1-9", "reducer": "uniq"}
+        program = {"input": {"windows": {"stream": "s", "size": "1s"}}, "code": {"commands": {"steps": [step]}}}
+        job = cluster.api.json("POST", "/v1/jobs", {"program": program, "since": "start"})["job"]
+        send(cluster, *[record(time.time(), code="x" * 100_000)] * (60 if case == "large_inputs" else 1))
+        first_windows(cluster, job, 1)
+        down.touch()
+        if case == "restarted":
+            restart_every_node(cluster)
+        send(cluster, record(time.time() + 5))
+        wait_until(calls.exists, "the mapper has failed")
+        time.sleep(15)
+        down.unlink()
+        found = first_windows(cluster, job, 2)
+        assert [(it["row_count"], "error" in it) for it in found] == [(1, False)] * 2, found
+
+
+@known_bug("windows-program-outage-before-first-success")
 def test_a_long_outage_only_delays_the_windows_of_a_program_that_has_yet_to_succeed_on_its_node(tmp_path):
     (down := tmp_path / "down").touch()
     with stream(tmp_path / "cluster", lateness="1s", partitions=1, cluster_options={"nodes": 1}) as cluster:

@@ -31,6 +31,12 @@ pub trait Host: Send + Sync {
 
     /// A folder for scratch files, which a program must remove by itself.
     fn scratch(&self) -> PathBuf;
+
+    /// Stores, for all the job's nodes, an input on which the command in this role has succeeded.
+    fn store_sound_input(&self, role: &str, input: &[Bytes]) -> Result<()>;
+
+    /// What any of the job's nodes last gave to [`Host::store_sound_input`].
+    fn sound_input(&self, role: &str) -> Result<Option<Vec<Bytes>>>;
 }
 
 /// All that a user's program is made from. Every node that takes part in a job makes its own.

@@ -1,11 +1,11 @@
 //! Tells a failure that a window's records cause from one that will pass, as when a service that a command calls is
 //! down. A window's error is final, and a continuous job cannot be run again as a batch job can.
 //!
-//! Invariant: once a command has succeeded on this node, on an input that could be kept, a failure counts against its
+//! Invariant: once a command has succeeded on any node, on an input that could be kept, a failure counts against its
 //! records only if the command still succeeds on that input.
 
 use std::collections::HashMap;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -13,7 +13,12 @@ use firstlight_compute::{Result, budget};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
+use super::host::Host;
+
 const KEPT_BYTES_MAX: usize = 4 << 20;
+
+/// How often a node replaces the sound input in the shared store, for nodes that have none of their own.
+const SHARING_PERIOD: Duration = Duration::from_secs(60);
 
 /// With no input to compare, failures are taken for an outage for this long after the first. Such a command may
 /// never have worked, so its user must soon see its error.
@@ -22,15 +27,17 @@ const GRACE: Duration = Duration::from_secs(10);
 const WAIT_MIN: Duration = Duration::from_millis(250);
 const WAIT_MAX: Duration = Duration::from_secs(4);
 
-/// What one node knows of whether a continuous job's commands work at all.
-#[derive(Default)]
+/// What one node knows of whether a continuous job's commands work at all. Such a job has one command in each role.
 pub(super) struct Outages {
-    /// The last input on which each command succeeded, by its role and its text.
-    sound_inputs: Mutex<HashMap<(&'static str, String), Vec<Bytes>>>,
+    host: Arc<dyn Host>,
+    /// By role, the last input on which the command succeeded.
+    sound_inputs: Mutex<HashMap<&'static str, Vec<Bytes>>>,
+    /// By role, when this node last shared one.
+    shared_at: Mutex<HashMap<&'static str, Instant>>,
     first_failure: OnceLock<Instant>,
 }
 
-/// A copy of what an attempt has read, unless that is too much.
+/// A copy of what an attempt has read, or of its start if that is too much.
 #[derive(Default)]
 pub(super) struct KeptInput {
     blobs: Vec<Bytes>,
@@ -38,28 +45,58 @@ pub(super) struct KeptInput {
 }
 
 impl KeptInput {
-    pub(super) fn add(&mut self, blob: &Bytes) {
+    /// A blob can be cut short only if it `is_lines`.
+    pub(super) fn add(&mut self, blob: &Bytes, is_lines: bool) {
+        let room = KEPT_BYTES_MAX.saturating_sub(self.bytes);
         self.bytes += blob.len();
-        if self.bytes <= KEPT_BYTES_MAX { self.blobs.push(blob.clone()) } else { self.blobs.clear() }
+        if self.bytes <= KEPT_BYTES_MAX {
+            self.blobs.push(blob.clone());
+        } else if is_lines && let Some(last) = blob[..room].iter().rposition(|&byte| byte == b'\n') {
+            self.blobs.push(Bytes::copy_from_slice(&blob[..=last]));
+        }
     }
 }
 
 impl Outages {
-    pub(super) fn on_success(&self, role: &'static str, command: &str, input: KeptInput) {
-        if !input.blobs.is_empty() {
-            self.sound_inputs.lock().insert((role, command.to_owned()), input.blobs);
+    pub(super) fn new(host: Arc<dyn Host>) -> Outages {
+        Outages { host, sound_inputs: Mutex::default(), shared_at: Mutex::default(), first_failure: OnceLock::new() }
+    }
+
+    /// Keeps the input of an attempt that succeeded. `fails_on` runs the command on another input.
+    pub(super) fn on_success(
+        &self,
+        role: &'static str,
+        KeptInput { blobs, bytes }: KeptInput,
+        fails_on: impl FnOnce(Vec<Bytes>) -> Result<bool>,
+    ) -> Result<()> {
+        if blobs.is_empty() {
+            return Ok(());
         }
+        let is_due = self.shared_at.lock().get(role).is_none_or(|at| at.elapsed() > SHARING_PERIOD);
+        // A command may need the end of its input, so the start alone must be tried. That is not worth doing often.
+        if bytes > KEPT_BYTES_MAX && (!is_due || fails_on(blobs.clone())?) {
+            return Ok(());
+        }
+        // If the store is away, the next success tries again.
+        if is_due && self.host.store_sound_input(role, &blobs).is_ok() {
+            self.shared_at.lock().insert(role, Instant::now());
+        }
+        self.sound_inputs.lock().insert(role, blobs);
+        Ok(())
     }
 
     /// Whether a failure of this command is not its input's doing. `fails_on` runs the command on another input.
     pub(super) fn is_down(
         &self,
         role: &'static str,
-        command: &str,
         fails_on: impl FnOnce(Vec<Bytes>) -> Result<bool>,
     ) -> Result<bool> {
-        let sound_input = self.sound_inputs.lock().get(&(role, command.to_owned())).cloned();
-        sound_input.map_or_else(|| Ok(self.first_failure.get_or_init(Instant::now).elapsed() < GRACE), fails_on)
+        let own = self.sound_inputs.lock().get(role).cloned();
+        match own.map_or_else(|| self.host.sound_input(role), |own| Ok(Some(own))) {
+            Ok(Some(input)) => fails_on(input),
+            Ok(None) => Ok(self.first_failure.get_or_init(Instant::now).elapsed() < GRACE),
+            Err(_store_is_away) => Ok(true),
+        }
     }
 }
 

@@ -71,12 +71,12 @@ impl Shell {
     pub(super) fn new(commands: Commands, files: Files, host: Arc<dyn Host>, is_continuous: bool) -> Shell {
         Shell {
             commands,
+            outages: is_continuous.then(|| Outages::new(host.clone())),
             host,
             idle: Mutex::default(),
             files,
             unpacked: Mutex::default(),
             namespaces: OnceLock::new(),
-            outages: is_continuous.then(Outages::default),
         }
     }
 
@@ -92,8 +92,9 @@ impl Shell {
         loop {
             let (mut input, mut output) = begin()?;
             let (mut stderr, mut kept) = (Stderr::default(), KeptInput::default());
-            let keep =
-                |blob: &Result<Bytes>| blob.iter().filter(|_| self.outages.is_some()).for_each(|it| kept.add(it));
+            let keep = |blob: &Result<Bytes>| {
+                blob.iter().filter(|_| self.outages.is_some()).for_each(|it| kept.add(it, !self.commands.resident))
+            };
             let outcome = self.attempt(&task, &mut input.by_ref().inspect(keep), &mut output, &mut stderr);
             let what = match outcome {
                 Ok(()) => {
@@ -101,7 +102,7 @@ impl Shell {
                         self.host.log(format!("{role} on {subject}\n{}", stderr.last(usize::MAX)));
                     }
                     if let Some(outages) = &self.outages {
-                        outages.on_success(role, command, kept);
+                        outages.on_success(role, kept, |input| self.fails_on(&task, input))?;
                     }
                     count_all(counters, &stderr.counters);
                     return Ok((input, output));
@@ -131,12 +132,14 @@ impl Shell {
 
     fn is_down(&self, task: &CommandTask<'_>) -> Result<bool> {
         let Some(outages) = &self.outages else { return Ok(false) };
-        outages.is_down(task.role, task.command, |input| {
-            match self.attempt(task, &mut input.into_iter().map(Ok), &mut Discarded, &mut Stderr::default()) {
-                Err(TaskError::Engine(failure)) => Err(failure),
-                outcome => Ok(outcome.is_err()),
-            }
-        })
+        outages.is_down(task.role, |input| self.fails_on(task, input))
+    }
+
+    fn fails_on(&self, task: &CommandTask<'_>, input: Vec<Bytes>) -> Result<bool> {
+        match self.attempt(task, &mut input.into_iter().map(Ok), &mut Discarded, &mut Stderr::default()) {
+            Err(TaskError::Engine(failure)) => Err(failure),
+            outcome => Ok(outcome.is_err()),
+        }
     }
 
     fn attempt(

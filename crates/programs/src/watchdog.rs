@@ -220,4 +220,12 @@ impl Host for HeartbeatHost {
     fn scratch(&self) -> PathBuf {
         self.0.scratch()
     }
+
+    fn store_sound_input(&self, role: &str, input: &[Bytes]) -> Result<()> {
+        self.0.store_sound_input(role, input)
+    }
+
+    fn sound_input(&self, role: &str) -> Result<Option<Vec<Bytes>>> {
+        self.0.sound_input(role)
+    }
 }

@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | `files/DIGEST` | the files that were sent with a job, as one of the [`blobs`] | before the plan that names them |
 //! | `logs/JOB/TIME-RANDOM` | what one task wrote to standard error | before the task counts as done |
+//! | `sound-inputs/JOB/ROLE` | an input on which a continuous job's command has succeeded | before the task counts as done |
 
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
@@ -22,7 +23,7 @@ use firstlight_compute::windows::PaneProgram;
 use firstlight_model::{Code, Commands, Failure, JobId, Plan, Source, UserProgram, Work};
 use firstlight_programs::{Files, Host, Reader, Registry, Setup};
 use firstlight_sql::{Request, Tables};
-use firstlight_storage::shared::SharedStore;
+use firstlight_storage::shared::{SharedStore, is_damage};
 use firstlight_storage::tables::Table;
 use futures::{Stream, StreamExt};
 use tokio::runtime::Handle;
@@ -30,7 +31,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cluster::blobs;
 use crate::cluster::catalog::Catalog;
-use crate::cluster::records::log_prefix;
+use crate::cluster::records::{log_prefix, sound_inputs_prefix};
 use crate::cluster::wire::{decode, encode};
 use crate::jobs::job::Job;
 use crate::scheduler::{Pool, Priority};
@@ -267,5 +268,18 @@ impl Host for JobHost {
 
     fn scratch(&self) -> PathBuf {
         self.scratch.clone()
+    }
+
+    fn store_sound_input(&self, role: &str, input: &[Bytes]) -> Result<(), Failure> {
+        let key = format!("{}/{role}", sound_inputs_prefix(self.job));
+        budget::block_on(&self.runtime, self.store.unless_away(self.store.put(&key, encode(&input))))
+    }
+
+    fn sound_input(&self, role: &str) -> Result<Option<Vec<Bytes>>, Failure> {
+        let key = format!("{}/{role}", sound_inputs_prefix(self.job));
+        match budget::block_on(&self.runtime, self.store.unless_away(self.store.get(&key))) {
+            Err(failure) if is_damage(&failure) => Ok(None),
+            stored => stored?.map(|bytes| decode(&bytes)).transpose(),
+        }
     }
 }

@@ -10,7 +10,9 @@ use firstlight_model::{Failure, JobId, Plan, Work};
 use firstlight_storage::meta::{Entry, Put, Version};
 use serde::{Deserialize, Serialize};
 
-use super::jobs::{JobRecords, NameRecord, PlanRecord, Stored, by_job, log_prefix, result_prefix, rows_prefix};
+use super::jobs::{
+    JobRecords, NameRecord, PlanRecord, Stored, by_job, log_prefix, result_prefix, rows_prefix, sound_inputs_prefix,
+};
 use crate::cluster::wire::{decode, encode};
 
 /// The record of an ended job. It is small, so that a day's jobs can be listed without reading their states.
@@ -82,6 +84,7 @@ impl JobRecords {
         self.store.delete_prefix(&format!("windows/{job}/events")).await?;
         self.store.delete_prefix(&format!("windows/{job}")).await?;
         self.store.delete_prefix(&log_prefix(job)).await?;
+        self.store.delete_prefix(&sound_inputs_prefix(job)).await?;
         self.delete_checkpoints(job).await?;
         let key = format!("job_states/{job}");
         match self.meta.get(&key).await? {

@@ -344,6 +344,11 @@ pub(crate) fn log_prefix(job: JobId) -> String {
     format!("logs/{job}")
 }
 
+/// Where a continuous program keeps inputs on which its commands have succeeded.
+pub(crate) fn sound_inputs_prefix(job: JobId) -> String {
+    format!("sound-inputs/{job}")
+}
+
 /// Decodes a listing whose keys end in job ids. Entries that cannot be read are left out.
 pub(super) fn by_job<T: DeserializeOwned>(listing: &Listing) -> BTreeMap<JobId, Stored<T>> {
     let parsed = listing.iter().filter_map(|(key, entry)| {

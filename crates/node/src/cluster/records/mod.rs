@@ -32,5 +32,5 @@ pub(crate) use self::halts::{Halt, QUARANTINE};
 pub(crate) use self::hints::{Hint, HintWatch};
 pub(crate) use self::jobs::{
     JobRecords, NameRecord, PlanRecord, RequestDigest, Stored, TEXTS, checkpoints_prefix, log_prefix, result_prefix,
-    rows_prefix,
+    rows_prefix, sound_inputs_prefix,
 };
