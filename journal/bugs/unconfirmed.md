@@ -4,7 +4,6 @@ These were found by reading, or seen once. None has a test yet.
 
 - A node that freezes for over 65 minutes between reading a batch and appending it would count a resent batch twice. Two attempts to provoke it held (streams, by reading).
 - Windows of our own topics may stall for as long as one broker is cut off from the other two. It was seen in one cut of three, on busy cores (windows 9).
-- A stream that is created while only one broker is visible has one replica for good, with a warning (streams, by reading).
 - A renewal of a lease in the embedded store is a write to a file, so a disk that stalls may still cost a live node its lease.
 - A background merge that lets urgent work run on its thread waits with that work, if it then waits for a store (by reading).
 - When a partition healed, a job was once taken from its healthy coordinator, perhaps on a stale suspicion.

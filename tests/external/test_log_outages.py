@@ -151,3 +151,20 @@ def behind_a_slow_link(folder: Path, rate: str) -> None:
         noise = [base64.b64encode(os.urandom(560_000)).decode() for _ in range(16)]
         assert post(api, "scans", [scan(1, time.time()) | {"depot": text} for text in noise])["accepted"] == 16
         assert within(30, lambda: tabled(api) == 17), status(api)["partitions"]
+
+
+@pytest.mark.parametrize("brokers", [3, pytest.param(1, id="control")])
+def test_a_stream_that_is_created_while_one_broker_is_up_has_a_replica_on_every_broker(tmp_path, brokers):
+    with running_kafka(tmp_path / "kafka", size=brokers, controllers=1) as kafka:
+        for broker in kafka.brokers[1:]:
+            broker.kill()
+        survivor = Kafka(kafka.brokers[:1])
+        wait_until(survivor.is_whole, "only one broker is visible")
+        with running_cluster(Firstlight(), tmp_path, nodes=1, kafka=survivor.addresses, **SMALL) as cluster:
+            create(cluster.api, partitions=1)
+            (topic,) = survivor.admin().list_topics().topics.values()
+            assert len(topic.partitions[0].replicas) == brokers
+            assert bool(status(cluster.api)["warnings"]) == (brokers == 1)
+            for broker in kafka.brokers[1:]:
+                broker.start()
+            deliver(cluster.api, [scan(0, time.time())], "0")

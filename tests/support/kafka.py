@@ -20,7 +20,6 @@ QUIET = {"log_level": 0}
 
 # Failures are noticed in 3 s, not 9, so that tests can afford more of them.
 PROPERTIES = f"""
-process.roles=broker,controller
 controller.listener.names=CONTROLLER
 inter.broker.listener.name=PLAINTEXT
 sasl.enabled.mechanisms=PLAIN
@@ -101,17 +100,20 @@ class Kafka:
 
 
 @contextmanager
-def running_kafka(folder: Path, heap: str = "512m", warms_up: bool = False, hosts: Sequence = ()) -> Iterator[Kafka]:
+def running_kafka(
+    folder: Path, heap: str = "512m", warms_up: bool = False, hosts: Sequence = (), size: int = 3, controllers: int = 3
+) -> Iterator[Kafka]:
     """`warms_up` is for benchmarks: the brokers then take longer to start, and get faster.
 
-    They are on loopback, unless there are three `hosts` of the fault test's network.
+    They are on loopback, unless there are three `hosts` of the fault test's network. The first brokers are also the
+    `controllers`.
     """
     assert JARS.exists(), "there is no Kafka to test with: run `scripts/install-kafka`"
     ports = [f"{hosts[n % 3].address if hosts else '127.0.0.1'}:{port}" for n, port in enumerate(free_ports(9))]
-    voters = ",".join(f"{number}@{address}" for number, address in enumerate(ports[6:]))
+    voters = ",".join(f"{number}@{address}" for number, address in enumerate(ports[6 : 6 + controllers]))
     java = ["java", f"-Xmx{heap}", *([] if warms_up else ["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"])]
     javas = [host.command(java) for host in hosts] or [java] * 3
-    kafka = Kafka([Broker(folder / f"broker{n}", ports[n], ports[3 + n], javas[n]) for n in range(3)])
+    kafka = Kafka([Broker(folder / f"broker{n}", ports[n], ports[3 + n], javas[n]) for n in range(size)])
     cluster = base64.b64encode(uuid.uuid4().bytes, b"AB").decode().rstrip("=")
 
     def prepare(number: int, broker: Broker) -> None:
@@ -119,8 +121,9 @@ def running_kafka(folder: Path, heap: str = "512m", warms_up: bool = False, host
         clients = f"PLAINTEXT://{broker.address},SASL_PLAINTEXT://{broker.address_with_password}"
         own = {
             "node.id": number,
+            "process.roles": "broker,controller" if number < controllers else "broker",
             "controller.quorum.voters": voters,
-            "listeners": f"{clients},CONTROLLER://{ports[6 + number]}",
+            "listeners": clients + f",CONTROLLER://{ports[6 + number]}" * (number < controllers),
             "advertised.listeners": clients,
             "listener.security.protocol.map": "CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT",
             "log.dirs": broker.folder / "data",
@@ -133,7 +136,7 @@ def running_kafka(folder: Path, heap: str = "512m", warms_up: bool = False, host
 
     try:
         with ThreadPoolExecutor() as threads:
-            list(threads.map(prepare, range(3), kafka.brokers))
+            list(threads.map(prepare, range(size), kafka.brokers))
         wait_until(kafka.is_whole, "Kafka is up")
         yield kafka
     finally:

@@ -147,6 +147,22 @@ impl Kafka {
         self.ask(topic, |admin, topic| admin.inner().fetch_metadata(Some(topic), DEADLINE)).await
     }
 
+    /// Returns Kafka's reason if it refuses.
+    async fn create_topic(
+        &self,
+        name: &str,
+        partitions: u32,
+        replicas: usize,
+    ) -> Result<Option<RDKafkaErrorCode>, Failure> {
+        let (in_sync, message_bytes) = (replicas.min(2).to_string(), FRAMED_BYTES_MAX.to_string());
+        let mut topic = NewTopic::new(name, partitions as i32, TopicReplication::Fixed(replicas as i32));
+        topic.config.extend(DURABLE);
+        topic.config.extend([("min.insync.replicas", &*in_sync), ("max.message.bytes", &*message_bytes)]);
+        let created = self.clients()?.1.create_topics([&topic], &admin_timeouts()).await;
+        let outcome = created.map_err(|error| self.failed("create", name, error))?.pop();
+        Ok(outcome.and_then(Result::err).map(|(_, code)| code))
+    }
+
     async fn warnings_of(&self, name: &str, replicas: usize) -> Result<Vec<String>, Failure> {
         let described = self.clients()?.1.describe_configs(&[ResourceSpecifier::Topic(name)], &admin_timeouts()).await;
         let Some(Ok(settings)) = described.map_err(|error| self.failed("describe", name, error))?.pop() else {
@@ -174,16 +190,15 @@ impl Kafka {
 #[async_trait]
 impl LogBackend for Kafka {
     async fn create(&self, name: &str, partitions: u32) -> Result<Inspection, Failure> {
-        // A single broker is a trial setup. Two are probably three with one down, which is no reason to lower
-        // replication.
-        let replicas = if self.metadata(name).await?.brokers().len() == 1 { 1 } else { REPLICAS };
-        let (in_sync, message_bytes) = (replicas.min(2).to_string(), FRAMED_BYTES_MAX.to_string());
-        let mut topic = NewTopic::new(name, partitions as i32, TopicReplication::Fixed(replicas as i32));
-        topic.config.extend(DURABLE);
-        topic.config.extend([("min.insync.replicas", &*in_sync), ("max.message.bytes", &*message_bytes)]);
-        let created = self.clients()?.1.create_topics([&topic], &admin_timeouts()).await;
-        if let Some(Err((_, code))) = created.map_err(|error| self.failed("create", name, error))?.pop() {
-            return Err(self.failed("create", name, code));
+        // Brokers that are down are not listed, but the controller still gives them replicas. So only its refusal
+        // shows that a single broker is a trial setup. Two brokers are no reason to lower replication.
+        let mut replicas = REPLICAS;
+        while let Some(code) = self.create_topic(name, partitions, replicas).await? {
+            let is_too_many = code == RDKafkaErrorCode::InvalidReplicationFactor && replicas > 1;
+            if !is_too_many || self.brokers.contains(',') || self.metadata(name).await?.brokers().len() > 1 {
+                return Err(self.failed("create", name, code));
+            }
+            replicas = 1;
         }
         let warnings = Vec::from_iter(
             (replicas == 1).then(|| "Kafka has one broker, so losing its disk loses records".to_owned()),
