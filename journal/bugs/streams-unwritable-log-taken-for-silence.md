@@ -12,6 +12,6 @@ the metadata store went on working. The window was published with 109 of 1,000 r
 end, so the stream seemed to be silent.
 
 **Fix.** The embedded log gives its end only if it can write a byte. Our own Kafka topics already find theirs by
-appending. A disk with room for that byte, but not for a batch, still passes for silence.
+appending. [A disk with room for that byte, but not for a batch](streams-nearly-full-log-taken-for-silence.md), was fixed later.
 
 **Cost.** Each probe writes a temporary file, which it does not sync. Windows wait while the log's disk is full.

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from faults.chaos import sandbox
+from support.api import RefusedError
 from support.binary import Firstlight
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
@@ -217,3 +218,27 @@ def test_a_node_that_spells_the_store_otherwise_founds_no_second_cluster(tmp_pat
         nodes.options["store"] = tmp_path / "alias"
         assert nodes.start("b") is None
         assert f"call the store {tmp_path}/mnt" in (tmp_path / "b.log").read_text()
+
+
+def test_a_sender_whose_batch_does_not_fit_on_the_logs_disk_is_not_taken_to_be_silent(tmp_path):
+    run_in_sandbox(on_a_log_with_little_room, tmp_path, "")
+
+
+def on_a_log_with_little_room(folder: Path, _case: str) -> None:
+    disk = sandbox.mount_disk(folder / "disk", 2)
+    (folder / "cluster" / "shared").mkdir(parents=True)
+    (folder / "cluster" / "shared" / "log").symlink_to(disk)
+    (disk / "ballast").write_bytes(bytes(1900 << 10))
+    with running_cluster(Firstlight(), folder, nodes=1, **SMALL) as cluster:
+        api, old_s = cluster.api, time.time() - 7200
+        create(api, partitions=1, idle="10s")
+        large = [scan(1, old_s + 1) | {"depot": base64.b64encode(os.urandom(400 << 10)).decode()}]
+        deliver(api, [scan(0, old_s)], "0")
+        for _ in range(15):
+            with pytest.raises(RefusedError):
+                post(api, "scans", large, "1")
+            time.sleep(1)
+        (disk / "ballast").unlink()
+        deliver(api, large, "1")
+        assert within(60, lambda: tabled(api) == 2)
+        assert status(api)["records"]["late"] == 0

@@ -5,6 +5,7 @@
 //! TOPIC/PARTITION/messages/OFFSET   one message and its checksum, durable before it has this name
 //! TOPIC/PARTITION/floors/OFFSET     empty; messages before the greatest of these may have been deleted
 //! TOPIC/PARTITION/drafts/           messages that have no offset yet
+//! TOPIC/PARTITION/drafts/refused    empty; its time is that of the last append that failed
 //! ```
 //!
 //! An append hard-links its temporary file to the first free offset, which fails if another writer got there first. A
@@ -30,6 +31,11 @@ use crate::durable::{create_folder, sync_folder};
 
 /// A temporary file this old is presumed to be a dead writer's. If the writer was only frozen, its append fails.
 const TEMPORARY_FILE_TTL: Duration = Duration::from_secs(600);
+
+/// For this long after an append has failed, its sender is taken to be waiting to try again.
+const RESEND_PAUSE: Duration = Duration::from_secs(5);
+
+const REFUSED: &str = "drafts/refused";
 
 pub(super) struct EmbeddedLogs(pub(super) PathBuf);
 
@@ -151,7 +157,8 @@ impl FolderLog {
 #[async_trait]
 impl Log for FolderLog {
     async fn append(&self, message: Bytes) -> Result<u64, Failure> {
-        self.run(move |folder| folder.link(&message)).await
+        // An empty file needs no room. If even that cannot be made, nor can a probe's.
+        self.run(move |folder| folder.link(&message).inspect_err(|_| _ = File::create(folder.path.join(REFUSED)))).await
     }
 
     fn wake_readers(&self, offset: u64) {
@@ -166,8 +173,13 @@ impl Log for FolderLog {
     }
 
     /// A log on a full or read-only disk gives no end, as in Kafka: its senders are held up, and not silent.
+    /// The same goes for a disk that has room for a byte, but has just had none for a batch.
     async fn confirm_end(&self) -> Result<u64, Failure> {
         self.run(|folder| {
+            let refused = fs::metadata(folder.path.join(REFUSED)).and_then(|file| file.modified());
+            if refused.is_ok_and(|at| at.elapsed().is_ok_and(|age| age < RESEND_PAUSE)) {
+                return Err(io::Error::other("an append has just failed"));
+            }
             tempfile::tempfile_in(folder.path.join("drafts"))?.write_all(&[0])?;
             folder.end()
         })
