@@ -22,3 +22,7 @@ writes makes a merge atomic there, and the last records are only in the log.
 **Cost.** One new command. Every 10 s, each partition that has moved makes one more read and write in etcd, and a write,
 a listing and a delete in the store. Records after the last copy are judged again, so one that came later than the
 lateness allows may change its `_timing`. A stream of an older release can be recovered once this one has run it for 10 s.
+
+**Attacked.** Each record was there once after a recovery on S3, of a stream that 96875c7 had made, and after three
+losses in a row, two of them just after a recovery. Under load the log was still trimmed, merged files were still
+deleted, and each partition kept one checkpoint. Only an administrator may recover, which `tests/api/test_access.py` now checks.

@@ -20,3 +20,8 @@ always got. [A longer pause is still open](windows-lone-misdated-first-batch.md)
 **Cost.** Once in the life of a stream of one partition: if no second batch comes, its first watermark is up to 5 s
 later; and a late second or third batch reaches the table up to 5 s after the last of them. If the sequencer is replaced
 during that wait, they count as on time.
+
+**Attacked.** Eight orders of live, old and future batches, each resent to three nodes and then with another body, got
+the timings above, and every reply came at once. When all nodes were killed before the table had the chunk, a decided one
+was replayed with the same timings, and an open one counted once, as on time. The tutorial's stream has four partitions,
+and does not wait; with one, its first window comes after 5.6 s and not 2.6 s.

@@ -6,7 +6,8 @@
 - **Tests:** `tests/streams/test_failed_windows.py::test_a_long_outage_only_delays_the_windows_of_a_program_that_has_yet_to_succeed_on_its_node`
 
 **How it showed.** It is what [the last fix](windows-program-outage-on-new-node.md) leaves: a job that is submitted during
-an outage. The same holds if every input has begun with a line, or for a Python program a batch, of over 4 MiB.
+an outage. The same holds if every input has begun with a line, or for a Python program a batch, of over 4 MiB,
+or if every input has been larger than that and the command fails without its end.
 
 **Cause.** While its service is down, `test ! -e down && cat` does just what `false` does, on every input. The user of
 `false` must be shown its error, and a window's error is final. So no wait serves both.

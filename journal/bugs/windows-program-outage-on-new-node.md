@@ -16,4 +16,7 @@ that has none reads it there. Of a larger input it keeps the start, once the com
 [A command that has never succeeded](windows-program-outage-before-first-success.md) still has only 10 s.
 
 **Cost.** For each command of a continuous job, a node writes up to 4 MiB a minute below `sound-inputs/`, and with large
-inputs runs the command once more each minute.
+inputs runs the command once more each minute. While the start alone fails, or the store is away, it does so for each large input.
+
+**Attacked.** After every node was restarted, a reducer's outage of 15 s only delayed its windows, and a bad record still
+failed just its own. So it did, 10 s later, if the stored input was damaged or the command needed the end of a large one.

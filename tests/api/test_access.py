@@ -50,11 +50,12 @@ def test_each_role_may_do_just_what_it_should(cluster, endless_tables, tmp_path)
         final(list(cluster.api.watch(job)))
     spare = cluster.api.json("POST", "/v1/tokens", {"user": "spare", "role": "analyst"})["id"]
     stream = {"schema": "at TIMESTAMP", "time": "at", "lateness": "1s", "partitions": 1}
-    cluster.api.json("PUT", "/v1/streams/pings", stream)
+    stream_id = cluster.api.json("PUT", "/v1/streams/pings", stream)["id"]
     expected = [
         (["ingest", "administrator"], "POST", "/v1/streams/pings/records", {"at": "2027-01-04T12:00:00Z"}),
         (ROLES[1:], "GET", "/v1/streams/pings"),
         (ROLES[3:], "PUT", "/v1/streams/pings", stream),
+        (ROLES[3:], "PUT", f"/v1/streams/pings/recovery/{stream_id}"),
         (ROLES, "GET", "/v1/nodes"),
         (ROLES, "GET", "/metrics"),
         (ROLES[1:], "GET", "/v1/jobs"),
