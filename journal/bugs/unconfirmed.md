@@ -25,4 +25,4 @@ These were found by reading, or seen once. None has a test yet.
 - Two large builds whose store goes away after their jobs have begun keep other large builds waiting (samples, by reading).
 - The waits of over 10 s that [the guarantees](../../docs/guarantees.md#aims-that-are-met-only-in-part) still list, most of them for slow nodes and large state, have not been reproduced since the scheduler and the timer changed.
 - Around a fault on a starved machine (load 128 to 193 on 32 cores), 6 of 2,916 refreshes took 10.4 to 13.3 s: four of unions, one of a join in stages and one of a program. [The audit](../audit/runs.md) recorded them, but no test shows them every time.
-- A continuous program with windows of 1 s fell ever further behind, by up to 100 s, and so failed `python -m faults.chaos --stream --store embedded --faults 25` at its 12th fault. Its five nodes, built with little optimisation, shared two cores with a dozen other tests. It went on publishing, at about half the rate that it needed, and had caught up once before; the SQL queries kept up. Starvation is the likely cause, but the run has not been repeated on idle cores.
+- A continuous program with windows of 1 s fell ever further behind, by up to 100 s, and so failed `python -m faults.chaos --stream --store embedded --faults 25` at its 12th fault. Its five nodes, built with little optimisation, shared two cores with a dozen other tests. It went on publishing, at about half the rate that it needed, and had caught up once before; the SQL queries kept up. Four more of that fault, `kill_window_publisher`, broke no promise. Starvation is the likely cause, but the run has not been repeated on idle cores.
