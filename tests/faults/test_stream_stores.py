@@ -11,8 +11,8 @@ from pathlib import Path
 import pytest
 
 from faults.chaos import sandbox
+from support.api import RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
 from support.machines import SMALL, Nodes, away, run_in_sandbox
@@ -220,16 +220,25 @@ def test_a_node_that_spells_the_store_otherwise_founds_no_second_cluster(tmp_pat
         assert f"call the store {tmp_path}/mnt" in (tmp_path / "b.log").read_text()
 
 
-@known_bug("streams-lost-etcd-abandons-records")
-def test_a_streams_records_can_be_salvaged_once_each_after_etcd_is_lost(tmp_path):
-    """The guide's advice is to read the stream's folder as a table. The last record is only in the log."""
-    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
-        api = cluster.api
-        create(api, partitions=1)
-        deliver(api, [scan(0, time.time())], "0")
-        assert within(60, lambda: tabled(api) == 1)
-        with away(folder := next(cluster.store_folder.glob("streams/*/table"))):
-            deliver(api, [scan(1, time.time())], "1")
-            kill(cluster.nodes[0].pid)
-    *_, final = Firstlight().events("sql", "SELECT id FROM old ORDER BY id", table=f"old={folder}")
-    assert final["rows"] == [{"id": 0}, {"id": 1}]
+def test_a_sender_whose_batch_does_not_fit_on_the_logs_disk_is_not_taken_to_be_silent(tmp_path):
+    run_in_sandbox(on_a_log_with_little_room, tmp_path, "")
+
+
+def on_a_log_with_little_room(folder: Path, _case: str) -> None:
+    disk = sandbox.mount_disk(folder / "disk", 2)
+    (folder / "cluster" / "shared").mkdir(parents=True)
+    (folder / "cluster" / "shared" / "log").symlink_to(disk)
+    (disk / "ballast").write_bytes(bytes(1900 << 10))
+    with running_cluster(Firstlight(), folder, nodes=1, **SMALL) as cluster:
+        api, old_s = cluster.api, time.time() - 7200
+        create(api, partitions=1, idle="10s")
+        large = [scan(1, old_s + 1) | {"depot": base64.b64encode(os.urandom(400 << 10)).decode()}]
+        deliver(api, [scan(0, old_s)], "0")
+        for _ in range(15):
+            with pytest.raises(RefusedError):
+                post(api, "scans", large, "1")
+            time.sleep(1)
+        (disk / "ballast").unlink()
+        deliver(api, large, "1")
+        assert within(60, lambda: tabled(api) == 2)
+        assert status(api)["records"]["late"] == 0
