@@ -10,8 +10,8 @@ from contextlib import suppress
 
 import pytest
 
+from support.api import RefusedError
 from support.binary import RELEASE_BUILD
-from support.bugs import known_bug
 from support.guarded import Guarded, ending, guarded, happens, request_unread
 from support.processes import is_running, send_signal, wait_until
 from support.throttling import frozen
@@ -24,6 +24,10 @@ UNFORESEEN = "SELECT max(cardinality(array_repeat(array_repeat(NULL, 3000000 + i
 
 def restarts(cluster: Guarded) -> int:
     return sum(log.read_text().count("the node restarts") for log in (cluster.folder / "logs").iterdir())
+
+
+def started(cluster: Guarded) -> int:
+    return sum(log.read_text().count("the node is up") for log in (cluster.folder / "logs").iterdir())
 
 
 def assert_serves_again(cluster: Guarded) -> None:
@@ -84,7 +88,6 @@ def test_a_node_that_is_told_to_stop_while_it_drains_to_restart_stays_stopped(tm
             assert happens(lambda: not is_running(node.pid), 20), "the node came back"
 
 
-@known_bug("security-restarts-without-end")
 def test_another_spelling_of_a_runaway_query_restarts_no_node(tmp_path):
     with guarded(tmp_path) as cluster:
         cluster.add_scans()
@@ -93,3 +96,27 @@ def test_another_spelling_of_a_runaway_query_restarts_no_node(tmp_path):
         assert_serves_again(cluster)
         ending(ana, f"{UNFORESEEN} AND id < 2")
         assert not happens(lambda: restarts(cluster) > 1, 20)
+
+
+def test_a_user_loses_first_the_functions_of_a_runaway_query_and_then_every_query(tmp_path):
+    """A comment before its bracket hides a call from the quarantine, which then only counts the restarts."""
+    ordinary = "SELECT max(length(depot)) FROM scans"
+    with guarded(tmp_path) as cluster:
+        cluster.add_scans()
+        ana, bob = cluster.user("ana"), cluster.user("bob")
+
+        def restart(sql: str) -> None:
+            before = started(cluster)
+            ending(ana, sql)
+            assert happens(lambda: started(cluster) > before, 60)
+            assert_serves_again(cluster)
+
+        restart(UNFORESEEN)
+        with pytest.raises(RefusedError, match="called array_repeat"):
+            ana.submit("SELECT LIST_REPEAT(1, 2)")
+        assert [ending(ana, ordinary), ending(bob, "SELECT list_repeat(1, 2)")] == ["final"] * 2
+        for spelling in range(2):
+            restart(UNFORESEEN.replace("(", f"/* {spelling} */("))
+        with pytest.raises(RefusedError, match=r"3 of ana.* queries"):
+            ana.submit(ordinary)
+        assert restarts(cluster) == 3

@@ -74,7 +74,7 @@ pub use self::continuous::{JoinedRows, KEY_COLUMN, table_of_a_window};
 use self::execution::program;
 use self::execution::sampled_scan::SampledScan;
 use self::language::{Query, Syntax};
-pub use self::language::{Tables, WINDOWED, WindowCall, check_inlining, type_limiter};
+pub use self::language::{Tables, WINDOWED, WindowCall, check_inlining, costly_calls, type_limiter};
 use self::operators::ScanPath;
 use self::planning::sizing;
 

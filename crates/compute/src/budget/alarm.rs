@@ -21,12 +21,14 @@ pub const HOLD_MAX: Duration = Duration::from_secs(5);
 const POLL_PERIOD: Duration = Duration::from_millis(10);
 
 /// The query that an account belongs to.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Owner {
     /// The query's job. A statement that is only being planned has none.
     pub job: Option<JobId>,
-    /// A digest of the statement and its user.
-    pub statement: u128,
+    /// Who sent the statement.
+    pub user: Arc<str>,
+    /// The statement's text.
+    pub text: Arc<str>,
 }
 
 /// Why an alarm was raised, in rising order of severity.
@@ -34,8 +36,10 @@ pub struct Owner {
 pub enum Cause {
     /// The node is a quarter over its budget, and the query has more than half of that budget. The node may survive.
     Memory = 1,
+    /// The query was failed for that, but its step has gone on allocating. The node is about to restart or die.
+    Runaway = 2,
     /// The thread overflowed its stack, aborted or made a bad access. The node is about to die.
-    Fault = 2,
+    Fault = 3,
 }
 
 /// An alarm that has yet to be recorded. Dropping it releases the threads that raised it.
@@ -69,9 +73,10 @@ impl Budget {
     pub fn take_alarms(&self) -> Vec<Alarm> {
         let take = |charges: Arc<Charges>| {
             let Alarms { owner, raised, taken, .. } = &charges.alarms;
-            let (owner, raised) = (*owner.get()?, raised.load(Relaxed));
-            let cause = if raised == Cause::Fault as u8 { Cause::Fault } else { Cause::Memory };
-            (taken.fetch_max(raised, Relaxed) < raised).then(|| Alarm { owner, cause, charges })
+            let (owner, raised) = (owner.get()?, raised.load(Relaxed));
+            let cause = [Cause::Memory, Cause::Runaway, Cause::Fault].into_iter().find(|&it| it as u8 == raised)?;
+            let owner = (taken.fetch_max(raised, Relaxed) < raised).then(|| owner.clone())?;
+            Some(Alarm { owner, cause, charges })
         };
         self.0.accounts.lock().iter().filter_map(Weak::upgrade).filter_map(take).collect()
     }
@@ -92,7 +97,7 @@ impl Drop for Alarm {
 
 impl Alarms {
     pub(super) fn owner(&self) -> Option<Owner> {
-        self.owner.get().copied()
+        self.owner.get().cloned()
     }
 
     /// Raises an alarm, and blocks until it is recorded. This polls, since a signal handler cannot wait on a lock.
@@ -124,6 +129,7 @@ pub(super) fn on_growth() {
             charges.alarms.raise_and_hold(Cause::Memory);
             // The query has been failed by now. If its step goes on regardless, the kernel is about to kill the node.
             if heap::process_bytes() > limit_bytes / 4 * 7 && charges.failure.get().is_some() {
+                charges.alarms.raise_and_hold(Cause::Runaway);
                 runaway::hold_until_restart();
             }
         }

@@ -76,7 +76,7 @@ impl Pulse {
         // SAFETY: the call only writes to `time`. It fails if the thread has just exited.
         (unsafe { libc::clock_gettime(self.clock, &raw mut time) } == 0).then_some(())?;
         let used = Duration::new(time.tv_sec as u64, time.tv_nsec as u32);
-        let (owner, beats) = ((*self.owner.lock())?, self.beats.load(Relaxed));
+        let (owner, beats) = (self.owner.lock().clone()?, self.beats.load(Relaxed));
         let mut seen = self.seen.lock();
         if seen.0 != beats {
             *seen = (beats, used);

@@ -65,7 +65,7 @@ impl Account {
         }
         suspended(|| {
             let account = self.clone();
-            runaway::work_for(self.charges.alarms.owner.get().copied());
+            runaway::work_for(self.charges.alarms.owner());
             let baseline = heap::thread_bytes();
             CURRENT.set(Some(RunningTask {
                 account,
@@ -159,7 +159,7 @@ pub fn suspended<T>(other: impl FnOnce() -> T) -> T {
                 task.baseline = task.baseline.wrapping_add(heap::thread_bytes().wrapping_sub(self.1));
             }
             CURRENT.set(self.0.take());
-            runaway::work_for(self.2);
+            runaway::work_for(self.2.take());
         }
     }
     let _resume = Resume(CURRENT.take(), heap::thread_bytes(), runaway::work_for(None));

@@ -55,7 +55,10 @@ fn a_reservation_that_is_being_withdrawn_fails_no_other_query() {
 fn the_tables_that_another_continuous_job_joins_to_only_delay_a_window() {
     let budget = Budget::new(512 << 20);
     let open = |job: &str| {
-        budget.account().owned_by(Owner { job: Some(job.parse().unwrap()), statement: 0 }).for_continuous_job()
+        budget
+            .account()
+            .owned_by(Owner { job: Some(job.parse().unwrap()), user: "ana".into(), text: "".into() })
+            .for_continuous_job()
     };
     let (joining, other) = (open("0000000000000001"), open("0000000000000002"));
     joining.charges.held_bytes.fetch_add(300 << 20, Relaxed);

@@ -18,7 +18,7 @@ use firstlight_storage::tables::{SampleDesign, Table};
 use tokio::runtime::Handle;
 
 use crate::cluster::catalog::Catalog;
-use crate::cluster::quarantine::Statement;
+use crate::cluster::quarantine::{Statement, lock_out};
 use crate::cluster::records::{JobRecords, rows_prefix};
 use crate::jobs::hosting::Hosting;
 use crate::jobs::job::Job;
@@ -109,6 +109,10 @@ impl ProgramLoader {
     }
 
     async fn load_query(&self, job: &Job, tables: Tables) -> Result<Arc<dyn Program>, Failure> {
+        // Otherwise spellings that were all submitted before the first restart would each get their turn after it.
+        if let Some(why) = lock_out(&self.records, &job.plan.user) {
+            return Err(Failure::Permanent(why));
+        }
         let plan = job.plan.clone();
         let result_spill = ResultSpill {
             run_store: self.run_store.clone(),

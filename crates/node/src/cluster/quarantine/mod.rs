@@ -4,6 +4,9 @@
 //! faults or takes far too much memory, it raises an [`Alarm`] and is held while the node stores a [`Halt`] for the job
 //! and for the statement. The job then fails with that reason, and every node refuses the statement for a while.
 //!
+//! A statement is easily spelled another way. So if the node does not survive, its user may not call the statement's
+//! [costly functions](costly_calls) for that while either, and after [`STRIKES_MAX`] such statements may run no query.
+//!
 //! Invariant: only an alarm or a [runaway] thread leads to a halt.
 //! Deaths are never counted, so no number of kills or power cuts fails a job.
 
@@ -15,6 +18,7 @@ use std::time::Duration;
 
 use firstlight_compute::budget::{Account, Alarm, Budget, Cause, Owner};
 use firstlight_model::{Failure, JobId};
+use firstlight_sql::costly_calls;
 use firstlight_storage::retry::retry_transient;
 use futures::future::try_join_all;
 use tokio::time::sleep;
@@ -31,38 +35,84 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// is safe.
 const PROPAGATION_TIME: Duration = Duration::from_millis(600);
 
-/// A digest of one user's statement. It is the same whichever node, port and options the statement is sent with.
-#[derive(Clone, Copy)]
-pub(crate) struct Statement(u128);
+/// After this many of a user's statements have each cost a node its process, all of that user's are refused.
+const STRIKES_MAX: usize = 3;
+
+/// One user's statement. It is the same whichever node, port and options it is sent with.
+pub(crate) struct Statement {
+    user: Arc<str>,
+    text: Arc<str>,
+    digest: u128,
+}
 
 impl Statement {
     pub(crate) fn new(user: &str, text: &str) -> Statement {
-        let mut digest = [0; size_of::<u128>()];
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(user.as_bytes()).update(b"\0").update(text.as_bytes()).finalize_xof().fill(&mut digest);
-        Statement(u128::from_le_bytes(digest))
+        Statement { user: user.into(), text: text.into(), digest: digest(user, text) }
     }
 
     /// A new memory account, whose alarms are blamed on this statement and on its `job`, if it has one yet.
-    pub(crate) fn account(self, pool: &Pool, job: Option<JobId>) -> Account {
-        pool.account().owned_by(Owner { job, statement: self.0 })
+    pub(crate) fn account(&self, pool: &Pool, job: Option<JobId>) -> Account {
+        pool.account().owned_by(Owner { job, user: self.user.clone(), text: self.text.clone() })
     }
 
-    /// Runs `work`, unless or until the statement is known to bring nodes down.
+    /// Runs `work`, unless or until the statement is known to bring nodes down, or is like one that is.
     pub(crate) async fn unless_quarantined<T>(
-        self,
+        &self,
         records: &JobRecords,
         work: impl Future<Output = Result<T, Failure>>,
     ) -> Result<T, Failure> {
         tokio::select! {
             biased;
-            reason = records.halted(Halt::Statement(self.0)) => {
-                let period = humantime::format_duration(QUARANTINE);
-                Err(Failure::Permanent(format!("{reason}. The same statement is refused for up to {period}")))
-            }
+            why = records.halted(|| self.refusal(records)) => Err(Failure::Permanent(why)),
             outcome = work => outcome,
         }
     }
+
+    fn refusal(&self, records: &JobRecords) -> Option<String> {
+        let period = humantime::format_duration(QUARANTINE);
+        if let Some(reason) = records.halt_reason(Halt::Statement(self.digest)) {
+            return Some(format!("{reason}. The same statement is refused for up to {period}"));
+        }
+        if records.strikes(digest(&self.user, "")) == 0 {
+            return None;
+        }
+        lock_out(records, &self.user).or_else(|| {
+            let (name, _) = self.functions().find(|&(_, halt)| records.halt_reason(halt).is_some())?;
+            Some(format!(
+                "An earlier query of {}'s that called {name} brought a node down, so theirs may not call it for up to \
+                 {period}. Do without it, or wait",
+                self.user
+            ))
+        })
+    }
+
+    fn functions(&self) -> impl Iterator<Item = (&str, Halt)> {
+        costly_calls(&self.text).into_iter().map(|name| (name, Halt::Function(digest(&self.user, name))))
+    }
+
+    /// The halts for a statement that costs a node its process.
+    fn fatal_halts(&self) -> Vec<Halt> {
+        let strike = Halt::Strike { user: digest(&self.user, ""), statement: self.digest };
+        self.functions().map(|(_, halt)| halt).chain([Halt::Statement(self.digest), strike]).collect()
+    }
+}
+
+/// Why none of this user's queries may start, if too many have brought nodes down.
+pub(crate) fn lock_out(records: &JobRecords, user: &str) -> Option<String> {
+    let (strikes, period) = (records.strikes(digest(user, "")), humantime::format_duration(QUARANTINE));
+    (strikes >= STRIKES_MAX).then(|| {
+        format!(
+            "{strikes} of {user}'s queries have each brought a node down, so all of theirs are refused for up to \
+             {period}. Wait, or ask an administrator for another user's token"
+        )
+    })
+}
+
+fn digest(user: &str, text: &str) -> u128 {
+    let mut digest = [0; size_of::<u128>()];
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(user.as_bytes()).update(b"\0").update(text.as_bytes()).finalize_xof().fill(&mut digest);
+    u128::from_le_bytes(digest)
 }
 
 /// Turns the alarms that this node's threads raise into stored halts.
@@ -88,14 +138,14 @@ impl AlarmRecorder {
 
     async fn record(self, alarm: Alarm) {
         let AlarmRecorder { records, budget, node_name: name } = self;
-        let Owner { job, statement } = alarm.owner;
+        let (job, statement) = (alarm.owner.job, Statement::new(&alarm.owner.user, &alarm.owner.text));
         let cause = alarm.cause;
         let reason = match cause {
             Cause::Fault => format!(
                 "This query crashed node {name}, and was stopped before it could crash others; this is a bug, please \
                  report it with that node's log"
             ),
-            Cause::Memory => format!(
+            Cause::Memory | Cause::Runaway => format!(
                 "This query ran out of memory: it took node {name} far past its budget, and was stopped before it \
                  could do so to others. Make it smaller, or give the nodes more --memory"
             ),
@@ -103,8 +153,10 @@ impl AlarmRecorder {
         tracing::error!(job = job.map(|job| job.to_string()), reason, "a query is bringing this node down");
         alarm.fail_tasks(Failure::Permanent(reason.clone()));
 
-        let halts = [job.map(Halt::Fatal), Some(Halt::Statement(statement))];
-        let store = || try_join_all(halts.iter().flatten().map(|&halt| records.store_halt(halt, &reason)));
+        let own_halt = Halt::Statement(statement.digest);
+        let mut halts = if cause == Cause::Memory { vec![own_halt] } else { statement.fatal_halts() };
+        halts.extend(job.map(Halt::Fatal));
+        let store = || try_join_all(halts.iter().map(|&halt| records.store_halt(halt, &reason)));
         if let Err(failure) = retry_transient(store).await {
             tracing::error!(%failure, "cannot record which query is bringing this node down");
         }
@@ -117,7 +169,7 @@ impl AlarmRecorder {
             while !budget.has_room() {
                 sleep(POLL_PERIOD).await;
             }
-            if let Err(failure) = retry_transient(|| records.lift_halt(Halt::Statement(statement))).await {
+            if let Err(failure) = retry_transient(|| records.lift_halt(own_halt)).await {
                 tracing::warn!(%failure, "cannot end a statement's quarantine early");
             }
         }

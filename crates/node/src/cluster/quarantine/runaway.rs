@@ -8,10 +8,10 @@ use std::time::Duration;
 use firstlight_compute::budget::Owner;
 use firstlight_compute::budget::runaway::{self, LongStep};
 use firstlight_storage::retry::retry_transient;
+use futures::future::try_join_all;
 use tokio::time::sleep;
 
-use super::AlarmRecorder;
-use crate::cluster::records::Halt;
+use super::{AlarmRecorder, Statement};
 
 const POLL_PERIOD: Duration = Duration::from_millis(500);
 
@@ -32,14 +32,14 @@ impl AlarmRecorder {
             for LongStep { id, owner, used } in steps {
                 match unwanted_since.get(&id) {
                     Some(&since) if used >= since + GRACE => return self.give_up(owner).await,
-                    None if self.is_unwanted(owner).await => _ = unwanted_since.insert(id, used),
+                    None if self.is_unwanted(&owner).await => _ = unwanted_since.insert(id, used),
                     _ => {}
                 }
             }
         }
     }
 
-    async fn is_unwanted(&self, owner: Owner) -> bool {
+    async fn is_unwanted(&self, owner: &Owner) -> bool {
         let Some(job) = owner.job else { return true };
         matches!(self.records.job_state(job).await, Ok(Some(job_state)) if job_state.value.ending.is_some())
     }
@@ -51,9 +51,9 @@ impl AlarmRecorder {
             self.node_name
         );
         tracing::error!(job = owner.job.map(|job| job.to_string()), reason, "a query will not give its thread back");
-        if let Err(failure) =
-            retry_transient(|| self.records.store_halt(Halt::Statement(owner.statement), &reason)).await
-        {
+        let halts = Statement::new(&owner.user, &owner.text).fatal_halts();
+        let store = || try_join_all(halts.iter().map(|&halt| self.records.store_halt(halt, &reason)));
+        if let Err(failure) = retry_transient(store).await {
             tracing::error!(%failure, "cannot record which query is holding a thread");
         }
         runaway::request_restart();

@@ -10,6 +10,8 @@
 //! | `halts/cancelled/JOB` | a client cancelled the job | once the job has ended; with the job, if it is continuous and failed |
 //! | `halts/crashed/job/JOB` | the job brought a node down | once the job has ended |
 //! | `halts/crashed/statement/DIGEST` | this user's statement brought a node down | after [`QUARANTINE`] |
+//! | `halts/crashed/function/DIGEST` | that statement called this function | the same |
+//! | `halts/crashed/user/DIGEST/DIGEST` | the node did not survive it; these are counted for each user | the same |
 
 use std::time::Duration;
 
@@ -39,6 +41,10 @@ pub(crate) enum Halt {
     Fatal(JobId),
     /// The [`Statement`](crate::cluster::quarantine::Statement) with this digest did so, and is in quarantine.
     Statement(u128),
+    /// Such a statement called a function. The digest is of the user and the function's name.
+    Function(u128),
+    /// Such a statement cost a node its process.
+    Strike { user: u128, statement: u128 },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,8 +60,14 @@ impl Halt {
             Halt::Cancelled(job) => format!("{HALTS_PREFIX}cancelled/{job}"),
             Halt::Fatal(job) => format!("{CRASHES_PREFIX}job/{job}"),
             Halt::Statement(digest) => format!("{CRASHES_PREFIX}statement/{digest:032x}"),
+            Halt::Function(digest) => format!("{CRASHES_PREFIX}function/{digest:032x}"),
+            Halt::Strike { user, statement } => format!("{}{statement:032x}", strikes_prefix(user)),
         }
     }
+}
+
+fn strikes_prefix(user: u128) -> String {
+    format!("{CRASHES_PREFIX}user/{user:032x}/")
 }
 
 impl JobRecords {
@@ -82,16 +94,22 @@ impl JobRecords {
         Some(record.reason)
     }
 
+    /// How many [strikes](Halt::Strike) the user with this digest had, as of a moment ago.
+    pub(crate) fn strikes(&self, user: u128) -> usize {
+        let prefix = strikes_prefix(user);
+        self.crashes.borrow().range(prefix.clone()..).take_while(|(key, _)| key.starts_with(&prefix)).count()
+    }
+
     /// A receiver that wakes whenever a halt after a crash is stored or deleted.
     pub(crate) fn halt_changes(&self) -> watch::Receiver<Snapshot> {
         self.crashes.clone()
     }
 
-    /// Completes, with the reason, once a halt after a crash is stored.
-    pub(crate) async fn halted(&self, halt: Halt) -> String {
+    /// Completes once the halts after crashes are such that `reason` gives one.
+    pub(crate) async fn halted(&self, reason: impl Fn() -> Option<String>) -> String {
         let mut changes = self.halt_changes();
         loop {
-            if let Some(reason) = self.halt_reason(halt) {
+            if let Some(reason) = reason() {
                 return reason;
             }
             // The watch ends only when the node is stopping, and that is no halt.
@@ -106,7 +124,9 @@ impl JobRecords {
         for (key, entry) in &self.meta.list(HALTS_PREFIX).await? {
             let HaltRecord { halt, written, .. } = decode(&entry.value)?;
             let is_obsolete = match halt {
-                Halt::Statement(_) => (Utc::now() - written).to_std().is_ok_and(|age| age > QUARANTINE),
+                Halt::Statement(_) | Halt::Function(_) | Halt::Strike { .. } => {
+                    (Utc::now() - written).to_std().is_ok_and(|age| age > QUARANTINE)
+                }
                 Halt::Cancelled(job) | Halt::Fatal(job) => match self.job_state(job).await? {
                     Some(Stored { value, .. }) => match (halt, value.ending) {
                         // The cancel of a continuous job that has failed is what lets its windows be collected.
