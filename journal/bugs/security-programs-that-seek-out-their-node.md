@@ -1,6 +1,6 @@
 # A command that looks for its node and kills it does so again after every restart
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 4
 - **Reported as:** security 4
 - **Tests:** `tests/faults/test_large_values.py::test_a_program_that_kills_nodes_does_not_kill_them_after_every_restart[kills_its_grandparent]`
@@ -11,7 +11,11 @@ and does not happen by accident.
 **Cause.** Commands run as the nodes' user, in the nodes' PID namespace. Deaths are never counted against a job, since
 ordinary kills must fail none.
 
-**Tried.** An intermediate parent, which stops only `$PPID`. The plan is a PID namespace for each job where namespaces
-are allowed, and a way to store a cancel while no node is up.
+**Fix.** Each command runs in a Landlock domain that scopes signals, so it can signal and trace only what it has started.
+That needs neither root nor namespaces. The plan had been a PID namespace, but commands of different jobs and nodes would
+then have the same process ids, and a script that names a file `/tmp/x.$$` could give a wrong answer.
 
-**Cost.** None.
+**Cost.** It needs Linux 6.12 with Landlock on. Elsewhere the node logs a warning, the bug remains, and the test is skipped.
+Each command's start takes a short-lived thread. A command cannot signal a process that another started, and unless the
+nodes run as root, it gains nothing from a setuid program such as `sudo`. This is still no sandbox: a programmer can lower
+the node's resource limits, or damage its files.

@@ -3,6 +3,7 @@
 A case called "control" takes the same steps without the trigger.
 """
 
+import ctypes
 import subprocess
 import sys
 import time
@@ -15,7 +16,6 @@ import pytest
 
 from support.api import Api, RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.guarded import CEILING_MIB, Postgres, cases, ending, family_mib, folder_mib, guarded, happens, resident_mib
 from support.processes import is_running
@@ -170,6 +170,8 @@ def test_a_job_whose_error_quotes_a_long_value_fails(tmp_path, case):
 HOG = """exec awk 'BEGIN {
     s = "x"; for (i = 0; i < 20; i++) s = s s; for (i = 0; i < 1100; i++) a[i] = i s; system("sleep 5") }'"""
 
+# This system call gives the version of Landlock.
+needs_signal_scopes = pytest.mark.skipif(ctypes.CDLL(None).syscall(444, None, 0, 1) < 6, reason="needs Linux 6.12")
 
 GRANDPARENT = "node=$(awk '{ print $4 }' /proc/$PPID/stat); grep -q firstlight /proc/$node/comm && kill -9 $node"
 
@@ -180,9 +182,7 @@ GRANDPARENT = "node=$(awk '{ print $4 }' /proc/$PPID/stat); grep -q firstlight /
         pytest.param("cat", id="control"),
         pytest.param("kill -9 $PPID", id="kills_its_parent"),
         pytest.param(HOG, id="passes_the_containers_memory"),
-        pytest.param(
-            GRANDPARENT, id="kills_its_grandparent", marks=known_bug("security-programs-that-seek-out-their-node")
-        ),
+        pytest.param(GRANDPARENT, id="kills_its_grandparent", marks=needs_signal_scopes),
     ],
 )
 def test_a_program_that_kills_nodes_does_not_kill_them_after_every_restart(tmp_path, case):

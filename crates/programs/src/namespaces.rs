@@ -8,7 +8,9 @@
 //! them.
 
 use std::ffi::OsString;
+use std::fs::File;
 use std::io::{self, Read};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -54,16 +56,33 @@ impl Namespaces {
     ///
     /// Its environment and folder take effect only once it is inside. Otherwise `LD_PRELOAD` would run a user's code
     /// outside, and `..` would lead through the outside's mounts.
-    pub(super) fn wrap(&self, command: &Command, folder: &Path) -> Command {
+    ///
+    /// A command whose [signals are scoped](super::signal_scope) may not look at the holder, so it inherits handles on
+    /// the namespaces. Drop them once it has started: until then, whatever else the node starts inherits them too.
+    pub(super) fn wrap(&self, command: &Command, folder: &Path) -> io::Result<(Command, Vec<OwnedFd>)> {
         let mut wrapped = Command::new("nsenter");
         wrapped.env_clear().env("PATH", TOOLS);
-        wrapped.args(["--user", "--mount", "--preserve-credentials", "--target", &self.holder.id().to_string()]);
-        wrapped.args(["env", "--ignore-environment", "--chdir"]).arg(folder).arg("--");
+        let mut handles = Vec::new();
+        for (option, kind) in [("user", "user"), ("mount", "mnt")] {
+            let handle = inheritable(File::open(format!("/proc/{}/ns/{kind}", self.holder.id()))?)?;
+            wrapped.arg(format!("--{option}=/proc/self/fd/{}", handle.as_raw_fd()));
+            handles.push(handle);
+        }
+        wrapped.args(["--preserve-credentials", "env", "--ignore-environment", "--chdir"]).arg(folder).arg("--");
         for (name, value) in command.get_envs() {
             wrapped.arg(OsString::from_iter([name, "=".as_ref(), value.unwrap_or_default()]));
         }
         wrapped.arg(command.get_program()).args(command.get_args());
-        wrapped
+        Ok((wrapped, handles))
+    }
+}
+
+#[expect(unsafe_code, reason = "the standard library opens every file with close-on-exec")]
+fn inheritable(file: File) -> io::Result<OwnedFd> {
+    // SAFETY: the descriptor is open, and the call only clears its flags.
+    match unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETFD, 0) } {
+        0 => Ok(file.into()),
+        _ => Err(io::Error::last_os_error()),
     }
 }
 

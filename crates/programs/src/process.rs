@@ -24,6 +24,7 @@ use tempfile::TempDir;
 
 use super::host::Pause;
 use super::memory::MemoryLimit;
+use super::signal_scope;
 
 pub(super) const SHELL: &str = "/bin/sh";
 const REAPER: &str = "trap '' HUP INT TERM; read -r _; kill -s KILL 0";
@@ -98,8 +99,8 @@ impl Process {
         let mut group = ProcessGroup { reaper, child: None };
 
         command.current_dir(&folder).process_group(group.reaper.id() as i32);
-        let child =
-            group.child.insert(command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?);
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+        let child = group.child.insert(signal_scope::spawn(&mut command)?);
         let (Some(stdin), Some(stdout), Some(stderr)) = (child.stdin.take(), child.stdout.take(), child.stderr.take())
         else {
             unreachable!("all three were piped")

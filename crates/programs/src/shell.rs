@@ -175,9 +175,11 @@ impl Shell {
         let warn_unmasked = |error: &io::Error| {
             tracing::warn!(%error, "a user's commands can read this node's secrets; install util-linux, and allow user namespaces");
         };
-        if let Some(namespaces) = self.namespaces.get_or_init(|| Namespaces::create().inspect_err(warn_unmasked).ok()) {
-            command = namespaces.wrap(&command, folder.path());
-        }
+        let (command, _handles) =
+            match self.namespaces.get_or_init(|| Namespaces::create().inspect_err(warn_unmasked).ok()) {
+                Some(namespaces) => namespaces.wrap(&command, folder.path())?,
+                None => (command, Vec::new()),
+            };
         Process::start(command, folder, self.commands.resident)
     }
 
