@@ -1,17 +1,20 @@
 # One analyst's unread answers can fill the shared store
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 4
 - **Reported as:** security 17
-- **Tests:** `tests/faults/test_fair_shares.py::test_one_users_unread_answers_take_only_a_share_of_the_store`
+- **Tests:** `tests/faults/test_fair_shares.py::test_one_users_unread_answers_take_only_a_share_of_the_store`, `tests/faults/test_fair_shares.py::test_a_user_who_has_used_up_the_store_is_refused_only_large_answers`, `tests/faults/test_fair_shares.py::test_a_users_room_in_the_store_comes_back_after_the_retention`
 
 **How it showed.** Each large answer is kept for `--retention`, whether or not anybody reads it. Eight small queries of
 text that does not compress stored more than the node's whole `--disk`, and none was refused.
 
 **Cause.** An answer's rows are limited, but nothing counts a user's stored bytes, nor those of their `--output`s.
 
-**Tried.** Answers are now compressed and stored once. The plan is to keep each result's size in its `ended/` record, and
-to refuse a large answer, with the advice to use `--output`, once its user's results pass a share. That needs an option
-for the store's size, which no node knows.
+**Fix.** Answers are compressed and stored once, and each user has a quota, `--kept-answers`. A coordinator charges an answer
+to its user's record in the metadata store before it commits it. If there is no room, the answer is deleted, and the job
+fails with the advice to use `--output`. So that ordinary use goes on, a user with half of the quota left may keep an answer
+of any size, answers of under 2 MiB are refused only at twice the quota, and those within `--inline-results` never are.
 
-**Cost.** None.
+**Cost.** A new option, a `kept/` record for each user, and three more requests for each large answer. The refusal comes
+only once the answer has been computed, so running jobs can still pass the quota for a while. Outputs, which only go where an
+administrator allows, and continuous jobs' windows and programs' logs are not counted.

@@ -16,7 +16,6 @@ import pytest
 
 from support import data, endless
 from support.api import RefusedError
-from support.bugs import known_bug
 from support.guarded import (
     cases,
     ending,
@@ -230,7 +229,6 @@ def test_another_users_state_is_spilled_before_a_query_fails(tmp_path):
         assert list(ana.watch(job))[-1]["rows"] == [{"n": 0}]
 
 
-@known_bug("security-no-quota-on-stored-bytes")
 def test_one_users_unread_answers_take_only_a_share_of_the_store(tmp_path):
     """Nothing tells a node how large the shared store is, so here its own disk budget stands for that."""
     with guarded(tmp_path, disk="64MiB") as cluster:
@@ -241,3 +239,28 @@ def test_one_users_unread_answers_take_only_a_share_of_the_store(tmp_path):
                 job = ana.submit(f"SELECT md5(id || 'a{number}') AS a, md5(id || 'b{number}') AS b FROM scans")
                 assert happens(lambda job=job: ana.json("GET", f"/v1/jobs/{job}")["state"] != "running", 60)
         assert folder_mib(cluster.store_folder) <= 64
+
+
+def test_a_user_who_has_used_up_the_store_is_refused_only_large_answers(tmp_path):
+    """The first answer is over the whole quota, and is kept all the same."""
+    large = "SELECT md5(id || 'a') AS a, md5(id || 'b') AS b FROM scans"
+    options = ("--kept-answers", "6MiB", "--allow-output", str(tmp_path))
+    with guarded(tmp_path, nodes=2, node_options=options) as cluster:
+        cluster.add_scans(200_000)
+        ana, bob = cluster.user("ana"), cluster.user("bob")
+        first = ana.run(large)[-1]
+        refusal = replace(ana, url=cluster.nodes[1].api.url).run(large)[-1]
+        assert (len(first["rows"]), refusal["type"]) == (200_000, "error")
+        assert "--output" in refusal["message"]
+        assert ending(ana, large, output=str(tmp_path / "out")) == "final"
+        assert [ending(ana, f"{large} LIMIT 5000"), ending(bob, large)] == ["final"] * 2
+        assert list(ana.watch(first["job"]))[-1]["rows"] == first["rows"]
+
+
+def test_a_users_room_in_the_store_comes_back_after_the_retention(tmp_path):
+    large = "SELECT md5(id || 'a') AS a, md5(id || 'b') AS b FROM scans"
+    with guarded(tmp_path, retention="5s", node_options=("--kept-answers", "1MiB")) as cluster:
+        cluster.add_scans(200_000)
+        assert ending(cluster.api, large) == "final"
+        time.sleep(5)
+        assert ending(cluster.api, large) == "final"

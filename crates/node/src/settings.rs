@@ -100,6 +100,11 @@ pub struct Settings {
     #[arg(long, value_name = "SIZE", default_value_t = DEFAULT_INLINE_RESULTS, value_parser = inline_results)]
     pub inline_results: ByteSize,
 
+    /// How much of the shared store one user's answers may take. Beyond that, a large answer needs --output.
+    /// [default: 256GiB with --store; otherwise half of --disk, and at least 32MiB]
+    #[arg(long, value_name = "SIZE")]
+    pub kept_answers: Option<ByteSize>,
+
     /// How much of this node's folder may hold copies of what it has read of tables on S3 or HDFS.
     #[arg(long, default_value_t = DEFAULT_CACHE)]
     pub cache: ByteSize,
@@ -115,6 +120,8 @@ const DEFAULT_MAX_JOBS: usize = 2_000;
 const DEFAULT_MEMORY: ByteSize = ByteSize::gib(4);
 const DEFAULT_RETENTION: &str = "1day";
 const DEFAULT_DISK: ByteSize = ByteSize::gib(64);
+const DEFAULT_KEPT_ANSWERS: ByteSize = ByteSize::gib(256);
+const DEFAULT_KEPT_ANSWERS_MIN: ByteSize = ByteSize::mib(32);
 const DEFAULT_CACHE: ByteSize = ByteSize::gib(32);
 
 /// What the process needs before it holds any state: 70 MiB of its own code, tables' indexes and network buffers.
@@ -171,6 +178,7 @@ impl Settings {
             disk: DEFAULT_DISK,
             retention: retention(DEFAULT_RETENTION).expect("the default is valid"),
             inline_results: DEFAULT_INLINE_RESULTS,
+            kept_answers: None,
             cache: DEFAULT_CACHE,
             timeout_scale: 1.0,
         }
@@ -227,6 +235,15 @@ impl Settings {
     /// How much of the memory may hold batches of records that are being ingested.
     pub fn ingest_bytes(&self) -> u64 {
         self.stream_bytes() / 4
+    }
+
+    /// One user's quota of stored answers. The embedded store shares a disk with the spills, whose budget hints at its size.
+    pub(crate) fn kept_answer_bytes(&self) -> u64 {
+        let default = match self.store {
+            Some(_) => DEFAULT_KEPT_ANSWERS,
+            None => ByteSize(self.disk.as_u64() / 2).max(DEFAULT_KEPT_ANSWERS_MIN),
+        };
+        self.kept_answers.unwrap_or(default).as_u64()
     }
 
     /// The prefix of this cluster's keys, which keeps clusters that share an etcd apart. It is derived from the shared

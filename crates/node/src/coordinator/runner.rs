@@ -16,7 +16,7 @@ use firstlight_storage::output::{Part, Publication};
 use firstlight_storage::retry::{retry_outages, retry_transient};
 use firstlight_storage::streams::Streams;
 use firstlight_transport::Exchange;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use tokio::time::{sleep, timeout};
 
 use super::events::{self, ArrowAnswer};
@@ -25,7 +25,7 @@ use crate::cluster::clock::{ClusterClock, MonotonicClock};
 use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
-use crate::cluster::records::JobRecords;
+use crate::cluster::records::{AnswerQuota, JobRecords};
 use crate::cluster::rollback::RollbackDetector;
 use crate::cluster::versions::BUILD;
 use crate::jobs::event::EncodedEvent;
@@ -55,6 +55,7 @@ pub(crate) struct CoordinatorRunner {
     pub(crate) cluster_clock: ClusterClock,
     pub(crate) lifecycle: Lifecycle,
     pub(crate) rollback_detector: RollbackDetector,
+    pub(crate) answer_quota: Arc<AnswerQuota>,
     /// The largest result that is stored with its job state.
     pub(crate) inline_result_bytes: u64,
 }
@@ -126,10 +127,10 @@ impl CoordinatorRunner {
         let mut last_event = events::last_event(&job, &job_state, answer);
         let mut inline_result = None;
         if let (Some(Ending::Finished | Ending::Stopped), Some(event)) = (&job_state.ending, &last_event) {
-            let save = || result::save(self.records.store(), &job, job_state.epoch, event, spilled.as_deref());
+            let saving = self.save_result(&job, job_state.epoch, event, spilled.as_deref());
             if spilled.is_none() && event.size() as u64 <= self.inline_result_bytes {
                 inline_result = Some(event.to_bytes());
-            } else if let Err(ending) = self.save_unless_cancelled(&job, self.with_shared_store(save)).await {
+            } else if let Err(ending) = self.save_unless_cancelled(&job, saving).await {
                 let is_stopped = ending == Ending::Stopped;
                 job_state.ending = Some(ending);
                 last_event = events::last_event(&job, &job_state, None);
@@ -152,6 +153,29 @@ impl CoordinatorRunner {
             last_event = None;
         }
         Ok(Some(StoredJobState { version, last_event }))
+    }
+
+    /// Saves a result in the shared store, if its user's quota has room for it.
+    async fn save_result(
+        &self,
+        job: &Job,
+        epoch: u32,
+        event: &EncodedEvent,
+        spilled: Option<&str>,
+    ) -> Result<(), Failure> {
+        let (store, mut bytes) = (self.records.store(), event.size() as u64);
+        if let Some(key) = spilled {
+            bytes += self.with_shared_store(|| store.size_of(key)).await?;
+        }
+        match self.answer_quota.charge(&self.records, &job.plan.user, bytes).await {
+            // The rows' key is this attempt's own, so no other coordinator's result names it.
+            Err(refusal @ Failure::Permanent(_)) => {
+                OptionFuture::from(spilled.map(|key| store.delete(key))).await;
+                Err(refusal)
+            }
+            // An outage of the metadata store must fail no job, so the answer then goes uncharged.
+            _ => self.with_shared_store(|| result::save(store, job, epoch, event, spilled)).await,
+        }
     }
 
     /// Finalizes an ended job's output, if it has one, and says whether that is done.

@@ -39,7 +39,7 @@ use crate::cluster::clock::{ClusterClock, MonotonicClock};
 use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::{self, Member, Membership};
-use crate::cluster::records::JobRecords;
+use crate::cluster::records::{AnswerQuota, JobRecords};
 use crate::cluster::rollback::RollbackDetector;
 use crate::cluster::secret;
 use crate::cluster::versions::{self, BUILD};
@@ -160,6 +160,7 @@ impl Node {
             jobs: Arc::default(),
             coordinators: Arc::default(),
             rollback_detector: rollback_detector.clone(),
+            answer_quota: Arc::new(AnswerQuota::new(settings.kept_answer_bytes(), settings.retention)),
             inline_result_bytes: settings.inline_results.as_u64(),
             lifecycle: lifecycle.clone(),
             pool: pool.clone(),

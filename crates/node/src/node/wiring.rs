@@ -22,7 +22,7 @@ use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::quarantine::AlarmRecorder;
-use crate::cluster::records::JobRecords;
+use crate::cluster::records::{AnswerQuota, JobRecords};
 use crate::cluster::rollback::RollbackDetector;
 use crate::cluster::store_watch::StoreWatch;
 use crate::coordinator::{self, CoordinatorRegistry, CoordinatorRunner, Takeover};
@@ -61,6 +61,7 @@ pub(super) struct Wiring {
     pub(super) outputs: Outputs,
     pub(super) coordinators: Arc<CoordinatorRegistry>,
     pub(super) rollback_detector: RollbackDetector,
+    pub(super) answer_quota: Arc<AnswerQuota>,
     pub(super) inline_result_bytes: u64,
 }
 
@@ -174,6 +175,7 @@ impl Wiring {
 
     fn coordinator_runner(&self) -> Arc<CoordinatorRunner> {
         Arc::new(CoordinatorRunner {
+            answer_quota: self.answer_quota.clone(),
             inline_result_bytes: self.inline_result_bytes,
             rollback_detector: self.rollback_detector.clone(),
             cluster_clock: self.cluster_clock.clone(),

@@ -161,6 +161,12 @@ impl SharedStore {
         Ok(written.last_modified)
     }
 
+    /// How many bytes an object takes, or zero if there is none.
+    pub async fn size_of(&self, key: &str) -> Result<u64, Failure> {
+        let object = found(self.objects.head(&path_of(key)?).await).map_err(|error| failed("read", key, error))?;
+        Ok(object.map_or(0, |object| object.size))
+    }
+
     /// Where an object is, as a table's path would name it.
     pub fn location_of(&self, key: &str) -> String {
         match &self.root {

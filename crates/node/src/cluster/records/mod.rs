@@ -12,6 +12,7 @@
 //! | `ended/JOB` | the job's line in listings | before its hint is deleted |
 //! | `halts/…` | a [reason to stop](halts), such as a cancel | by any node |
 //! | `outputs/RANDOM` | a plan that intends to write an output | before its hidden folder is made |
+//! | `kept/DIGEST` | how many bytes of [answers](answer_quota) a user has stored, and when | before a large result |
 //! | `names/NAME` | which continuous job has that name | before its plan, unless a running job has the name |
 //!
 //! | Key in the shared store | Holds | Written |
@@ -22,11 +23,13 @@
 //!
 //! `NONCE` is the plan's, so what an earlier plan with the same job id left behind is never read.
 
+mod answer_quota;
 mod deletion;
 mod halts;
 mod hints;
 mod jobs;
 
+pub(crate) use self::answer_quota::AnswerQuota;
 pub(crate) use self::deletion::EndedJob;
 pub(crate) use self::halts::{Halt, QUARANTINE};
 pub(crate) use self::hints::{Hint, HintWatch};
