@@ -8,13 +8,11 @@ from contextlib import suppress
 import pytest
 
 from support.api import RefusedError
-from support.bugs import known_bug
 from support.live_stream import eventually, record, stream
 from support.processes import memory_bytes, peak_memory_bytes
 
 
 @pytest.mark.measured
-@known_bug("streams-ingest-passes-small-budget")
 def test_a_node_stays_within_its_memory_however_many_records_it_has_taken(tmp_path):
     """One node of 128 MiB takes 200 million records, which is 17 minutes of the brief's load, with no query. What it
     holds must not grow with their number until it is over 1.25 times `--memory`. This takes some minutes."""

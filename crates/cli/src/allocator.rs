@@ -14,13 +14,17 @@ use bytesize::ByteSize;
 use firstlight_node::Counting;
 use mimalloc::sys::mi_option_purge_delay;
 
+use crate::hybrid_allocator::{self, Hybrid};
 use crate::machine::{self, ResidentMemory};
 
 #[global_allocator]
-static ALLOCATOR: Counting<mimalloc::MiMalloc> = Counting(mimalloc::MiMalloc);
+static ALLOCATOR: Counting<Hybrid> = Counting(Hybrid);
 
 /// Each thread leaves several huge pages mostly empty, which a smaller budget cannot afford.
 const LEAST_BUDGET_FOR_HUGE_PAGES: ByteSize = ByteSize::gib(2);
+
+/// Each thread also leaves many ordinary pages half empty, which a still smaller budget cannot afford.
+const LEAST_BUDGET_FOR_THREAD_HEAPS: ByteSize = ByteSize::mib(256);
 
 /// The allocator reads this before `main` begins, and never again.
 const HUGE_PAGES_VARIABLE: &str = "MIMALLOC_ALLOW_THP";
@@ -50,6 +54,13 @@ pub fn disable_huge_pages_if_small(budget: ByteSize) -> Result<()> {
     Err(error).context("could not restart without huge pages")
 }
 
+/// Has all threads share one heap, if `budget` is too small for one each. Call this before any is started.
+pub fn share_one_heap_if_small(budget: ByteSize) {
+    if budget < LEAST_BUDGET_FOR_THREAD_HEAPS {
+        hybrid_allocator::share_one_heap();
+    }
+}
+
 /// Starts a thread that polls the resident size, and turns the purge delay off while that is near `budget`.
 pub fn keep_within(budget: ByteSize) -> Result<()> {
     let resident = ResidentMemory::of_this_process()?;
@@ -64,6 +75,9 @@ pub fn keep_within(budget: ByteSize) -> Result<()> {
                 // Purge first: memory that is already queued for purging would never be returned once the delay is 0.
                 mimalloc::collect(is_near);
                 mimalloc::option_set(mi_option_purge_delay, if is_near { 0 } else { KEEP_FREED_MS });
+            }
+            if is_near {
+                hybrid_allocator::trim();
             }
             let has_started = starting_until.take_if(|until| *until < Instant::now()).is_some();
             if has_started || is_near && budget < LEAST_BUDGET_FOR_ALL_CODE {

@@ -42,16 +42,21 @@ impl ResidentMemory {
     }
 }
 
-/// Drops this program's code from its resident set. Pages that are still in use fault back in from the page cache.
+/// Drops this program's code and constants from its resident set. Pages that are still in use fault back in from the page cache.
 pub fn release_code_pages() {
     let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
-    let code = maps.lines().filter_map(|line| {
-        let (start, end) = line.split_once(" r-xp ")?.0.split_once('-')?;
-        Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
-    });
-    for range in code.filter(|range| range.contains(&(release_code_pages as *const () as usize))) {
-        // SAFETY: the range is the mapping of the program's own file that holds this function. It has never been
-        // writable, so every page reads the same after this as before.
+    let mapping_of = |kind: &str, address: usize| {
+        let mut ranges = maps.lines().filter_map(|line| {
+            let (start, end) = line.split_once(kind)?.0.split_once('-')?;
+            Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
+        });
+        ranges.find(|range| range.contains(&address))
+    };
+    let code = mapping_of(" r-xp ", release_code_pages as *const () as usize);
+    let constants = mapping_of(" r--p ", "a constant".as_ptr() as usize);
+    for range in code.into_iter().chain(constants) {
+        // SAFETY: the range is the mapping of the program's own file that holds this function, or that text. Neither
+        // has ever been writable, so every page reads the same after this as before.
         #[expect(unsafe_code, reason = "no safe call gives up mapped pages")]
         unsafe {
             libc::madvise(range.start as *mut libc::c_void, range.len(), libc::MADV_DONTNEED)

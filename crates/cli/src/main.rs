@@ -9,6 +9,7 @@ mod cluster;
 mod connect;
 mod demo;
 mod generate;
+mod hybrid_allocator;
 mod jobs;
 mod machine;
 mod manifest;
@@ -224,6 +225,9 @@ fn main() -> ExitCode {
         Ok(words) => Command::parse_from(words),
         Err(error) => return report(&error, false),
     };
+    if let Command::Node(settings) = &command {
+        allocator::share_one_heap_if_small(settings.memory);
+    }
     let prints_events = matches!(
         command,
         Command::Sql { format: PrintFormat::Jsonl, .. }

@@ -274,7 +274,8 @@ impl Program for SampleBuild {
 
     fn reduce(&self, state: Pages<'_>, _: &Coverage) -> Result<Bytes> {
         let mut store_file = |bytes: Bytes| self.store_file(&bytes);
-        let mut writer = SampleWriter::new(&self.table, &self.design, &mut store_file)?;
+        let memory_bytes = budget::node_limit_bytes().unwrap_or(u64::MAX);
+        let mut writer = SampleWriter::new(&self.table, &self.design, &mut store_file)?.within(memory_bytes);
         let (mut thresholds, mut unwritten, mut their_level) = (Thresholds::default(), Coalescer::default(), 0);
         let mut census = Census::default();
         for page in state {

@@ -29,7 +29,9 @@ const GROUP_ROWS: Range<u64> = 8 << 10..128 << 10;
 /// How many extreme rows there will be is not known until they have been written.
 const EXTREME_GROUP_ROWS: u64 = 64 << 10;
 /// A row group of wide rows ends early at this size, and a file ends with the row group that takes it past this size.
+/// A node with little memory [stops sooner](SampleWriter::within).
 const BUFFERED_BYTES_MAX: usize = 16 << 20;
+const BUFFERED_BYTES_MIN: usize = 2 << 20;
 /// A query decodes a row group whole, so one also ends at this size in memory, however well it compresses.
 const DECODED_BYTES_MAX: usize = 32 << 20;
 /// It affects only how much memory is reserved for a file.
@@ -67,6 +69,7 @@ pub struct SampleWriter<'a> {
     thresholds: Thresholds,
     schema: SchemaRef,
     store: StoreFile<'a>,
+    buffered_bytes_max: usize,
     open: Option<OpenFile>,
     /// The level and block of the last row, and how many rows of both have been written, in this file or an earlier one.
     last_source: Option<((Level, BlockId), u64)>,
@@ -93,7 +96,23 @@ impl<'a> SampleWriter<'a> {
         let fields = table.schema().fields().iter().cloned().chain(addresses.map(Arc::new));
         let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
         let thresholds = Thresholds::default();
-        Ok(SampleWriter { table, design, thresholds, schema, store, open: None, last_source: None, files: Vec::new() })
+        Ok(SampleWriter {
+            table,
+            design,
+            thresholds,
+            schema,
+            store,
+            buffered_bytes_max: BUFFERED_BYTES_MAX,
+            open: None,
+            last_source: None,
+            files: Vec::new(),
+        })
+    }
+
+    /// Sizes the files for a node that has this much memory. One takes three times its size while it is built and stored.
+    pub fn within(self, memory_bytes: u64) -> SampleWriter<'a> {
+        let buffered_bytes_max = ((memory_bytes / 64) as usize).clamp(BUFFERED_BYTES_MIN, BUFFERED_BYTES_MAX);
+        SampleWriter { buffered_bytes_max, ..self }
     }
 
     /// Notes the thresholds that chose the extreme rows, before any of those is written.
@@ -122,12 +141,12 @@ impl<'a> SampleWriter<'a> {
             self.append(&mut open, &rows.slice(written, count))?;
             written += count;
             let is_large =
-                open.writer.in_progress_size() >= BUFFERED_BYTES_MAX || open.decoded_bytes >= DECODED_BYTES_MAX;
+                open.writer.in_progress_size() >= self.buffered_bytes_max || open.decoded_bytes >= DECODED_BYTES_MAX;
             if open.writer.in_progress_rows() >= group_rows || is_large {
                 open.decoded_bytes = 0;
                 open.writer.flush().map_err(unwritable)?;
             }
-            let is_full = open.writer.bytes_written() >= BUFFERED_BYTES_MAX;
+            let is_full = open.writer.bytes_written() >= self.buffered_bytes_max;
             self.open = Some(open);
             if is_full {
                 self.close_file()?;
@@ -147,7 +166,7 @@ impl<'a> SampleWriter<'a> {
         // Growing the buffer would copy it, and touch twice as much fresh memory.
         let expected_rows = if level == EXTREME_LEVEL { 0 } else { self.design.expected_rows(self.table, level) };
         let row_bytes = first_rows.num_columns() * GUESSED_VALUE_BYTES;
-        let expected_bytes = (expected_rows as usize * row_bytes).min(BUFFERED_BYTES_MAX * 5 / 4);
+        let expected_bytes = (expected_rows as usize * row_bytes).min(self.buffered_bytes_max * 5 / 4);
         let writer = ArrowWriter::try_new(Vec::with_capacity(expected_bytes), self.schema.clone(), Some(properties))
             .map_err(unwritable)?;
         let description = SampleFile {
