@@ -14,7 +14,6 @@ import pytest
 
 from support.api import RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.guarded import (
     cases,
@@ -192,7 +191,6 @@ def test_cancelled_text_search_frees_its_thread(tmp_path, function):
                 kill(cluster.nodes[0].pid)
 
 
-@known_bug("security-cross-join-passes-the-budget")
 def test_a_distinct_count_over_a_cross_join_stays_within_a_quarter_over_the_budget(tmp_path):
     """How far it goes depends on how the threads interleave, so several shapes are tried."""
     for attempt, (budget_mib, others, threads) in enumerate([(384, 60, 4), (384, 100, 2), (768, 300, 1)] * 3):

@@ -11,11 +11,16 @@ use super::column::Column;
 use super::grouping::Groups;
 use super::state::GroupedRows;
 use super::{Aggregation, Observe, arrange_keys, hash};
+use crate::budget::reserve_if_large;
 use crate::error::Result;
 use crate::page::Page;
 
 /// Rows are numbered in 32 bits, and the exact sums leave room for this many carries.
 const MAX_CHUNK_ROWS: usize = 1 << 30;
+
+/// What finding the groups allocates for each row: for each key, and then to sort the rows if most are groups of their own.
+const KEY_BYTES: usize = 12;
+const SORT_BYTES: usize = 28;
 
 /// Collects the batches of one chunk.
 #[derive(Debug)]
@@ -89,15 +94,21 @@ impl<'a> Grouper<'a> {
         if self.rows == 0 {
             return aggregation.combine(&[]);
         }
-        let keys = aggregation.keys.iter().zip(&self.keys);
-        let keys = keys.map(|(encoding, batches)| Column::of_entries(encoding, batches)).collect::<Result<Vec<_>>>()?;
+        // A join can make a chunk of any size.
+        reserve_if_large(self.rows * (size_of::<u32>() + KEY_BYTES * self.keys.len()))?;
+        let keys = aggregation.keys.iter().zip(self.keys);
+        let keys =
+            keys.map(|(encoding, batches)| Column::of_entries(encoding, &batches)).collect::<Result<Vec<_>>>()?;
         let groups = Groups::among(&keys, self.rows);
+        if groups.is_none() {
+            reserve_if_large(self.rows * (SORT_BYTES + KEY_BYTES * keys.len()))?;
+        }
 
         // If hashing found the groups, only one row of each is sorted. Otherwise all the rows are, and the sort groups
         // them.
         let stored =
-            |key: &Column| groups.as_ref().map_or_else(|| key.all(), |groups| key.take(&groups.representatives));
-        let keys = keys.iter().map(stored).collect::<Result<Vec<_>>>()?;
+            |key: Column| groups.as_ref().map_or_else(|| key.all(), |groups| key.take(&groups.representatives));
+        let keys = keys.into_iter().map(stored).collect::<Result<Vec<_>>>()?;
         let count = groups.as_ref().map_or(self.rows, |groups| groups.representatives.len());
         let alignment = Alignment::of_rows(&hash::of_keys(&keys, count), &keys)?;
         let (group_of_row, sizes) = match groups {
@@ -108,6 +119,7 @@ impl<'a> Grouper<'a> {
         let rows = GroupedRows::new(group_of_row, sizes, &self.arguments, &self.filters);
         let mut columns = arrange_keys(&alignment, &keys)?;
         for state in &aggregation.layout.states {
+            reserve_if_large(self.rows * state.scratch_bytes() + rows.groups * size_of::<u64>())?;
             columns.push(state.accumulate(&rows)?);
         }
         aggregation.first_page(columns, &rows, observe, &self.units)

@@ -39,7 +39,9 @@ pub use self::continuous::for_one_window;
 pub use self::cpu_limit::{thread_time, within, within_time_and_memory};
 pub use self::heap::Counting;
 pub(crate) use self::heap::disown;
-pub use self::task::{Pause, check, check_or_unwind, handed_over, node_limit_bytes, reserve, suspended};
+pub use self::task::{
+    Pause, check, check_or_unwind, handed_over, node_limit_bytes, reserve, reserve_if_large, suspended,
+};
 pub use self::waiting::{block_on, block_on_uncharged, check_while_waiting, is_waiting};
 
 /// The smallest budget. A node with less could not keep to it anyway, and should still run ordinary queries.

@@ -143,6 +143,11 @@ pub fn reserve(bytes: usize) -> Result<()> {
     outcome
 }
 
+/// A [`reserve`] for a step that is nearly always small, and is then no point at which to stop or yield.
+pub fn reserve_if_large(bytes: usize) -> Result<()> {
+    if bytes as u64 > ORDINARY_BYTES / 2 { reserve(bytes) } else { Ok(()) }
+}
+
 /// A [`check`] for callbacks that cannot return an error, such as a sort's comparison. It unwinds to the task's start.
 pub fn check_or_unwind() {
     if check().is_err() {

@@ -42,12 +42,14 @@ pub fn encode(page: &Page) -> Result<Bytes> {
     let buffers = to_stream(page).map_err(|error| Failure::Permanent(format!("cannot encode a page: {error}")))?;
     let stream_bytes = buffers.iter().map(|(buffer, _)| buffer.len()).sum();
     let mut packed = Vec::with_capacity(stream_bytes);
-    buffers.iter().for_each(|(buffer, width)| planes::pack(buffer, *width, &mut packed));
+    // One group's values are never split into pages, so each copy may be large, and is freed as soon as it can be.
+    buffers.into_iter().for_each(|(buffer, width)| planes::pack(&buffer, width, &mut packed));
 
-    let compressed = lz4_flex::block::compress(&packed);
+    let (compressed, packed_bytes) = (lz4_flex::block::compress(&packed), packed.len());
+    drop(packed);
     let mut bytes = Vec::with_capacity(HEADER_BYTES + compressed.len());
     bytes.extend([0; CHECKSUM_BYTES]);
-    for length in [stream_bytes, packed.len()] {
+    for length in [stream_bytes, packed_bytes] {
         let too_big = |_| Failure::Permanent("one group's state is over 4 GiB; group by more columns".into());
         bytes.extend(u32::try_from(length).map_err(too_big)?.to_le_bytes());
     }
@@ -67,6 +69,7 @@ pub fn decode(mut bytes: Bytes) -> Result<Page> {
         return Err(damaged("it claims to be longer than it can be"));
     }
     let packed = lz4_flex::block::decompress(&bytes, packed_bytes).map_err(damaged)?;
+    drop(bytes);
     let mut stream = MutableBuffer::from_len_zeroed(stream_bytes);
     planes::unpack(&packed, &mut stream).ok_or_else(|| damaged("its lengths do not add up"))?;
 

@@ -12,6 +12,7 @@ use firstlight_model::Failure;
 use super::accounting::{DerivedLimits, Purpose};
 use super::run::{Run, RunReader};
 use super::sizing::{hashes_of, split, used_bytes};
+use crate::budget::reserve_if_large;
 use crate::error::Result;
 use crate::page::{HashRange, Page, Pages};
 
@@ -101,6 +102,10 @@ impl<C: Combine> MergePass<C> {
         // Rows from a single run are already combined.
         if contributors <= 1 {
             return Ok(pieces);
+        }
+        // A window passes its size only if its rows are huge, and measuring every window would be slow.
+        if self.inputs.iter().map(|input| input.bytes_per_row).sum::<f64>() > self.budget.window_bytes as f64 {
+            reserve_if_large(2 * pieces.iter().map(used_bytes).sum::<u64>() as usize)?;
         }
         let pages = split(self.combiner.merge(&pieces)?, self.budget.page_bytes);
         if pages

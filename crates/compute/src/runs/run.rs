@@ -13,6 +13,7 @@ use super::accounting::{Purpose, Usage};
 use super::page_table::{MemoryPage, PageMetadata, PageTable};
 use super::sizing::{hashes_of, owned, split, used_bytes};
 use super::store::RunStore;
+use crate::budget::reserve_if_large;
 use crate::error::Result;
 use crate::page::{HashRange, Page, Pages};
 
@@ -141,7 +142,12 @@ impl Iterator for RunReader {
 
     fn next(&mut self) -> Option<Result<Page>> {
         loop {
-            match self.holder.page_table.page(self.slots.next()?).map(|page| page.within(self.range)) {
+            let (slot, page_table) = (self.slots.next()?, &self.holder.page_table);
+            let decoding_bytes = if page_table.is_spilled() { 2 * page_table.metadata(slot).bytes } else { 0 };
+            match reserve_if_large(decoding_bytes as usize)
+                .and_then(|()| page_table.page(slot))
+                .map(|page| page.within(self.range))
+            {
                 Ok(page) if page.rows() == 0 => {}
                 Ok(page) => return Some(Ok(page)),
                 Err(failure) => {

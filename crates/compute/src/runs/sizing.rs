@@ -10,6 +10,7 @@ use arrow::error::ArrowError;
 use arrow_select::dictionary::garbage_collect_any_dictionary;
 use firstlight_model::Failure;
 
+use crate::budget::reserve_if_large;
 use crate::error::Result;
 use crate::page::{HashRange, Page};
 
@@ -53,6 +54,8 @@ pub(super) fn split(page: Page, limit_bytes: u64) -> Vec<Page> {
 /// The page, copied if it pins much that it does not use, and the memory that it then takes.
 pub(super) fn owned(page: Page) -> Result<(Page, u64)> {
     let (pinned, used) = (pinned_bytes(&page), used_bytes(&page));
+    // Only one group's values can be large. They may be copied here, and are copied twice if they are spilled.
+    reserve_if_large(2 * used as usize)?;
     if pinned <= used + used / 8 + 4 * ARRAY_OVERHEAD_BYTES * page.batch().num_columns() as u64 {
         return Ok((page, pinned));
     }

@@ -91,6 +91,16 @@ impl State {
         }
     }
 
+    /// About how many bytes [`State::accumulate`] allocates for each row.
+    pub fn scratch_bytes(&self) -> usize {
+        match self {
+            State::Count(_) | State::SampledValues { .. } => 0,
+            State::Sum(_) | State::Extreme { .. } => 8,
+            State::Sketch(_) | State::Values { counted: false, .. } => 24,
+            State::Values { counted: true, .. } => 32,
+        }
+    }
+
     /// Makes the column for one chunk.
     pub fn accumulate(&self, rows: &GroupedRows) -> Result<ArrayRef> {
         match self {
