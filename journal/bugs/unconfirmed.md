@@ -18,7 +18,7 @@ These were found by reading, or seen once. None has a test yet.
 - No quota limits the number of one user's ended jobs and of `names/` records in etcd.
 - An analyst can write an output into a table's folder, if that is below `--allow-output` and has no `_SUCCESS`.
 - `/readyz` reads the metadata store for each request, with no token. A flood of 1,800 connections locked nobody out.
-- Each PostgreSQL session is bounded, but not one user's 4,096 sessions together, nor their suspended portals' read-ahead.
+- What one user's suspended PostgreSQL portals have read ahead is not bounded over all of their sessions.
 - Tables, seen once: a damaged large result made `watch` retry for 151 s and then blame the connection; a damaged index took 60 s to be reported.
 - Programs, by reading: a later stage of a Rust program that is not deterministic may go unnoticed. It needs a build of its own to try.
 - A sample's segment may outlive a change in the dialect that a CSV file with no header borrows from another file (samples, by reading).

@@ -8,7 +8,7 @@ import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
 from dataclasses import replace
 from http.client import HTTPException
 
@@ -17,6 +17,7 @@ import pytest
 from support import data, endless
 from support.api import RefusedError
 from support.guarded import (
+    Postgres,
     cases,
     ending,
     folder_mib,
@@ -264,3 +265,25 @@ def test_a_users_room_in_the_store_comes_back_after_the_retention(tmp_path):
         assert ending(cluster.api, large) == "final"
         time.sleep(5)
         assert ending(cluster.api, large) == "final"
+
+
+@pytest.mark.parametrize("held", ["statements", "half_messages"])
+def test_one_users_postgres_sessions_together_stay_within_memory(tmp_path, held):
+    """Each session keeps to its own limits."""
+    text = f"SELECT '{'x' * 1_900_000}'"
+    with guarded(tmp_path) as cluster, ExitStack() as sessions:
+        ana, bob = cluster.user("ana"), cluster.user("bob")
+        for _ in range(600):
+            with suppress(OSError):
+                session = sessions.enter_context(closing(Postgres(cluster, ana)))
+                if held == "half_messages":
+                    session.socket.sendall(b"Q" + (2_000_000).to_bytes(4) + text.encode())
+                    continue
+                for number in range(8):
+                    session.parse(f"s{number}", f"SELECT '{'x' * 400_000}'")
+                session.send(b"S")
+                session.until_ready()
+        cluster.assert_unharmed()
+        for user, sql in [(ana, "SELECT 1"), (bob, f"SELECT length('{'x' * 400_000}')")]:
+            with closing(Postgres(cluster, user)) as session:
+                assert b"D" in session.query(sql)

@@ -4,6 +4,7 @@
 
 pub(crate) mod bodies;
 pub(crate) mod connections;
+pub(crate) mod holdings;
 pub(crate) mod places;
 mod quotas;
 pub(crate) mod replies;

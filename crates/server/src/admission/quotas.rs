@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::bodies::{BodyBudget, BodyError, BodyLimits, Reservation};
+use super::holdings::Holdings;
 use super::places::Places;
 use super::replies::{OVERHEAD_BYTES, UnreadReplies};
 use crate::refusal::Refused;
@@ -38,6 +39,9 @@ const SUBMITS_AT_ONCE: usize = 128;
 /// However small the node, it may send this many large answers at once.
 const DOWNLOADS_MAX_AT_LEAST: usize = 32;
 
+/// However small the node, one user's PostgreSQL sessions may hold this much.
+const SESSION_BYTES_MAX_AT_LEAST: usize = 32 << 20;
+
 /// What each user holds on this node, across both ports.
 pub(crate) struct Quotas {
     connections: Arc<Mutex<Counts>>,
@@ -47,6 +51,7 @@ pub(crate) struct Quotas {
     bodies: BodyBudget,
     submits: Places,
     pub(super) unread: Arc<UnreadReplies>,
+    pub(crate) sessions: Holdings,
     jobs_max: usize,
 }
 
@@ -74,6 +79,7 @@ impl Quotas {
             bodies: BodyBudget::new(HELD_BYTES_MAX),
             submits: Places::new(SUBMITS_AT_ONCE, SUBMITS_AT_ONCE / 2),
             unread: Arc::new(UnreadReplies::new(memory_bytes as usize / 4)),
+            sessions: Holdings::new((memory_bytes as usize / 8).max(SESSION_BYTES_MAX_AT_LEAST)),
             jobs_max,
         }
     }

@@ -120,6 +120,7 @@ impl Server {
         caller.require(Role::Analyst, "querying").map_err(Refused::from)?;
         // A session counts as one request in flight for as long as it lasts.
         let _slot = self.backend.runner.quotas.admit_request(&caller.user)?;
+        wire.charge_to(self.backend.runner.quotas.sessions.open(&caller.user));
         let settings = SessionSettings::new(&startup.parameters)?;
 
         let key: CancelKey = (rand::random_range(1..i32::MAX), rand::random());

@@ -14,9 +14,13 @@ use tokio::net::TcpStream;
 use tokio_util::either::Either;
 
 use super::error::{Error, Result, code};
+use crate::admission::holdings::Holding;
 
 /// The largest message that a client may send: the same limit as for a query over HTTP.
 const MESSAGE_BYTES_MAX: usize = 2 << 20;
+
+/// Input of up to this size is not charged to its user, so that an ordinary query is never refused.
+pub(super) const EXEMPT_BYTES: usize = 8 << 10;
 
 /// Output is flushed once this much is buffered.
 const BATCH_BYTES: usize = 64 << 10;
@@ -24,9 +28,16 @@ const BATCH_BYTES: usize = 64 << 10;
 /// An error may quote a long line of a query. It is truncated to this, since clients reject a very long one.
 const REPORT_BYTES_MAX: usize = 8 << 10;
 
+pub(super) fn too_much_held() -> Error {
+    let why = "this user's sessions hold all the statements that they may on this node; close some, or some sessions";
+    Error::new(code::CONFIGURATION_LIMIT_EXCEEDED, why)
+}
+
 pub(super) struct Wire {
     channel: Channel,
     inbox: BytesMut,
+    /// The most that the inbox has held since it was last empty. `None` until the client has logged in.
+    holding: Option<Holding>,
     outbox: BytesMut,
     decoding: DecodeContext,
     /// Why a message could not be encoded. The buffer may then end in half a message, so nothing more is sent.
@@ -52,7 +63,22 @@ impl Wire {
         };
         let mut decoding = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
         decoding.awaiting_frontend_ssl = false;
-        Ok(Wire { channel, inbox, outbox: BytesMut::new(), decoding, encode_error: None })
+        Ok(Wire { channel, inbox, holding: None, outbox: BytesMut::new(), decoding, encode_error: None })
+    }
+
+    /// Charges long messages to `holding` from now on, while they arrive.
+    pub(super) fn charge_to(&mut self, holding: Holding) {
+        self.holding = Some(holding);
+    }
+
+    /// Whether the user has room for what the inbox holds. An empty one gives back the memory that it has grown to.
+    fn charge_inbox(&mut self) -> bool {
+        let Some(holding) = &mut self.holding else { return true };
+        if self.inbox.is_empty() && holding.bytes() > 0 {
+            self.inbox = BytesMut::new();
+            return holding.resize(0);
+        }
+        holding.resize(holding.bytes().max(self.inbox.len().saturating_sub(EXEMPT_BYTES)))
     }
 
     pub(super) fn is_encrypted(&self) -> bool {
@@ -70,6 +96,9 @@ impl Wire {
             if self.inbox.len() > MESSAGE_BYTES_MAX {
                 return Err(broken("a message is over the 2 MiB that it may be"));
             }
+            if !self.charge_inbox() {
+                return Err(too_much_held());
+            }
             if !self.read().await {
                 return Ok(None);
             }
@@ -78,7 +107,7 @@ impl Wire {
 
     /// Completes if the client hangs up. Messages that it pipelines meanwhile are buffered, up to the size limit.
     pub(super) async fn hung_up(&mut self) {
-        while self.inbox.len() <= MESSAGE_BYTES_MAX {
+        while self.inbox.len() <= MESSAGE_BYTES_MAX && self.charge_inbox() {
             if !self.read().await {
                 return;
             }

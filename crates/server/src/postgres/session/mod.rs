@@ -18,6 +18,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::portal::Portal;
+use crate::admission::holdings::Holding;
 use crate::admission::places::Places;
 use crate::auth::Caller;
 use crate::postgres::answer::JobRunner;
@@ -26,7 +27,7 @@ use crate::postgres::parameters::literal;
 use crate::postgres::settings::{SessionSettings, TransactionState};
 use crate::postgres::statement::{Statement, StatementKind};
 use crate::postgres::types::{Field, Type, WireFormat};
-use crate::postgres::wire::Wire;
+use crate::postgres::wire::{EXEMPT_BYTES, Wire, too_much_held};
 
 /// A longer text is tokenized on a compute thread, so as not to stall the network runtime.
 const SHORT_TEXT_BYTES: usize = 16 << 10;
@@ -55,6 +56,8 @@ pub(super) struct Session<'a> {
     settings: SessionSettings,
     statements: HashMap<String, Prepared>,
     portals: HashMap<String, Portal>,
+    /// The statements' and the portals' part of what all this user's sessions hold.
+    holding: Holding,
     /// Changes when a `CancelRequest` for this session arrives.
     cancelled: watch::Receiver<()>,
     /// When the running statement reaches its `statement_timeout`.
@@ -80,7 +83,8 @@ impl<'a> Session<'a> {
         cancelled: watch::Receiver<()>,
     ) -> Session<'a> {
         let (statements, portals) = (HashMap::new(), HashMap::new());
-        Session { backend, wire, caller, number, settings, statements, portals, cancelled, deadline: None }
+        let holding = backend.runner.quotas.sessions.open(&caller.user);
+        Session { backend, wire, caller, number, settings, statements, portals, holding, cancelled, deadline: None }
     }
 
     /// Serves the client until it leaves. An error ends the connection.
@@ -131,6 +135,8 @@ impl<'a> Session<'a> {
                 TransactionStatus::Idle
             }
         };
+        // This only refunds what has been closed.
+        _ = self.charge_with(0);
         self.wire.put(ReadyForQuery::new(status));
     }
 
@@ -202,6 +208,7 @@ impl<'a> Session<'a> {
         parameters.resize(parameters.len().max(parse.type_oids.len()), Type::TEXT);
         let bytes = text_bytes + size_of_val(&parameters[..]);
         check_capacity("prepared statements", self.statements.values().map(|it| it.bytes).chain([bytes]))?;
+        self.charge_with(bytes)?;
         let mut planned = HashMap::new();
         if statement.kind != StatementKind::Catalog && (0..parameters.len()).any(|index| given(index).is_none()) {
             // A planning error is ignored here. It is reported later, when the query has its values.
@@ -258,8 +265,17 @@ impl<'a> Session<'a> {
         self.portals.remove(&name);
         let portals = self.portals.iter().chain([(&name, &portal)]);
         check_capacity("portals", portals.map(|(name, portal)| name.len() + portal.bytes()))?;
+        self.charge_with(name.len() + portal.bytes())?;
         self.portals.insert(name, portal);
         Ok(())
+    }
+
+    /// Charges the user for this session's statements and portals, and for `more_bytes`. A few short ones are free.
+    fn charge_with(&mut self, more_bytes: usize) -> Result<()> {
+        let portals = self.portals.iter().map(|(name, portal)| name.len() + portal.bytes());
+        let held = self.statements.values().map(|it| it.bytes).chain(portals).map(|bytes| bytes + ENTRY_BYTES);
+        let bytes = (held.sum::<usize>() + more_bytes).saturating_sub(EXEMPT_BYTES);
+        self.holding.resize(bytes).then_some(()).ok_or_else(too_much_held)
     }
 
     /// Removes a portal, to work on it. The caller puts it back only on success, so an error drops it and cancels its
