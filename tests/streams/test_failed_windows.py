@@ -1,6 +1,7 @@
 """A window that cannot be computed is published with its error, and neither that nor another job ends its query."""
 
 import json
+import os
 import time
 from datetime import UTC, datetime
 from itertools import islice
@@ -155,6 +156,17 @@ def test_a_window_that_is_too_large_for_a_node_fails_alone(tmp_path):
         before, failed, after = first_windows(cluster, cluster.api.submit(sql, since="start"), 3)
         assert before["rows"] == after["rows"] == [{"n": 1}]
         assert "out of memory" in failed["error"]
+
+
+@pytest.mark.measured
+def test_records_with_huge_keys_do_not_end_a_query(tmp_path):
+    with stream(tmp_path, cluster_options={"nodes": 1, "memory": "256MiB"}) as cluster:
+        job = cluster.api.submit(f"SELECT code, count(*) AS n FROM {SECONDS} GROUP BY code")
+        send_live(cluster, 1)
+        for _ in range(5):
+            send(cluster, record(time.time(), code=os.urandom(7_500_000).hex()))
+        send_live(cluster, 8)
+        assert state(cluster, job) == ("running", None)
 
 
 def test_no_client_shows_a_failed_window_as_an_empty_one(tmp_path):

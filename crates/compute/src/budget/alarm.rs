@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use firstlight_model::{Failure, JobId};
 
-use super::{Account, Budget, Charges, heap, runaway, task};
+use super::{Account, Budget, Charges, Spender, heap, runaway, task};
 
 /// The longest that a thread is held. If its alarm cannot be recorded by then, the node must still be allowed to die.
 pub const HOLD_MAX: Duration = Duration::from_secs(5);
@@ -126,9 +126,13 @@ pub(super) fn on_growth() {
     task::with_account(|Account { budget, charges }| {
         let limit_bytes = budget.0.limit_bytes;
         if heap::process_bytes() > limit_bytes / 4 * 5 && charges.bytes() > limit_bytes / 2 {
-            charges.alarms.raise_and_hold(Cause::Memory);
+            // A shortage must not end a continuous job. Its next check fails only this task, or this window.
+            let is_continuous = charges.spender != Spender::Query;
+            if !is_continuous {
+                charges.alarms.raise_and_hold(Cause::Memory);
+            }
             // The query has been failed by now. If its step goes on regardless, the kernel is about to kill the node.
-            if heap::process_bytes() > limit_bytes / 4 * 7 && charges.failure.get().is_some() {
+            if heap::process_bytes() > limit_bytes / 4 * 7 && (is_continuous || charges.failure.get().is_some()) {
                 charges.alarms.raise_and_hold(Cause::Runaway);
                 runaway::hold_until_restart();
             }
