@@ -12,7 +12,6 @@ These were found by reading, or seen once. None has a test yet.
 - A query whose only large table is in a scalar subquery has no early answers.
 - With 740 million rows, one fault delayed a refresh by 11.4 s. The timer now leaves 4 s for a fault, but `make bench NAME=limits ARGS=loss` has not been run again.
 - From the journal and the guides: 300,000 wide rows with one reducer may run out of memory (89); one `seq` may have two versions (54); a nondeterministic later stage of a Rust program may mix two attempts; slow senders may fill their user's ingest buffer (69); early answers shuffle over 1.25 times what `--blocking` does on small tables (16); 200 nodes on 8 cores lost their leases.
-- A large `GROUP BY` on a list 70 deep once failed after 51 s with "a page was damaged". Only types in `FROM` are held to 32 levels.
 - The page's "Download CSV" does not neutralise a leading `=`, `+`, `-` or `@`. Doing so would change the exported values.
 - No quota limits the number of one user's ended jobs and of `names/` records in etcd.
 - An analyst can write an output into a table's folder, if that is below `--allow-output` and has no `_SUCCESS`.

@@ -210,6 +210,16 @@ def test_no_depth_of_schema_or_record_ends_a_node(cluster, tmp_path):
     assert final(cluster.api.run("SELECT length(a) AS n FROM deep"))["rows"] == [{"n": 2 * depth}]
 
 
+def test_a_list_that_is_too_deep_to_send_is_refused_at_once(cluster):
+    def grouped(levels: int) -> str:
+        inner, outer = (f"{'make_array(' * n}a{')' * n}" for n in (30, levels - 30))
+        return f"SELECT {outer} AS l, count(*) AS n FROM (SELECT {inner} AS a FROM t) GROUP BY 1"
+
+    assert final(cluster.api.run(grouped(56)))["rows"][0]["n"] == 1
+    with pytest.raises(RefusedError, match="Nest fewer lists"):
+        cluster.api.submit(grouped(70))
+
+
 def test_large_queries_that_people_do_write_still_run(cluster):
     listed = f"SELECT count(*) AS n FROM t WHERE a IN ({','.join(map(str, range(20_000)))})"
     for sql in (listed, DEEP["or"](300), DEEP["unions"](100), chained(50)):

@@ -8,12 +8,13 @@ use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, WindowFrameBound};
 
-use super::{casts, intervals};
+use super::{casts, intervals, plan_limits};
 
 /// Checks a plan after type coercion, and before optimisation. `folded_fields` are the names after a dot that were
 /// not written in lower case.
 pub(super) fn check_types(plan: &LogicalPlan, folded_fields: &HashSet<String>) -> Result<()> {
     plan.apply_with_subqueries(|node| {
+        plan_limits::check_output(node)?;
         let schema = merge_schema(&node.inputs());
         intervals::check_node(node, &schema)?;
         node.apply_expressions(|expr| {

@@ -21,6 +21,9 @@ use super::text_limits::TYPE_DEPTH_MAX;
 /// The fields in one column's type, at all levels, or the items in one value of a fixed size.
 const TYPE_PARTS_MAX: u64 = 10_000;
 
+/// Arrow takes a schema that is nested about 60 deep for damaged, and an aggregate's state adds a few levels.
+const SENT_DEPTH_MAX: usize = 56;
+
 /// The most terms that inlining may add to the expressions of one operator.
 const INLINED_TERMS_MAX: usize = 50_000;
 const INLINED_DEPTH_MAX: usize = 1_000;
@@ -53,19 +56,24 @@ impl RelationPlanner for TypeLimiter {
         // The planner would add the columns that it takes to depend on a key to `GROUP BY`.
         let plan = dependencies::forget_all(context.plan(relation)?)?;
         for field in plan.schema().fields() {
-            check_type(field.data_type(), 0, &mut 0)?;
+            check_type(field.data_type(), 0, TYPE_DEPTH_MAX, &mut 0)?;
         }
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, None))))
     }
 }
 
+/// Checks the types of what an operator gives, which may have to be sent to another node or to a client.
+pub(super) fn check_output(node: &LogicalPlan) -> Result<()> {
+    node.schema().fields().iter().try_for_each(|field| check_type(field.data_type(), 0, SENT_DEPTH_MAX, &mut 0))
+}
+
 /// Checks a type's depth and field count. The walk stops at the limit, because fields are shared and a type may expand
 /// to more than could ever be visited.
-fn check_type(data_type: &DataType, depth: usize, parts: &mut u64) -> Result<()> {
+fn check_type(data_type: &DataType, depth: usize, depth_max: usize, parts: &mut u64) -> Result<()> {
     *parts += 1;
-    if depth > TYPE_DEPTH_MAX || *parts > TYPE_PARTS_MAX {
+    if depth > depth_max || *parts > TYPE_PARTS_MAX {
         return plan_err!(
-            "The query is too large: a column's type has over {TYPE_DEPTH_MAX} levels or {TYPE_PARTS_MAX} fields. \
+            "The query is too large: a column's type has over {depth_max} levels or {TYPE_PARTS_MAX} fields. \
              Nest fewer lists and structs"
         );
     }
@@ -79,7 +87,7 @@ fn check_type(data_type: &DataType, depth: usize, parts: &mut u64) -> Result<()>
         | DataType::Map(item, _) => std::slice::from_ref(item),
         _ => &[],
     };
-    children.iter().try_for_each(|child| check_type(child.data_type(), depth + 1, parts))
+    children.iter().try_for_each(|child| check_type(child.data_type(), depth + 1, depth_max, parts))
 }
 
 /// Refuses a huge fixed-size array. Even a NULL of type `INT[2000000000]` takes the memory of all its items.
