@@ -15,3 +15,6 @@ values, which are never split into pages, were also copied up to four times to b
 **Fix.** Those steps reserve what they will take, if that is over 16 MiB, and free each copy as soon as they can.
 
 **Cost.** A query that used to get through by passing the budget now fails as out of memory.
+
+**Attacked.** Fourteen large groupings, distinct counts and medians, some over joins, ran on nodes of 128 to 512 MiB with
+and without the fix. Each that finished without it still does, with the same answer, and one more now finishes.

@@ -18,3 +18,7 @@ of any size, answers of under 2 MiB are refused only at twice the quota, and tho
 **Cost.** A new option, a `kept/` record for each user, and three more requests for each large answer. The refusal comes
 only once the answer has been computed, so running jobs can still pass the quota for a while. Outputs, which only go where an
 administrator allows, and continuous jobs' windows and programs' logs are not counted.
+
+**Attacked.** By reading only. A default local cluster keeps 32 GiB of compressed answers a day for each user, and fetching
+an answer again is not charged. An analyst who does compute that much waits for the retention, since old answers are not
+evicted to make room.

@@ -22,3 +22,7 @@ options gained nothing, and the C library alone was a tenth slower.
 **Cost.** A node of under 8 GiB caches fewer indexes, and one of under 1 GiB writes more files. The threads of a node of
 under 256 MiB share a lock for their larger allocations. A table's index still grows, by a line for each block. The
 70-minute run has not been repeated.
+
+**Attacked.** By reading, the allocator is sound. The switch happens once, before any thread starts. A block from the C
+library is always over the threshold, since a shrink below it moves the block, and an older large one is found in mimalloc's
+page map. Both allocators are given the caller's alignment. Large groupings on a node of 128 MiB give the same answers.

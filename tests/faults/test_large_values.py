@@ -4,9 +4,12 @@ A case called "control" takes the same steps without the trigger.
 """
 
 import ctypes
+import errno
+import struct
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from http.client import HTTPException
 
@@ -16,6 +19,7 @@ import pytest
 
 from support.api import Api, RefusedError
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.guarded import CEILING_MIB, Postgres, cases, ending, family_mib, folder_mib, guarded, happens, resident_mib
 from support.processes import is_running
@@ -203,3 +207,32 @@ def test_a_program_that_kills_nodes_does_not_kill_them_after_every_restart(tmp_p
         else:
             happens(cluster.dead, 12)
         assert not cluster.dead(), "nodes still die after three restarts"
+
+
+def hide_landlock() -> None:
+    """Installs a seccomp filter, so that this thread and what it starts find no Landlock, as on an old kernel."""
+    load_call, unless_landlock_skip = (0x20, 0, 0, 0), (0x15, 0, 1, 444)
+    fail, allow = (0x06, 0, 0, 0x0005_0000 | errno.ENOSYS), (0x06, 0, 0, 0x7FFF_0000)
+    steps = [struct.pack("HBBI", *step) for step in (load_call, unless_landlock_skip, fail, allow)]
+    code, libc = ctypes.create_string_buffer(b"".join(steps)), ctypes.CDLL(None)
+    set_no_new_privileges, set_seccomp, filter_mode = 38, 22, 2
+    libc.prctl(set_no_new_privileges, 1, 0, 0, 0)
+    libc.prctl(set_seccomp, filter_mode, struct.pack("HP", len(steps), ctypes.addressof(code)), 0, 0)
+    if libc.syscall(444, None, 0, 1) >= 0:
+        pytest.skip("needs seccomp filters")
+
+
+@known_bug("security-old-kernels-let-commands-kill-nodes")
+def test_a_command_cannot_kill_its_node_on_a_kernel_without_landlock(tmp_path):
+    def survives() -> bool:
+        hide_landlock()
+        with guarded(tmp_path) as cluster:
+            (tmp_path / "input.txt").write_text("a line\n")
+            steps = [{"mapper": GRANDPARENT, "reducer": "cat"}]
+            program = {"input": {"lines": str(tmp_path / "input.txt")}, "code": {"commands": {"steps": steps}}}
+            with suppress(OSError, HTTPException):
+                cluster.api.json("POST", "/v1/jobs", {"program": program})
+            return not happens(cluster.dead, 60)
+
+    with ThreadPoolExecutor(1) as thread:
+        assert thread.submit(survives).result()

@@ -3,10 +3,12 @@
 If a better estimate comes to refuse one of these queries, give the test another that it does not foresee.
 """
 
+import os
 import shutil
 import signal
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -28,6 +30,16 @@ def restarts(cluster: Guarded) -> int:
 
 def started(cluster: Guarded) -> int:
     return sum(log.read_text().count("the node is up") for log in (cluster.folder / "logs").iterdir())
+
+
+def busy_threads(pid: int) -> int:
+    """How many threads have each computed for over 2 s. The first is left out, since its count outlives a restart."""
+    count = 0
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with suppress(OSError):
+            ticks = int((thread / "stat").read_text().rpartition(")")[2].split()[11])
+            count += thread.name != str(pid) and ticks > 2 * os.sysconf("SC_CLK_TCK")
+    return count
 
 
 def assert_serves_again(cluster: Guarded) -> None:
@@ -98,25 +110,31 @@ def test_another_spelling_of_a_runaway_query_restarts_no_node(tmp_path):
         assert not happens(lambda: restarts(cluster) > 1, 20)
 
 
-def test_a_user_loses_first_the_functions_of_a_runaway_query_and_then_every_query(tmp_path):
-    """A comment before its bracket hides a call from the quarantine, which then only counts the restarts."""
-    ordinary = "SELECT max(length(depot)) FROM scans"
+def test_a_runaway_query_bars_its_functions_only_for_its_user_however_they_are_spelled(tmp_path):
     with guarded(tmp_path) as cluster:
         cluster.add_scans()
         ana, bob = cluster.user("ana"), cluster.user("bob")
+        ending(ana, UNFORESEEN)
+        assert_serves_again(cluster)
+        for call in ["LIST_REPEAT(1, 2)", "array_repeat/**/(1, 2)", "array_repeat --\n(1, 2)"]:
+            with pytest.raises(RefusedError, match="called array_repeat"):
+                ana.submit(f"SELECT {call}")
+        assert [ending(ana, "SELECT md5(depot) FROM scans"), ending(bob, "SELECT list_repeat(1, 2)")] == ["final"] * 2
 
-        def restart(sql: str) -> None:
-            before = started(cluster)
-            ending(ana, sql)
-            assert happens(lambda: started(cluster) > before, 60)
-            assert_serves_again(cluster)
 
-        restart(UNFORESEEN)
-        with pytest.raises(RefusedError, match="called array_repeat"):
-            ana.submit("SELECT LIST_REPEAT(1, 2)")
-        assert [ending(ana, ordinary), ending(bob, "SELECT list_repeat(1, 2)")] == ["final"] * 2
-        for spelling in range(2):
-            restart(UNFORESEEN.replace("(", f"/* {spelling} */("))
-        with pytest.raises(RefusedError, match=r"3 of ana.* queries"):
-            ana.submit(ordinary)
-        assert restarts(cluster) == 3
+def test_three_runaway_queries_bar_all_costly_functions_but_no_plain_query(tmp_path):
+    """Others may share the token. All three are accepted first, and each becomes a runaway when it is cancelled."""
+    text = "repeat('a', CASE WHEN id = 7 THEN 3000000 ELSE 1 END)"
+    sql = f"SELECT max(length(regexp_replace({text}, '.*b|a', '', 'g'))) FROM scans"
+    with guarded(tmp_path, threads=4) as cluster:
+        cluster.add_scans()
+        jobs = [cluster.api.submit(f"{sql} WHERE id < {limit}", blocking=True) for limit in (10, 11, 12)]
+        while jobs:
+            assert happens(lambda: busy_threads(cluster.nodes[0].pid) >= len(jobs), 90), "a job does not run"
+            job, starts = jobs.pop(), started(cluster)
+            cluster.api.cancel(job)
+            assert happens(lambda starts=starts: started(cluster) > starts, 90), "the node did not restart"
+        assert_serves_again(cluster)
+        with pytest.raises(RefusedError, match=r"3 of admin.* queries"):
+            cluster.api.submit("SELECT md5(depot) FROM scans")
+        assert ending(cluster.api, "SELECT max(length(depot)) FROM scans") == "final"

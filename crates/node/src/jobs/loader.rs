@@ -18,7 +18,7 @@ use firstlight_storage::tables::{SampleDesign, Table};
 use tokio::runtime::Handle;
 
 use crate::cluster::catalog::Catalog;
-use crate::cluster::quarantine::{Statement, lock_out};
+use crate::cluster::quarantine::Statement;
 use crate::cluster::records::{JobRecords, rows_prefix};
 use crate::jobs::hosting::Hosting;
 use crate::jobs::job::Job;
@@ -110,7 +110,8 @@ impl ProgramLoader {
 
     async fn load_query(&self, job: &Job, tables: Tables) -> Result<Arc<dyn Program>, Failure> {
         // Otherwise spellings that were all submitted before the first restart would each get their turn after it.
-        if let Some(why) = lock_out(&self.records, &job.plan.user) {
+        let statement = Statement::new(&job.plan.user, &job.plan.work.to_string());
+        if let Some(why) = statement.refusal_for_strikes(&self.records) {
             return Err(Failure::Permanent(why));
         }
         let plan = job.plan.clone();

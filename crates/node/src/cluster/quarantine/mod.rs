@@ -5,7 +5,8 @@
 //! and for the statement. The job then fails with that reason, and every node refuses the statement for a while.
 //!
 //! A statement is easily spelled another way. So if the node does not survive, its user may not call the statement's
-//! [costly functions](costly_calls) for that while either, and after [`STRIKES_MAX`] such statements may run no query.
+//! [costly functions](costly_calls) for that while either, and after [`STRIKES_MAX`] such statements may call none.
+//! A query that calls none is never refused for another's fault, since a token may be shared, or the administrator's.
 //!
 //! Invariant: only an alarm or a [runaway] thread leads to a halt.
 //! Deaths are never counted, so no number of kills or power cuts fails a job.
@@ -35,7 +36,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// is safe.
 const PROPAGATION_TIME: Duration = Duration::from_millis(600);
 
-/// After this many of a user's statements have each cost a node its process, all of that user's are refused.
+/// After this many of a user's statements have each cost a node its process, that user may call no costly function.
 const STRIKES_MAX: usize = 3;
 
 /// One user's statement. It is the same whichever node, port and options it is sent with.
@@ -76,7 +77,7 @@ impl Statement {
         if records.strikes(digest(&self.user, "")) == 0 {
             return None;
         }
-        lock_out(records, &self.user).or_else(|| {
+        self.refusal_for_strikes(records).or_else(|| {
             let (name, _) = self.functions().find(|&(_, halt)| records.halt_reason(halt).is_some())?;
             Some(format!(
                 "An earlier query of {}'s that called {name} brought a node down, so theirs may not call it for up to \
@@ -84,6 +85,17 @@ impl Statement {
                 self.user
             ))
         })
+    }
+
+    /// Why the statement may not start, if it calls a costly function and too many of its user's have brought nodes down.
+    pub(crate) fn refusal_for_strikes(&self, records: &JobRecords) -> Option<String> {
+        let (user, period) = (&self.user, humantime::format_duration(QUARANTINE));
+        let strikes = Some(records.strikes(digest(user, ""))).filter(|&strikes| strikes >= STRIKES_MAX)?;
+        let (name, _) = self.functions().next()?;
+        Some(format!(
+            "{strikes} of {user}'s queries have each brought a node down, so for up to {period} theirs may call only \
+             commonplace functions. Do without {name}, or wait"
+        ))
     }
 
     fn functions(&self) -> impl Iterator<Item = (&str, Halt)> {
@@ -95,17 +107,6 @@ impl Statement {
         let strike = Halt::Strike { user: digest(&self.user, ""), statement: self.digest };
         self.functions().map(|(_, halt)| halt).chain([Halt::Statement(self.digest), strike]).collect()
     }
-}
-
-/// Why none of this user's queries may start, if too many have brought nodes down.
-pub(crate) fn lock_out(records: &JobRecords, user: &str) -> Option<String> {
-    let (strikes, period) = (records.strikes(digest(user, "")), humantime::format_duration(QUARANTINE));
-    (strikes >= STRIKES_MAX).then(|| {
-        format!(
-            "{strikes} of {user}'s queries have each brought a node down, so all of theirs are refused for up to \
-             {period}. Wait, or ask an administrator for another user's token"
-        )
-    })
 }
 
 fn digest(user: &str, text: &str) -> u128 {
