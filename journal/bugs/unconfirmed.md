@@ -11,13 +11,11 @@ These were found by reading, or seen once. None has a test yet.
 - A query whose only large table is in a scalar subquery has no early answers.
 - With 740 million rows, one fault delayed a refresh by 11.4 s. The timer now leaves 4 s for a fault, but `make bench NAME=limits ARGS=loss` has not been run again.
 - From the journal and the guides: one `seq` may have two versions (54); slow senders may fill their user's ingest buffer (69); early answers shuffle over 1.25 times what `--blocking` does on small tables (16); 200 nodes on 8 cores lost their leases.
-- Five ingested records with a key of 15 MB once failed another user's continuous `GROUP BY` as out of memory. A record's size is limited only by its batch's.
-- A large `GROUP BY` on a list 70 deep once failed after 51 s with "a page was damaged". Only types in `FROM` are held to 32 levels.
 - The page's "Download CSV" does not neutralise a leading `=`, `+`, `-` or `@`. Doing so would change the exported values.
 - No quota limits the number of one user's ended jobs and of `names/` records in etcd.
 - An analyst can write an output into a table's folder, if that is below `--allow-output` and has no `_SUCCESS`.
 - `/readyz` reads the metadata store for each request, with no token. A flood of 1,800 connections locked nobody out.
-- Each PostgreSQL session is bounded, but not one user's 4,096 sessions together, nor their suspended portals' read-ahead.
+- What one user's suspended PostgreSQL portals have read ahead is not bounded over all of their sessions.
 - Tables, seen once: a damaged large result made `watch` retry for 151 s and then blame the connection; a damaged index took 60 s to be reported.
 - A sample's segment may outlive a change in the dialect that a CSV file with no header borrows from another file (samples, by reading).
 - `--sample-by` on one huge `.gz` file holds 16 bytes for each of its rows, in every query (samples, by reading).

@@ -3,9 +3,13 @@
 A case called "control" takes the same steps without the trigger.
 """
 
+import ctypes
+import errno
+import struct
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from http.client import HTTPException
 
@@ -171,6 +175,8 @@ def test_a_job_whose_error_quotes_a_long_value_fails(tmp_path, case):
 HOG = """exec awk 'BEGIN {
     s = "x"; for (i = 0; i < 20; i++) s = s s; for (i = 0; i < 1100; i++) a[i] = i s; system("sleep 5") }'"""
 
+# This system call gives the version of Landlock.
+needs_signal_scopes = pytest.mark.skipif(ctypes.CDLL(None).syscall(444, None, 0, 1) < 6, reason="needs Linux 6.12")
 
 GRANDPARENT = "node=$(awk '{ print $4 }' /proc/$PPID/stat); grep -q firstlight /proc/$node/comm && kill -9 $node"
 
@@ -181,9 +187,7 @@ GRANDPARENT = "node=$(awk '{ print $4 }' /proc/$PPID/stat); grep -q firstlight /
         pytest.param("cat", id="control"),
         pytest.param("kill -9 $PPID", id="kills_its_parent"),
         pytest.param(HOG, id="passes_the_containers_memory"),
-        pytest.param(
-            GRANDPARENT, id="kills_its_grandparent", marks=known_bug("security-programs-that-seek-out-their-node")
-        ),
+        pytest.param(GRANDPARENT, id="kills_its_grandparent", marks=needs_signal_scopes),
     ],
 )
 def test_a_program_that_kills_nodes_does_not_kill_them_after_every_restart(tmp_path, case):
@@ -215,3 +219,32 @@ def test_an_early_answer_does_not_hold_the_text_of_the_rows_that_it_leaves_out(t
         cluster.add_table("wide", wide.path)
         answer = cluster.run("sql", sql, reducers=1, every="100ms", format="csv")
     assert answer.count("\n") == 1 + rows.num_rows
+
+
+def hide_landlock() -> None:
+    """Installs a seccomp filter, so that this thread and what it starts find no Landlock, as on an old kernel."""
+    load_call, unless_landlock_skip = (0x20, 0, 0, 0), (0x15, 0, 1, 444)
+    fail, allow = (0x06, 0, 0, 0x0005_0000 | errno.ENOSYS), (0x06, 0, 0, 0x7FFF_0000)
+    steps = [struct.pack("HBBI", *step) for step in (load_call, unless_landlock_skip, fail, allow)]
+    code, libc = ctypes.create_string_buffer(b"".join(steps)), ctypes.CDLL(None)
+    set_no_new_privileges, set_seccomp, filter_mode = 38, 22, 2
+    libc.prctl(set_no_new_privileges, 1, 0, 0, 0)
+    libc.prctl(set_seccomp, filter_mode, struct.pack("HP", len(steps), ctypes.addressof(code)), 0, 0)
+    if libc.syscall(444, None, 0, 1) >= 0:
+        pytest.skip("needs seccomp filters")
+
+
+@known_bug("security-old-kernels-let-commands-kill-nodes")
+def test_a_command_cannot_kill_its_node_on_a_kernel_without_landlock(tmp_path):
+    def survives() -> bool:
+        hide_landlock()
+        with guarded(tmp_path) as cluster:
+            (tmp_path / "input.txt").write_text("a line\n")
+            steps = [{"mapper": GRANDPARENT, "reducer": "cat"}]
+            program = {"input": {"lines": str(tmp_path / "input.txt")}, "code": {"commands": {"steps": steps}}}
+            with suppress(OSError, HTTPException):
+                cluster.api.json("POST", "/v1/jobs", {"program": program})
+            return not happens(cluster.dead, 60)
+
+    with ThreadPoolExecutor(1) as thread:
+        assert thread.submit(survives).result()

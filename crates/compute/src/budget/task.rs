@@ -65,7 +65,7 @@ impl Account {
         }
         suspended(|| {
             let account = self.clone();
-            runaway::work_for(self.charges.alarms.owner.get().copied());
+            runaway::work_for(self.charges.alarms.owner());
             let baseline = heap::thread_bytes();
             CURRENT.set(Some(RunningTask {
                 account,
@@ -143,6 +143,11 @@ pub fn reserve(bytes: usize) -> Result<()> {
     outcome
 }
 
+/// A [`reserve`] for a step that is nearly always small, and is then no point at which to stop or yield.
+pub fn reserve_if_large(bytes: usize) -> Result<()> {
+    if bytes as u64 > ORDINARY_BYTES / 2 { reserve(bytes) } else { Ok(()) }
+}
+
 /// A [`check`] for callbacks that cannot return an error, such as a sort's comparison. It unwinds to the task's start.
 pub fn check_or_unwind() {
     if check().is_err() {
@@ -159,7 +164,7 @@ pub fn suspended<T>(other: impl FnOnce() -> T) -> T {
                 task.baseline = task.baseline.wrapping_add(heap::thread_bytes().wrapping_sub(self.1));
             }
             CURRENT.set(self.0.take());
-            runaway::work_for(self.2);
+            runaway::work_for(self.2.take());
         }
     }
     let _resume = Resume(CURRENT.take(), heap::thread_bytes(), runaway::work_for(None));

@@ -109,6 +109,11 @@ impl ProgramLoader {
     }
 
     async fn load_query(&self, job: &Job, tables: Tables) -> Result<Arc<dyn Program>, Failure> {
+        // Otherwise spellings that were all submitted before the first restart would each get their turn after it.
+        let statement = Statement::new(&job.plan.user, &job.plan.work.to_string());
+        if let Some(why) = statement.refusal_for_strikes(&self.records) {
+            return Err(Failure::Permanent(why));
+        }
         let plan = job.plan.clone();
         let result_spill = ResultSpill {
             run_store: self.run_store.clone(),
