@@ -240,11 +240,10 @@ def test_the_first_line_of_a_lone_file_is_not_guessed_wrongly(tmp_path, text, sc
     assert_right_or_refused(folder_of(tmp_path, {"a.csv": text}), "SELECT count(*) FROM t", [(rows,)], schema=schema)
 
 
-@known_bug("tables-text-loses-nanoseconds")
 def test_times_that_differ_in_their_nanoseconds_stay_different(tmp_path):
     times = pd.to_datetime(["2026-01-05 10:00:00.123456001", "2026-01-05 10:00:00.123456002"])
     pd.DataFrame({"seen": times}).to_csv(tmp_path / "a.csv")
-    assert_right_or_refused(tmp_path, "SELECT count(DISTINCT seen) FROM t", [(2,)])
+    assert_right(tmp_path, "SELECT count(DISTINCT seen) FROM t", [(2,)])
 
 
 def test_csv_as_duckdb_writes_it(tmp_path):

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use firstlight_model::Failure;
 use firstlight_model::stream::{Decision, Rules, StreamDefinition, StreamId, TIMING_COLUMN};
 use tokio::sync::watch;
@@ -72,7 +72,9 @@ impl Stream {
         }
         let time = &entry.definition.time;
         let time_column = position(time)
-            .filter(|&column| matches!(declared.field(column).data_type(), DataType::Timestamp(..)))
+            .filter(|&column| {
+                matches!(declared.field(column).data_type(), DataType::Timestamp(TimeUnit::Microsecond, _))
+            })
             .ok_or_else(|| Failure::Permanent(format!("--time must name a TIMESTAMP column, and {time} is none")))?;
         let timing = Arc::new(Field::new(TIMING_COLUMN, DataType::Utf8, true));
         let schema = Schema::new(Vec::from_iter(declared.fields().iter().cloned().chain([timing])));

@@ -12,6 +12,9 @@ use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 /// What `TIMESTAMP` means in a schema.
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 
+/// What `TIMESTAMP_NS` means in a schema.
+pub const TIMESTAMP_NS: DataType = DataType::Timestamp(TimeUnit::Nanosecond, None);
+
 /// The SQL name of a type. Physical encodings, such as dictionaries, do not affect it.
 pub fn sql_type_name(data_type: &DataType) -> String {
     use DataType::*;
@@ -127,6 +130,8 @@ fn arrow_type(sql_type: &ast::DataType) -> Option<DataType> {
         Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => DataType::Time64(TimeUnit::Microsecond),
         Datetime(_) | Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => TIMESTAMP,
         Timestamp(..) => DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())),
+        Custom(..) if sql_type.to_string().eq_ignore_ascii_case("TIMESTAMP_NS") => TIMESTAMP_NS,
+        Custom(..) if sql_type.to_string().eq_ignore_ascii_case("TIME_NS") => DataType::Time64(TimeUnit::Nanosecond),
         _ => return None,
     })
 }

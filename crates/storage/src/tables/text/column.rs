@@ -7,19 +7,29 @@ use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, StringAr
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::cast;
 use arrow::compute::kernels::cast_utils::{Parser, parse_decimal, string_to_datetime};
-use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Time64MicrosecondType};
+use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Time64MicrosecondType, Time64NanosecondType, TimeUnit};
 use arrow::error::ArrowError;
-use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, as_date};
+use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY, as_date};
 use chrono::{NaiveDate, Utc};
 
 pub const DATE_BYTES: usize = "2026-12-01".len();
 
 pub struct ColumnBuilder {
     data_type: DataType,
-    /// Whether the type was inferred, and so may be wrong for values that inference did not see.
-    is_inferred: bool,
+    typing: Typing,
     is_valid: Vec<bool>,
     values: Values,
+}
+
+/// Who chose a column's type, which decides what a value may lose by it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Typing {
+    /// The type may be wrong for values that inference did not see, so a value may lose nothing.
+    Inferred,
+    /// A value is converted, but a time may lose no digit.
+    DeclaredForTable,
+    /// A time is cut to its type's digits. Many senders' clocks give nanoseconds, and a refused record is not kept.
+    DeclaredForStream,
 }
 
 /// Values are buffered in the widest type of their kind, and cast when the batch is finished.
@@ -31,7 +41,7 @@ enum Values {
 }
 
 impl ColumnBuilder {
-    pub fn new(data_type: &DataType) -> ColumnBuilder {
+    pub fn new(data_type: &DataType, typing: Typing) -> ColumnBuilder {
         let values = match *data_type {
             DataType::Utf8 => Values::Texts { bytes: Vec::new(), offsets: vec![0] },
             DataType::Float32 | DataType::Float64 => Values::Floats(Vec::new()),
@@ -39,12 +49,7 @@ impl ColumnBuilder {
             DataType::UInt64 => Values::Decimals { values: Vec::new(), digits: 20, scale: 0 },
             _ => Values::Integers(Vec::new()),
         };
-        ColumnBuilder { data_type: data_type.clone(), is_inferred: false, is_valid: Vec::new(), values }
-    }
-
-    /// A builder that refuses any value for which inference would have chosen another type, since it would be altered.
-    pub fn inferred(data_type: &DataType) -> ColumnBuilder {
-        ColumnBuilder { is_inferred: true, ..ColumnBuilder::new(data_type) }
+        ColumnBuilder { data_type: data_type.clone(), typing, is_valid: Vec::new(), values }
     }
 
     pub fn is_text(&self) -> bool {
@@ -71,7 +76,9 @@ impl ColumnBuilder {
             return true;
         };
         let (data_type, trimmed) = (&self.data_type, text.trim_ascii());
-        if self.is_inferred && would_alter(data_type, trimmed) {
+        if (self.typing == Typing::Inferred && would_alter(data_type, trimmed))
+            || (self.typing != Typing::DeclaredForStream && has_more_digits_than(data_type, trimmed))
+        {
             return false;
         }
         let pushed = match &mut self.values {
@@ -133,6 +140,17 @@ fn would_alter(data_type: &DataType, text: &str) -> bool {
     }
 }
 
+/// Whether the type is a time, and the text has a finer fraction of a second than that holds.
+pub fn has_more_digits_than(data_type: &DataType, text: &str) -> bool {
+    let digits = match data_type {
+        DataType::Timestamp(TimeUnit::Nanosecond, _) | DataType::Time64(TimeUnit::Nanosecond) => 9,
+        DataType::Timestamp(..) | DataType::Time64(_) => 6,
+        _ => return false,
+    };
+    let fraction = text.bytes().skip_while(|&byte| byte != b'.').skip(1).take_while(u8::is_ascii_digit);
+    fraction.skip(digits).any(|digit| digit != b'0')
+}
+
 /// Whether the text is like a postal code, a telephone number or a long serial number, which no number can hold.
 pub fn is_code(text: &str) -> bool {
     let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
@@ -162,9 +180,13 @@ pub fn parse_integer(data_type: &DataType, text: &str) -> Option<i64> {
                 .map(i64::from)
                 .filter(|&days| as_date::<Date32Type>(days).is_some())
         }
+        DataType::Time64(TimeUnit::Nanosecond) if text.contains(':') => {
+            Time64NanosecondType::parse(text).filter(|&time| time < NANOSECONDS_IN_DAY)
+        }
         DataType::Time64(_) if text.contains(':') => {
             Time64MicrosecondType::parse(text).filter(|&time| time < MICROSECONDS_IN_DAY)
         }
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => string_to_datetime(&Utc, text).ok()?.timestamp_nanos_opt(),
         DataType::Timestamp(..) => usual_timestamp(text.as_bytes())
             .or_else(|| string_to_datetime(&Utc, text).ok().map(|time| time.timestamp_micros())),
         _ => None,

@@ -6,10 +6,10 @@ use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::{DataType, Field};
 
-use super::column::{DATE_BYTES, is_code, parse_integer};
+use super::column::{DATE_BYTES, has_more_digits_than, is_code, parse_integer};
 use super::json::JsonValue;
 use crate::tables::column_names::folded;
-use crate::tables::types::TIMESTAMP;
+use crate::tables::types::{TIMESTAMP, TIMESTAMP_NS};
 
 /// The narrowest type of the values seen so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -21,17 +21,40 @@ pub enum InferredType {
     Float,
     /// Only the strings that stand for floats in JSON. They are text unless the column also has numbers.
     NotFinite,
-    Date,
-    Timestamp,
+    Date(TimeUnits),
+    Timestamp(TimeUnits),
     Text,
+}
+
+/// The units in which a timestamp holds all of some times. Nanoseconds reach only from 1677 to 2262.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TimeUnits {
+    micros: bool,
+    nanos: bool,
+}
+
+impl TimeUnits {
+    fn of(text: &str, micros: i64) -> TimeUnits {
+        TimeUnits {
+            micros: !has_more_digits_than(&TIMESTAMP, text),
+            nanos: micros.abs() < i64::MAX / 1000 && !has_more_digits_than(&TIMESTAMP_NS, text),
+        }
+    }
+
+    fn and(self, other: TimeUnits) -> TimeUnits {
+        TimeUnits { micros: self.micros && other.micros, nanos: self.nanos && other.nanos }
+    }
 }
 
 impl InferredType {
     pub fn of(text: &str) -> InferredType {
         let text = text.trim_ascii();
         let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
-        if digits.get(4) == Some(&b'-') && parse_integer(&TIMESTAMP, text).is_some() {
-            return if text.len() == DATE_BYTES { InferredType::Date } else { InferredType::Timestamp };
+        if digits.get(4) == Some(&b'-')
+            && let Some(micros) = parse_integer(&TIMESTAMP, text)
+        {
+            let units = TimeUnits::of(text, micros);
+            return if text.len() == DATE_BYTES { InferredType::Date(units) } else { InferredType::Timestamp(units) };
         }
         if is_code(text) {
             InferredType::Text
@@ -63,7 +86,7 @@ impl InferredType {
     pub fn observe_json(&mut self, value: Option<JsonValue>) {
         if let Some(value) = value.filter(|_| *self != InferredType::Text) {
             let guess = InferredType::of(&value.text);
-            let is_time = matches!(guess, InferredType::Date | InferredType::Timestamp);
+            let is_time = matches!(guess, InferredType::Date(_) | InferredType::Timestamp(_));
             match &*value.text {
                 // JSON has no numbers for these, so they are written as strings.
                 "NaN" | "Infinity" | "-Infinity" => self.merge(InferredType::NotFinite),
@@ -78,7 +101,8 @@ impl InferredType {
             (OnlyNulls, only) | (only, OnlyNulls) => only,
             (a, b) if a == b => a,
             (Integer | Float | NotFinite, Integer | Float | NotFinite) => Float,
-            (Date | Timestamp, Date | Timestamp) => Timestamp,
+            (Date(a), Date(b)) => Date(a.and(b)),
+            (Date(a) | Timestamp(a), Date(b) | Timestamp(b)) => Timestamp(a.and(b)),
             _ => Text,
         };
     }
@@ -88,9 +112,12 @@ impl InferredType {
             InferredType::Boolean => DataType::Boolean,
             InferredType::Integer => DataType::Int64,
             InferredType::Float => DataType::Float64,
-            InferredType::Date => DataType::Date32,
-            InferredType::Timestamp => TIMESTAMP,
-            InferredType::OnlyNulls | InferredType::NotFinite | InferredType::Text => DataType::Utf8,
+            InferredType::Date(_) => DataType::Date32,
+            InferredType::Timestamp(units) if units.micros => TIMESTAMP,
+            InferredType::Timestamp(units) if units.nanos => TIMESTAMP_NS,
+            InferredType::Timestamp(_) | InferredType::OnlyNulls | InferredType::NotFinite | InferredType::Text => {
+                DataType::Utf8
+            }
         }
     }
 }
