@@ -1,18 +1,21 @@
 # An HDFS file that is replaced by one with the same size, time, start and end is read as it was
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 17
-- **Tests:** `tests/external/test_hdfs_changes.py::test_an_hdfs_file_that_is_overwritten_with_the_same_size_and_time`
+- **Tests:** `tests/external/test_hdfs_changes.py::test_an_hdfs_file_that_is_overwritten_with_the_same_size_and_time`, `tests/external/test_hdfs_changes.py::test_a_change_that_keeps_the_size_and_time_fails_queries_until_the_table_is_added_again`
 
-**How it showed.** The case `middle` changes two bytes in the middle of 200 kB of CSV, and sets the time back. The old
-sum is the exact answer. In a table of over 32 files, a change to the ends is also unseen until the table is added
-again.
+**How it showed.** Two bytes were changed in the middle of 200 kB of CSV, and the time was set back. The old sum was the exact
+answer. In a table of over 32 files, a change to the ends was also unseen until the table was added again.
 
-**Cause.** Only the NameNode's file id tells such versions apart, and `hdfs-native` 0.14 drops it from `FileStatus`.
+**Cause.** Only the NameNode's own ids tell such versions apart, and `hdfs-native` drops them, in 0.16 as in 0.14.
 
-**Tried.** [A digest of the ends](tables-hdfs-overwrite-unseen.md) covers small files, gzip and Parquet's footer. The
-parent folder's time would catch the rest, but it changes with every new or temporary file, so queries would fail during
-any ingest. The plan is to patch `hdfs-native` to expose the id, put it in the fingerprint, and delete the digest.
+**Fix.** A node asks the NameNode itself (`objects/name_node.rs`), through `hadoop-native`, which is that library's RPC and
+authentication layer. A file's fingerprint has the id and the generation stamp of its last block. The file's id would not do,
+since a truncation and an append keep it. `table add`, each job's check and each read compare them, however many files the
+table has. This replaces [the digest of a file's ends](tables-hdfs-overwrite-unseen.md).
 
-**Cost.** None.
+**Cost.** One more dependency, and a second connection to the NameNode. `table add` and each job list the table's folders a
+second time, with their blocks; they no longer read the ends of files. Not measured. A name service whose first NameNode is
+down is tested, but a failover between two live ones and Kerberos are not, as before. A table that 96875c7 indexed has no stamps until
+it is added again.

@@ -10,8 +10,7 @@ the same key.
 
 **Cause.** The fingerprint was the size and the modification time, both of which `put -f -p` can keep.
 
-**Fix.** The fingerprint, and so the cache's keys, also have a digest of the file's first and last 32 KiB
-(`tables/file_ends.rs`). `table add` always takes it, and each job checks it for a table of at most 32 files. [What this
-still misses](tables-hdfs-middle-overwritten.md) is open.
+**Fix.** The fingerprint, and so the cache's keys, at first also had a digest of the file's first and last 32 KiB. That missed
+a change in the middle, and [the identity of the file's last block](tables-hdfs-middle-overwritten.md) has replaced it.
 
-**Cost.** On HDFS, `table add` reads both ends of every file, and so does each job on a small table. Not measured.
+**Cost.** See that entry.

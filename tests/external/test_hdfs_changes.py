@@ -2,10 +2,10 @@
 
 import pytest
 
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.files import FIRSTLIGHT, SMALL, last_event
 from support.hdfs import running_hdfs
+from support.processes import free_ports, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -14,15 +14,7 @@ def hdfs(tmp_path_factory):
         yield running
 
 
-@pytest.mark.parametrize(
-    "case",
-    [
-        "not_added_again",
-        "added_again",
-        "control",
-        pytest.param("middle", marks=known_bug("tables-hdfs-middle-overwritten")),
-    ],
-)
+@pytest.mark.parametrize("case", ["not_added_again", "added_again", "control", "middle"])
 def test_an_hdfs_file_that_is_overwritten_with_the_same_size_and_time(tmp_path, hdfs, case):
     """`hdfs dfs -put -f -p` can keep both. The old contents must not be the exact answer, least of all after the table
     has been added again."""
@@ -42,3 +34,45 @@ def test_an_hdfs_file_that_is_overwritten_with_the_same_size_and_time(tmp_path, 
             cluster.add_table("t", f"{hdfs.url}/{case}")
         event = last_event("sql", "SELECT sum(k) AS k FROM t", **ask)
         assert (event is None and case == "not_added_again") or event["rows"] == [{"k": 15}]
+
+
+@pytest.mark.parametrize("case", ["one_of_many", "lone_file", "cut_and_appended", "name_service"])
+def test_a_change_that_keeps_the_size_and_time_fails_queries_until_the_table_is_added_again(tmp_path, hdfs, case):
+    """The blocks are in the node's cache by then, so no read meets the change."""
+    path, variables, url = f"{case}/day=1/z.csv", hdfs.variables, hdfs.url
+    padding = b"0\n" * 50_000
+    if case == "name_service":
+        # Its first NameNode is down.
+        addresses = {"a": f"127.0.0.1:{free_ports(1)[0]}", "b": hdfs.url.removeprefix("hdfs://")}
+        settings = {f"dfs.namenode.rpc-address.pair.{name}": address for name, address in addresses.items()}
+        pairs = (settings | {"dfs.ha.namenodes.pair": "a,b"}).items()
+        site = "".join(f"<property><name>{name}</name><value>{value}</value></property>" for name, value in pairs)
+        (tmp_path / "hdfs-site.xml").write_text(f"<configuration>{site}</configuration>")
+        variables, url = {"HADOOP_CONF_DIR": str(tmp_path)}, "hdfs://pair"
+    # The NameNode lists a thousand names at a time.
+    for number in range(1001 if case == "one_of_many" else 1):
+        hdfs.write(f"{case}/day=1/{number}.csv", b"" if number else b"k\n0\n")
+    hdfs.write(path, b"k\n" + padding + b"3\n" + padding)
+    hdfs._call("PUT", path, "SETTIMES&modificationtime=1700000000000")
+
+    with running_cluster(FIRSTLIGHT.with_variables(**variables), tmp_path / "cluster", nodes=1, **SMALL) as cluster:
+        ask, table = {"firstlight": cluster.firstlight, "cluster": cluster.urls}, path if case == "lone_file" else case
+        cluster.add_table("t", f"{url}/{table}")
+        assert last_event("sql", "SELECT sum(k) AS k FROM t", **ask)["rows"] == [{"k": 3}]
+        if case == "cut_and_appended":
+            hdfs._call("POST", path, f"TRUNCATE&newlength={2 + len(padding)}")
+            wait_until(lambda: appends(hdfs, path, b"7\n" + padding), "the truncation has ended")
+        else:
+            hdfs.write(path, b"k\n" + padding + b"7\n" + padding)
+        hdfs._call("PUT", path, "SETTIMES&modificationtime=1700000000000")
+        assert "z.csv has changed" in cluster.fail("sql", "SELECT sum(k) FROM t")
+        cluster.add_table("t", f"{url}/{table}")
+        assert last_event("sql", "SELECT sum(k) AS k FROM t", **ask)["rows"] == [{"k": 7}]
+
+
+def appends(hdfs, path: str, content: bytes) -> bool:
+    try:
+        hdfs._call("POST", path, "APPEND", content)
+    except OSError:
+        return False
+    return True

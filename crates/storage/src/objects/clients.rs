@@ -10,10 +10,12 @@ use std::time::Duration;
 
 use firstlight_gate::{Gate, Priority, Settings, Statistics};
 use firstlight_model::Failure;
+use hadoop_native::config::Configuration;
 use hdfs_native_object_store::HdfsObjectStoreBuilder;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 
+use super::name_node::NameNodes;
 use super::{Address, RUNTIME, s3, with_urgency};
 
 /// A page of a listing takes a store about as long as a read of this size.
@@ -25,7 +27,8 @@ pub(super) struct StoreClient {
     /// The scheme and the authority.
     pub url: String,
     pub store: Arc<dyn ObjectStore>,
-    pub has_folders: bool,
+    /// `None` unless the store is HDFS.
+    pub name_nodes: Option<NameNodes>,
     pub gate: Gate,
 }
 
@@ -38,21 +41,26 @@ impl StoreClient {
             return Ok(client.clone());
         }
         let is_plain = |letter: char| letter.is_ascii_alphanumeric() || ".-_".contains(letter);
-        let (store, gate): (Arc<dyn ObjectStore>, _) = match scheme {
+        let (store, name_nodes, gate): (Arc<dyn ObjectStore>, _, _) = match scheme {
             "s3" | "s3a" if !authority.is_empty() && authority.chars().all(is_plain) => {
                 let (store, gate) = s3::open(authority)?;
-                (Arc::new(store), gate)
+                (Arc::new(store), None, gate)
             }
             "hdfs" => {
                 let _runtime = RUNTIME.enter();
                 let builder = HdfsObjectStoreBuilder::new().with_url(&url).with_io_runtime(RUNTIME.handle().clone());
-                (Arc::new(builder.build()?), new_gate(1))
+                let store = Arc::new(builder.build()?);
+                (store, Some(NameNodes::of(authority, Configuration::new(None, None)?)?), new_gate(1))
             }
             _ => return Err("give a full path, s3://BUCKET/PATH or hdfs://NAMENODE/PATH".into()),
         };
-        let client = Arc::new(StoreClient { url: url.clone(), store, has_folders: scheme == "hdfs", gate });
+        let client = Arc::new(StoreClient { url: url.clone(), store, name_nodes, gate });
         clients.insert(url, client.clone());
         Ok(client)
+    }
+
+    pub fn has_folders(&self) -> bool {
+        self.name_nodes.is_some()
     }
 }
 
@@ -69,7 +77,7 @@ pub(super) fn new_gate(servers: usize) -> Gate {
 /// One client for each gate: each HDFS has its own, and all of S3's buckets share one.
 fn one_client_per_gate() -> Vec<Arc<StoreClient>> {
     let mut clients = Vec::from_iter(CLIENTS.lock().values().cloned());
-    clients.dedup_by(|one, other| !one.has_folders && !other.has_folders);
+    clients.dedup_by(|one, other| !one.has_folders() && !other.has_folders());
     clients
 }
 

@@ -9,6 +9,7 @@
 mod cache;
 mod clients;
 mod listing;
+mod name_node;
 mod s3;
 mod tasks;
 mod upload;
@@ -28,12 +29,13 @@ use object_store::{Error, GetOptions, GetResult, GetResultPayload, ObjectMeta, O
 pub use self::cache::DiskCache;
 use self::clients::StoreClient;
 pub use self::clients::{gate_statistics, is_backed_up, probe, unanswering_stores};
+pub(crate) use self::name_node::Stamp;
 use self::tasks::{RUNTIME, urgency};
 pub(crate) use self::tasks::{WAIT_CHECK_PERIOD, blocking, check_wait, detach, start, wait, wait_on};
 pub use self::tasks::{set_wait_check, with_urgency};
 pub use self::upload::Upload;
 pub(crate) use self::version::without_waiting_for_outages;
-pub(crate) use self::version::{ObjectVersion, fingerprint_of};
+pub(crate) use self::version::{ObjectVersion, fingerprint_of, stamp_in, with_stamp};
 
 /// A whole object is read in pieces of this size, each of which can be retried by itself.
 const PIECE_BYTES: u64 = 4 << 20;
@@ -93,7 +95,7 @@ impl Address {
 
     /// Whether the store is a file system, with real folders that can be renamed.
     pub(crate) fn has_folders(&self) -> bool {
-        self.client.has_folders
+        self.client.has_folders()
     }
 
     /// Whether the store has lately answered none of this process's requests.

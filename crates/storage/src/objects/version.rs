@@ -14,12 +14,14 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::cache::{DiskCache, RangeKey};
 use super::tasks::wait;
-use super::{Address, Priority, with_urgency};
+use super::{Address, Priority, Stamp, with_urgency};
 
 /// Ranges that are this close are coalesced, because the gap costs less than a second request.
 const GAP_BYTES: u64 = 32 << 10;
 /// One connection is slow, so a longer range is fetched in concurrent pieces.
 const REQUEST_BYTES: u64 = 8 << 20;
+
+const ADD_AGAIN: &str = "run `firstlight table add` again";
 
 /// An object as it was listed.
 #[derive(Clone)]
@@ -38,6 +40,16 @@ pub(crate) struct ObjectVersion {
 pub(crate) fn fingerprint_of(object: &ObjectMeta) -> i128 {
     let by_tag = object.e_tag.as_ref().map(|tag| xxh3_64(tag.trim_matches('"').as_bytes()).into());
     by_tag.unwrap_or(object.last_modified.timestamp().into())
+}
+
+/// A fingerprint whose upper half is the stamp of a file on HDFS.
+pub(crate) fn with_stamp(fingerprint: i128, stamp: Stamp) -> i128 {
+    (i128::from(stamp) << u64::BITS) | i128::from(fingerprint as u64)
+}
+
+/// The stamp in the fingerprint of a file on HDFS. Files that Firstlight wrote itself are listed without one.
+pub(crate) fn stamp_in(fingerprint: i128) -> Option<Stamp> {
+    Some((fingerprint >> u64::BITS) as Stamp).filter(|&stamp| stamp != 0)
 }
 
 thread_local! {
@@ -170,7 +182,14 @@ impl ObjectVersion {
         if address.has_folders() {
             // HDFS returns the metadata and the bytes in separate calls, and the file may have been replaced in
             // between.
-            self.compare(self.current_metadata().await?.as_ref())?;
+            match stamp_in(self.fingerprint) {
+                Some(listed) => match address.stamps_once().await.map_err(failure)?.get("") {
+                    Some(&now) if now == listed => {}
+                    Some(_) => return Err(self.changed()),
+                    None => self.compare(None)?,
+                },
+                None => self.compare(self.current_metadata().await?.as_ref())?,
+            }
         }
         match bytes? {
             bytes if bytes.len() as u64 == length => Ok(bytes),
@@ -186,16 +205,19 @@ impl ObjectVersion {
 
     /// Fails unless `now`, the object's current metadata, matches this version.
     pub fn compare(&self, now: Option<&ObjectMeta>) -> Result<(), Failure> {
-        let (address, again) = (&self.address, "run `firstlight table add` again");
-        Err(Failure::Permanent(match now {
-            // The upper half of a fingerprint is not from the metadata.
-            Some(now) if (now.size, fingerprint_of(now) as u64) == (self.size_bytes, self.fingerprint as u64) => {
-                return Ok(());
-            }
-            Some(now) if self.is_immutable && now.size == self.size_bytes => return Ok(()),
-            Some(_) => format!("{address} has changed since its table was added: {again}"),
-            None => format!("cannot read {address}, which is gone: restore it, or {again}"),
-        }))
+        let Some(now) = now else {
+            let address = &self.address;
+            return Err(Failure::Permanent(format!(
+                "cannot read {address}, which is gone: restore it, or {ADD_AGAIN}"
+            )));
+        };
+        // The upper half of a fingerprint is not from the metadata.
+        let has_same_tag = self.is_immutable || fingerprint_of(now) as u64 == self.fingerprint as u64;
+        if has_same_tag && now.size == self.size_bytes { Ok(()) } else { Err(self.changed()) }
+    }
+
+    fn changed(&self) -> Failure {
+        Failure::Permanent(format!("{} has changed since its table was added: {ADD_AGAIN}", self.address))
     }
 
     fn key_of(&self, range: &Range<u64>) -> RangeKey {

@@ -13,7 +13,7 @@ use firstlight_model::Failure;
 
 use super::files::Folder;
 use super::names::{is_hidden, is_known_not_to_be_data};
-use super::{Format, Table, file_ends, listing};
+use super::{Format, Table, listing, stamps};
 use crate::objects::{self, Address};
 
 /// A check that passed.
@@ -61,7 +61,7 @@ impl Table {
             None => Vec::new(),
         };
         Folder::check_in_store(&root, files, &objects)?;
-        file_ends::check(&root, files).await?;
+        stamps::check(&root, files).await?;
         let unindexed = self.unindexed(objects.iter().filter(|it| it.size > 0).map(|it| root.path_to(it)));
         Ok(self.describe(unindexed))
     }

@@ -14,7 +14,7 @@ use walkdir::WalkDir;
 use super::files::{FileEntry, Folder, changed, unlistable, unreadable};
 use super::inspection::in_parallel;
 use super::names::{is_hidden, natural_order};
-use super::{file_ends, transactional};
+use super::{stamps, transactional};
 use crate::objects::{self, Address, ObjectVersion, fingerprint_of};
 use crate::output::{CLAIM, SUCCESS};
 
@@ -28,9 +28,10 @@ impl Folder {
     pub fn list(path: &str) -> Result<Listed, Failure> {
         let (folder, mut files) = match Address::parse(path)? {
             Some(address) => objects::wait(async move {
-                let (folder, files) = list_in_store(address.clone()).await?;
+                let (folder, mut files) = list_in_store(address.clone()).await?;
                 let root = Address::parse(&folder.path.to_string_lossy())?.unwrap_or(address);
-                Ok((folder, file_ends::with_digests(root, files).await?))
+                stamps::add(&root, &mut files).await?;
+                Ok((folder, files))
             })?,
             None => list_on_disk(Path::new(path))?,
         };

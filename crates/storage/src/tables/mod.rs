@@ -17,7 +17,6 @@ mod decoded;
 mod decoder;
 mod dialect;
 mod fetching;
-mod file_ends;
 mod files;
 mod freshness;
 mod index;
@@ -31,6 +30,7 @@ mod refresh;
 mod remote;
 mod sample;
 mod seal;
+mod stamps;
 mod statistics;
 #[cfg(test)]
 mod tests;
