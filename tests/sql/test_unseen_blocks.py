@@ -149,12 +149,34 @@ def test_a_group_with_one_odd_block_gets_no_narrow_interval(cluster, tmp_path):
     assert not far_off
 
 
-@known_bug("estimates-nan-in-an-unread-block")
 def test_a_nan_in_an_unread_block_leaves_no_finite_interval(cluster, tmp_path):
     """Parquet's statistics leave a NaN out, so nothing shows it until its block is read."""
     random = np.random.default_rng(4)
     values = np.where(np.arange(ROWS) == 123_456, math.nan, random.random(ROWS))
     folder = write(tmp_path / "t" / "0.parquet", 2048, k=random.integers(0, 20, ROWS), v=values)
+    sql = f"SELECT sum(v) AS total FROM t WHERE {DRAG.replace('6', '20')}"
+    add(cluster, "t", folder, sample="off")
+    for seed in SEEDS[:10]:
+        assert cluster.api.run(sql, seed=seed, every="10ms", until_error="20%")[-1]["type"] == "final"
+
+
+@pytest.mark.parametrize("kind", ["float32", "float64"])
+def test_a_nan_among_nulls_withholds_only_its_own_columns_intervals(cluster, tmp_path, kind):
+    random = np.random.default_rng(4)
+    clean = random.random(ROWS).astype(kind)
+    holed = pa.array(np.where(np.arange(ROWS) == 123_456, math.nan, clean).astype(kind), mask=np.arange(ROWS) % 2 == 1)
+    add(cluster, "t", write(tmp_path / "t" / "0.parquet", 2048, k=np.arange(ROWS) % 20, v=holed, w=clean), sample="off")
+    sql = f"SELECT avg(v) AS v, sum(w) AS w FROM t WHERE {DRAG.replace('6', '40')}"
+    answers = [it for seed in SEEDS[:4] for it in early(cluster.api.run(sql, seed=seed, every="10ms"))]
+    assert {name for answer in answers for cells in answer["intervals"] for name in cells} == {"w"}
+
+
+@known_bug("estimates-nan-in-an-unread-block")
+def test_a_nan_in_a_table_with_too_many_floats_to_read_at_once_leaves_no_finite_interval(cluster, tmp_path):
+    random = np.random.default_rng(4)
+    values = np.where(np.arange(ROWS) == 123_456, math.nan, random.random(ROWS))
+    others = {f"zero{number}": np.zeros(ROWS) for number in range((32 << 20) // ROWS + 1)}
+    folder = write(tmp_path / "t" / "0.parquet", 2048, k=random.integers(0, 20, ROWS), v=values, **others)
     sql = f"SELECT sum(v) AS total FROM t WHERE {DRAG.replace('6', '20')}"
     add(cluster, "t", folder, sample="off")
     for seed in SEEDS[:10]:

@@ -1,7 +1,8 @@
 //! Incremental refresh: reuses a table's previous index for the files that have not changed.
 //!
 //! Invariant: a file's entries are reused only if its path, size and fingerprint are the same, so a refresh finds the
-//! same blocks and statistics as indexing from scratch. Only the numbering of blocks depends on the previous index.
+//! same blocks and statistics as indexing from scratch. Only the numbering of blocks depends on the previous index, and
+//! which files were read for NaNs, since fewer files share that budget.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;

@@ -1,7 +1,10 @@
 //! Extracts block statistics from a footer, keeping only those that are true under SQL's comparisons.
 
-use arrow::array::{ArrayRef, BooleanArray};
-use arrow::compute::nullif;
+use std::collections::HashSet;
+
+use arrow::array::{ArrayRef, BooleanArray, Float64Array};
+use arrow::compute::kernels::zip::zip;
+use arrow::compute::{cast, nullif};
 use arrow::datatypes::Field;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::basic::{ColumnOrder, SortOrder, Type};
@@ -15,15 +18,17 @@ use crate::tables::ColumnStatistics;
 const LONGEST_BOUND_BYTES: usize = 128;
 
 /// The statistics of a flat column. Each of `blocks` is a row group and the number of its rows that are in the block.
+/// The chunks `with_nan`, by row group and leaf, get an infinite upper bound, since SQL orders NaN above every number.
 pub fn statistics(
     metadata: &ParquetMetaData,
     field: &Field,
     leaf: usize,
-    blocks: &[(&RowGroupMetaData, u64)],
+    blocks: &[(usize, u64)],
+    with_nan: &HashSet<(usize, usize)>,
 ) -> Result<ColumnStatistics, ParquetError> {
     let file = metadata.file_metadata();
-    let groups = || blocks.iter().map(|(group, _)| *group);
-    let null_counts = blocks.iter().map(|&(group, rows)| null_count(group, leaf, rows)).collect();
+    let groups = || blocks.iter().map(|&(group, _)| metadata.row_group(group));
+    let null_counts = blocks.iter().map(|&(group, rows)| null_count(metadata.row_group(group), leaf, rows)).collect();
     let untrusted: BooleanArray =
         groups().map(|group| Some(!has_bounds(group.column(leaf), field, file.column_order(leaf)))).collect();
     if untrusted.false_count() == 0 {
@@ -31,7 +36,13 @@ pub fn statistics(
     }
     let converter = StatisticsConverter::from_column_index(leaf, field, file.schema_descr())?;
     let trusted = |bounds: ArrayRef| nullif(&bounds, &untrusted);
-    let loose_bounds = [trusted(converter.row_group_mins(groups())?)?, trusted(converter.row_group_maxes(groups())?)?];
+    let mut maxes = converter.row_group_maxes(groups())?;
+    let has_nan: BooleanArray = blocks.iter().map(|&(group, _)| Some(with_nan.contains(&(group, leaf)))).collect();
+    if has_nan.true_count() > 0 {
+        let infinities = cast(&Float64Array::from_value(f64::INFINITY, blocks.len()), maxes.data_type())?;
+        maxes = zip(&has_nan, &infinities, &maxes)?;
+    }
+    let loose_bounds = [trusted(converter.row_group_mins(groups())?)?, trusted(maxes)?];
     let may_hide_values: BooleanArray =
         groups().map(|group| Some(group.column(leaf).statistics().is_some_and(may_hide_floats))).collect();
     Ok(ColumnStatistics::new(loose_bounds, &may_hide_values, null_counts)?)

@@ -1,4 +1,4 @@
-//! Inspects Parquet files from their footers alone: splits them into blocks, and unifies their schemas.
+//! Inspects Parquet files from their footers: splits them into blocks, and unifies their schemas.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
@@ -12,7 +12,7 @@ use parquet::basic::PageType;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 
-use super::{bounds, footer, guarded, uuids};
+use super::{bounds, footer, guarded, nans, uuids};
 use crate::tables::ColumnStatistics;
 use crate::tables::column_names::{find_field, folded, same_name};
 use crate::tables::dialect::Dialects;
@@ -42,7 +42,9 @@ pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
     let reused = in_parallel(listing.files, |entry| Ok(reuse(entry)))?;
     let new = Vec::from_iter(listing.files.iter().zip(&reused).filter(|(_, it)| it.is_none()).map(|(entry, _)| entry));
     let batch_files = (new.len() / rayon::current_num_threads() / 4).clamp(1, BATCH_FILES_MAX);
-    let batches = in_parallel(&Vec::from_iter(new.chunks(batch_files)), |batch| inspect_batch(listing, batch))?;
+    let floats_per_byte = nans::VALUES_MAX as f64 / new.iter().map(|entry| entry.size_bytes as f64).sum::<f64>();
+    let batches =
+        in_parallel(&Vec::from_iter(new.chunks(batch_files)), |batch| inspect_batch(listing, batch, floats_per_byte))?;
     let mut inspected = batches.into_iter().flatten();
     // Merge the reused and the newly inspected files back into listing order.
     let (schemas, files): (Vec<Fields>, Vec<InspectedFile>) =
@@ -77,7 +79,7 @@ fn previous_schemas(listing: &TableFiles) -> Result<HashMap<u32, FileWithSchema>
     let examples: BTreeMap<u32, _> =
         listing.files.iter().filter_map(|entry| Some((schema_id_of(entry)?, entry))).collect();
     let reused = in_parallel(&Vec::from_iter(examples), |&(schema_id, entry)| {
-        let (schema, _) = inspect_entry(listing, entry)?;
+        let (schema, _) = inspect_entry(listing, entry, 0.0)?;
         let held = previous
             .schema
             .fields()
@@ -91,8 +93,13 @@ fn previous_schemas(listing: &TableFiles) -> Result<HashMap<u32, FileWithSchema>
 }
 
 /// Inspects several files. Adjacent files with the same schema share one copy of it, and one set of statistics arrays.
-fn inspect_batch(listing: &TableFiles, entries: &[&FileEntry]) -> Result<Vec<FileWithSchema>, Failure> {
-    let mut inspected = entries.iter().map(|entry| inspect_entry(listing, entry)).collect::<Result<Vec<_>, _>>()?;
+fn inspect_batch(
+    listing: &TableFiles,
+    entries: &[&FileEntry],
+    floats_per_byte: f64,
+) -> Result<Vec<FileWithSchema>, Failure> {
+    let mut inspected =
+        entries.iter().map(|entry| inspect_entry(listing, entry, floats_per_byte)).collect::<Result<Vec<_>, _>>()?;
     for alike in inspected.chunk_by_mut(|a, b| a.0 == b.0) {
         let schema = alike[0].0.clone();
         let joined = schema.iter().map(|field| {
@@ -113,15 +120,18 @@ fn inspect_batch(listing: &TableFiles, entries: &[&FileEntry]) -> Result<Vec<Fil
     Ok(inspected)
 }
 
-fn inspect_entry(listing: &TableFiles, entry: &FileEntry) -> Result<FileWithSchema, Failure> {
+/// For each of the file's bytes, up to `floats_per_byte` values may be read to look for NaNs.
+fn inspect_entry(listing: &TableFiles, entry: &FileEntry, floats_per_byte: f64) -> Result<FileWithSchema, Failure> {
     let file = listing.folder.open(entry)?;
     if file.size_bytes() == 0 {
         return Ok(FileWithSchema::default());
     }
-    guarded(&file, || inspect_file(&file, listing.sizes.parquet_rows))
+    guarded(&file, || {
+        inspect_file(&file, listing.sizes.parquet_rows, (floats_per_byte * entry.size_bytes as f64) as u64)
+    })
 }
 
-fn inspect_file(file: &OpenFile, block_rows: u64) -> Result<FileWithSchema, ParquetError> {
+fn inspect_file(file: &OpenFile, block_rows: u64, floats_max: u64) -> Result<FileWithSchema, ParquetError> {
     let mut footer = footer::for_indexing(file, false)?;
     // The page index is read only if some row group is large enough to split.
     if footer.metadata().row_groups().iter().any(|group| wanted_parts(group, block_rows) >= 2) {
@@ -135,7 +145,7 @@ fn inspect_file(file: &OpenFile, block_rows: u64) -> Result<FileWithSchema, Parq
         let rows = metadata.row_group_num_rows(group)? as u64;
         let parts = wanted_parts(metadata.row_group(group), block_rows).min(affordable_parts(metadata, group));
         for block in split(first_row..first_row + rows, parts) {
-            groups_of_blocks.push((metadata.row_group(group), block.end - block.start));
+            groups_of_blocks.push((group, block.end - block.start));
             blocks.push(block);
         }
         first_row += rows;
@@ -143,12 +153,13 @@ fn inspect_file(file: &OpenFile, block_rows: u64) -> Result<FileWithSchema, Parq
     if i64::try_from(first_row) != Ok(metadata.file_metadata().num_rows()) {
         return Err(ParquetError::General("its row groups do not add up to its rows".to_owned()));
     }
+    let with_nan = nans::chunks_with_nan(file, metadata, floats_max);
     let mut fields = Vec::new();
     let stored = footer.schema().fields().iter().zip(footer.parquet_schema().root_schema().get_fields());
     for ((field, column), leaf) in stored.zip(footer::flat_leaves(metadata)) {
         let data_type = if uuids::is_uuid(column) { &DataType::Utf8 } else { field.data_type() };
         let statistics = match leaf.filter(|_| data_type == field.data_type()) {
-            Some(leaf) => bounds::statistics(metadata, field, leaf, &groups_of_blocks)?,
+            Some(leaf) => bounds::statistics(metadata, field, leaf, &groups_of_blocks, &with_nan)?,
             None => ColumnStatistics::unknown(data_type, blocks.len()),
         };
         fields.push(Field::new(field.name(), data_type.clone(), true));

@@ -7,6 +7,7 @@ mod decode;
 mod dictionary;
 mod footer;
 mod inspect;
+mod nans;
 mod nesting;
 mod ranges;
 mod rle;

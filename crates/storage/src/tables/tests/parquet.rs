@@ -167,7 +167,7 @@ fn statistics_are_true_or_null() {
     fixture.write_parquet_with("a.parquet", columns, properties.build());
     let table = fixture.index();
     assert_eq!(statistics(&table, 0), ["NULL..NULL/0", "2.0..2.0/1"]);
-    assert_eq!(table.statistics(0).loose_bounds[1].as_ref(), &Float64Array::from(vec![1.0, 2.0]));
+    assert_eq!(table.statistics(0).loose_bounds[1].as_ref(), &Float64Array::from(vec![f64::INFINITY, 2.0]));
     assert_eq!(statistics(&table, 1), ["1..4294967295/0", "2..3/0"]);
     assert_eq!(statistics(&table, 2), ["aa..a{/0", "b..é/0"]);
     assert_eq!(statistics(&table, 3), ["NULL..NULL/0", "NULL..NULL/0"]);
