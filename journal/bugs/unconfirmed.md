@@ -21,7 +21,6 @@ These were found by reading, or seen once. None has a test yet.
 - Each PostgreSQL session is bounded, but not one user's 4,096 sessions together, nor their suspended portals' read-ahead.
 - Tables, seen once: a damaged large result made `watch` retry for 151 s and then blame the connection; a damaged index took 60 s to be reported.
 - Programs, by reading: a later stage of a Rust program that is not deterministic may go unnoticed. It needs a build of its own to try.
-- A sample's segment may outlive a change in the dialect that a CSV file with no header borrows from another file (samples, by reading).
 - `--sample-by` on one huge `.gz` file holds 16 bytes for each of its rows, in every query (samples, by reading).
 - Two large builds whose store goes away after their jobs have begun keep other large builds waiting (samples, by reading).
 - The waits of over 10 s that [the guarantees](../../docs/guarantees.md#aims-that-are-met-only-in-part) still list, most of them for slow nodes and large state, have not been reproduced since the scheduler and the timer changed.

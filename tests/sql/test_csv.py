@@ -265,3 +265,17 @@ def test_csv_as_excel_writes_it(tmp_path, delimiter):
 
     assert_right(write("utf-8-sig"), ALL, [(n, note, True) for n, note in enumerate(NOTES)])
     assert "UTF-8" in refusal(write("cp1252"))
+
+
+def test_a_sample_is_not_kept_for_a_file_whose_borrowed_header_has_changed(cluster, tmp_path):
+    """The last file has no header, so a new file before it swaps its columns. The table's columns stay the same."""
+    folder_of(tmp_path, {"0.csv": "a,b\n0,0\n", "2.csv": "1,3\n" * 200_000})
+    sql = "SELECT sum(a) AS a, sum(b) AS b FROM borrowing"
+    for new_files, right in [
+        ({}, {"a": 200_000, "b": 600_000}),
+        ({"1.csv": "b,a\n0,0\n"}, {"a": 600_000, "b": 200_000}),
+    ]:
+        cluster.add_table("borrowing", folder_of(tmp_path, new_files), sample="1/4")
+        assert cluster.sql(sql)[-1]["rows"] == [right]
+        cluster.run("table", "wait", "borrowing")
+        assert cluster.sql(sql)[-1]["rows"] == [right]

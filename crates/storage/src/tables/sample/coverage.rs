@@ -42,12 +42,16 @@ impl SampleCoverage {
         let mut cover = |segment: &Arc<Segment>| {
             let stored = &segment.stored;
             let files = Vec::from_iter(stored.source_files.iter().map(|file| by_path.get(file.path.as_str())));
+            let mut is_read_alike = vec![stored.reading_digest == reading_digest; files.len()];
+            for ((is_alike, file), &digest) in is_read_alike.iter_mut().zip(&files).zip(&segment.dialect_digests) {
+                *is_alike &= file.map(|&file| table.dialect_digest(file)).transpose()? == Some(digest);
+            }
             let mut coverage = SegmentCoverage { blocks: Vec::new(), weight: 0, gone_weight: 0, is_stale: false };
             for source in stored.sources.iter().map(|source| source.block) {
                 let namesake = files[source.file as usize];
                 let found = namesake.and_then(|&file| {
                     let is_same = layout.files[file as usize] == stored.source_files[source.file as usize]
-                        && stored.reading_digest == reading_digest;
+                        && is_read_alike[source.file as usize];
                     let block = layout.blocks.binary_search_by_key(&(file, source.start), |it| (it.file, it.start));
                     block.ok().filter(|&block| is_same && layout.blocks[block].weight == source.weight)
                 });
@@ -56,9 +60,9 @@ impl SampleCoverage {
                 *if claimed.is_some() { &mut coverage.weight } else { &mut coverage.gone_weight } += source.weight;
                 coverage.blocks.push(claimed.map(|block| block as BlockId));
             }
-            coverage
+            Ok(coverage)
         };
-        Ok(SampleCoverage { segments: segments.iter().map(&mut cover).collect(), is_covered })
+        Ok(SampleCoverage { segments: segments.iter().map(&mut cover).collect::<Result<_, Failure>>()?, is_covered })
     }
 
     /// The table's blocks that no segment covers, in order.

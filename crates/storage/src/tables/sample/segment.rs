@@ -12,7 +12,7 @@ use bytes::Bytes;
 use firstlight_model::api::{CsvQuoting, TableDefinition};
 use firstlight_model::{BlockId, Failure, JobId, Level, SegmentId, TableVersion};
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::census::Census;
 use super::extremes::{ExtremeRows, note_extreme_rows};
@@ -30,6 +30,8 @@ pub struct Segment {
     pub(super) files: Vec<Arc<Table>>,
     /// It is stored after `stored`. An older build stored none.
     pub(super) census: Option<Census>,
+    /// The [`Table::dialect_digest`] of each source file. It is stored after `census`, and an older build stored none.
+    pub(super) dialect_digests: Vec<u64>,
     is_damaged: AtomicBool,
     encoded_bytes: u64,
 }
@@ -92,7 +94,12 @@ impl Segment {
         let levels = files.chunk_by(|a, b| a.level == b.level).map(|files| index_level(table, files));
         let levels = levels.collect::<Result<_, _>>()?;
         let stored = StoredSegment { design, reading_digest: table.reading_digest()?, source_files, sources, levels };
-        let bytes = postcard::to_stdvec(&(stored, census)).map_err(unreadable)?;
+        let mut source_numbers =
+            Vec::from_iter(blocks.iter().map(|&block| table.index.layout.blocks[block as usize].file));
+        source_numbers.dedup();
+        let dialect_digests = source_numbers.into_iter().map(|file| table.dialect_digest(file));
+        let dialect_digests = dialect_digests.collect::<Result<Vec<_>, _>>()?;
+        let bytes = postcard::to_stdvec(&(stored, census, dialect_digests)).map_err(unreadable)?;
         let id = SegmentId { build, index: TableVersion(xxh3_128(&bytes)) };
         Ok((Segment::from_bytes(id, &bytes)?, bytes.into()))
     }
@@ -100,13 +107,15 @@ impl Segment {
     /// Decodes the bytes that [`Segment::index`] gave. It touches none of the segment's files.
     pub fn from_bytes(id: SegmentId, bytes: &[u8]) -> Result<Segment, Failure> {
         let (stored, rest) = postcard::take_from_bytes::<StoredSegment>(bytes).map_err(unreadable)?;
-        let census = if rest.is_empty() { None } else { postcard::from_bytes(rest).map_err(unreadable)? };
+        let (census, dialect_digests) =
+            if rest.is_empty() { (None, Vec::new()) } else { postcard::from_bytes(rest).map_err(unreadable)? };
         let files = stored.levels.iter().map(|level| Table::from_bytes(&level.index_of_files).map(Arc::new));
         Ok(Segment {
             id,
             files: files.collect::<Result<_, _>>()?,
             stored,
             census,
+            dialect_digests,
             is_damaged: AtomicBool::new(false),
             encoded_bytes: bytes.len() as u64,
         })
@@ -166,6 +175,15 @@ impl Table {
             described = postcard::to_extend(&(csv, has_backslashes), described).map_err(unreadable)?;
         }
         Ok(xxh3_128(&described))
+    }
+
+    /// A digest of how one file's records are split into columns. For CSV, that can change while the file does not: one
+    /// with no header takes its columns from another.
+    pub(super) fn dialect_digest(&self, file: u32) -> Result<u64, Failure> {
+        if self.format() != Format::Csv {
+            return Ok(0);
+        }
+        Ok(xxh3_64(&postcard::to_stdvec(self.index.layout.dialects.of(file)).map_err(unreadable)?))
     }
 }
 
