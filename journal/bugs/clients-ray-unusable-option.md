@@ -1,16 +1,18 @@
 # On a running Ray cluster, `cluster up` stores an option that parses but stops a node from starting, such as a missing `--config` file
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
-- **Tests:** `tests/external/test_ray_control.py::test_a_mistyped_option_on_a_running_ray_cluster_does_not_keep_restarted_nodes_down`
+- **Tests:** `tests/external/test_ray_control.py::test_a_mistyped_option_on_a_running_ray_cluster_does_not_keep_restarted_nodes_down`, `tests/external/test_ray_control.py::test_options_for_a_running_ray_cluster_are_stored_only_if_a_node_could_start_with_them`
 
-**How it showed.** `cluster up -- --config=/missing` succeeds, with a note that the option is stored. A node that is
-then drained cannot start again, until a `cluster up` gives other options.
+**How it showed.** `cluster up -- --config=/missing` succeeded, with a note that the option was stored. A node that was
+then drained could not start again, until a `cluster up` gave other options.
 
-**Cause.** [The options are only parsed](clients-cluster-up-options.md). While every node runs, none tries them.
+**Cause.** [The options were only parsed](clients-cluster-up-options.md). While every node ran, none tried them.
 
-**Tried.** Nothing yet. The launching machine cannot judge them, since paths and memory differ between machines. The plan
-is for each machine's agent to run the checks of a node's start, without joining, before the options are stored.
+**Fix.** The launching machine cannot judge them, since paths differ between machines. So each machine's agent gives new
+options to a hidden command, `check-node`, which takes the steps of a node's start that need neither its ports nor its folder.
+If one fails, `cluster up` fails with that machine's reason, and puts the old options back.
 
-**Cost.** None.
+**Cost.** A `cluster up` that changes options copies the binary to every machine again, and is refused while the stores are
+away. Agents that 96875c7 made do not check, until `cluster down` has ended them.

@@ -14,7 +14,6 @@ from pathlib import Path
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.clients import eventually
 from support.cluster import running_cluster
 from support.processes import is_running
@@ -99,7 +98,7 @@ def test_the_monitor_finds_the_node_that_runs_when_ray_is_started_again(tmp_path
 
 @pytest.mark.parametrize(
     "option",
-    [["--", "--no-such"], pytest.param(["--", "--config=/missing"], marks=known_bug("clients-ray-unusable-option"))],
+    [["--", "--no-such"], ["--", "--config=/missing"]],
     ids=["unknown", "unusable"],
 )
 def test_a_mistyped_option_on_a_running_ray_cluster_does_not_keep_restarted_nodes_down(tmp_path, option):
@@ -115,6 +114,16 @@ def test_a_mistyped_option_on_a_running_ray_cluster_does_not_keep_restarted_node
                 return members(node.api)
 
         assert eventually(serves, 25), f"cluster up had exited with {again.returncode}: {again.stdout!r}"
+
+
+def test_options_for_a_running_ray_cluster_are_stored_only_if_a_node_could_start_with_them(tmp_path):
+    with ray_cluster(tmp_path, HOSTS[:1]) as (_, cluster):
+        (node,) = cluster.nodes
+        up, settings = ("cluster", "up", "--dir", cluster.folder, "--"), tmp_path / "node.toml"
+        assert "/proc/nowhere" in cluster.firstlight.fail(*up, "--allow-output=/proc/nowhere")
+        settings.write_text("max-jobs = 7\n")
+        cluster.firstlight.run(*up, f"--config={settings}")
+        assert listed(cluster) == {node.id: node.pid}
 
 
 def test_cluster_up_from_another_shell_does_not_silently_drop_the_stores_keys(tmp_path):

@@ -137,6 +137,9 @@ enum Command {
     /// Run one node, logging to standard error at the level in FIRSTLIGHT_LOG. SIGTERM drains it; Ctrl-C stops it
     #[command(args_override_self = true, arg = settings::file_option())]
     Node(firstlight_node::Settings),
+    /// Fail if `node` could not start on this machine with these options. A node may be running meanwhile
+    #[command(hide = true, args_override_self = true, arg = settings::file_option())]
+    CheckNode(firstlight_node::Settings),
     /// Run a private node for the parent process: print its URL and token, and exit when standard input closes
     #[command(hide = true)]
     Embedded,
@@ -190,6 +193,7 @@ impl Command {
             }
             Command::Cluster(command) => command.run().await?,
             Command::Node(settings) => node::serve(settings).await?,
+            Command::CheckNode(settings) => node::check(settings).await?,
             Command::Embedded => node::serve_parent().await?,
         }
         Ok(ExitCode::SUCCESS)

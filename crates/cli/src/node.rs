@@ -19,7 +19,7 @@ const MEMORY_MIN: ByteSize = ByteSize::mib(16);
 
 /// Runs a node until it has drained, after SIGTERM or an operator's request, or until Ctrl-C stops it immediately.
 pub async fn serve(settings: Settings) -> Result<()> {
-    ensure!(settings.memory >= MEMORY_MIN, "--memory {} is too little: give a size such as 4GiB", settings.memory);
+    check_memory(&settings)?;
     allocator::disable_huge_pages_if_small(settings.memory)?;
     allocator::keep_within(settings.memory)?;
     prepare_process("info")?;
@@ -42,6 +42,17 @@ pub async fn serve(settings: Settings) -> Result<()> {
     }
     node.shutdown().await;
     if is_restarting { Err(restart::now()) } else { Ok(()) }
+}
+
+/// Fails if [`serve`] would, as far as that can be told while another node runs in its place.
+pub async fn check(settings: Settings) -> Result<()> {
+    check_memory(&settings)?;
+    Node::check(settings).await
+}
+
+fn check_memory(settings: &Settings) -> Result<()> {
+    ensure!(settings.memory >= MEMORY_MIN, "--memory {} is too little: give a size such as 4GiB", settings.memory);
+    Ok(())
 }
 
 /// Runs a private node for the parent process, until standard input closes. The kernel closes the pipe however the

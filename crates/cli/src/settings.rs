@@ -42,7 +42,7 @@ pub fn file_option() -> Arg {
 
 /// Expands `--config FILE` into options, placed ahead of the explicit ones so that those take precedence.
 pub fn expand_config_file(mut arguments: Vec<OsString>) -> Result<Vec<OsString>> {
-    if arguments.get(1).is_some_and(|command| command == "node")
+    if arguments.get(1).is_some_and(|command| command == "node" || command == "check-node")
         && let Some(path) = file_in(&arguments)
     {
         let options = options_in(&path).with_context(|| format!("cannot use the settings in {}", path.display()))?;

@@ -76,6 +76,20 @@ impl Node {
         move || jobs.outputs().iter().for_each(|output| _ = output.abandon())
     }
 
+    /// Fails if a node could not start on this machine with these settings. It joins no cluster, and touches neither the
+    /// ports nor the folder that a running node of the same name may be using.
+    pub async fn check(mut settings: Settings) -> anyhow::Result<()> {
+        let (meta, store_root) = stores::open_stores(&settings)?;
+        store_root.check_access().await?;
+        stores::refuse_other_spelling(&settings, &meta, &store_root).await?;
+        security::protect_secrets(&settings)?;
+        let addresses = [&mut settings.listen, &mut settings.exchange_listen];
+        addresses.into_iter().chain(&mut settings.postgres_listen).for_each(|address| address.set_port(0));
+        Listeners::bind(&settings).await?;
+        AllowedOutputs::open(&settings.allow_output)?;
+        stores::open_logs(&settings).map(drop)
+    }
+
     /// Starts a node on the current runtime for a server, which is to accept clients on the returned listeners. Returns
     /// once the node is a member of its cluster. To run a whole node, use `firstlight_server::start`.
     ///

@@ -33,6 +33,7 @@ except ImportError:
 
 CONNECT_TIMEOUT_S = 30
 STOP_TIMEOUT_S = 10
+CHECK_TIMEOUT_S = 30
 PERIOD_S = 1
 
 # The rest is for the page cache and for Ray's own workers.
@@ -59,6 +60,8 @@ class NodeAgent:
         if life := self.lock(self.run_file("life")):
             with life:
                 self.start(request, budget, self.install(request, binary_ref), host, life)
+        elif self.tried_options() != request["options"]:
+            self.check(request, budget, self.install(request, binary_ref), host)
         with self.log.open("rb") as log:
             log.seek(max(0, self.log.stat().st_size - 1000))
             log_tail = log.read().decode(errors="replace")
@@ -115,13 +118,38 @@ class NodeAgent:
         write_atomically(binary, ray.get(binary_ref[0]), 0o700)
         return binary
 
+    def check(self, request: dict, budget: list[str], binary: Path, host: str) -> None:
+        """While a node runs, nothing else tries new options, and the next node here would find out too late."""
+        command = [binary, "check-node", *self.arguments(request, budget, host)]
+        try:
+            done = subprocess.run(
+                command, capture_output=True, text=True, cwd="/", env=environment(request), timeout=CHECK_TIMEOUT_S
+            )
+        except subprocess.TimeoutExpired:
+            raise ValueError(f"with these options, its stores did not answer in {CHECK_TIMEOUT_S} s") from None
+        if done.returncode:
+            raise ValueError(done.stderr.strip().removeprefix("error: "))
+        self.note_tried(request)
+
+    def tried_options(self) -> list[str] | None:
+        """The options that last started a node here, or passed the check."""
+        with contextlib.suppress(OSError, ValueError):
+            return json.loads(self.run_file("options").read_text())
+
+    def note_tried(self, request: dict) -> None:
+        write_atomically(self.run_file("options"), json.dumps(request["options"]).encode(), 0o600)
+
+    def arguments(self, request: dict, budget: list[str], host: str) -> list:
+        words = ["--name", self.name, "--dir", self.folder / "nodes" / self.name]
+        words += ["--listen", self.choose_address("port", request, host), *budget]
+        words += ["--postgres-listen", self.choose_address("postgres-port", request, host)]
+        words += ["--exchange-listen", self.choose_address("exchange-port", request, host)]
+        return words + request["options"]
+
     def start(self, request: dict, budget: list[str], binary: Path, host: str, life) -> None:
         """The lock on `life` passes to the node and its supervisor, and lasts until both are gone."""
-        command = [binary, "node", "--name", self.name, "--dir", self.folder / "nodes" / self.name]
-        command += ["--listen", self.choose_address("port", request, host), *budget]
-        command += ["--postgres-listen", self.choose_address("postgres-port", request, host)]
-        command += ["--exchange-listen", self.choose_address("exchange-port", request, host)]
-        variables = {name: value for name, value in os.environ.items() if not name.startswith("RAY_")}
+        command = [binary, "node", *self.arguments(request, budget, host)]
+        self.note_tried(request)
         self.run_file("node").unlink(missing_ok=True)
         # Ray makes its workers the first to be slowed or killed, and a node would inherit that.
         with contextlib.suppress(OSError):
@@ -131,14 +159,14 @@ class NodeAgent:
         with self.log.open("ab") as log:
             # This process exits at once, and so leaves the supervisor with no parent of Ray's.
             detach = "import subprocess, sys; subprocess.Popen(sys.argv[1:])"
-            supervised = ["sh", "-c", SUPERVISOR, self.run_file("node"), *command, *request["options"]]
+            supervised = ["sh", "-c", SUPERVISOR, self.run_file("node"), *command]
             parent = subprocess.Popen(
                 [sys.executable, "-c", detach, *supervised],
                 stdin=life,
                 stdout=log,
                 stderr=log,
                 cwd="/",
-                env=variables | request["variables"],
+                env=environment(request),
                 start_new_session=True,
             )
         self.run_file("group").write_text(str(parent.pid))
@@ -174,6 +202,10 @@ class NodeAgent:
         except BlockingIOError:
             return file.close()
         return file
+
+
+def environment(request: dict) -> dict[str, str]:
+    return {name: value for name, value in os.environ.items() if not name.startswith("RAY_")} | request["variables"]
 
 
 def write_atomically(path: Path, contents: bytes, mode: int) -> None:
