@@ -5,13 +5,29 @@
 - **Reported as:** tables 3
 - **Tests:** `tests/sql/test_csv.py::test_the_first_line_of_a_lone_file_is_not_guessed_wrongly`
 
-**How it showed.** `Ann,Leeds` above `Bob,York` is taken for a header, and so is `Ann,unknown` above `Bob,3`. The header
-`depot,10,20,50` is taken for a record, and so is `Site,Kind` under a declared schema of text with other names.
+**How it showed.** `Ann,Leeds` above `Bob,York` is taken for a header, and so is `Ann,absent` above `Bob,3`. The header
+`Name,10,20,50` above `Ann,1,7,3` is taken for a record, and so is `Name,City` under a declared schema of text with other names.
 
-**Cause.** The bytes do not tell. `Ann,Leeds` has the form of `name,city`, and `depot,10,20,50` that of any record.
+**Cause.** The bytes do not tell. For each of these there are two default exports with the same bytes and different counts:
 
-**Tried.** [Many signs of doubt](tables-csv-header-guessed-per-file.md) now lead to a refusal. The only whole
-fix is to demand `--header` for every lone file. That would refuse the default output of pandas, DuckDB and Excel, which
-is read rightly today, so it has not been done.
+| Bytes | One record, by pandas' `to_csv(index=False)` | Two records, from a sheet with no header row |
+| --- | --- | --- |
+| `Ann,Leeds` `Bob,York` | columns `Ann` and `Leeds` | two people and their towns |
+| `Ann,absent` `Bob,3` | columns `Ann` and `absent`, as `name,absent` would be | a mark that is missing |
+| `Name,10,20,50` `Ann,1,7,3` | a pivot table by size | a person called Name |
 
-**Cost.** None.
+Any reader gives both the same outcome, so it either misreads one or refuses both. In the first two rows, the file on the left has the
+form of every ordinary CSV with a header: words above words, or a word above numbers. To refuse it is to demand `--header` for all of those. In the
+last row, the file on the right has the form of every file with no header and a name in its first column. A declared schema
+adds nothing, since its names need not be the header's.
+
+**Tried.** [Many signs of doubt](tables-csv-header-guessed-per-file.md) lead to a refusal. Since then, so do these:
+
+- more words for a missing number, such as `unknown` and `#DIV/0!`, and now also in the first column;
+- labels and then numbers, as a pivot table's header has, if a label is cased like no value below it (`depot` above `A`), or
+  if every file starts with that line;
+- under a declared schema of text, a word that is cased like no value below it.
+
+Each only turns a guess into a refusal. What is left differs from a file that must be read only in what its words mean.
+
+**Cost.** A file with no header whose first record happens to show such a sign needs `--header none`.

@@ -19,7 +19,28 @@ use crate::tables::inspection::TableFiles;
 use crate::tables::partitions;
 
 /// What programs write for a missing number. These are no evidence of a header.
-const NULL_MARKERS: [&str; 9] = ["NA", "N/A", "#N/A", "<NA>", "NULL", "None", "\\N", "-", "?"];
+const NULL_MARKERS: &[&str] = &[
+    "NA",
+    "N/A",
+    "N.A.",
+    "<NA>",
+    "NaT",
+    "NULL",
+    "(null)",
+    "None",
+    "nil",
+    "undefined",
+    "unknown",
+    "TBD",
+    "\\N",
+    "-",
+    "--",
+    ".",
+    "?",
+];
+
+/// What a spreadsheet writes for a formula that failed.
+const FORMULA_ERRORS: [&str; 7] = ["#N/A", "#DIV/0!", "#NAME?", "#NULL!", "#NUM!", "#REF!", "#VALUE!"];
 
 /// A file that has at least one record.
 struct CsvFile<'a> {
@@ -138,7 +159,7 @@ fn inferred_headers(files: &[CsvFile]) -> Result<Vec<bool>, Failure> {
         let is_data = |file: &CsvFile, it| it == Likeness::Data || (it != Likeness::Header && file.could_be_data());
         return match judged().find(|&(file, likeness)| !is_data(file, likeness)) {
             Some((file, _)) => Err(file.undecided("is unlike the records after it, but other files have no header")),
-            None => Ok(vec![false; files.len()]),
+            None => refuse_pivot_table(files).map(|()| vec![false; files.len()]),
         };
     }
     // Spark writes one part for a table with no rows, so several parts of one line each hold records.
@@ -158,6 +179,23 @@ fn inferred_headers(files: &[CsvFile]) -> Result<Vec<bool>, Failure> {
     Ok(vec![true; files.len()])
 }
 
+/// Fails if the first line, though it fits the records below it, could be the header of a pivot table: labels, and then
+/// numbers for names. The signs are a label that is unlike those below it, or the same line in every file.
+fn refuse_pivot_table(files: &[CsvFile]) -> Result<(), Failure> {
+    let (leader, first) = (&files[0], &files[0].start.first);
+    let labels = first.iter().take_while(|text| !text.is_empty() && !is_value(text)).count();
+    let has_form = (1..first.len()).contains(&labels) && first[labels..].iter().all(|text| is_value(text));
+    if has_form && !is_named_by_spark(leader.path) && (leader.has_odd_word() || is_in_every_file(files)) {
+        return Err(leader.undecided("may have numbers for names"));
+    }
+    Ok(())
+}
+
+/// Whether several files all start with one line, none of whose words recurs below it.
+fn is_in_every_file(files: &[CsvFile]) -> bool {
+    files.len() > 1 && files.iter().all(|file| file.starts_as(&files[0])) && !files[0].has_recurring_word()
+}
+
 /// Whether each file has a header, judged by the declared columns.
 fn declared_headers(files: &[CsvFile], declared: &Schema) -> Result<Vec<bool>, Failure> {
     let evidence = Vec::from_iter(files.iter().map(|file| file.match_declared(declared).evidence));
@@ -171,11 +209,13 @@ fn declared_headers(files: &[CsvFile], declared: &Schema) -> Result<Vec<bool>, F
     let is_all_text = leader.by_position(declared).iter().all(|field| field.data_type() == &DataType::Utf8);
     if evidence[0] == Evidence::None && is_all_text && !start.first.is_empty() {
         let likeness = leader.likeness(&start.below);
-        let is_in_every_file = files.len() > 1 && files.iter().all(|file| file.starts_as(leader));
-        let recurs = start.below.iter().any(|column| column.repeats_first);
-        if likeness == Likeness::Header || (likeness == Likeness::Text && is_in_every_file && !recurs) {
+        let is_odd = leader.has_odd_word() && !is_named_by_spark(leader.path);
+        if likeness == Likeness::Header || (likeness == Likeness::Text && (is_odd || is_in_every_file(files))) {
             return Err(leader.undecided("looks like a header, but not with the schema's names"));
         }
+    }
+    if evidence[0] == Evidence::None {
+        refuse_pivot_table(files)?;
     }
     Ok(evidence.into_iter().map(|it| it == Evidence::Names || (it == Evidence::Words && all_have_one)).collect())
 }
@@ -219,6 +259,23 @@ impl CsvFile<'_> {
         self.start.first.iter().filter(|text| !text.is_empty() && !is_value(text)).map(|text| folded(text))
     }
 
+    /// The columns below the first record's words.
+    fn words_above(&self) -> impl Iterator<Item = &ColumnStart> {
+        let fields = self.start.first.iter().zip(&self.start.below);
+        fields
+            .filter(|(text, _)| text.contains(char::is_alphabetic) && !is_value(text) && !is_null_marker(text))
+            .map(|(_, below)| below)
+    }
+
+    fn has_recurring_word(&self) -> bool {
+        self.words_above().any(|below| below.repeats_first)
+    }
+
+    /// Whether a word of the first record is cased like no value below it, and none of its words recurs.
+    fn has_odd_word(&self) -> bool {
+        self.words_above().any(|below| below.has_casing_of_first == Some(false)) && !self.has_recurring_word()
+    }
+
     /// Whether every field of the first record fits the values below it.
     fn could_be_data(&self) -> bool {
         !self.start.first.iter().zip(&self.start.below).any(|(text, below)| is_out_of_place(text, below))
@@ -250,8 +307,10 @@ impl CsvFile<'_> {
         let has_names = fields().any(|(text, below)| is_out_of_place(text, below));
         let values = || fields().filter(|(text, below)| is_value(text) && !is_out_of_place(text, below));
         if values().next().is_none() {
-            let is_missing = |text: &str| text.is_empty() || is_null_marker(text);
-            let has_gap = fields().skip(1).any(|(text, below)| below.inferred.is_typed() && is_missing(text));
+            // An index, which comes first, often has no name.
+            let is_missing = |place: usize, text: &str| (text.is_empty() && place > 0) || is_null_marker(text);
+            let has_gap =
+                fields().enumerate().any(|(place, (text, below))| below.inferred.is_typed() && is_missing(place, text));
             return match (has_names, has_gap) {
                 (true, _) => Likeness::Header,
                 (false, true) => Likeness::Doubtful,
@@ -319,7 +378,7 @@ impl CsvFile<'_> {
 }
 
 fn is_null_marker(text: &str) -> bool {
-    NULL_MARKERS.iter().any(|marker| marker.eq_ignore_ascii_case(text))
+    NULL_MARKERS.iter().chain(&FORMULA_ERRORS).any(|marker| marker.eq_ignore_ascii_case(text))
 }
 
 /// Whether the text could not be a value of the column `below` it, as a word above numbers.

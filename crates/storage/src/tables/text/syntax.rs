@@ -62,6 +62,8 @@ pub struct ColumnStart {
     pub has_value: bool,
     /// Whether every value has the [same form](has_same_form) as the first record's. `None` if there are only nulls.
     pub has_form_of_first: Option<bool>,
+    /// Whether some value is [cased](casing) like the first record's. `None` if there are only nulls.
+    pub has_casing_of_first: Option<bool>,
 }
 
 /// Reads the start of each of the table's files.
@@ -109,6 +111,11 @@ fn has_same_form(a: &str, b: &str) -> bool {
         _ => agree_in(|letter| !letter.is_alphanumeric()),
     };
     has_pattern || ["@", "://"].iter().any(|mark| a.contains(mark) && b.contains(mark))
+}
+
+/// Whether the text starts with a capital, and whether it has a small letter. This tells `depot`, `Leeds` and `LDS` apart.
+fn casing(text: &str) -> (bool, bool) {
+    (text.starts_with(char::is_uppercase), text.contains(char::is_lowercase))
 }
 
 pub fn is_year(text: &str) -> bool {
@@ -304,6 +311,9 @@ impl FileStart {
             column.is_not_row_number |= text.parse() != Ok(row);
             column.is_not_counting |= text.parse() != Ok(row + 1);
             column.has_value |= is_value(text);
+            if !text.is_empty() && column.has_casing_of_first != Some(true) {
+                column.has_casing_of_first = Some(casing(first) == casing(text));
+            }
             if !text.is_empty() && column.has_form_of_first != Some(false) {
                 column.has_form_of_first = Some(has_same_form(first, text));
             }
