@@ -19,7 +19,6 @@ These were found by reading, or seen once. None has a test yet.
 - An analyst can write an output into a table's folder, if that is below `--allow-output` and has no `_SUCCESS`.
 - `/readyz` reads the metadata store for each request, with no token. A flood of 1,800 connections locked nobody out.
 - Each PostgreSQL session is bounded, but not one user's 4,096 sessions together, nor their suspended portals' read-ahead.
-- Tables, seen once: a damaged large result made `watch` retry for 151 s and then blame the connection; a damaged index took 60 s to be reported.
 - Programs, by reading: a later stage of a Rust program that is not deterministic may go unnoticed. It needs a build of its own to try.
 - `--sample-by` on one huge `.gz` file holds 16 bytes for each of its rows, in every query (samples, by reading).
 - Two large builds whose store goes away after their jobs have begun keep other large builds waiting (samples, by reading).

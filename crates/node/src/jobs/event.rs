@@ -9,7 +9,7 @@ use firstlight_compute::ArrowRows;
 use firstlight_model::Failure;
 use firstlight_model::api::Event;
 use firstlight_protocol::Published;
-use firstlight_storage::shared::FrameReader;
+use firstlight_storage::shared::{FrameReader, SharedStore, is_damage};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -89,21 +89,28 @@ pub struct MoreRows {
     first: Option<Bytes>,
     /// Never locked: the mutex only makes the reader `Sync`, which a PostgreSQL session needs of all that it holds.
     rest: Mutex<FrameReader>,
+    /// Where to note that the rows were found damaged: a store, and a key in it.
+    damage_note: Box<(SharedStore, String)>,
 }
 
 impl MoreRows {
     /// The rows in the `first` frame, and in those that are still unread.
-    pub(crate) fn new(first: Bytes, rest: FrameReader) -> MoreRows {
-        MoreRows { first: Some(first), rest: Mutex::new(rest) }
+    pub(crate) fn new(first: Bytes, rest: FrameReader, damage_note: (SharedStore, String)) -> MoreRows {
+        MoreRows { first: Some(first), rest: Mutex::new(rest), damage_note: Box::new(damage_note) }
     }
 
     /// The next batch of rows, which is never empty. This is not cancel-safe.
     pub async fn next(&mut self) -> Result<Option<ArrowRows>, Failure> {
         let frame = match self.first.take() {
-            Some(first) => Some(first),
-            None => self.rest.get_mut().next().await?,
+            Some(first) => Ok(Some(first)),
+            None => self.rest.get_mut().next().await,
         };
-        Ok(frame.map(ArrowRows::from))
+        // A reply that has begun can only be cut short. The note lets whichever node the client tries next say why.
+        if frame.as_ref().is_err_and(is_damage) {
+            let (store, key) = &*self.damage_note;
+            store.put(key, Bytes::new()).await?;
+        }
+        Ok(frame?.map(ArrowRows::from))
     }
 }
 

@@ -8,7 +8,7 @@
 //! state names the epoch, so an object that a deposed coordinator wrote is never read.
 
 use firstlight_model::{Failure, JobId};
-use firstlight_storage::shared::SharedStore;
+use firstlight_storage::shared::{SharedStore, is_damage};
 
 use crate::cluster::records::{JobRecords, result_prefix, rows_prefix};
 use crate::jobs::event::{Delivery, EncodedEvent, MoreRows};
@@ -44,18 +44,49 @@ pub(crate) async fn load(records: &JobRecords, job: &Job, epoch: u32) -> Result<
     if let Some(event) = records.inline_result(job.id).await? {
         return Ok(EncodedEvent::from_bytes(&event)?.into());
     }
-    let mut frames = records.store().reader(&key(job, epoch)).await?.ok_or_else(|| gone(job.id))?;
+    let store = records.store();
+    match open(store, job, epoch).await {
+        Ok(large) if large.more_rows.is_some() && store.get(&damage_note(job)).await?.is_some() => {}
+        Err(failure) if is_damage(&failure) => {}
+        outcome => return outcome,
+    }
+    // A second read, of all of it, tells damage in the store from damage on the way here.
+    let checked = async {
+        let mut rows = open(store, job, epoch).await?.more_rows;
+        while let Some(more) = &mut rows
+            && more.next().await?.is_some()
+        {}
+        open(store, job, epoch).await
+    };
+    checked.await.map_err(|failure| match is_damage(&failure) {
+        true => {
+            Failure::Permanent(format!("the result of job {} is damaged in the store; run the query again", job.id))
+        }
+        false => failure,
+    })
+}
+
+async fn open(store: &SharedStore, job: &Job, epoch: u32) -> Result<Delivery, Failure> {
+    let mut frames = store.reader(&key(job, epoch)).await?.ok_or_else(|| gone(job.id))?;
     let event = EncodedEvent::from_bytes(&frames.next().await?.ok_or_else(|| gone(job.id))?)?;
     let mut first = frames.next().await?;
     if let Some(key) = first.as_ref().and_then(|frame| frame.strip_prefix(POINTER)) {
-        frames = records.store().reader(&String::from_utf8_lossy(key)).await?.ok_or_else(|| gone(job.id))?;
+        frames = store.reader(&String::from_utf8_lossy(key)).await?.ok_or_else(|| gone(job.id))?;
         first = frames.next().await?;
     }
-    Ok(Delivery { event, more_rows: first.map(|first| MoreRows::new(first, frames)) })
+    Ok(Delivery {
+        event,
+        more_rows: first.map(|first| MoreRows::new(first, frames, (store.clone(), damage_note(job)))),
+    })
 }
 
 fn key(job: &Job, epoch: u32) -> String {
     format!("{}/{epoch}-{:016x}", result_prefix(job.id), job.plan.nonce)
+}
+
+/// The key of an empty object, which says that a reader has met damage in the midst of the job's rows.
+fn damage_note(job: &Job) -> String {
+    format!("{}/damaged", result_prefix(job.id))
 }
 
 fn gone(job: JobId) -> Failure {

@@ -21,7 +21,7 @@ use firstlight_model::{Failure, PinnedTable, SegmentId, TableVersion};
 use firstlight_sql::Tables;
 use firstlight_storage::meta::{MetaStore, Put};
 use firstlight_storage::objects::DiskCache;
-use firstlight_storage::shared::SharedStore;
+use firstlight_storage::shared::{SharedStore, is_damage};
 use firstlight_storage::streams::{Stream, StreamTable, Streams, TableSnapshot};
 use firstlight_storage::tables::{DecodedColumns, Sample, Segment, Table};
 use futures::future::try_join_all;
@@ -344,11 +344,21 @@ impl Catalog {
     }
 
     async fn load_index(&self, name: &str, version: TableVersion) -> Result<Arc<Table>, Failure> {
-        let bytes = blobs::get(&self.store, &index_name(version)).await?.ok_or_else(|| {
+        let lost = |how| {
             Failure::Permanent(format!(
-                "the index of table {name} is gone from the store; run `firstlight table add` again"
+                "the index of table {name} is {how} the store; run `firstlight table add` again"
             ))
-        })?;
+        };
+        let blob = index_name(version);
+        // A second read tells damage in the store from damage on the way here.
+        let read = match blobs::get(&self.store, &blob).await {
+            Err(failure) if is_damage(&failure) => blobs::get(&self.store, &blob).await,
+            read => read,
+        };
+        let bytes = match read {
+            Err(failure) if is_damage(&failure) => return Err(lost("damaged in")),
+            read => read?.ok_or_else(|| lost("gone from"))?,
+        };
         Ok(self.attach_caches(match TableSnapshot::from_bytes(&bytes) {
             Some(recipe) => self.streams.table(&recipe).await?,
             None => run_blocking(move || Table::from_bytes(&bytes)).await?,
