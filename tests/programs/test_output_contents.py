@@ -113,3 +113,14 @@ def test_a_command_with_no_cluster_leaves_no_hidden_folder_when_it_is_terminated
         job.terminate()
         job.communicate()
     assert os.listdir(place) == []
+
+
+def test_an_output_goes_into_a_tables_folder_only_if_that_folder_is_itself_allowed(tmp_path):
+    data, files = tmp_path / "data", {"a.csv": "id\n1\n"}
+    (tmp_path / "link").symlink_to(folder_of(data / "scans", files))
+    with running_cluster(FIRSTLIGHT, tmp_path, nodes=1, allow_output=data, **SMALL) as cluster:
+        cluster.add_table("scans", tmp_path / "link")
+        assert "part of the table scans" in cluster.fail("sql", "SELECT * FROM scans", output=data / "scans/day=2/more")
+        assert [it.name for it in (data / "scans").iterdir()] == ["a.csv"]
+        cluster.add_table("everything", data)
+        cluster.run("sql", "SELECT * FROM scans", output=data / "scans2")

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use firstlight_model::api::TableSummary;
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::{Ending, JobState};
 use firstlight_storage::objects::{Address, outlasting_outages};
@@ -46,6 +47,19 @@ impl Outputs {
         let (allowed, target) = (self.allowed.clone(), target.to_owned());
         let admitted = tokio::task::spawn_blocking(move || allowed.admit(&target)).await;
         admitted.map_err(|error| Failure::Transient(error.to_string()))?
+    }
+
+    /// Fails if an admitted `target` lies in the folder of one of these tables, whose next `table add` would take it in.
+    pub(crate) async fn check_outside(&self, target: &str, tables: Vec<TableSummary>) -> Result<(), Failure> {
+        let (allowed, target) = (self.allowed.clone(), target.to_owned());
+        let check = move || match tables.iter().find(|table| allowed.intrudes_on(&target, &table.path)) {
+            Some(TableSummary { name, path, .. }) => Err(Failure::Permanent(format!(
+                "cannot write to {target}: its files would become part of the table {name}. Name a folder outside it, or \
+                 give the nodes --allow-output {path} if jobs are meant to add to that table"
+            ))),
+            None => Ok(()),
+        };
+        tokio::task::spawn_blocking(check).await.map_err(|error| Failure::Transient(error.to_string()))?
     }
 
     /// Reserves the plan's output, if it has one, and makes its hidden folder. Call it before the plan is stored.

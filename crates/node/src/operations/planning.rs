@@ -90,6 +90,7 @@ impl Planner {
     pub(super) async fn plan(&self, job: JobId, user: &str, mut submission: Submission) -> Result<Planned, Failure> {
         if let Some(target) = &mut submission.options.output {
             *target = self.outputs.admit(target).await?;
+            self.outputs.check_outside(target, self.catalog.added_tables().await?).await?;
         }
         let (mut planned, windows) = match submission {
             Submission { sql: Some(sql), program: None, options, .. } => {

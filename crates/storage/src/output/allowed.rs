@@ -83,6 +83,19 @@ impl AllowedOutputs {
         }
         resolved.into_os_string().into_string().map_err(|_| refusal("its true path is not UTF-8"))
     }
+
+    /// Whether an admitted `target` would add files to the `table` at this path without the operator's leave. That is
+    /// given by allowing the table's own folder, one inside it, or the whole file system.
+    pub fn intrudes_on(&self, target: &str, table: &str) -> bool {
+        let canonical = |path: &Path| match Address::parse(&path.to_string_lossy()) {
+            Ok(Some(address)) => Some(PathBuf::from(address.to_string())),
+            _ => path.canonicalize().ok(),
+        };
+        let target = Path::new(target);
+        let Some(table) = canonical(Path::new(table)).filter(|table| target.starts_with(table)) else { return false };
+        let mut places = self.0.iter().filter_map(|place| canonical(place)).filter(|place| target.starts_with(place));
+        !places.any(|place| place.starts_with(&table) || place == Path::new("/"))
+    }
 }
 
 /// Resolves the symbolic links in as much of `path` as exists. A dangling link is an error.

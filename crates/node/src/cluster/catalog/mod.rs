@@ -240,11 +240,15 @@ impl Catalog {
         self.store_index(run_blocking(index).await?).await
     }
 
+    /// The tables that users have added.
+    pub(crate) async fn added_tables(&self) -> Result<Vec<TableSummary>, Failure> {
+        let listing = self.meta.list(PREFIX).await?;
+        listing.values().map(|entry| Ok(decode::<CatalogEntry>(&entry.value)?.into_summary())).collect()
+    }
+
     /// Every table, including the two that each stream has.
     pub(crate) async fn list(&self) -> Result<Vec<TableSummary>, Failure> {
-        let listing = self.meta.list(PREFIX).await?;
-        let summaries = listing.values().map(|entry| Ok(decode::<CatalogEntry>(&entry.value)?.into_summary()));
-        let mut summaries = summaries.collect::<Result<Vec<_>, Failure>>()?;
+        let mut summaries = self.added_tables().await?;
         for stream in self.streams.list().await? {
             for (side, suffix) in [(StreamTable::Records, ""), (StreamTable::Rejected, REJECTED_SUFFIX)] {
                 let name = format!("{}{suffix}", stream.name());
