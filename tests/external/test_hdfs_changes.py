@@ -76,3 +76,13 @@ def appends(hdfs, path: str, content: bytes) -> bool:
     except OSError:
         return False
     return True
+
+
+def test_an_output_that_was_a_table_is_written_again_once_it_is_deleted(tmp_path, hdfs):
+    firstlight, place = FIRSTLIGHT.with_variables(**hdfs.variables), f"{hdfs.url}/reports"
+    with running_cluster(firstlight, tmp_path, nodes=1, allow_output=place, **SMALL) as cluster:
+        for number in (1, 2):
+            cluster.run("sql", f"SELECT {number} AS n", output=f"{place}/daily")
+            cluster.add_table("daily", f"{place}/daily")
+            assert cluster.sql("SELECT n FROM daily")[-1]["rows"] == [{"n": number}]
+            hdfs._call("DELETE", "reports/daily", "DELETE&recursive=true")

@@ -85,14 +85,16 @@ impl AllowedOutputs {
     }
 
     /// Whether an admitted `target` would add files to the `table` at this path without the operator's leave. That is
-    /// given by allowing the table's own folder, one inside it, or the whole file system.
+    /// given by allowing the table's own folder, one inside it, or the whole file system. A target that is the table's whole
+    /// folder adds to nothing: it was admitted, so it is vacant, and the job makes the table anew.
     pub fn intrudes_on(&self, target: &str, table: &str) -> bool {
         let canonical = |path: &Path| match Address::parse(&path.to_string_lossy()) {
             Ok(Some(address)) => Some(PathBuf::from(address.to_string())),
             _ => path.canonicalize().ok(),
         };
         let target = Path::new(target);
-        let Some(table) = canonical(Path::new(table)).filter(|table| target.starts_with(table)) else { return false };
+        let is_around = |table: &PathBuf| target.starts_with(table) && target != table;
+        let Some(table) = canonical(Path::new(table)).filter(is_around) else { return false };
         let mut places = self.0.iter().filter_map(|place| canonical(place)).filter(|place| target.starts_with(place));
         !places.any(|place| place.starts_with(&table) || place == Path::new("/"))
     }
