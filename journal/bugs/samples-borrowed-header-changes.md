@@ -14,4 +14,7 @@ delimiter and order of columns are decided with the other files.
 **Fix.** A segment stores a digest of each source file's dialect, and covers the file only while that is the same. Otherwise the file
 counts as replaced, and is sampled again.
 
+**Attacked.** Samples of CSV and Parquet that 96875c7 built, on a disk and on HDFS, are still listed after the upgrade, and the
+exact answers are right.
+
 **Cost.** A segment's index has a digest for each source file, after its other fields. Those of 96875c7 have none, and are still read.

@@ -30,4 +30,8 @@ adds nothing, since its names need not be the header's.
 
 Each only turns a guess into a refusal. What is left differs from a file that must be read only in what its words mean.
 
+**Attacked.** Of 31 small tables, no answer changed, and eight that were read are now refused. Three have a header whose only name above
+numbers is a word for a missing one (`unknown`, `Na`, `-`). Five have none, and a first word that is cased like no other (`USA,331` above `France,68`).
+Text above text, one column, and the indexes of pandas and R are read as before. `country,2019,2020` was and is refused.
+
 **Cost.** A file with no header whose first record happens to show such a sign needs `--header none`.

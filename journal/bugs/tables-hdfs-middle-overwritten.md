@@ -15,6 +15,9 @@ authentication layer. A file's fingerprint has the id and the generation stamp o
 since a truncation and an append keep it. `table add`, each job's check and each read compare them, however many files the
 table has. This replaces [the digest of a file's ends](tables-hdfs-overwrite-unseen.md).
 
+**Attacked.** Tables that 96875c7 added, of CSV with an empty file and of Parquet, answer rightly after the upgrade, and again once
+added anew. Names with `%`, `#`, spaces and accents have stamps. An append is a change, and another replication factor is none.
+
 **Cost.** One more dependency, and a second connection to the NameNode. `table add` and each job list the table's folders a
 second time, with their blocks; they no longer read the ends of files. Not measured. A name service whose first NameNode is
 down is tested, but a failover between two live ones and Kerberos are not, as before. A table that 96875c7 indexed has no stamps until
