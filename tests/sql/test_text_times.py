@@ -1,10 +1,11 @@
-"""A time in CSV, JSON or a folder's name keeps every digit, or its record is refused by name."""
+"""A time in CSV, JSON or a folder's name keeps every digit, unless it is declared to have fewer."""
 
 import gzip
 import json
 
 import pytest
 
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.files import FIRSTLIGHT, SMALL, assert_right, folder_of, refusal
 from support.live_stream import send, timings
@@ -39,12 +40,36 @@ def test_the_inferred_type_holds_every_time(tmp_path, form, times, right):
 
 @pytest.mark.parametrize("form", ["csv", "jsonl", "folders"])
 @pytest.mark.parametrize(
-    ("name", "time", "right"), [("TIMESTAMP", NANO, NANO + "Z"), ("TIME", NANO[11:], NANO[11:])], ids=["stamp", "time"]
+    ("name", "time", "zone"), [("TIMESTAMP", NANO, "Z"), ("TIME", NANO[11:], "")], ids=["stamp", "time"]
 )
-def test_a_declared_type_holds_a_time_or_refuses_it(tmp_path, form, name, time, right):
+def test_a_declared_type_keeps_as_many_digits_as_it_holds(tmp_path, form, name, time, zone):
     table = folder_of(tmp_path, files_with([time], form))
-    assert time in refusal(table, schema=f"t=id INT, seen {name}")
-    assert_right(table, ALL, [(right,)], schema=f"t=id INT, seen {name}_NS")
+    assert_right(table, ALL, [(time[:-3] + zone,)], schema=f"t=id INT, seen {name}")
+    assert_right(table, ALL, [(time + zone,)], schema=f"t=id INT, seen {name}_NS")
+
+
+@pytest.mark.parametrize(
+    ("condition", "ids"),
+    [
+        (f"seen = TIMESTAMP '{NANO}'", [1]),
+        (f"TIMESTAMPTZ '{NANO}+00:00' > seen", [0]),
+        (f"seen IN (TIMESTAMP '{NANO}', TIMESTAMP '2026-01-01')", [1]),
+        ("seen < '9999-12-31'", [0, 1]),
+        ("DATE '9999-12-31' > seen", [0, 1]),
+        ("seen >= TIMESTAMP '9999-12-31 00:00:00'", []),
+        (f"seen BETWEEN '0001-01-01' AND '{MICRO}'", [0]),
+        (f"seen NOT BETWEEN TIMESTAMP '{NANO}' AND DATE '9999-12-31'", [0]),
+    ],
+)
+def test_nanoseconds_are_compared_exactly_with_a_written_time(tmp_path, condition, ids):
+    table = folder_of(tmp_path, files_with([MICRO, NANO], "csv"))
+    assert_right(table, f"SELECT id FROM t WHERE {condition} ORDER BY id", [(it,) for it in ids])
+
+
+@known_bug("sql-nanoseconds-meet-far-dates")
+def test_nanoseconds_are_joined_with_a_column_that_has_a_far_date(tmp_path):
+    sql = f"SELECT id FROM t JOIN (VALUES (TIMESTAMP '{MICRO}'), (TIMESTAMP '9999-12-31')) u(seen) USING (seen)"
+    assert_right(folder_of(tmp_path, files_with([MICRO, NANO], "csv")), sql, [(0,)])
 
 
 @pytest.mark.parametrize(("usual", "late"), [(MICRO, NANO), (NANO, "9999-12-31")], ids=["finer", "further"])

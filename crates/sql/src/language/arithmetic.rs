@@ -24,6 +24,7 @@ use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::common_type::{self, coerce_alternatives, item_type, literal_type, promote_to_float};
 use super::functions::conform;
+use super::nanoseconds::{self, has_nanoseconds};
 use super::{casts, intervals, nested};
 use crate::semantics::floats::has_floats;
 use crate::semantics::rewrite::rewrite_expressions;
@@ -164,10 +165,25 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         {
             return plan_err!("A DECIMAL or HUGEINT cannot be shifted; multiply or divide it by a power of two");
         }
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => compare(vec![left, right]),
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => {
+            nanoseconds::fit(left, right, schema);
+            nanoseconds::fit(right, left, schema);
+            compare(vec![left, right]);
+        }
         Expr::BinaryExpr(BinaryExpr { left, right, .. }) => unify(vec![left, right]),
+        // Each bound may need another unit.
+        Expr::Between(Between { expr: value, negated, low, high }) if is(value, has_nanoseconds) => {
+            let above = coerce(value.clone().gt_eq(std::mem::take(low)), schema)?;
+            let within = above.and(coerce(value.clone().lt_eq(std::mem::take(high)), schema)?);
+            return Ok(if *negated { !within } else { within });
+        }
         Expr::Between(Between { expr, low, high, .. }) => compare(vec![expr, low, high]),
-        Expr::InList(list) => compare(list.list.iter_mut().chain([&mut *list.expr]).collect()),
+        Expr::InList(list) => {
+            if is(&list.expr, has_nanoseconds) {
+                list.list.iter_mut().for_each(nanoseconds::keep_digits);
+            }
+            compare(list.list.iter_mut().chain([&mut *list.expr]).collect());
+        }
         Expr::Case(case) => {
             let (mut whens, mut thens): (Vec<_>, Vec<_>) =
                 case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();

@@ -33,6 +33,7 @@ mod intervals;
 mod kernel;
 mod macros;
 mod match_count;
+mod nanoseconds;
 mod narrowing;
 mod nested;
 mod offsets;

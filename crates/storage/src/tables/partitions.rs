@@ -12,7 +12,7 @@ use percent_encoding::percent_decode_str;
 
 use super::column_names::same_name;
 use super::files::FileEntry;
-use super::text::{InferredColumns, has_more_digits_than};
+use super::text::InferredColumns;
 use super::types::sql_type_name;
 
 /// The columns that partition folders define, with types inferred from their values.
@@ -38,8 +38,7 @@ pub fn constant(path: &str, field: &Field) -> Result<ArrayRef, Failure> {
         return Ok(new_null_array(field.data_type(), 1));
     }
     let strictly = CastOptions { safe: false, ..CastOptions::default() };
-    let value = cast_with_options(&StringArray::from(vec![text.as_ref()]), field.data_type(), &strictly).ok();
-    value.filter(|_| !has_more_digits_than(field.data_type(), &text)).ok_or_else(|| {
+    cast_with_options(&StringArray::from(vec![text.as_ref()]), field.data_type(), &strictly).map_err(|_| {
         let (name, sql_type) = (field.name(), sql_type_name(field.data_type()));
         Failure::Permanent(format!(
             "{path} is in a folder that sets {name} to {text:?}, which is not a {sql_type}: \

@@ -16,20 +16,10 @@ pub const DATE_BYTES: usize = "2026-12-01".len();
 
 pub struct ColumnBuilder {
     data_type: DataType,
-    typing: Typing,
+    /// Whether the type was inferred, and so may be wrong for values that inference did not see.
+    is_inferred: bool,
     is_valid: Vec<bool>,
     values: Values,
-}
-
-/// Who chose a column's type, which decides what a value may lose by it.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Typing {
-    /// The type may be wrong for values that inference did not see, so a value may lose nothing.
-    Inferred,
-    /// A value is converted, but a time may lose no digit.
-    DeclaredForTable,
-    /// A time is cut to its type's digits. Many senders' clocks give nanoseconds, and a refused record is not kept.
-    DeclaredForStream,
 }
 
 /// Values are buffered in the widest type of their kind, and cast when the batch is finished.
@@ -41,7 +31,7 @@ enum Values {
 }
 
 impl ColumnBuilder {
-    pub fn new(data_type: &DataType, typing: Typing) -> ColumnBuilder {
+    pub fn new(data_type: &DataType) -> ColumnBuilder {
         let values = match *data_type {
             DataType::Utf8 => Values::Texts { bytes: Vec::new(), offsets: vec![0] },
             DataType::Float32 | DataType::Float64 => Values::Floats(Vec::new()),
@@ -49,7 +39,12 @@ impl ColumnBuilder {
             DataType::UInt64 => Values::Decimals { values: Vec::new(), digits: 20, scale: 0 },
             _ => Values::Integers(Vec::new()),
         };
-        ColumnBuilder { data_type: data_type.clone(), typing, is_valid: Vec::new(), values }
+        ColumnBuilder { data_type: data_type.clone(), is_inferred: false, is_valid: Vec::new(), values }
+    }
+
+    /// A builder that refuses any value for which inference would have chosen another type, since it would be altered.
+    pub fn inferred(data_type: &DataType) -> ColumnBuilder {
+        ColumnBuilder { is_inferred: true, ..ColumnBuilder::new(data_type) }
     }
 
     pub fn is_text(&self) -> bool {
@@ -76,9 +71,7 @@ impl ColumnBuilder {
             return true;
         };
         let (data_type, trimmed) = (&self.data_type, text.trim_ascii());
-        if (self.typing == Typing::Inferred && would_alter(data_type, trimmed))
-            || (self.typing != Typing::DeclaredForStream && has_more_digits_than(data_type, trimmed))
-        {
+        if self.is_inferred && would_alter(data_type, trimmed) {
             return false;
         }
         let pushed = match &mut self.values {
@@ -136,15 +129,15 @@ fn would_alter(data_type: &DataType, text: &str) -> bool {
         DataType::Int64 | DataType::Float64 => is_code(text),
         DataType::Date32 => text.len() != DATE_BYTES,
         DataType::Boolean => !text.eq_ignore_ascii_case("true") && !text.eq_ignore_ascii_case("false"),
-        _ => false,
+        _ => has_more_digits_than(data_type, text),
     }
 }
 
-/// Whether the type is a time, and the text has a finer fraction of a second than that holds.
+/// Whether the type is a timestamp, and the text has a finer fraction of a second than that holds.
 pub fn has_more_digits_than(data_type: &DataType, text: &str) -> bool {
     let digits = match data_type {
-        DataType::Timestamp(TimeUnit::Nanosecond, _) | DataType::Time64(TimeUnit::Nanosecond) => 9,
-        DataType::Timestamp(..) | DataType::Time64(_) => 6,
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => 9,
+        DataType::Timestamp(..) => 6,
         _ => return false,
     };
     let fraction = text.bytes().skip_while(|&byte| byte != b'.').skip(1).take_while(u8::is_ascii_digit);

@@ -3,7 +3,7 @@
 use arrow::array::ArrayRef;
 use firstlight_model::Failure;
 
-use super::column::{ColumnBuilder, Typing, has_more_digits_than};
+use super::column::{ColumnBuilder, has_more_digits_than, parse_integer};
 use super::csv::{CsvError, CsvParser, QUOTING_ADVICE};
 use super::flat_json;
 use super::json::for_each_member;
@@ -29,13 +29,13 @@ pub fn open(file: &OpenFile, index: &Index, block: Block, columns: &[usize]) -> 
     let held = dialect.columns.iter().map(|name| index.schema.fields().find(name));
     let wanted = held.clone().enumerate().filter(|(_, found)| found.is_some_and(|(at, _)| columns.contains(&at)));
     let is_inferred = index.layout.definition.schema.is_none();
-    let typing = if is_inferred { Typing::Inferred } else { Typing::DeclaredForTable };
+    let builder = if is_inferred { ColumnBuilder::inferred } else { ColumnBuilder::new };
     Ok(Box::new(TextDecoder {
         file: file.clone(),
         records: Records::open(file, block.start..block.end(), dialect.csv)?,
         csv: dialect.csv.map(CsvParser::new),
         wanted: wanted.map(|(position, _)| position).collect(),
-        columns: held.map(|found| found.map(|(_, field)| ColumnBuilder::new(field.data_type(), typing))).collect(),
+        columns: held.map(|found| found.map(|(_, field)| builder(field.data_type()))).collect(),
         dialect,
         other_keys: if is_inferred { OtherKeys::Bad } else { OtherKeys::Ignored },
         skips_bad_records: index.layout.definition.skip_bad_records,
@@ -212,8 +212,8 @@ fn type_mismatch(column: &ColumnBuilder, name: &str, text: Option<&str>) -> Stri
     let shown: String = text.unwrap_or_default().chars().take(SHOWN_CHARACTERS).collect();
     let type_name = sql_type_name(column.data_type());
     let why = match column.data_type() {
-        time if has_more_digits_than(time, &shown) && shown.contains(':') => {
-            format!("has more digits than its {type_name} holds (TIMESTAMP_NS and TIME_NS hold nine, and VARCHAR all)")
+        time if has_more_digits_than(time, &shown) && parse_integer(time, shown.trim_ascii()).is_some() => {
+            format!("has more digits than its {type_name} holds (TIMESTAMP_NS holds nine, and VARCHAR all)")
         }
         &TIMESTAMP_NS => "is no time from 1678 to 2261, which is all that a column with nanoseconds holds".to_owned(),
         _ => format!("is not of type {type_name}"),

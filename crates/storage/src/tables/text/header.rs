@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use firstlight_model::Failure;
 use firstlight_model::api::CsvHeader;
 
-use super::column::{ColumnBuilder, Typing};
+use super::column::ColumnBuilder;
 use super::inference::InferredType;
 use super::syntax::{ColumnStart, FileStart, file_starts, has_consecutive, is_named_by_spark, is_value, is_year};
 use crate::tables::column_names::{folded, position_of, same_name};
@@ -361,7 +361,7 @@ impl CsvFile<'_> {
         let has_typed = typed.peek().is_some();
         let has_words = typed.all(|(field, text)| {
             let is_word = text.starts_with(char::is_alphabetic) && !is_null_marker(text);
-            is_word && !ColumnBuilder::new(field.data_type(), Typing::DeclaredForTable).push(Some(text))
+            is_word && !ColumnBuilder::new(field.data_type()).push(Some(text))
         });
         let letters = |name: &str| folded(name).replace(|letter: char| !letter.is_alphanumeric(), "");
         let has_name = is_aligned && fields().any(|(field, text)| letters(field.name()) == letters(text));

@@ -1,10 +1,10 @@
-//! Parses JSON records that arrive one at a time, as a stream's do, by the rules of a table's files, but for a time's digits.
+//! Parses JSON records that arrive one at a time, as a stream's do, by the same rules as a table's files.
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::Schema;
 use arrow::error::ArrowError;
 
-use super::column::{ColumnBuilder, Typing};
+use super::column::ColumnBuilder;
 use super::decode::{OtherKeys, push_json};
 
 /// Accumulates JSON records into columns.
@@ -19,11 +19,7 @@ pub struct JsonColumns {
 impl JsonColumns {
     pub fn new(schema: &Schema, required: usize) -> JsonColumns {
         let names = schema.fields().iter().map(|field| field.name().clone()).collect();
-        let columns = schema
-            .fields()
-            .iter()
-            .map(|field| Some(ColumnBuilder::new(field.data_type(), Typing::DeclaredForStream)))
-            .collect();
+        let columns = schema.fields().iter().map(|field| Some(ColumnBuilder::new(field.data_type()))).collect();
         JsonColumns { names, columns, required, rows: 0 }
     }
 

@@ -22,7 +22,6 @@ mod records;
 mod split;
 mod syntax;
 
-pub use self::column::has_more_digits_than;
 pub use self::decode::open;
 pub use self::inference::InferredColumns;
 pub use self::inspect::inspect;
