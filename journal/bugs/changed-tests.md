@@ -49,3 +49,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `test_a_streams_records_can_be_salvaged_once_each_after_etcd_is_lost`, now in `tests/faults/test_stream_recovery.py`: it followed the guide's old advice, to read the folder as a table, which cannot hold a record that is only in the log. It now really deletes the metadata and follows the new advice, with the same fault and the same expected rows. `tests/api/test_openapi.py` also calls the new route. Second reader: stricter, since the metadata is really gone and the command is repeated; the other only gains a request, as does `tests/api/test_access.py`. `test_a_misdated_first_batch_that_is_alone_makes_no_backfill_late` only lost its mark.
 - `tests/faults/test_large_values.py::test_a_program_that_kills_nodes_does_not_kill_them_after_every_restart[kills_its_grandparent]`: it was an expected failure. It must now pass, but is skipped on a kernel that cannot scope signals. Second reader: stricter where it runs. What it no longer shows on old kernels now has an open entry, and an expected failure that hides Landlock.
 - `tests/faults/test_runaway_threads.py::test_a_user_loses_first_the_functions_of_a_runaway_query_and_then_every_query`: it demanded that a comment hide a call, and that a user lose every query, both of which were faults. Two tests replace it, and still demand each refusal of a costly call.
+- `crates/storage/src/tables/tests/parquet.rs`: the loose upper bound of a block that holds a NaN is now expected to be infinite, and not the greatest of its numbers. That finite bound was the bug. The bounds that queries skip by are expected as before. Second reader: as strict; it still demands one exact value.
+- `tests/sql/test_csv.py::test_the_first_line_of_a_lone_file_is_not_guessed_wrongly`: three of its four files are now refused, and have moved to `test_what_cannot_be_told_is_refused_with_the_option_that_settles_it`, which is stricter. Each is replaced by a file of the same kind that is still misread. Second reader: as strict; the moved files must now be refused and then read rightly, and the open bug keeps all four kinds.

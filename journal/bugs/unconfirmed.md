@@ -13,11 +13,8 @@ These were found by reading, or seen once. None has a test yet.
 - From the journal and the guides: one `seq` may have two versions (54); slow senders may fill their user's ingest buffer (69); early answers shuffle over 1.25 times what `--blocking` does on small tables (16); 200 nodes on 8 cores lost their leases.
 - The page's "Download CSV" does not neutralise a leading `=`, `+`, `-` or `@`. Doing so would change the exported values.
 - No quota limits the number of one user's ended jobs and of `names/` records in etcd.
-- An analyst can write an output into a table's folder, if that is below `--allow-output` and has no `_SUCCESS`.
 - `/readyz` reads the metadata store for each request, with no token. A flood of 1,800 connections locked nobody out.
 - What one user's suspended PostgreSQL portals have read ahead is not bounded over all of their sessions.
-- Tables, seen once: a damaged large result made `watch` retry for 151 s and then blame the connection; a damaged index took 60 s to be reported.
-- A sample's segment may outlive a change in the dialect that a CSV file with no header borrows from another file (samples, by reading).
 - `--sample-by` on one huge `.gz` file holds 16 bytes for each of its rows, in every query (samples, by reading).
 - Two large builds whose store goes away after their jobs have begun keep other large builds waiting (samples, by reading).
 - The waits of over 10 s that [the guarantees](../../docs/guarantees.md#aims-that-are-met-only-in-part) still list, most of them for slow nodes and large state, have not been reproduced since the scheduler and the timer changed.

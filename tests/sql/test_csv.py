@@ -175,6 +175,13 @@ def test_headers_and_delimiters_are_decided_for_the_whole_table(tmp_path, files,
         ({"0.csv": "0,1\n0.5,0.25\n"}, None, "header", "all", 1),
         ({"0.csv": "depot,2024,2025\nA,1,2\n"}, None, "header", "all", 1),
         ({"0.csv": "Site,Kind\nA,in\n", "1.csv": "Site,Kind\nB,out\n"}, "t=a TEXT, b TEXT", "header", "all", 2),
+        ({"0.csv": "depot,10,20,50\nA,1,7,3\n"}, None, "header", "all", 1),
+        ({"0.csv": "depot,10,50\nA,1,7\n"}, "t=depot TEXT, small INT, large INT", "header", "all", 1),
+        ({"0.csv": "Name,10,50\nAnn,1,7\n", "1.csv": "Name,10,50\nBob,2,3\n"}, None, "header", "all", 2),
+        ({"0.csv": "Site,Kind\nA,in\n"}, "t=a TEXT, b TEXT", "header", "all", 1),
+        ({"0.csv": "Ann,unknown\nBob,3\n"}, None, "header", "none", 2),
+        ({"0.csv": "Ann,#DIV/0!\nBob,3\n"}, None, "header", "none", 2),
+        ({"0.csv": "NA,Ann\n3,Bob\n"}, None, "header", "none", 2),
         ({"0.csv": "1;1,5\n2;2,5\n"}, None, "delimiter", ";", 2),
         ({"0.tsv": 'id\tnote\n1\t"Fragile" goods\n2\t"open\n3\tx\n'}, None, "quoting", "none", 3),
         ({"0.csv": "id,note\n" + "1,x\n" * 50_000 + '2,"5\\" pipe"\n'}, None, "quoting", "backslash", 50_001),
@@ -231,20 +238,19 @@ def test_the_numbers_that_pandas_gives_as_names_are_not_counted_as_a_record(tmp_
     ("text", "schema", "rows"),
     [
         pytest.param("Ann,Leeds\nBob,York\n", None, 2, id="record_of_words"),
-        pytest.param("Ann,unknown\nBob,3\n", None, 2, id="record_with_a_word_above_numbers"),
-        pytest.param("depot,10,20,50\nA,1,7,3\n", None, 1, id="header_of_numbers"),
-        pytest.param("Site,Kind\nA,in\n", "t=a TEXT, b TEXT", 1, id="header_with_other_names"),
+        pytest.param("Ann,absent\nBob,3\n", None, 2, id="record_with_a_word_above_numbers"),
+        pytest.param("Name,10,20,50\nAnn,1,7,3\n", None, 1, id="header_of_numbers"),
+        pytest.param("Name,City\nAnn,York\n", "t=a TEXT, b TEXT", 1, id="header_with_other_names"),
     ],
 )
 def test_the_first_line_of_a_lone_file_is_not_guessed_wrongly(tmp_path, text, schema, rows):
     assert_right_or_refused(folder_of(tmp_path, {"a.csv": text}), "SELECT count(*) FROM t", [(rows,)], schema=schema)
 
 
-@known_bug("tables-text-loses-nanoseconds")
 def test_times_that_differ_in_their_nanoseconds_stay_different(tmp_path):
     times = pd.to_datetime(["2026-01-05 10:00:00.123456001", "2026-01-05 10:00:00.123456002"])
     pd.DataFrame({"seen": times}).to_csv(tmp_path / "a.csv")
-    assert_right_or_refused(tmp_path, "SELECT count(DISTINCT seen) FROM t", [(2,)])
+    assert_right(tmp_path, "SELECT count(DISTINCT seen) FROM t", [(2,)])
 
 
 def test_csv_as_duckdb_writes_it(tmp_path):
@@ -266,3 +272,17 @@ def test_csv_as_excel_writes_it(tmp_path, delimiter):
 
     assert_right(write("utf-8-sig"), ALL, [(n, note, True) for n, note in enumerate(NOTES)])
     assert "UTF-8" in refusal(write("cp1252"))
+
+
+def test_a_sample_is_not_kept_for_a_file_whose_borrowed_header_has_changed(cluster, tmp_path):
+    """The last file has no header, so a new file before it swaps its columns. The table's columns stay the same."""
+    folder_of(tmp_path, {"0.csv": "a,b\n0,0\n", "2.csv": "1,3\n" * 200_000})
+    sql = "SELECT sum(a) AS a, sum(b) AS b FROM borrowing"
+    for new_files, right in [
+        ({}, {"a": 200_000, "b": 600_000}),
+        ({"1.csv": "b,a\n0,0\n"}, {"a": 600_000, "b": 200_000}),
+    ]:
+        cluster.add_table("borrowing", folder_of(tmp_path, new_files), sample="1/4")
+        assert cluster.sql(sql)[-1]["rows"] == [right]
+        cluster.run("table", "wait", "borrowing")
+        assert cluster.sql(sql)[-1]["rows"] == [right]

@@ -7,9 +7,9 @@ use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, StringAr
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::cast;
 use arrow::compute::kernels::cast_utils::{Parser, parse_decimal, string_to_datetime};
-use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Time64MicrosecondType};
+use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Time64MicrosecondType, Time64NanosecondType, TimeUnit};
 use arrow::error::ArrowError;
-use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, as_date};
+use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY, as_date};
 use chrono::{NaiveDate, Utc};
 
 pub const DATE_BYTES: usize = "2026-12-01".len();
@@ -129,8 +129,19 @@ fn would_alter(data_type: &DataType, text: &str) -> bool {
         DataType::Int64 | DataType::Float64 => is_code(text),
         DataType::Date32 => text.len() != DATE_BYTES,
         DataType::Boolean => !text.eq_ignore_ascii_case("true") && !text.eq_ignore_ascii_case("false"),
-        _ => false,
+        _ => has_more_digits_than(data_type, text),
     }
+}
+
+/// Whether the type is a timestamp, and the text has a finer fraction of a second than that holds.
+pub fn has_more_digits_than(data_type: &DataType, text: &str) -> bool {
+    let digits = match data_type {
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => 9,
+        DataType::Timestamp(..) => 6,
+        _ => return false,
+    };
+    let fraction = text.bytes().skip_while(|&byte| byte != b'.').skip(1).take_while(u8::is_ascii_digit);
+    fraction.skip(digits).any(|digit| digit != b'0')
 }
 
 /// Whether the text is like a postal code, a telephone number or a long serial number, which no number can hold.
@@ -162,9 +173,13 @@ pub fn parse_integer(data_type: &DataType, text: &str) -> Option<i64> {
                 .map(i64::from)
                 .filter(|&days| as_date::<Date32Type>(days).is_some())
         }
+        DataType::Time64(TimeUnit::Nanosecond) if text.contains(':') => {
+            Time64NanosecondType::parse(text).filter(|&time| time < NANOSECONDS_IN_DAY)
+        }
         DataType::Time64(_) if text.contains(':') => {
             Time64MicrosecondType::parse(text).filter(|&time| time < MICROSECONDS_IN_DAY)
         }
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => string_to_datetime(&Utc, text).ok()?.timestamp_nanos_opt(),
         DataType::Timestamp(..) => usual_timestamp(text.as_bytes())
             .or_else(|| string_to_datetime(&Utc, text).ok().map(|time| time.timestamp_micros())),
         _ => None,

@@ -3,7 +3,7 @@
 use arrow::array::ArrayRef;
 use firstlight_model::Failure;
 
-use super::column::ColumnBuilder;
+use super::column::{ColumnBuilder, has_more_digits_than, parse_integer};
 use super::csv::{CsvError, CsvParser, QUOTING_ADVICE};
 use super::flat_json;
 use super::json::for_each_member;
@@ -13,7 +13,7 @@ use crate::tables::decoder::{BATCH_ROWS, Decoder};
 use crate::tables::dialect::Dialect;
 use crate::tables::files::OpenFile;
 use crate::tables::index::{Block, Index};
-use crate::tables::types::sql_type_name;
+use crate::tables::types::{TIMESTAMP_NS, sql_type_name};
 
 /// Keeps a batch of long records well within the 2 GiB that Arrow's strings can address.
 const BATCH_BYTES: usize = 64 << 20;
@@ -210,5 +210,13 @@ impl JsonRow<'_> {
 #[cold]
 fn type_mismatch(column: &ColumnBuilder, name: &str, text: Option<&str>) -> String {
     let shown: String = text.unwrap_or_default().chars().take(SHOWN_CHARACTERS).collect();
-    format!("{name} is {shown:?}, which is not of type {}", sql_type_name(column.data_type()))
+    let type_name = sql_type_name(column.data_type());
+    let why = match column.data_type() {
+        time if has_more_digits_than(time, &shown) && parse_integer(time, shown.trim_ascii()).is_some() => {
+            format!("has more digits than its {type_name} holds (TIMESTAMP_NS holds nine, and VARCHAR all)")
+        }
+        &TIMESTAMP_NS => "is no time from 1678 to 2261, which is all that a column with nanoseconds holds".to_owned(),
+        _ => format!("is not of type {type_name}"),
+    };
+    format!("{name} is {shown:?}, which {why}")
 }
