@@ -35,7 +35,7 @@ aggregate over a union. None was a wild miss.
 
 ## Not done
 
-- The first estimate waits until the other branches have been read whole, even if they read the sampled table. Mapping each chunk through
-  every branch that reads that table would mend this, but needs a state with several aggregates in it.
+- The first estimate waited until the other branches had been read whole. [Most are now sampled
+  too](bugs/jobs-union-has-no-early-estimate.md), but [not all](bugs/jobs-union-of-unlike-branches.md).
 - An aggregate over a union of two tables is not its receipt divided by its coverage, since only a part of it is scaled. A checker that
   wants the two within a factor of two will reject a right estimate.

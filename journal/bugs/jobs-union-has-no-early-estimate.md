@@ -1,17 +1,22 @@
-# A `UNION ALL` has no estimate until its other branches have been read whole, and a small one has none
+# A `UNION ALL` had no estimate until its other branches had been read whole, and a small one had none
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** batch 5
-- **Tests:** `tests/sql/test_union_first_estimate.py::test_a_union_has_a_first_estimate_in_time`
+- **Tests:** `tests/sql/test_union_first_estimate.py::test_a_union_has_a_first_estimate_in_time`, `tests/sql/test_union_scans.py::test_every_answer_is_the_result_over_the_blocks_of_each_branch`, `tests/sql/test_union_scans.py::test_the_honesty_gate`, `tests/faults/test_faults.py::test_every_promise_holds_while_unions_are_sampled`
 
 **How it showed.** An aggregate over the union of two tables with a costly filter gave nothing in 20 s. One branch alone
-has an estimate in seconds.
+had an estimate in seconds.
 
-**Cause.** A job's scan has the blocks of one table. The other branches are constant stages, which are run before the
-first answer.
+**Cause.** A job's scan had the blocks of one table. The other branches were constant stages, which are run before the
+first answer. With no table of over 4 million rows, the coordinator computed the whole query.
 
-**Tried.** Nothing yet. The plan is to make every branch's blocks chunks of the one scan, each branch a stratum with its
-own scale, and to extend receipts and their checks to several tables.
+**Fix.** One scan has the blocks of every large branch, numbered one branch after another. The protocol and the estimator
+are unchanged: to them it is one table whose files differ, and each block has the bounds of its own branch. A union of like
+aggregates is rewritten as one aggregate, grouped first by the branch, which makes each branch a stratum. A receipt's plan
+lists the further `branches`, and the checks recompute each answer from the blocks of every one.
+[Some branches](jobs-union-of-unlike-branches.md) are still read whole.
 
-**Cost.** None.
+**Cost.** A scan of several branches does without kept samples, so its estimates come sooner but tighten later, and a
+percentile has no interval. Only the first branch's blocks go to the nodes that cache them for other queries. An aggregate
+over a union of 100,000 to 4 million rows now runs in stages. The stored plan has one more field at its end.

@@ -37,6 +37,11 @@ def test_every_promise_holds_while_samples_are_read_and_built(store, tmp_path):
     assert_every_promise_holds(store, tmp_path, "--samples")
 
 
+def test_every_promise_holds_while_unions_are_sampled(tmp_path):
+    kinds = ["kill_mapper", "kill_reducer", "kill_coordinator", "kill_all"]
+    assert_every_promise_holds("embedded", tmp_path, "--unions", "--kinds", *kinds)
+
+
 def test_every_promise_holds_while_a_streams_sample_follows_it(tmp_path):
     store, kinds = AT_A_STREAM["kills"]
     assert_every_promise_holds(store, tmp_path, "--stream", "--samples", "--kinds", *kinds, "kill_coordinator")

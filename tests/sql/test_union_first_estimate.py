@@ -1,5 +1,7 @@
 """A `UNION ALL` has its first estimate as soon as any other query."""
 
+from pathlib import Path
+
 import pytest
 
 from support.binary import Firstlight
@@ -12,10 +14,7 @@ SHAPES = ["two_large_tables", "one_table_twice", "two_small_tables"]
 
 
 @pytest.mark.measured
-@pytest.mark.parametrize(
-    "shape",
-    [*(pytest.param(shape, marks=known_bug("jobs-union-has-no-early-estimate")) for shape in SHAPES), "control"],
-)
+@pytest.mark.parametrize("shape", [*SHAPES, "control"])
 def test_a_union_has_a_first_estimate_in_time(tmp_path, shape):
     """Each table takes a minute or more to read whole, and yet the first estimate is due in 20 s."""
     rows = 300_000 if shape == "two_small_tables" else 700_000
@@ -23,6 +22,25 @@ def test_a_union_has_a_first_estimate_in_time(tmp_path, shape):
     first, second = (f"SELECT depot, cents FROM {name} WHERE {slow(90)}" for name in "ab")
     second = second.replace("FROM b WHERE", "FROM a WHERE cents > 1 AND") if shape == "one_table_twice" else second
     sql = BY_DEPOT.format(f"({first})" if shape == "control" else f"({first} UNION ALL {second})")
+    assert_first_estimate_in_time(tmp_path, sql, a, b)
+
+
+@pytest.mark.measured
+def test_a_union_of_aggregates_has_a_first_estimate_in_time(tmp_path):
+    a, b = write_table(tmp_path / "a", 6, 700_000), write_table(tmp_path / "b", 6, 700_000)
+    sql = " UNION ALL ".join(f"SELECT '{name}' AS part, count(*) AS n FROM {name} WHERE {slow(90)}" for name in "ab")
+    assert_first_estimate_in_time(tmp_path, sql, a, b)
+
+
+@pytest.mark.measured
+@known_bug("jobs-union-of-unlike-branches")
+def test_a_union_of_unlike_aggregates_has_a_first_estimate_in_time(tmp_path):
+    a, b = write_table(tmp_path / "a", 6, 700_000), write_table(tmp_path / "b", 6, 700_000)
+    sql = f"SELECT count(*) AS n FROM a WHERE {slow(180)} UNION ALL SELECT sum(cents) FROM b WHERE {slow(180)}"
+    assert_first_estimate_in_time(tmp_path, sql, a, b)
+
+
+def assert_first_estimate_in_time(tmp_path: Path, sql: str, a: Path, b: Path) -> None:
     with running_cluster(Firstlight(), tmp_path, nodes=2, threads=1, memory="768MiB") as cluster:
         for name, table in (("a", a), ("b", b)):
             cluster.add_table(name, table, sample=None)

@@ -5,7 +5,7 @@ import re
 import tempfile
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager, nullcontext
 from pathlib import Path
 
 import duckdb
@@ -58,13 +58,20 @@ class Oracle:
 
     def run_over(self, sql: str, name: str, blocks: list[Block]) -> Result:
         """The query's result if that table held only these blocks."""
-        table = self.tables[name]
-        extents = defaultdict(list)
-        for block in blocks:
-            extents[table.folder / block["file"]].append(extent(block))
-        narrow = self._row_ranges if table.format == "parquet" else self._text_ranges
-        with narrow(table, extents) as source:
+        with self._only(name, blocks) as source:
             return self._compute_with(sql, name, f"FROM {source}")
+
+    def run_over_branches(self, sql: str, branches: list[tuple[str, list[Block]]]) -> Result:
+        """The query's result if each branch of its union, from left to right, found only these blocks in its table."""
+        done, words = "", set(re.findall(r"\w+", sql))
+        for place, (name, blocks) in enumerate(branches):
+            named = [column for column in self.db.sql(f"FROM {name}").columns if column in words]
+            columns = ", ".join(named) if named and "SELECT *" not in done + sql else "*"
+            with self._only(name, blocks) if blocks else nullcontext(f"{name} LIMIT 0") as source:
+                self.db.execute(f"CREATE OR REPLACE TEMP TABLE branch_{place} AS SELECT {columns} FROM {source}")
+            before, sql = re.split(rf"(?<=FROM |JOIN ){name}\b", sql, maxsplit=1)
+            done += f"{before}branch_{place}"
+        return self.compute(done + sql)
 
     def run_over_rows(self, sql: str, name: str, mask: pa.BooleanArray) -> Result:
         """The query's result if that table held only the rows that `mask` marks, in the order of its files."""
@@ -86,6 +93,13 @@ class Oracle:
             return self.compute(sql)
         finally:
             self.db.execute(f"DROP VIEW temp.{name}")
+
+    def _only(self, name: str, blocks: list[Block]) -> AbstractContextManager[str]:
+        table = self.tables[name]
+        extents = defaultdict(list)
+        for block in blocks:
+            extents[table.folder / block["file"]].append(extent(block))
+        return (self._row_ranges if table.format == "parquet" else self._text_ranges)(table, extents)
 
     @contextmanager
     def _row_ranges(self, table: Table, extents: dict[Path, list]) -> Iterator[str]:

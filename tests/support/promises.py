@@ -19,6 +19,8 @@ from support.oracle import Block, Oracle, extent
 from support.samples import SampledPlan
 
 ESTIMATE_ROWS = 10_000
+# Where a union mixes text with Parquet, a row counts as this many bytes.
+TEXT_ROW_BYTES = 100
 # Text is weighed in bytes, and nothing records how many of them the sampled records took.
 SAMPLED_TEXT_COVERAGE_ERROR = 0.03
 
@@ -40,20 +42,24 @@ def check_job(events: list[Event], sql: str, oracle: Oracle, recompute_at_most: 
     if plan is None:
         return Verdict(problems, 0)
     early = [answer for answer in answers(events) if answer["type"] != "final" and answer["coverage"] > 0]
-    if unsound := list(_plan_problems(plan, oracle)):
+    if unsound := [*_branch_problems(plan), *(it for scan in scans_in(plan) for it in _plan_problems(scan, oracle))]:
         return Verdict(problems + unsound, 0)
     rests_on_rows = all(answer.get("basis") != "blocks" for answer in early)
     sampled = SampledPlan(plan, oracle, covers_every_file=rests_on_rows) if plan.get("sample") else None
     if unsound := (sampled and sampled.problems) or list(_cut_problems(early, plan, sampled)):
         return Verdict(problems + unsound, 0)
 
-    def run_over(blocks: list[Block]) -> Result:
+    def run_over(cut: list[int]) -> Result:
+        if "branches" in plan:
+            return oracle.run_over_branches(sql, [(scan["table"], blocks_in(scan, cut)) for scan in scans_in(plan)])
+        blocks = blocks_in(plan, cut)
         return sampled.run_over(sql, blocks) if sampled else oracle.run_over(sql, plan["table"], blocks)
 
-    whole = [] if plan.get("also_whole") else [answer for answer in early if answer["row_count"] <= ESTIMATE_ROWS]
+    is_also_whole = any(scan.get("also_whole") for scan in scans_in(plan))
+    whole = [] if is_also_whole else [answer for answer in early if answer["row_count"] <= ESTIMATE_ROWS]
     chosen = _spread(whole, recompute_at_most)
     for answer in chosen:
-        problems += [f"answer {answer['seq']}: {problem}" for problem in _receipt_problems(answer, sql, plan, run_over)]
+        problems += [f"answer {answer['seq']}: {problem}" for problem in _receipt_problems(answer, sql, run_over)]
     return Verdict(problems, len(chosen))
 
 
@@ -61,6 +67,11 @@ def assert_promises_kept(events: list[Event], sql: str, oracle: Oracle, recomput
     verdict = check_job(events, sql, oracle)
     assert not verdict.problems, "\n".join([sql, *verdict.problems])
     assert verdict.recomputed >= recomputed_at_least, f"only {verdict.recomputed} early answers could be recomputed"
+
+
+def scans_in(plan: dict) -> list[dict]:
+    """The plan, and its like for each further branch of a union that it samples."""
+    return [plan, *plan.get("branches", [])]
 
 
 def blocks_in(plan: dict, cut: list[int] | None = None) -> list[Block]:
@@ -71,6 +82,18 @@ def blocks_in(plan: dict, cut: list[int] | None = None) -> list[Block]:
 
 def weight(blocks: list[Block]) -> int:
     return sum(end - start for start, end in map(extent, blocks))
+
+
+def _weight_of_branches(plan: dict, cut: list[int] | None) -> int:
+    """The weight of the further branches' blocks, in the unit of the first table's."""
+    is_text = any("start" in block for block in blocks_in(plan) + plan["skipped"])
+
+    def converted(block: Block) -> int:
+        if ("start" in block) == is_text:
+            return weight([block])
+        return weight([block]) * TEXT_ROW_BYTES if is_text else max(1, weight([block]) // TEXT_ROW_BYTES)
+
+    return sum(converted(block) for branch in plan.get("branches", []) for block in blocks_in(branch, cut))
 
 
 def _shape_problems(events: list[Event]) -> Iterator[str]:
@@ -115,6 +138,20 @@ def _progress_problems(seen: list[Event]) -> Iterator[str]:
             yield f"answer {answer['seq']} is a repeat"
 
 
+def _branch_problems(plan: dict) -> Iterator[str]:
+    """Each chunk of a scan of several branches must be of exactly one."""
+    if "branches" not in plan:
+        return
+    if plan.get("sample"):
+        yield "the plan has both a sample and branches"
+    if len({tuple(map(len, scan["maps"])) for scan in scans_in(plan)}) > 1:
+        yield "the branches do not have the same chunks"
+        return
+    chunks = zip(*([chunk for chunks in scan["maps"] for chunk in chunks] for scan in scans_in(plan)), strict=True)
+    if any(sum(map(bool, by_branch)) != 1 for by_branch in chunks):
+        yield "a chunk is not of exactly one branch"
+
+
 def _plan_problems(plan: dict, oracle: Oracle) -> Iterator[str]:
     """The blocks that are read and those that are skipped must tile the table's files."""
     extents = defaultdict(list)
@@ -136,8 +173,11 @@ def _cut_problems(early: list[Event], plan: dict, sampled: SampledPlan | None) -
     if sampled and sampled.table.format != "parquet":
         # The sample is taken to hold its nominal share, which in a tiny table it may miss by four standard errors.
         tolerance = max(SAMPLED_TEXT_COVERAGE_ERROR, min(0.1, 2 / sampled.rows**0.5))
-    whole = plan.get("whole_rows", 0)
-    lengths, total = [len(chunks) for chunks in plan["maps"]], whole + weigh(blocks_in(plan))
+
+    def covered(cut: list[int] | None) -> float:
+        return plan.get("whole_rows", 0) + weigh(blocks_in(plan, cut)) + _weight_of_branches(plan, cut)
+
+    lengths, total = [len(chunks) for chunks in plan["maps"]], covered(None)
     before = [0] * len(lengths)
     for answer in early:
         cut = answer.get("receipt", {}).get("cut", [])
@@ -146,15 +186,14 @@ def _cut_problems(early: list[Event], plan: dict, sampled: SampledPlan | None) -
             continue
         if any(count < earlier for count, earlier in zip(cut, before, strict=True)):
             yield f"answer {answer['seq']}: a committed chunk left the cut"
-        if abs(answer["coverage"] - (whole + weigh(blocks_in(plan, cut))) / total) > tolerance:
+        if abs(answer["coverage"] - covered(cut) / total) > tolerance:
             yield f"answer {answer['seq']}: its coverage is not its cut's share of the table"
         before = cut
 
 
-def _receipt_problems(answer: Event, sql: str, plan: dict, run_over: Callable[[list[Block]], Result]) -> Iterator[str]:
+def _receipt_problems(answer: Event, sql: str, run_over: Callable[[list[int]], Result]) -> Iterator[str]:
     plain, rows = answer["receipt"]["rows"], answer["rows"]
-    covered = blocks_in(plan, answer["receipt"]["cut"])
-    if wrong := _difference(plain, sql, run_over(covered)):
+    if wrong := _difference(plain, sql, run_over(answer["receipt"]["cut"])):
         yield f"it is not the result over its cut: {wrong}"
     # These two may pick other rows once values are scaled up.
     if re.search(r"\b(LIMIT|HAVING)\b", sql, re.IGNORECASE):

@@ -405,13 +405,31 @@ pub struct PlanReceipt {
     pub skipped: Vec<BlockReceipt>,
     /// By map, then by chunk, the blocks.
     pub maps: Vec<Vec<Vec<BlockReceipt>>>,
+    /// The further branches of a `UNION ALL` that are sampled, from left to right. `table` is the first. Each chunk has
+    /// blocks of one branch, and is empty in the others' `maps`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub branches: Vec<BranchReceipt>,
     /// Whether the query also reads the sampled table whole somewhere else.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub also_whole: bool,
-    /// The needed rows (bytes, if `table` is text) of the other branches of a `UNION ALL`, which are read whole before the
+    /// The needed rows (bytes, if `table` is text) of those branches of a `UNION ALL` that are read whole before the
     /// first estimate. Coverage counts them both as covered and as input.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub whole_rows: Option<u64>,
+}
+
+/// Every block of the table of one branch of a `UNION ALL`, and the chunk that reads it for that branch.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BranchReceipt {
+    /// The branch's table, which other branches may have too.
+    pub table: String,
+    /// Blocks that the branch provably does not need.
+    pub skipped: Vec<BlockReceipt>,
+    /// By map, then by chunk, the blocks.
+    pub maps: Vec<Vec<Vec<BlockReceipt>>>,
+    /// Whether the query also reads this table whole somewhere else.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub also_whole: bool,
 }
 
 /// Where a block is. `file` is a path below the table's folder.

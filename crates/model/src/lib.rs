@@ -29,7 +29,7 @@ pub use ids::{BlockId, EXTREME_LEVEL, JobId, Level, MapId, NodeId, Partition};
 pub use label::{ChunkId, Label, Overlap, Span};
 pub use mix::mix;
 pub use placement::Placement;
-pub use plan::{Fraction, Options, OutputFormat, PinnedTable, Plan, SegmentId, TableVersion, Work};
+pub use plan::{Fraction, Options, OutputFormat, PinnedTable, Plan, ScannedBranch, SegmentId, TableVersion, Work};
 pub use programs::{Code, Commands, Source, Step, UserProgram};
 pub use sampling::SampleKey;
 pub use scan::{Chunk, SampleLevel, Scan, ScanLevel};

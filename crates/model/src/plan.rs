@@ -45,17 +45,30 @@ pub struct Plan {
     /// The stream and the windows, if the job never ends. Its scan then has the stream's maps, and no chunks.
     pub continuous: Option<Continuous>,
     /// A digest of a query's logical plan, which every node derives again from its text. It is 0 if there is none.
-    #[serde(deserialize_with = "zero_if_absent")]
+    #[serde(deserialize_with = "default_if_absent")]
     pub digest: u64,
-    /// The needed rows of the other branches of a `UNION ALL`, in the unit of `weight`. They are read whole before the
+    /// The needed rows of the branches of a `UNION ALL` that are not sampled, in the unit of `weight`. They are read whole before the
     /// first answer, so coverage counts them both as covered and as input.
-    #[serde(deserialize_with = "zero_if_absent")]
+    #[serde(deserialize_with = "default_if_absent")]
     pub whole_weight: u64,
+    /// The further branches of a `UNION ALL` that the scan samples. Their blocks are numbered after those of the `sampled`
+    /// table, one branch after another, and their tables are pinned in `whole`.
+    #[serde(deserialize_with = "default_if_absent")]
+    pub branches: Vec<ScannedBranch>,
+}
+
+/// A branch of a `UNION ALL` that is read by map tasks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScannedBranch {
+    /// Its table's name.
+    pub table: String,
+    /// Whether the query also reads that table whole somewhere else.
+    pub also_whole: bool,
 }
 
 /// Reads the last field of a record, which ends before that field if an older build stored it.
-fn zero_if_absent<'de, D: serde::Deserializer<'de>>(field: D) -> Result<u64, D::Error> {
-    Ok(u64::deserialize(field).unwrap_or(0))
+fn default_if_absent<'de, D: serde::Deserializer<'de>, T: Deserialize<'de> + Default>(field: D) -> Result<T, D::Error> {
+    Ok(T::deserialize(field).unwrap_or_default())
 }
 
 /// What a job computes.

@@ -76,6 +76,7 @@ impl Registry {
             gathers_unions: false,
             observed_ranks: 0,
             whole_weight: 0,
+            branches: Vec::new(),
             continuous: None,
             work: Work::Program(Box::new(program)),
         })

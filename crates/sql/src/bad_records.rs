@@ -12,6 +12,7 @@ use firstlight_model::{BlockId, Plan, Work};
 
 use crate::language::{Query, Tables};
 use crate::operators::ScanPath;
+use crate::receipt::scanned_tables;
 
 /// The most of a table that is read for an estimate's count, so that counting does not delay the estimate.
 const ESTIMATE_BYTES_MAX: u64 = 64 << 20;
@@ -26,8 +27,10 @@ pub fn skipped_in_whole_tables(plan: &Plan, tables: &Tables, is_exact: bool) -> 
         let blocks = path.needed_blocks();
         needed.entry(path.name.clone()).or_insert((path, BTreeSet::new())).1.extend(blocks);
     }
-    if let Some((_, blocks)) = plan.sampled.as_ref().and_then(|sampled| needed.get_mut(&sampled.name)) {
-        plan.scan.in_order().for_each(|chunk| _ = blocks.remove(&chunk.block));
+    for (name, own_blocks) in scanned_tables(plan, tables) {
+        let Some((_, blocks)) = needed.get_mut(name) else { continue };
+        let chunks = plan.scan.in_order().filter(|chunk| own_blocks.contains(&chunk.block));
+        chunks.for_each(|chunk| _ = blocks.remove(&(chunk.block - own_blocks.start)));
     }
     let mut skipped = 0;
     for (path, blocks) in needed.into_values() {

@@ -37,6 +37,7 @@
 //! | `planning` | The single-stage planner: blocks, maps and reducers |
 //! | `staged` | The multi-stage planner and its stages |
 //! | `continuous` | Queries over `TUMBLE` and `HOP` |
+//! | `receipt` | The blocks of each chunk, for clients that check early answers |
 //! | `bad_records` | The count of the records that were skipped in tables that are read whole |
 //! | `explain` | A plan, described for people |
 
@@ -49,6 +50,7 @@ mod explain;
 mod language;
 mod operators;
 mod planning;
+mod receipt;
 mod semantics;
 mod staged;
 #[cfg(test)]
@@ -64,19 +66,19 @@ use datafusion::sql::sqlparser::dialect::Dialect;
 pub use firstlight_compute::Request;
 use firstlight_compute::windows::PaneProgram;
 use firstlight_compute::{Program, Result, ResultSpill};
-use firstlight_model::api::{Column, PlanReceipt};
-use firstlight_model::{BlockId, Failure, Plan, Windowing, Work};
+use firstlight_model::api::Column;
+use firstlight_model::{Failure, Plan, Windowing, Work};
 use firstlight_storage::tables::Table;
 
 use self::analysis::sample_key::grouped_by_key_first;
 pub use self::bad_records::skipped_in_whole_tables;
 pub use self::continuous::{JoinedRows, KEY_COLUMN, table_of_a_window};
 use self::execution::program;
-use self::execution::sampled_scan::SampledScan;
 use self::language::{Query, Syntax};
 pub use self::language::{Tables, WINDOWED, WindowCall, check_inlining, type_limiter};
 use self::operators::ScanPath;
 use self::planning::sizing;
+pub use self::receipt::plan_receipt;
 
 /// Lists the tables that a query mentions, each once and in lower case, so that the caller can fetch them.
 ///
@@ -142,6 +144,9 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
     if let Some(call) = &query.window_call {
         return continuous::plan(request, query, tables, call.windowing);
     }
+    if let Some(united) = staged::with_united_aggregates(query, &request.options)? {
+        return staged::plan(request, &united, tables);
+    }
     if !staged::is_needed(&query.plan, &request.options)? {
         return sizing::plan(request, query, tables);
     }
@@ -156,6 +161,9 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
 /// The form of a query that [`plan_of`] made `plan` for. Lists of values that are too long need stages, so a plan that has
 /// such lists and no stages can only be of the form that groups by the sample's key first.
 fn as_planned(query: Query, plan: &Plan) -> error::Result<Query> {
+    if let Some(united) = staged::with_united_aggregates(&query, &plan.options)? {
+        return Ok(united);
+    }
     let is_by_key = plan.has_long_lists && plan.stage_graph.is_empty();
     Ok(if is_by_key { grouped_by_key_first(&query)?.unwrap_or(query) } else { query })
 }
@@ -199,38 +207,8 @@ pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
             if plan.stage_graph.is_empty() {
                 explain::describe(&as_planned(query, &plan)?, &plan)
             } else {
-                explain::staged::describe(&query, &plan)
+                explain::staged::describe(&as_planned(query, &plan)?, &plan)
             }
         })
         .map_err(|error| error.pointing_into(&request.sql))
-}
-
-/// Lists which map reads each block of the `sampled` table, and which blocks were skipped, so that a client can check
-/// an answer's receipt against the files.
-pub fn plan_receipt(plan: &Plan, sampled: &Table) -> PlanReceipt {
-    let table = Arc::new(if plan.work.is_user_code() { sampled.without_extreme_level() } else { sampled.clone() });
-    let with_sample = SampledScan::of(&table, &plan.scan);
-    let receipts = |block: BlockId| match &with_sample {
-        Some(scan) => scan.receipts(block),
-        None => vec![(table.receipt(block), true)],
-    };
-    let sample = with_sample.as_ref().map(|scan| &scan.sample);
-    let mut is_read = vec![false; (table.block_count() + sample.map_or(0, |sample| sample.block_count())) as usize];
-    let (mut maps, mut skipped) = (vec![Vec::new(); plan.scan.maps() as usize], Vec::new());
-    for chunk in plan.scan.in_order() {
-        let needed = receipts(chunk.block).into_iter().filter_map(|(rows, is_needed)| is_needed.then_some(rows));
-        maps[chunk.id.map as usize].push(needed.collect());
-        is_read[chunk.block as usize] = true;
-    }
-    for (block, is_read) in (0..).zip(is_read) {
-        skipped.extend(receipts(block).into_iter().filter(|(_, is_needed)| !(is_read && *is_needed)).map(|it| it.0));
-    }
-    PlanReceipt {
-        table: plan.sampled.as_ref().map(|table| table.name.clone()).unwrap_or_default(),
-        sample: sample.map(|sample| sample.locations()).unwrap_or_default(),
-        skipped,
-        maps,
-        whole_rows: Some(plan.whole_weight).filter(|&rows| rows > 0),
-        also_whole: plan.sampled.as_ref().is_some_and(|table| plan.whole.contains(table)),
-    }
 }

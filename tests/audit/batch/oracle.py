@@ -160,15 +160,26 @@ def judge(
         return [*found, ("P5 receipt recomputes", "an estimate has no receipt")], version, misses
     try:
         chunks = Plan(out, plan, version)
+        branches = [Plan(out, branch, version) for branch in plan.get("branches", [])]
     except FileNotFoundError:
         return [*found, ("(not checked: the sample was gone before it was copied)", None)], version, misses
-    found.append(("P5 plan partitions the rows", None if chunks.is_partition else "a row is missing or repeated"))
+    is_partition = all(scan.is_partition for scan in (chunks, *branches))
+    found.append(("P5 plan partitions the rows", None if is_partition else "a row is missing or repeated"))
     # The cut stands for the sampled table; if that is also read whole, then in any one of the places that name it.
     places = [match.span(1) for match in re.finditer(rf"(?:FROM|JOIN) ({chunks.name})\b", sql)]
     variants = [f"{sql[:start]}cut{sql[end:]}" for start, end in places]
     variants = variants if plan.get("also_whole") else [re.sub(rf"(FROM|JOIN) {chunks.name}\b", r"\1 cut", sql)]
-    columns = chunks.rows.select([name for name in chunks.rows.column_names if re.search(rf"\b{name}\b", sql)])
-    whole = chunks.weight(chunks.needed)
+    scans = {"cut": chunks} | {f"cut{place}": branch for place, branch in enumerate(branches)}
+    if branches:
+        # Each branch has a cut of its own, and they are listed from left to right.
+        variants = [sql]
+        for name, scan in scans.items():
+            variants[0] = re.sub(rf"FROM {scan.name}\b", f"FROM {name}", variants[0], count=1)
+    columns = {
+        name: scan.rows.select([column for column in scan.rows.column_names if re.search(rf"\b{column}\b", sql)])
+        for name, scan in scans.items()
+    }
+    whole = sum(scan.weight(scan.needed) for scan in scans.values())
     # Only a union has branches that are read whole, and those count both as covered and as input.
     whole_rows = plan.get("whole_rows", 0) if ask["query"].startswith("union") else 0
     if ask["query"] in COUNTED_UNIONS:
@@ -180,22 +191,24 @@ def judge(
         problem = f"it says {whole_rows}, and the other branch has {due}"
         found.append(("P63 whole_rows are the other branches' rows", None if whole_rows == due else problem))
     for answer in early:
-        blocks, seq, shown = chunks.blocks(answer["receipt"]["cut"]), answer["seq"], answer["receipt"]["rows"]
-        share = (chunks.weight(blocks) + whole_rows) / (whole + whole_rows)
-        cut = columns.filter(chunks.counts(blocks) > 0)
+        seq, shown = answer["seq"], answer["receipt"]["rows"]
+        blocks = {name: scan.blocks(answer["receipt"]["cut"]) for name, scan in scans.items()}
+        share = (sum(scan.weight(blocks[name]) for name, scan in scans.items()) + whole_rows) / (whole + whole_rows)
+        cuts = {name: columns[name].filter(scan.counts(blocks[name]) > 0) for name, scan in scans.items()}
         is_union = ask["query"] in COUNTED_UNIONS
         if is_union:
             share = sum(row["n"] for row in shown) / sum(row["n"] for row in exact(out, sql, version))
         problem = f"seq {seq} says {answer['coverage']}, and holds {share}"
         promise = "P3 a union's coverage is its share of the input" if is_union else "P3 coverage is the cut's share"
         found.append((promise, problem if abs(share - answer["coverage"]) > (0.01 if is_union else 1e-6) else None))
-        problems = [difference(shown, run(out, variant, version, cut=cut)) for variant in variants]
+        problems = [difference(shown, run(out, variant, version, **cuts)) for variant in variants]
         found.append(("P5 receipt recomputes", f"seq {seq}: {problems[0]}" if all(problems) else None))
         if not re.search("LIMIT|HAVING", sql):
             found.append(("P5 rows match the receipt", unlike_receipt(ask, answer)))
         if is_program:
             lines = answer["counters"]["audit"]["lines"]
-            found.append(("P36 counters count once", None if lines == len(cut) else f"seq {seq}: {lines} lines"))
+            problem = None if lines == len(cuts["cut"]) else f"seq {seq}: {lines} lines"
+            found.append(("P36 counters count once", problem))
     return found, version, misses
 
 

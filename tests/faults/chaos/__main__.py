@@ -10,7 +10,7 @@ from collections import Counter
 from contextlib import nullcontext
 from pathlib import Path
 
-from faults.chaos import checks, samples, sandbox
+from faults.chaos import checks, samples, sandbox, unions
 from faults.chaos.faults import KINDS
 from faults.chaos.record import Record
 from faults.chaos.rigs import NO_REPLY
@@ -23,6 +23,7 @@ def main() -> int:
     parser.add_argument("--store", choices=RIGS, default="etcd")
     parser.add_argument("--stream", action="store_true", help="add senders and continuous queries; with etcd, Kafka")
     parser.add_argument("--samples", action="store_true", help="add clients that query, rebuild and extend samples")
+    parser.add_argument("--unions", action="store_true", help="add clients whose jobs sample several branches")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, default=0, help="at least so many in all (default: each kind once)")
     parser.add_argument("--kinds", nargs="+", choices=KINDS, metavar="KIND", help=f"only these of: {', '.join(KINDS)}")
@@ -49,7 +50,7 @@ def run_many(arguments: argparse.Namespace) -> int:
         share = ",".join(str(cores[(width * index + offset) % len(cores)]) for offset in range(width))
         command = ["taskset", "--cpu-list", share, sys.executable, "-m", "faults.chaos", "--store", arguments.store]
         command += ["--seed", str(seed), "--faults", str(faults), "--folder", folder / f"seed{seed}"]
-        command += ["--stream"] * arguments.stream + ["--samples"] * arguments.samples
+        command += ["--stream"] * arguments.stream + ["--samples"] * arguments.samples + ["--unions"] * arguments.unions
         runs.append(subprocess.Popen(command + (["--kinds", *arguments.kinds] if arguments.kinds else [])))
     failed = [run for run in runs if run.wait() != 0]
     if not failed and not arguments.folder:
@@ -64,6 +65,7 @@ def run_one(arguments: argparse.Namespace) -> int:
     run = Run(folder, arguments.store, arguments.seed, has_stream=arguments.stream, memory=SMALL_MEMORY)
     kinds = [KINDS[name] for name in arguments.kinds] if arguments.kinds else run.kinds()
     activities = MIXED_LOAD | (samples.prepare(run, folder) if arguments.samples else {})
+    activities |= unions.ACTIVITIES if arguments.unions else {}
     try:
         with run.with_a_stream() if arguments.stream else nullcontext(), run.under_load(activities):
             run.nemesis.inject_faults(kinds, arguments.faults, may_double=has_hosts)
@@ -84,6 +86,8 @@ def run_one(arguments: argparse.Namespace) -> int:
     verdict = checks.judge(run.record, Oracle(run.tables, threads=len(os.sched_getaffinity(0))))
     if arguments.samples and (problems := list(samples.problems_of(run.record))):
         verdict.problems["samples_are_used"] = problems
+    if arguments.unions and (problems := list(unions.problems_of(run.record))):
+        verdict.problems["unions_are_struck"] = problems
     lines = [f"Seed {arguments.seed}, {arguments.store}: {'FAILED' if verdict.problems else 'every promise held'}"]
     lines += ["  " + ", ".join(f"{n} {kind}" for kind, n in Counter(it.kind for it in run.record.faults).items())]
     if has_hosts and not sandbox.is_root():

@@ -193,6 +193,7 @@ pub fn plan(job: Job, scan: Scan, weight: u64, observed_ranks: u32) -> Plan {
         has_long_lists: false,
         gathers_unions: false,
         whole_weight: 0,
+        branches: Vec::new(),
         observed_ranks,
     }
 }

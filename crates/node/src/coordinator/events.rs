@@ -3,8 +3,8 @@
 use std::fmt::Display;
 
 use firstlight_compute::{ArrowRows, Precision, ProgramAnswer};
-use firstlight_model::Failure;
 use firstlight_model::api::{self, Basis, Column, Event, Receipt, Started, Stats, StopReason};
+use firstlight_model::{Failure, PinnedTable};
 use firstlight_protocol::{Commit, Ending, JobState};
 use firstlight_sql as sql;
 use firstlight_storage::shared::is_damage;
@@ -36,7 +36,9 @@ pub(crate) async fn started_event(
     let Some(sampled) = job.plan.sampled.as_ref().filter(|_| job.plan.options.receipt) else {
         return Ok(EncodedEvent::new(Event::Started(started)));
     };
-    let (plan, tables) = match loader.catalog.pinned(vec![sampled.clone()]).await {
+    let is_scanned = |pin: &&PinnedTable| job.plan.branches.iter().any(|branch| branch.table == pin.name);
+    let pins = [sampled].into_iter().chain(job.plan.whole.iter().filter(is_scanned)).cloned().collect();
+    let (plan, tables) = match loader.catalog.pinned(pins).await {
         Ok(tables) => (job.plan.clone(), tables),
         Err(failure @ Failure::Transient(_)) if !is_damage(&failure) => return Err(failure),
         // An index is lost, and the receipt with it. The job's answer is not.
@@ -44,7 +46,7 @@ pub(crate) async fn started_event(
     };
     // The receipt's size grows with the table, so it is built and encoded on the compute pool.
     let task = async move {
-        started.plan = tables.values().next().map(|table| sql::plan_receipt(&plan, table));
+        started.plan = sql::plan_receipt(&plan, &tables);
         Ok(EncodedEvent::new(Event::Started(started)))
     };
     loader.pool.run(Priority::Quick, task).await

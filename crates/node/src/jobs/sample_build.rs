@@ -88,6 +88,7 @@ pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, screen: 
         gathers_unions: false,
         observed_ranks: 0,
         whole_weight: 0,
+        branches: Vec::new(),
         continuous: None,
     }
 }

@@ -6,13 +6,16 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, NullArray};
-use datafusion::logical_expr::Expr;
-use firstlight_estimator::{BlockStatistics, ExpressionBounds, Role, RowBounds};
+use arrow::array::{Array, ArrayRef, NullArray};
+use arrow::compute::concat;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::logical_expr::{Expr, col};
+use firstlight_estimator::{ArgumentBounds, BlockStatistics, ExpressionBounds, Role, RowBounds};
 use firstlight_storage::tables::Sample;
 
 use super::argument_bounds::{BoundsBuilder, column_bounds};
 use super::split::PlanSplit;
+use super::union_scan::UnionScan;
 use crate::error::{Error, Result};
 use crate::operators::lineage::{Lineage, Origin, columns_of};
 use crate::operators::{Expression, RowBatch, ScanPath};
@@ -51,6 +54,92 @@ fn collect(
     copies: f64,
 ) -> Result<BlockStatistics> {
     let (path, Some(node)) = (&split.path, &split.grouping) else { return Ok(BlockStatistics::default()) };
+    let least_row_weight =
+        if path.is_weighed_in_rows() { 1 } else { LEAST_FIELD_BYTES * path.table.schema().fields().len().max(1) };
+    Ok(BlockStatistics {
+        expressions: formulas(split).iter().filter_map(|(role, expr)| bounds_of(path, sample, *role, expr)).collect(),
+        arguments: builder.of_calls(node, path.row_wise().len())?,
+        rows: RowBounds {
+            rows_per_weight: 1.0 / least_row_weight as f64,
+            copies,
+            keeps_every_row: split.maps_every_row(),
+        },
+        blocks: path.table.block_count(),
+    })
+}
+
+/// The statistics for a scan of several branches of a union, from those that `of_branch` gives for each.
+pub(crate) fn union_statistics(
+    scan: &UnionScan,
+    of_branch: impl Fn(&PlanSplit) -> Result<BlockStatistics>,
+) -> Result<BlockStatistics> {
+    let splits = scan.paths.iter().cloned().map(PlanSplit::through_unions).collect::<Result<Vec<_>>>()?;
+    let branches = splits.iter().map(of_branch).collect::<Result<Vec<_>>>()?;
+    let of_call = |&call: &usize| {
+        let bounds = branches.iter().map(|it| it.arguments.get(&call).cloned()).collect::<Option<Vec<_>>>()?;
+        let scan = scan.clone();
+        let of_block = move |block| {
+            let (branch, block) = scan.locate(block);
+            bounds[branch](block)
+        };
+        Some((call, Arc::new(of_block) as ArgumentBounds))
+    };
+    // A branch of another format has its weights converted, which changes how many rows a unit of them can hold.
+    let rows_per_weight = |block| {
+        let (branch, own_block) = scan.locate(block);
+        let own_weight = scan.paths[branch].table.weight(own_block);
+        branches[branch].rows.rows_per_weight * (own_weight as f64 / scan.weight(block) as f64)
+    };
+    Ok(BlockStatistics {
+        expressions: shared_expressions(&splits),
+        arguments: branches[0].arguments.keys().filter_map(of_call).collect(),
+        rows: RowBounds {
+            rows_per_weight: (0..scan.block_count()).map(rows_per_weight).fold(0.0, f64::max),
+            copies: branches.iter().map(|it| it.rows.copies).fold(1.0, f64::max),
+            keeps_every_row: splits.iter().all(|split| split.maps_every_row() && split.path.is_weighed_in_rows()),
+        },
+        blocks: scan.block_count(),
+    })
+}
+
+/// The keys and filters that all the `branches` compute alike, each from a column of its own, with all their bounds. A key
+/// that is a constant in each branch is one of them, and makes each branch a stratum.
+fn shared_expressions(branches: &[PlanSplit]) -> Vec<ExpressionBounds> {
+    let of_branch = |split: &PlanSplit| {
+        Vec::from_iter(formulas(split).into_iter().filter_map(|(role, expr)| shape_and_bounds(&split.path, role, expr)))
+    };
+    let others = Vec::from_iter(branches[1..].iter().map(of_branch));
+    let shared = |(shape, first): (Expr, ExpressionBounds)| {
+        let is_alike = |(own_shape, own): &&(Expr, ExpressionBounds)| *own_shape == shape && own.role == first.role;
+        let alike = others.iter().map(|own| Some(&own.iter().find(is_alike)?.1));
+        let all = [Some(&first)].into_iter().chain(alike).collect::<Option<Vec<_>>>()?;
+        // Columns of different types cannot be joined, and so are left out.
+        let joined =
+            |end: fn(&ExpressionBounds) -> &dyn Array| concat(&Vec::from_iter(all.iter().map(|it| end(it)))).ok();
+        let (min, max) = (joined(|it| &*it.min)?, joined(|it| &*it.max)?);
+        Some(ExpressionBounds { min, max, ..first })
+    };
+    of_branch(&branches[0]).into_iter().filter_map(shared).collect()
+}
+
+/// Like [`bounds_of`], with `expr` as a function of a nameless column. A constant key is taken for a column.
+fn shape_and_bounds(path: &ScanPath, role: Role, expr: Expr) -> Option<(Expr, ExpressionBounds)> {
+    if let (Role::Key(_), Some(value)) = (role, expr.as_literal().filter(|it| !it.data_type().is_nested())) {
+        let values = value.to_array_of_size(path.table.block_count() as usize).ok()?;
+        let evaluate = Box::new(|values: &ArrayRef| Ok(values.clone()));
+        return Some((col("x"), ExpressionBounds { role, min: values.clone(), max: values, evaluate }));
+    }
+    let bounds = bounds_of(path, None, role, &expr)?;
+    let nameless = |part| match part {
+        Expr::Column(_) => Ok(Transformed::yes(col("x"))),
+        other => Ok(Transformed::no(other)),
+    };
+    Some((expr.transform_up(nameless).ok()?.data, bounds))
+}
+
+/// The filters and the group keys that can be restated over the table's own columns.
+fn formulas(split: &PlanSplit) -> Vec<(Role, Expr)> {
+    let (path, Some(node)) = (&split.path, &split.grouping) else { return Vec::new() };
     let mut lineage = Lineage::new(&path.schema);
     path.row_wise().iter().for_each(|operator| lineage.pass(operator));
     let formula = |expr: &Expr| match lineage.origin(expr) {
@@ -61,18 +150,7 @@ fn collect(
     // A key of a grouping set is NULL in some groups whatever the block holds, so its bounds do not apply.
     let keys = node.group_expr.iter().enumerate().filter(|(_, key)| !matches!(key, Expr::GroupingSet(_)));
     let keys = keys.filter_map(|(place, key)| Some((Role::Key(place), formula(key)?)));
-    let least_row_weight =
-        if path.is_weighed_in_rows() { 1 } else { LEAST_FIELD_BYTES * path.table.schema().fields().len().max(1) };
-    Ok(BlockStatistics {
-        expressions: filters.chain(keys).filter_map(|(role, expr)| bounds_of(path, sample, role, &expr)).collect(),
-        arguments: builder.of_calls(node, path.row_wise().len())?,
-        rows: RowBounds {
-            rows_per_weight: 1.0 / least_row_weight as f64,
-            copies,
-            keeps_every_row: split.maps_every_row(),
-        },
-        blocks: path.table.block_count(),
-    })
+    filters.chain(keys).collect()
 }
 
 /// Pairs `expr` with the per-block bounds of its column. They say little about a filter or key that combines columns.

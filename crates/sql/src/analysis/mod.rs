@@ -1,6 +1,7 @@
 //! Facts derived from a logical plan without reading a block, which the planners and the executors both use.
 //!
 //! - [`split`]: which table is sampled, and which operators run in map tasks, on reducers and on the coordinator.
+//! - [`union_scan`]: which branches of a `UNION ALL` are sampled together.
 //! - [`intervals`]: which columns of an estimate can have confidence intervals.
 //! - [`proportions`]: which of those columns are proportions, whose errors are judged in points.
 //! - [`sample_key`]: what more can be estimated if the table is sampled by a column.
@@ -22,3 +23,4 @@ pub(crate) mod sample_key;
 pub(crate) mod size_limits;
 pub(crate) mod so_far;
 pub(crate) mod split;
+pub(crate) mod union_scan;

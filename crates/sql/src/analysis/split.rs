@@ -144,10 +144,8 @@ pub(crate) fn can_be_sampled(path: &ScanPath) -> bool {
 
 /// The paths of the tables that every node reads in full: each scan but the sampled one, including those in subqueries.
 pub(crate) fn broadcast_paths(plan: &LogicalPlan, sampled: Option<&ScanPath>) -> Result<Vec<ScanPath>> {
-    // A table may be scanned twice, so a scan is identified by the input that leads to it at each operator.
-    let sides = |path: &ScanPath| path.operators.iter().map(|operator| operator.side).collect::<Vec<_>>();
     let mut paths = ScanPath::all_in(plan);
-    paths.retain(|path| sampled.is_none_or(|sampled| sides(path) != sides(sampled)));
+    paths.retain(|path| sampled.is_none_or(|sampled| path.way() != sampled.way()));
     plan.apply_with_subqueries(|node| {
         if let LogicalPlan::Subquery(inner) = node {
             paths.extend(ScanPath::all_in(&inner.subquery));

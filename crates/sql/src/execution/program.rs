@@ -23,10 +23,12 @@ use super::sampled_scan::{SampledScan, sample_of};
 use super::undecided::Undecided;
 use super::units::LEVELS_FOR_LISTS;
 use super::whole_keys::WholeKeys;
-use crate::analysis::block_statistics::block_statistics_after;
+use crate::analysis::block_statistics::{block_statistics_after, union_statistics};
 use crate::analysis::intervals::IntervalAnalysis;
+use crate::analysis::joined_tables;
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::PlanSplit;
+use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
 use crate::language::Query;
 use crate::operators::{Grouping, local};
@@ -128,8 +130,32 @@ impl AnswerBuilder {
         result_spill: &ResultSpill,
         most_copies: impl FnOnce() -> Result<f64>,
     ) -> Result<AnswerBuilder> {
-        let is_estimated = split.is_estimated() && !plan.options.blocking;
-        let estimator = is_estimated.then(|| estimator_for(split, plan, most_copies()?)).transpose()?;
+        AnswerBuilder::with_estimator(split, plan, columns, result_spill, || estimator_for(split, plan, most_copies()?))
+    }
+
+    /// Like [`AnswerBuilder::new`], for a scan of several branches of a union. `split` is along the first.
+    pub(crate) fn of_union(
+        split: &PlanSplit,
+        plan: &Plan,
+        columns: Vec<Column>,
+        result_spill: &ResultSpill,
+        scan: &UnionScan,
+    ) -> Result<AnswerBuilder> {
+        AnswerBuilder::with_estimator(split, plan, columns, result_spill, || {
+            let of_branch = |it: &PlanSplit| block_statistics_after(it, None, joined_tables::most_copies(&it.path)?);
+            let (statistics, scan) = (union_statistics(scan, of_branch)?, scan.clone());
+            Ok(Estimator::new(plan, move |block| scan.weight(block), statistics).with_whole_rows(true))
+        })
+    }
+
+    fn with_estimator(
+        split: &PlanSplit,
+        plan: &Plan,
+        columns: Vec<Column>,
+        result_spill: &ResultSpill,
+        estimator: impl FnOnce() -> Result<Estimator>,
+    ) -> Result<AnswerBuilder> {
+        let estimator = (split.is_estimated() && !plan.options.blocking).then(estimator).transpose()?;
         let large_result =
             LargeResult::before(&split.on_coordinator, split.reduced_schema(), plan.reducers, result_spill)?;
         // Under a second aggregate reducers send aggregate state, which cannot be merged as sorted rows.

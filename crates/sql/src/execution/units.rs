@@ -43,8 +43,13 @@ pub(crate) fn needs_replicates(
 
 /// Like [`ScanReader::read`], with each row carrying its unit.
 pub(crate) fn read_with_units(reader: &ScanReader, chunk: &Chunk, sink: Sink<'_>) -> Result<u64> {
+    read_block_with_units(reader, chunk, chunk.block, sink)
+}
+
+/// Like [`read_with_units`], for a scan in which the chunk's `block` has another number than in its table.
+pub(crate) fn read_block_with_units(reader: &ScanReader, chunk: &Chunk, block: BlockId, sink: Sink<'_>) -> Result<u64> {
     let (observe, mut rows_before) = (reader.observation(chunk), 0);
-    reader.read(chunk.block, &mut |rows| {
+    reader.read(block, &mut |rows| {
         let places = rows_before..rows_before + rows.count as u64;
         rows_before = places.end;
         let units = match observe {

@@ -12,9 +12,13 @@ use crate::staged::{Choices, plan_stages};
 
 pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     let (physical, sampled) = plan_stages(&query.plan, &plan.options, Choices::stored_in(plan))?;
-    let mut lines = vec![match &sampled {
-        Some(path) => format!("Sampled: {}", super::blocks_read(path, &plan.scan)),
-        None => "No table is sampled".to_owned(),
+    let mut lines = vec![match (&sampled, physical.union_scan()) {
+        (_, Some(scan)) => {
+            let names = Vec::from_iter(scan.paths.iter().map(|path| path.name.as_str())).join(", ");
+            format!("Sampled: {names}, {} of their {} blocks", plan.scan.len(), scan.block_count())
+        }
+        (Some(path), None) => format!("Sampled: {}", super::blocks_read(path, &plan.scan)),
+        (None, None) => "No table is sampled".to_owned(),
     }];
     if let Some((branch, output_mode)) = &physical.map {
         lines.push(format!("\nMaps ({})", plan.scan.own_maps()));
@@ -64,6 +68,13 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
 fn of_branch(branch: &Branch) -> Vec<String> {
     let mut lines = match &branch.source {
         BranchSource::Scan { scan, .. } => indented(scan, 2),
+        BranchSource::Union(_, branches) => {
+            let indent = |branch| of_branch(branch).into_iter().map(|line| format!("    {line}"));
+            ["  Each block is of one branch of a union:".to_owned()]
+                .into_iter()
+                .chain(branches.iter().flat_map(indent))
+                .collect()
+        }
         BranchSource::Once(plan) => [vec!["  On one partition:".to_owned()], indented(plan, 6)].concat(),
         BranchSource::Rows(input) => vec![format!("  Read {}", name(input))],
         BranchSource::LowestLevels => vec!["  Read the sample's lowest levels from the maps' output".to_owned()],

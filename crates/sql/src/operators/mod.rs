@@ -31,7 +31,8 @@ mod streamed_window;
 use std::sync::Arc;
 
 use datafusion::common::DFSchemaRef;
-use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, Projection};
 
 pub(super) use self::batch::{RowBatch, page_of, rows_of};
 pub(super) use self::bounds_proof::BoundsProof;
@@ -54,6 +55,17 @@ pub(super) type Sink<'a> = &'a mut dyn FnMut(RowBatch) -> Result<()>;
 pub(super) fn renaming(input: LogicalPlan, schema: &DFSchemaRef) -> Result<LogicalPlan> {
     let columns = input.schema().columns().into_iter().map(Expr::Column).collect();
     Ok(LogicalPlan::Projection(Projection::try_new_with_schema(columns, Arc::new(input), schema.clone())?))
+}
+
+/// An empty relation with this schema.
+pub(super) fn placeholder(schema: &DFSchemaRef) -> LogicalPlan {
+    LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema: schema.clone() })
+}
+
+/// Replaces a node's inputs without recomputing its schema.
+pub(super) fn with_inputs(node: LogicalPlan, inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
+    let mut inputs = inputs.into_iter();
+    Ok(node.map_children(|own| Ok(Transformed::yes(inputs.next().unwrap_or(own))))?.data)
 }
 
 /// A node of a plan, as seen from one of its inputs.

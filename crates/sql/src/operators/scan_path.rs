@@ -56,6 +56,12 @@ impl ScanPath {
         paths
     }
 
+    /// The input that leads to the scan at each operator, from the root down. A table may be scanned twice, so it is
+    /// this that identifies a scan.
+    pub(crate) fn way(&self) -> Vec<usize> {
+        self.operators.iter().rev().map(|operator| operator.side).collect()
+    }
+
     /// The leading operators that treat each row independently, and so can run block by block.
     pub(crate) fn row_wise(&self) -> &[Operator] {
         &self.operators[..self.operators.iter().take_while(|operator| operator.is_row_wise()).count()]
@@ -108,7 +114,7 @@ impl ScanPath {
     }
 
     /// The weight of some `blocks` of the table of `other`, as if that had this table's format.
-    pub(crate) fn in_own_unit(&self, other: &ScanPath, blocks: Vec<BlockId>) -> u64 {
+    pub(crate) fn in_own_unit(&self, other: &ScanPath, blocks: impl IntoIterator<Item = BlockId>) -> u64 {
         match (self.is_weighed_in_rows(), other.is_weighed_in_rows()) {
             (true, _) => other.rows_in(blocks),
             (false, true) => other.weight_of(blocks) * BYTES_IN_A_TEXT_ROW,

@@ -11,9 +11,10 @@ use firstlight_model::{BlockId, Plan, Scan, StageGraph, Work};
 use super::forecast::{StateForecast, max_groups};
 use super::kept_sample::NeededSample;
 use super::sample;
-use crate::analysis::block_statistics::block_statistics;
+use crate::analysis::block_statistics::{block_statistics, union_statistics};
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
+use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
 use crate::execution::mapper::Mapper;
 use crate::language::{Query, Tables};
@@ -99,10 +100,20 @@ pub(crate) fn with_estimates(
         let weight = |block| split.path.table.weight(block);
         Plan { scan: firstlight_estimator::prioritize_scan(plan.scan, weight, &block_statistics(split)), ..plan }
     });
-    // Take-all blocks must be observed too, since that is how the estimator separates their rows from the sampled ones.
-    plan.observed_ranks =
-        firstlight_estimator::observed_ranks(forecast.groups_in_a_block) + plan.scan.take_all().len() as u32;
+    plan.observed_ranks = observed_ranks(&plan.scan, forecast);
     plan
+}
+
+/// Like [`with_estimates`], for a scan of several branches of a union.
+pub(crate) fn with_union_estimates(plan: Plan, union_scan: &UnionScan) -> Result<Plan> {
+    let statistics = union_statistics(union_scan, |split| Ok(block_statistics(split)))?;
+    let scan = firstlight_estimator::prioritize_scan(plan.scan, |block| union_scan.weight(block), &statistics);
+    Ok(Plan { observed_ranks: observed_ranks(&scan, &StateForecast::DEFAULT), scan, ..plan })
+}
+
+fn observed_ranks(scan: &Scan, forecast: &StateForecast) -> u32 {
+    // Take-all blocks must be observed too, since that is how the estimator separates their rows from the sampled ones.
+    firstlight_estimator::observed_ranks(forecast.groups_in_a_block) + scan.take_all().len() as u32
 }
 
 /// The same plan, starting with at most about this `share` of the table's rows from its kept sample, if it has one to use.
@@ -146,6 +157,7 @@ pub(crate) fn base_plan(
         observed_ranks: 0,
         continuous: None,
         whole_weight,
+        branches: Vec::new(),
     }
 }
 
@@ -166,10 +178,26 @@ fn weight_of_branch(branch: &LogicalPlan, sampled: &ScanPath) -> u64 {
 
 /// Assigns the `needed` blocks to maps, in the random order that the plan's seed gives.
 pub(crate) fn set_scan(plan: &mut Plan, request: &Request, path: &ScanPath, needed: Vec<BlockId>) {
-    let maps = request.options.maps.unwrap_or(Scan::maps_for(&request.placement, path.table.block_count()));
     plan.weight = path.weight_of(needed.iter().copied());
-    plan.scan = Scan::new(plan.scan.seed(), maps, needed)
+    plan.scan = scan_of(plan, request, path, path.table.block_count(), needed);
+}
+
+/// Like [`set_scan`], for the needed blocks of several branches of a union.
+pub(crate) fn set_union_scan(plan: &mut Plan, request: &Request, union_scan: &UnionScan) -> Result<()> {
+    let (first, needed) = (&union_scan.paths[0], union_scan.needed_blocks()?);
+    plan.weight = needed.iter().map(|&block| union_scan.weight(block)).sum();
+    plan.scan = scan_of(plan, request, first, union_scan.block_count(), needed);
+    let unions = union_scan.divide(first).1.iter().filter(|operator| operator.is_union());
+    let whole = unions.flat_map(Operator::other_inputs).chain(&union_scan.rest);
+    plan.whole_weight = whole.map(|branch| weight_of_branch(branch, first)).sum();
+    Ok(())
+}
+
+/// A scan of the `needed` ones of so many `blocks`, the first of which are those of the table of `path`.
+fn scan_of(plan: &Plan, request: &Request, path: &ScanPath, blocks: BlockId, needed: Vec<BlockId>) -> Scan {
+    let maps = request.options.maps.unwrap_or(Scan::maps_for(&request.placement, blocks));
+    Scan::new(plan.scan.seed(), maps, needed)
         .placed_on(&request.placement)
         .numbered_from(path.table.first_number())
-        .in_order_of_table(path.table.block_count());
+        .in_order_of_table(blocks)
 }

@@ -12,12 +12,13 @@ pub(crate) mod physical_plan;
 mod planning;
 
 use firstlight_compute::Request;
-use firstlight_model::Plan;
+use firstlight_model::{Plan, ScannedBranch};
 
 pub(super) use self::execution::program::load;
 use self::physical_plan::{FinalStep, RowOutput};
 pub(super) use self::planning::choice::{Choices, is_needed};
 pub(super) use self::planning::query::plan_stages;
+pub(super) use self::planning::united_aggregates::with_united_aggregates;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::error::Result;
 use crate::language::{Query, Tables};
@@ -31,9 +32,21 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
 
 fn plan_with(request: &Request, query: &Query, tables: &Tables, choices: Choices) -> Result<Plan> {
     let (physical, sampled) = plan_stages(&query.plan, &request.options, choices)?;
-    let broadcast = broadcast_paths(&query.plan, sampled.as_ref())?;
+    let several = physical.union_scan();
+    let scanned = several.map_or(sampled.as_slice(), |scan| &scan.paths);
+    let mut broadcast = broadcast_paths(&query.plan, None)?;
+    // The scans of subqueries come last, and may have the same way as one of these.
+    for path in scanned {
+        broadcast.iter().position(|other| other.way() == path.way()).map(|place| broadcast.remove(place));
+    }
     let mut plan = sizing::base_plan(request, query, tables, sampled.as_ref(), &broadcast);
-    if let Some(path) = &sampled {
+    if let Some(scan) = several {
+        for path in &scan.paths[1..] {
+            let also_whole = broadcast.iter().any(|other| other.name == path.name);
+            plan.branches.push(ScannedBranch { table: path.name.clone(), also_whole });
+        }
+        sizing::set_union_scan(&mut plan, request, scan)?;
+    } else if let Some(path) = &sampled {
         // The sample's blocks are pruned along the split's path, so the table's must be too.
         let needed = PlanSplit::through_unions(path.clone())?.path.needed_blocks();
         sizing::set_scan(&mut plan, request, path, needed);
@@ -47,7 +60,10 @@ fn plan_with(request: &Request, query: &Query, tables: &Tables, choices: Choices
         && !request.options.blocking
         && !Grouping::new(&aggregate.node, true)?.aggregation.measures().is_empty()
     {
-        plan = sizing::with_estimates(plan, request, &aggregate.split()?, None);
+        plan = match several {
+            Some(scan) => sizing::with_union_estimates(plan, scan)?,
+            None => sizing::with_estimates(plan, request, &aggregate.split()?, None),
+        };
     }
     if let (FinalStep::Rows(RowOutput { is_estimated: true, .. }), Some(path)) = (&physical.final_step, sampled) {
         plan = sizing::with_estimates(plan, request, &PlanSplit::along(path), None);

@@ -12,6 +12,7 @@ use firstlight_model::{Input, StageGraph, StageId};
 
 use super::broadcast;
 use crate::analysis::split::PlanSplit;
+use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
 use crate::operators::{Operator, Order, ScanPath};
 
@@ -92,6 +93,8 @@ pub(crate) enum BranchSource {
         scan: LogicalPlan,
         sampled: bool,
     },
+    /// Several branches of a union, whose blocks are the job's chunks. Each has its operators up to the union.
+    Union(UnionScan, Vec<Branch>),
     /// A small plan, which only the first partition evaluates.
     Once(LogicalPlan),
     /// This partition's rows of an input, unchanged.
@@ -192,6 +195,14 @@ pub(crate) enum RowOrder {
 }
 
 impl PhysicalPlan {
+    /// The union of which map tasks read several branches, if any.
+    pub(crate) fn union_scan(&self) -> Option<&UnionScan> {
+        match &self.map.as_ref()?.0.source {
+            BranchSource::Union(scan, _) => Some(scan),
+            _ => None,
+        }
+    }
+
     /// The dependencies between the stages, which is all that the rest of the engine knows of them.
     pub(crate) fn stage_graph(&self) -> Result<StageGraph> {
         let mut stage_graph = StageGraph::default();
@@ -216,7 +227,7 @@ impl StagePlan {
         for branch in &self.branches {
             plans.extend(branch.operators.iter().map(|operator| &operator.plan));
             match &branch.source {
-                BranchSource::Scan { .. } => {}
+                BranchSource::Scan { .. } | BranchSource::Union(..) => {}
                 BranchSource::LowestLevels => inputs.push(Input::State),
                 BranchSource::Once(plan) => plans.push(plan),
                 BranchSource::Rows(input) | BranchSource::Groups(input, _) | BranchSource::SomeGroups(input, _) => {
@@ -268,7 +279,7 @@ impl Branch {
     }
 
     pub(crate) fn is_sampled(&self) -> bool {
-        matches!(self.source, BranchSource::Scan { sampled: true, .. })
+        matches!(self.source, BranchSource::Scan { sampled: true, .. } | BranchSource::Union(..))
     }
 
     /// The branch as a scan path, if its source is a table.

@@ -53,7 +53,7 @@ fn blocks_are_skipped_by_their_statistics_and_maps_stay_put() {
         let plan = warehouse.plan(&format!("SELECT id FROM scans {ending}"), Options::default()).unwrap();
         assert_eq!((plan.scan.len(), plan.scan.maps()), (blocks, 64), "{ending}");
         assert_eq!(plan.weight, u64::from(blocks) * ROWS_IN_A_BLOCK);
-        let receipt = plan_receipt(&plan, &warehouse.tables["scans"]);
+        let receipt = plan_receipt(&plan, &warehouse.tables).unwrap();
         assert_eq!((receipt.maps.concat().len() as u32, receipt.skipped.len() as u32), (blocks, BLOCKS - blocks));
     }
 }

@@ -108,6 +108,7 @@ fn plan() -> Plan {
         gathers_unions: false,
         observed_ranks: 0,
         whole_weight: 0,
+        branches: Vec::new(),
     }
 }
 

@@ -16,6 +16,7 @@ use firstlight_model::{Failure, Input, Plan, StageId};
 use super::broadcast::fill_broadcasts_from;
 use crate::analysis::joined_tables;
 use crate::analysis::split::PlanSplit;
+use crate::analysis::union_scan::UnionScan;
 use crate::error::{Error, Result};
 use crate::execution::partial_result::CandidateRows;
 use crate::execution::program::AnswerBuilder;
@@ -29,6 +30,7 @@ const BROADCASTS: &str = "broadcasts";
 /// A stage that passes the aggregate's state through unchanged, together with the reduce and finish phases after it.
 pub(super) struct EstimatingStage {
     aggregate: FinalAggregate,
+    union_scan: Option<UnionScan>,
     plan: Plan,
     columns: Vec<Column>,
     grouping: Grouping,
@@ -40,6 +42,7 @@ pub(super) struct EstimatingStage {
 impl EstimatingStage {
     pub(super) fn new(
         aggregate: FinalAggregate,
+        union_scan: Option<UnionScan>,
         plan: &Plan,
         columns: Vec<Column>,
         result_spill: &ResultSpill,
@@ -48,6 +51,7 @@ impl EstimatingStage {
             .with_joint_calls(&aggregate.split()?.joint_calls());
         Ok(Arc::new(EstimatingStage {
             aggregate,
+            union_scan,
             plan: plan.clone(),
             columns,
             grouping,
@@ -85,7 +89,10 @@ impl EstimatingStage {
         }
         let split = PlanSplit::through_unions(ScanPath { operators, ..path.clone() })?;
         let copies = || joined_tables::most_copies(&split.path);
-        let answers = AnswerBuilder::new(&split, &self.plan, self.columns.clone(), &self.result_spill, copies)?;
+        let answers = match &self.union_scan {
+            Some(scan) => AnswerBuilder::of_union(&split, &self.plan, self.columns.clone(), &self.result_spill, scan),
+            None => AnswerBuilder::new(&split, &self.plan, self.columns.clone(), &self.result_spill, copies),
+        }?;
         // A cancelled task may have built something incomplete, which must not be cached for other tasks.
         firstlight_compute::budget::check()?;
         Ok(self.answers.get_or_init(|| answers))

@@ -12,16 +12,22 @@ use super::broadcast::fill_broadcasts;
 use super::chain::{self, OperatorChain, PreparedSegment};
 use super::page_builder::{PageBuilder, group};
 use super::placement::Placement;
+use crate::analysis::union_scan::UnionScan;
 use crate::error::{Error, Result};
 use crate::execution::scan_filter::ScanFilter;
 use crate::execution::scan_reader::ScanReader;
-use crate::execution::units::{UnitGrouper, as_read_whole, needs_replicates, read_with_units};
-use crate::operators::{RowBatch, Sink, page_of};
-use crate::staged::physical_plan::{Branch, OutputMode};
+use crate::execution::units::{UnitGrouper, as_read_whole, needs_replicates, read_block_with_units};
+use crate::operators::{RowBatch, ScanPath, Sink, page_of};
+use crate::staged::physical_plan::{Branch, BranchSource, OutputMode};
 
 pub(super) struct StagedMapper {
-    reader: ScanReader,
-    segments: Vec<Arc<PreparedSegment>>,
+    /// One for the sampled table, or one for each branch of `union_scan`.
+    tables: Vec<MappedTable>,
+    union_scan: Option<UnionScan>,
+    /// The operators above that union.
+    shared_segments: Vec<Arc<PreparedSegment>>,
+    /// The blocks whose bad records an earlier branch counts, in rising order.
+    repeated_blocks: Vec<BlockId>,
     page_builder: PageBuilder,
     /// The page for a block whose rows were all filtered out.
     no_rows: Page,
@@ -29,18 +35,42 @@ pub(super) struct StagedMapper {
     observes: bool,
 }
 
-impl StagedMapper {
-    pub(super) fn new(branch: &Branch, output_mode: &OutputMode, plan: &Plan) -> Result<StagedMapper> {
-        let mut path = branch.path().ok_or_else(|| Error::refusal("a map has no table; please report this bug"))?;
+/// A scan, and the operators that only its rows pass.
+struct MappedTable {
+    reader: ScanReader,
+    segments: Vec<Arc<PreparedSegment>>,
+}
+
+impl MappedTable {
+    fn new(branch: &Branch, plan: &Plan) -> Result<MappedTable> {
+        let mut path = path_of(branch)?;
         let in_scan_filter = path.row_wise().len() - ScanFilter::operators_after(&path).len();
         for filter in &mut path.operators[..in_scan_filter] {
             filter.plan = fill_broadcasts(&filter.plan, None)?;
         }
-        let observes = plan.observed_ranks > 0;
-        let no_rows = RowBatch::empty(branch.operators.last().map_or(&path.schema, |last| last.plan.schema()));
-        Ok(StagedMapper {
+        Ok(MappedTable {
             reader: ScanReader::new(&path, plan, &vec![true; path.columns.len()])?,
             segments: OperatorChain::new(&branch.operators[in_scan_filter..])?.prepare(None)?,
+        })
+    }
+}
+
+impl StagedMapper {
+    pub(super) fn new(branch: &Branch, output_mode: &OutputMode, plan: &Plan) -> Result<StagedMapper> {
+        let (union_scan, branches, shared) = match &branch.source {
+            BranchSource::Union(scan, branches) => (Some(scan.clone()), &branches[..], &branch.operators[..]),
+            _ => (None, std::slice::from_ref(branch), &[][..]),
+        };
+        let observes = plan.observed_ranks > 0;
+        let no_rows = match shared.last().or(branches[0].operators.last()) {
+            Some(last) => RowBatch::empty(last.plan.schema()),
+            None => RowBatch::empty(&path_of(&branches[0])?.schema),
+        };
+        Ok(StagedMapper {
+            tables: branches.iter().map(|branch| MappedTable::new(branch, plan)).collect::<Result<_>>()?,
+            repeated_blocks: union_scan.as_ref().map(|scan| scan.repeated_blocks(&plan.scan)).unwrap_or_default(),
+            union_scan,
+            shared_segments: OperatorChain::new(shared)?.prepare(None)?,
             page_builder: PageBuilder::new(output_mode, observes, None)?,
             // With no rows any unit will do. It is there to give the page the same columns as the others.
             no_rows: page_of(Vec::new(), if observes { as_read_whole(no_rows) } else { no_rows })?,
@@ -50,14 +80,16 @@ impl StagedMapper {
     }
 
     pub(super) fn fetch(&self, block: BlockId) -> Option<Fetch> {
-        self.reader.fetch(block)
+        let (table, block) = self.locate(block);
+        table.reader.fetch(block)
     }
 
     pub(super) fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
-        let observe = self.reader.observation(chunk).filter(|_| self.observes);
+        let (MappedTable { reader, segments }, _) = self.locate(chunk.block);
+        let observe = reader.observation(chunk).filter(|_| self.observes);
         let carries_units = match &self.page_builder {
             PageBuilder::Group(grouping) => {
-                needs_replicates(&self.reader, observe, grouping, chain::may_repeat_rows(&self.segments))
+                needs_replicates(reader, observe, grouping, chain::may_repeat_rows(segments))
             }
             _ => self.observes,
         };
@@ -75,7 +107,9 @@ impl StagedMapper {
                 page_builder.page(&batches, &placement)?.unwrap_or_else(|| self.no_rows.clone())
             }
         };
-        Ok(MapOutput { page, weight: self.reader.weight(chunk.block), skipped_records })
+        let weight = self.union_scan.as_ref().map_or_else(|| reader.weight(chunk.block), |it| it.weight(chunk.block));
+        let is_repeated = self.repeated_blocks.binary_search(&chunk.block).is_ok();
+        Ok(MapOutput { page, weight, skipped_records: if is_repeated { 0 } else { skipped_records } })
     }
 
     pub(super) fn combine(&self, pages: &[Page]) -> firstlight_compute::Result<Page> {
@@ -86,20 +120,31 @@ impl StagedMapper {
         }
     }
 
+    /// The table of one of the scan's blocks, and the block's number in it.
+    fn locate(&self, block: BlockId) -> (&MappedTable, BlockId) {
+        let (branch, block) = self.union_scan.as_ref().map_or((0, block), |scan| scan.locate(block));
+        (&self.tables[branch], block)
+    }
+
     /// A chunk's rows after the operators, and how many malformed records were skipped.
     fn read(&self, chunk: &Chunk, with_units: bool) -> Result<(Vec<RowBatch>, u64)> {
-        let mut batches = Vec::new();
+        let (table, block) = self.locate(chunk.block);
+        let (segments, mut batches) = ([&table.segments[..], &self.shared_segments].concat(), Vec::new());
         let sink: Sink<'_> = &mut |rows| {
-            chain::pass(&self.segments, rows, &mut |rows| {
+            chain::pass(&segments, rows, &mut |rows| {
                 batches.push(rows);
                 Ok(())
             })
         };
         let skipped_records = if with_units {
-            read_with_units(&self.reader, chunk, sink)?
+            read_block_with_units(&table.reader, chunk, block, sink)?
         } else {
-            self.reader.read(chunk.block, sink)?
+            table.reader.read(block, sink)?
         };
         Ok((batches, skipped_records))
     }
+}
+
+fn path_of(branch: &Branch) -> Result<ScanPath> {
+    branch.path().ok_or_else(|| Error::refusal("a map has no table; please report this bug"))
 }

@@ -35,6 +35,7 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
             "This node plans the query differently from the one that took it; run one version everywhere",
         ));
     }
+    let union_scan = physical.union_scan().cloned();
     let stages = physical
         .stages
         .into_iter()
@@ -62,7 +63,7 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
             )?))
         }
         FinalStep::Groups(aggregate) => {
-            let estimated = EstimatingStage::new(aggregate, plan, query.columns.clone(), result_spill)?;
+            let estimated = EstimatingStage::new(aggregate, union_scan, plan, query.columns.clone(), result_spill)?;
             stages.push(estimated.clone());
             Finalizer::Groups(estimated)
         }

@@ -45,6 +45,7 @@ pub(super) fn open<'a>(branch: &Branch, context: &StageContext) -> Result<Morsel
                 })
             }
         })),
+        BranchSource::Union(..) => return Err(Error::refusal("a stage has the maps' scan; please report this bug")),
         BranchSource::Once(_) if context.task.partition > 0 => Box::new(std::iter::empty()),
         BranchSource::Once(plan) => {
             one_morsel_per_batch([local::evaluate(&fill_broadcasts(plan, Some(context))?)].into_iter())

@@ -14,6 +14,7 @@ use super::planner::shared_partition_keys;
 use super::value_lists::{VALUE, counted_values, ranked_values};
 use crate::analysis::size_limits::SizeLimits;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
+use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
 use crate::language::count_distinct::may_have_long_lists;
 use crate::operators::{Grouping, Operator, Pipeline, ScanPath, Sink};
@@ -66,10 +67,18 @@ pub(super) fn sampled_path(plan: &LogicalPlan, options: &Options) -> Option<Scan
     large.min_by_key(|path| (Reverse(path.table_rows()), is_looked_in(path)))
 }
 
+/// The branches of a union that are sampled in place of the largest table, which is one of them. It may be small.
+pub(super) fn union_scan(plan: &LogicalPlan, options: &Options) -> Result<Option<UnionScan>> {
+    let largest_small = || ScanPath::all_in(plan).into_iter().min_by_key(|path| Reverse(path.table_rows()));
+    let Some(largest) = sampled_path(plan, options).or_else(largest_small) else { return Ok(None) };
+    UnionScan::around(&largest, SizeLimits::of(options))
+}
+
 /// Whether the sampled table's aggregate goes on to a `UNION ALL` whose branches are all small enough for the
 /// coordinator. The sampled branch is then estimated as if it stood alone, and the others are exact.
 fn gathers_unions(plan: &LogicalPlan, options: &Options) -> Result<bool> {
-    let split = sampled_path(plan, options).map(PlanSplit::through_unions).transpose()?;
+    let first_branch = union_scan(plan, options)?.map(|mut scan| scan.paths.swap_remove(0));
+    let split = first_branch.or_else(|| sampled_path(plan, options)).map(PlanSplit::through_unions).transpose()?;
     let Some(split) = split.filter(|split| split.is_estimated() && options.output.is_none()) else { return Ok(false) };
     let unions = split.on_coordinator.iter().filter(|operator| operator.is_union());
     let branches = Vec::from_iter(unions.flat_map(|union| union.plan.inputs()));
@@ -98,6 +107,9 @@ pub(crate) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     let (size_limits, split) = (SizeLimits::of(options), PlanSplit::of(plan));
     let broadcast = broadcast_paths(plan, split.as_ref().map(|split| &split.path))?;
     if !broadcast.iter().all(|path| size_limits.holds_in_one_stage(path)) || has_long_lists(plan, options)? {
+        return Ok(true);
+    }
+    if union_scan(plan, options)?.is_some_and(|scan| scan.needs_stages) {
         return Ok(true);
     }
     let Some(split) = split else { return Ok(false) };

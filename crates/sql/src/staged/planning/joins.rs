@@ -12,9 +12,9 @@ use datafusion::logical_expr::{
     Aggregate, Expr, Filter, Join, LogicalPlan, Projection, lit, not, scalar_subquery, when,
 };
 
-use super::planner::{Fragment, Planner, Relation, with_inputs};
+use super::planner::{Fragment, Planner, Relation};
 use crate::error::Result;
-use crate::operators::Operator;
+use crate::operators::{Operator, with_inputs};
 use crate::staged::physical_plan::{BranchSource, NullKeys};
 
 impl Planner {

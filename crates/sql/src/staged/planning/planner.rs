@@ -7,13 +7,14 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchemaRef, DataFusionError};
-use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, Projection, SortExpr, Subquery, Window};
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection, SortExpr, Subquery, Window};
 use firstlight_model::{Input, StageId};
 
 use super::pushdown;
 use crate::analysis::size_limits::SizeLimits;
+use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
-use crate::operators::{Operator, RowLimit, ScanPath, renaming};
+use crate::operators::{Operator, RowLimit, ScanPath, placeholder, renaming, with_inputs};
 use crate::staged::broadcast;
 use crate::staged::physical_plan::{Branch, BranchSource, NullKeys, OutputMode, SortSpec, StagePlan};
 
@@ -81,18 +82,28 @@ pub(super) struct Planner {
     pub defers_mapping: bool,
     /// Whether the sampled table's first aggregate is estimated.
     pub estimates: bool,
+    /// The sampled table's union, if map tasks read several of its branches.
+    union_scan: Option<UnionScan>,
 }
 
 impl Planner {
-    pub(super) fn new(size_limits: SizeLimits, has_long_lists: bool) -> Planner {
-        Planner { size_limits, has_long_lists, map: None, stages: Vec::new(), defers_mapping: false, estimates: false }
+    pub(super) fn new(size_limits: SizeLimits, has_long_lists: bool, union_scan: Option<UnionScan>) -> Planner {
+        Planner {
+            size_limits,
+            has_long_lists,
+            map: None,
+            stages: Vec::new(),
+            defers_mapping: false,
+            estimates: false,
+            union_scan,
+        }
     }
 
     /// Plans `plan` and everything beneath it. If the sampled scan is beneath it, `sampled` lists the input to follow
     /// at each node on the way down.
     pub(super) fn relation(&mut self, plan: &LogicalPlan, sampled: Option<&[usize]>) -> Result<Relation> {
         if let Some(path) = ScanPath::from_scan(plan, Vec::new()) {
-            if self.size_limits.holds_in_stages(&path) {
+            if sampled.is_none() && self.size_limits.holds_in_stages(&path) {
                 return Ok(Relation::Small(plan.clone()));
             }
             let source = BranchSource::Scan { scan: plan.clone(), sampled: sampled.is_some() };
@@ -101,6 +112,12 @@ impl Planner {
                 is_estimated,
                 ..Fragment::new(source, plan.schema(), path.table_rows())
             }));
+        }
+        if let Some(way) = sampled
+            && let Some(scan) = self.union_scan.clone().filter(|it| it.divide(&it.paths[0]).0.len() == way.len())
+            && matches!(plan, LogicalPlan::Union(_))
+        {
+            return self.scanned_union(scan, plan.schema()).map(Relation::Large);
         }
         if let Some([0, further @ ..]) = sampled
             && let Some(moved) = pushdown::push_off_sampled_path(plan, further)
@@ -113,6 +130,29 @@ impl Planner {
         let inputs = inputs.collect::<Result<Vec<Relation>>>()?;
         let node = self.with_small_subqueries(plan.clone())?;
         self.apply(node, inputs)
+    }
+
+    /// Plans a union of which map tasks read several branches.
+    fn scanned_union(&mut self, scan: UnionScan, schema: &DFSchemaRef) -> Result<Fragment> {
+        let mut branches = Vec::new();
+        for path in &scan.paths {
+            let source = BranchSource::Scan { scan: path.operators[0].input().clone(), sampled: true };
+            let mut fragment = Fragment::new(source, &path.schema, 0);
+            for operator in scan.divide(path).0 {
+                fragment = if operator.is_union() {
+                    let renaming = renaming(fragment.placeholder(), operator.plan.schema())?;
+                    fragment.through(renaming, 0, None)?
+                } else {
+                    fragment.through(operator.plan.clone(), operator.side, operator.other_inputs().pop().cloned())?
+                };
+            }
+            branches.extend(fragment.branches);
+        }
+        let rest = scan.rest.as_ref().map(|rest| self.relation(rest, None)).transpose()?;
+        let rows = scan.paths.iter().map(ScanPath::table_rows).sum();
+        let scanned = Fragment::new(BranchSource::Union(scan, branches), schema, rows);
+        let scanned = Relation::Large(Fragment { is_estimated: self.estimates, ..scanned });
+        union(&Vec::from_iter([scanned].into_iter().chain(rest)), schema)
     }
 
     /// Plans one node over `inputs`, which replace its own.
@@ -291,14 +331,4 @@ fn mappable_operators(branch: &Branch) -> Result<usize> {
 pub(super) fn has_subquery(node: &LogicalPlan) -> bool {
     let is_subquery = |expr: &Expr| Ok(matches!(expr, Expr::ScalarSubquery(_)));
     node.expressions().iter().any(|expr| expr.exists(is_subquery).unwrap_or(true))
-}
-
-pub(super) fn placeholder(schema: &DFSchemaRef) -> LogicalPlan {
-    LogicalPlan::EmptyRelation(EmptyRelation { produce_one_row: false, schema: schema.clone() })
-}
-
-/// Replaces a node's inputs without recomputing its schema.
-pub(super) fn with_inputs(node: LogicalPlan, inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
-    let mut inputs = inputs.into_iter();
-    Ok(node.map_children(|own| Ok(Transformed::yes(inputs.next().unwrap_or(own))))?.data)
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use datafusion::common::JoinType;
 use datafusion::logical_expr::{Expr, Join, LogicalPlan};
 
-use super::planner::with_inputs;
+use crate::operators::with_inputs;
 
 /// Returns the left input of `plan` with `plan` pushed into it, if that is possible. `sampled` leads down that input to
 /// the sampled scan.

@@ -6,14 +6,15 @@ use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, lit};
 use firstlight_model::Options;
 
-use super::choice::{Choices, may_overload_coordinator, sampled_path};
-use super::planner::{Fragment, Planner, Relation, has_subquery, placeholder, with_inputs};
+use super::choice::{Choices, may_overload_coordinator, sampled_path, union_scan};
+use super::planner::{Fragment, Planner, Relation, has_subquery};
 use super::sampled_percentiles::add_estimates;
 use crate::analysis::size_limits::SizeLimits;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
+use crate::analysis::union_scan::UnionScan;
 use crate::error::{Error, Result};
 use crate::operators::limits::MAX_ROWS;
-use crate::operators::{Operator, RowLimit, ScanPath};
+use crate::operators::{Operator, RowLimit, ScanPath, placeholder, with_inputs};
 use crate::staged::physical_plan::{
     BranchSource, FinalAggregate, FinalStep, OutputMode, PhysicalPlan, RowOrder, RowOutput, SortSpec,
 };
@@ -24,24 +25,26 @@ pub(crate) fn plan_stages(
     options: &Options,
     choices: Choices,
 ) -> Result<(PhysicalPlan, Option<ScanPath>)> {
-    let planner = || Planner::new(SizeLimits::of(options), choices.has_long_lists);
-    if let Some(path) = sampled_path(plan, options) {
-        let way: Vec<usize> = path.operators.iter().rev().map(|operator| operator.side).collect();
-        let split = PlanSplit::through_unions(path.clone())?;
+    let planner = |union_scan| Planner::new(SizeLimits::of(options), choices.has_long_lists, union_scan);
+    let of_union =
+        union_scan(plan, options)?.map(|scan| (scan.paths.clone(), Some(scan).filter(UnionScan::has_several)));
+    for (paths, union_scan) in of_union.into_iter().chain(sampled_path(plan, options).map(|path| (vec![path], None))) {
+        let (path, planner) = (paths[0].clone(), planner(union_scan));
+        let (way, split) = (path.way(), PlanSplit::through_unions(path.clone())?);
         let (mut physical, defers_mapping) = match can_be_estimated(&split, options, choices)? {
-            true => planner().estimated_query(path.clone(), &split, &way)?,
-            false => planner().query(plan, Some(&way), options)?,
+            true => planner.estimated_query(path.clone(), &split, &way)?,
+            false => planner.query(plan, Some(&way), options)?,
         };
         if choices.samples_percentiles && !defers_mapping {
             add_estimates(&mut physical, &split);
         }
         // Sampling would retain a huge table's raw rows as shuffle data, which early answers are not worth. Without it,
         // a stage streams through them.
-        if !defers_mapping || path.rows_in(path.needed_blocks()) <= MAX_ROWS {
+        if !defers_mapping || paths.iter().map(|path| path.rows_in(path.needed_blocks())).sum::<u64>() <= MAX_ROWS {
             return Ok((physical, Some(path)));
         }
     }
-    Ok((planner().query(plan, None, options)?.0, None))
+    Ok((planner(None).query(plan, None, options)?.0, None))
 }
 
 /// Whether the stages can end at the sampled path's aggregate, and leave the rest to the single-stage reduce and

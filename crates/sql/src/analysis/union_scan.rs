@@ -1,0 +1,206 @@
+//! One scan over several branches of a `UNION ALL`, so that none of them is read whole before the first estimate.
+//!
+//! The branches' blocks are numbered one branch after another, from left to right. To the scan's order and to the
+//! estimator they are the blocks of one table whose files differ. Such a scan does without the tables' kept samples.
+//!
+//! Invariant: each row of the union comes either from one block of one scanned branch, or from [`UnionScan::rest`].
+
+use std::cmp::Reverse;
+use std::collections::HashSet;
+
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use firstlight_compute::aggregate::Function;
+use firstlight_model::{BlockId, Scan};
+
+use super::size_limits::SizeLimits;
+use super::split::{PlanSplit, broadcast_paths};
+use crate::error::Result;
+use crate::operators::{Operator, ScanPath, placeholder, with_inputs};
+use crate::semantics::function_of;
+
+/// Branches are read whole if together they have at most one row for this many of the largest. That is no more than the
+/// largest one's kept sample, which the job can then use.
+const ROWS_PER_WHOLE_ROW: u64 = 32;
+/// They may always have this many beside a large table, since a first estimate from its sample reads as many.
+const WHOLE_ROWS_BESIDE_LARGE: u64 = 500_000;
+/// They may never have more than this, however large that table is.
+const WHOLE_ROWS_MAX: u64 = 4_000_000;
+
+/// A union with no more rows is left to the coordinator, as stages would take longer to start than it does to read.
+const ROWS_WITHOUT_STAGES: u64 = 100_000;
+
+/// The highest block numbers name other things, such as the levels of a sample.
+const BLOCKS_MAX: u64 = 1 << 30;
+
+/// The branches of a union that map tasks read.
+#[derive(Clone)]
+pub(crate) struct UnionScan {
+    /// Their paths to the root of the query, from left to right. Weights are in the unit of the first.
+    pub paths: Vec<ScanPath>,
+    /// The number of each branch's first block, and then the number of all the blocks.
+    first_blocks: Vec<BlockId>,
+    /// How many operators lie above the union.
+    above: usize,
+    /// The union without these branches, unless it has no others.
+    pub rest: Option<LogicalPlan>,
+    /// Whether it is aggregated, and has enough rows for estimates to be worth the cost of stages.
+    pub needs_stages: bool,
+    /// Whether reading all but the largest branch whole would delay even an estimate from a kept sample.
+    pub has_several_large: bool,
+}
+
+impl UnionScan {
+    /// The scan of the highest union that the rows of the query's `largest` table reach block by block, if any.
+    pub(crate) fn around(largest: &ScanPath, limits: SizeLimits) -> Result<Option<UnionScan>> {
+        if !largest.operators.iter().any(Operator::is_union) {
+            return Ok(None);
+        }
+        let mappable = &largest.operators[..mappable_operators(largest, limits)?];
+        let Some(place) = mappable.iter().rposition(Operator::is_union) else { return Ok(None) };
+        let (union, above) = (&largest.operators[place].plan, &largest.operators[place + 1..]);
+
+        let mut branches = Vec::new();
+        for mut path in ScanPath::all_in(union) {
+            if mappable_operators(&path, limits)? == path.operators.len() {
+                path.operators.extend_from_slice(above);
+                branches.push((path.rows_in(needed_blocks(&path)?), path));
+            }
+        }
+        let grouping = PlanSplit::through_unions(largest.clone())?.grouping;
+        let needs_stages =
+            grouping.is_some() && branches.iter().map(|(rows, _)| rows).sum::<u64>() > ROWS_WITHOUT_STAGES;
+        let is_large = !limits.holds_in_stages(largest);
+        let always_whole = match grouping {
+            _ if !is_large => 0,
+            // Only a kept sample gives a percentile an interval, so that is worth a longer wait.
+            Some(node) if node.aggr_expr.iter().any(is_percentile) => WHOLE_ROWS_MAX,
+            _ => WHOLE_ROWS_BESIDE_LARGE,
+        };
+        let (rows, paths): (Vec<u64>, Vec<ScanPath>) =
+            without_smallest(branches, largest, always_whole).into_iter().unzip();
+        let has_several_large = rows.iter().sum::<u64>() - rows.iter().max().unwrap_or(&0) > WHOLE_ROWS_BESIDE_LARGE;
+        let blocks = || paths.iter().map(|path| path.table.block_count());
+        if !(needs_stages || is_large) || blocks().map(u64::from).sum::<u64>() > BLOCKS_MAX {
+            return Ok(None);
+        }
+        let mut first_blocks = vec![0];
+        blocks().for_each(|count| first_blocks.push(first_blocks[first_blocks.len() - 1] + count));
+        let ways = Vec::from_iter(paths.iter().map(ScanPath::way));
+        let rest = without_scans(union, &Vec::from_iter(ways.iter().map(|way| &way[above.len()..])))?;
+        Ok(Some(UnionScan { paths, first_blocks, above: above.len(), rest, needs_stages, has_several_large }))
+    }
+
+    /// Whether there are several branches. A single one is scanned as any table is, with its kept sample.
+    pub(crate) fn has_several(&self) -> bool {
+        self.paths.len() > 1
+    }
+
+    /// The operators of one of the `paths` up to the union, and those above it.
+    pub(crate) fn divide<'a>(&self, path: &'a ScanPath) -> (&'a [Operator], &'a [Operator]) {
+        path.operators.split_at(path.operators.len() - self.above)
+    }
+
+    pub(crate) fn block_count(&self) -> BlockId {
+        self.first_blocks[self.paths.len()]
+    }
+
+    /// The place of a block's branch among the `paths`, and the block's number in that branch's table.
+    pub(crate) fn locate(&self, block: BlockId) -> (usize, BlockId) {
+        let branch = self.first_blocks.partition_point(|&first| first <= block) - 1;
+        (branch, block - self.first_blocks[branch])
+    }
+
+    /// What a block adds to a cut's coverage. It is never zero.
+    pub(crate) fn weight(&self, block: BlockId) -> u64 {
+        let (branch, block) = self.locate(block);
+        self.paths[0].in_own_unit(&self.paths[branch], [block]).max(1)
+    }
+
+    /// The blocks that survive pruning, in rising order.
+    pub(crate) fn needed_blocks(&self) -> Result<Vec<BlockId>> {
+        let mut needed = Vec::new();
+        for (path, first) in self.paths.iter().zip(&self.first_blocks) {
+            needed.extend(needed_blocks(path)?.into_iter().map(|block| first + block));
+        }
+        Ok(needed)
+    }
+
+    /// The blocks of `scan` that may have bad records, and that an earlier branch reads too, in rising order.
+    pub(crate) fn repeated_blocks(&self, scan: &Scan) -> Vec<BlockId> {
+        let mut seen = HashSet::new();
+        let is_repeated = |&block: &BlockId| {
+            let (branch, block) = self.locate(block);
+            let path = &self.paths[branch];
+            path.table.definition().skip_bad_records && !seen.insert((&path.name, block))
+        };
+        scan.needed().flatten().filter(is_repeated).collect()
+    }
+}
+
+fn is_percentile(call: &Expr) -> bool {
+    let Expr::AggregateFunction(call) = call.clone().unalias_nested().data else { return false };
+    matches!(function_of(&call), Ok((Function::Percentile { .. }, _)))
+}
+
+fn needed_blocks(path: &ScanPath) -> Result<Vec<BlockId>> {
+    Ok(PlanSplit::through_unions(path.clone())?.path.needed_blocks())
+}
+
+/// Leaves out the `branches`, each given with its needed rows, that are so small that they are better read whole.
+/// That is so of any that together have at most `always_whole` rows.
+fn without_smallest(branches: Vec<(u64, ScanPath)>, largest: &ScanPath, always_whole: u64) -> Vec<(u64, ScanPath)> {
+    let mut by_size = Vec::from_iter(0..branches.len());
+    // Of equal branches, the last in this order is that of the largest table, or else the leftmost.
+    by_size.sort_by_key(|&place| (branches[place].0, branches[place].1.way() == largest.way(), Reverse(place)));
+    let most_rows = by_size.pop().map_or(0, |place| branches[place].0);
+    let mut allowed = (most_rows / ROWS_PER_WHOLE_ROW).clamp(always_whole, WHOLE_ROWS_MAX);
+    let mut is_scanned = vec![true; branches.len()];
+    for place in by_size {
+        let Some(left) = allowed.checked_sub(branches[place].0) else { break };
+        allowed = left;
+        is_scanned[place] = false;
+    }
+    branches.into_iter().zip(is_scanned).filter_map(|(branch, is_scanned)| is_scanned.then_some(branch)).collect()
+}
+
+/// How many of the lowest operators of `path` a map task can run on a block, with no stage before it.
+fn mappable_operators(path: &ScanPath, limits: SizeLimits) -> Result<usize> {
+    let largest_rows = |plan: &LogicalPlan| ScanPath::all_in(plan).iter().map(ScanPath::table_rows).max();
+    for (place, operator) in path.operators.iter().enumerate().filter(|(_, operator)| !operator.is_union()) {
+        let mut read_whole = Vec::from_iter(operator.other_inputs().into_iter().cloned());
+        // Only one side of a join may be scanned, or its rows would be counted twice.
+        let is_main_side = read_whole.iter().all(|other| {
+            (largest_rows(operator.input()), Reverse(operator.side)) > (largest_rows(other), Reverse(1 - operator.side))
+        });
+        operator.plan.apply_subqueries(|subquery| {
+            read_whole.push(subquery.clone());
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        let mut is_mappable = operator.is_row_wise() && is_main_side;
+        for plan in &read_whole {
+            is_mappable &= broadcast_paths(plan, None)?.iter().all(|path| limits.holds_in_stages(path));
+        }
+        if !is_mappable {
+            return Ok(place);
+        }
+    }
+    Ok(path.operators.len())
+}
+
+/// `plan` without the rows of the scans to which `ways` lead, or `None` if it has no others.
+fn without_scans(plan: &LogicalPlan, ways: &[&[usize]]) -> Result<Option<LogicalPlan>> {
+    if ways.is_empty() {
+        return Ok(Some(plan.clone()));
+    }
+    let mut inputs = Vec::new();
+    for (side, input) in plan.inputs().into_iter().enumerate() {
+        inputs.push(without_scans(input, &Vec::from_iter(ways.iter().filter_map(|way| way.strip_prefix(&[side]))))?);
+    }
+    let has_rows = match plan {
+        LogicalPlan::Union(_) => inputs.iter().any(Option::is_some),
+        _ => !inputs.is_empty() && inputs.iter().all(Option::is_some),
+    };
+    let inputs = inputs.into_iter().zip(plan.inputs()).map(|(it, own)| it.unwrap_or_else(|| placeholder(own.schema())));
+    has_rows.then(|| with_inputs(plan.clone(), inputs.collect())).transpose()
+}
