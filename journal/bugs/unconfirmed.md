@@ -9,7 +9,6 @@ These were found by reading, or seen once. None has a test yet.
 - A background merge that lets urgent work run on its thread waits with that work, if it then waits for a store (by reading).
 - When a partition healed, a job was once taken from its healthy coordinator, perhaps on a stale suspicion.
 - A submit whose hint alone is not written is started by garbage collection an hour after its 503.
-- A query whose only large table is in a scalar subquery has no early answers.
 - With 740 million rows, one fault delayed a refresh by 11.4 s. The timer now leaves 4 s for a fault, but `make bench NAME=limits ARGS=loss` has not been run again.
 - From the journal and the guides: 300,000 wide rows with one reducer may run out of memory (89); one `seq` may have two versions (54); a nondeterministic later stage of a Rust program may mix two attempts; slow senders may fill their user's ingest buffer (69); early answers shuffle over 1.25 times what `--blocking` does on small tables (16); 200 nodes on 8 cores lost their leases.
 - Five ingested records with a key of 15 MB once failed another user's continuous `GROUP BY` as out of memory. A record's size is limited only by its batch's.
