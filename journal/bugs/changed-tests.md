@@ -46,4 +46,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_key_samples.py::test_a_distinct_count_that_is_too_large_for_a_list_is_scaled_by_all_the_levels`: its job is usable at 6%, and nothing promises another estimate before the exact answer, so it failed now and then for lack of one to judge. It now judges the first run that has an estimate on the whole sample, by the same 2%. Second reader: as strict; it runs again only for want of an estimate, and never after a wrong one.
 - `tests/audit` (a union's coverage counts `whole_rows`; a window has an `error` just when DuckDB fails too; the windows' table). Second reader: the contract asks for all three, and the table's check is as strict as before. The other two each had a gap, now closed. For `union_self` the checker believed any `whole_rows` up to the table's size, and then judged coverage by it; it now demands the exact number. A failed window could have had `rows: []`, and a good one an empty `error`; neither passes now. Another second reader, of 7b3d6d6: both are stricter, and are what P62 and P63 say. Whatever failed before still fails, and a `union_self` whose plan lacks `also_whole` is now checked too. Both pass on the third audit's records.
 - `tests/audit/streams/check.py`: of two notes of the same bytes it reads the first, in which `--corrupt` plants its errors. No verdict on a true record can change. Second reader: as strict. Notes with one digest have the same bytes, and readers whose bytes differ still fail P7.
-- `tests/support/promises.py` and `tests/audit/batch/oracle.py`: a plan may have `branches`. Each must tile its table's files, coverage must count the blocks of all, and an answer is recomputed with each branch's own blocks. A plan with no `branches` is checked as before. `test_union_scans.py` doctors four records to show that faults in a branch are caught.
+- `tests/support/promises.py` and `tests/audit/batch/oracle.py`: a plan may have `branches`. Each must tile its table's files, coverage must count the blocks of all, and an answer is recomputed with each branch's own blocks. A plan with no `branches` is checked as before. `test_union_scans.py` doctors four records to show that faults in a branch are caught. Second reader: as strict. A plan with no `branches` meets the same checks, and one with them meets each check for every branch. Both checkers pair branches with tables by their order in the text, so they would wrongly fail a query from which the planner drops a branch; no test has one.
+- `tests/sql/test_union_scans.py::test_a_union_of_aggregates_keeps_the_order_of_its_branches`: its large branches have a costly filter, since plain ones are now read whole. It asserts the same.

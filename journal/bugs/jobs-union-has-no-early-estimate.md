@@ -20,3 +20,10 @@ lists the further `branches`, and the checks recompute each answer from the bloc
 **Cost.** A scan of several branches does without kept samples, so its estimates come sooner but tighten later, and a
 percentile has no interval. Only the first branch's blocks go to the nodes that cache them for other queries. An aggregate
 over a union of 100,000 to 4 million rows now runs in stages. The stored plan has one more field at its end.
+
+**Attacked.** 120 queries, at three settings, were compared with DuckDB: empty and pruned branches, other types, NULL keys,
+`HAVING`, limits, outer joins, one table twice, and text. So were outputs, PostgreSQL clients and streams' tables. A file that
+changes fails the job in any branch, and a job that 96875c7 ended is still served. All of 1,398 intervals held, where one branch's
+values were up to a billion times the other's. The scan was too eager, though: a plain branch that is read whole in a second cost
+the other its kept sample. Such branches, up to 10 million rows, are now read whole
+(`test_a_branch_that_is_quick_to_read_does_not_cost_the_other_its_kept_sample`). A checker of receipts must know `branches`.

@@ -144,7 +144,7 @@ def test_every_answer_is_the_result_over_the_blocks_of_each_branch(cluster, orac
 
 
 def test_a_union_of_aggregates_keeps_the_order_of_its_branches(cluster, oracle):
-    sql = " UNION ALL ".join(f"SELECT count(*) AS n FROM {name}" for name in ("b", "tiny", "a", "depots"))
+    sql = " UNION ALL ".join(f"SELECT count(*) AS n FROM {rows}" for rows in (B, "tiny", A, "depots"))
     events = run(cluster, sql)
     assert "branches" in events[0]["plan"]
     assert [row["n"] for row in final(events)["rows"]] == [560_000, 3000, 700_000, 9]
@@ -154,6 +154,26 @@ def test_the_tables_kept_samples_are_left_alone(cluster, oracle, tables):
     cluster.add_sampled_tables({name: tables[name] for name in "ab"}, "1/4")
     sql = CASES["two tables"][0]
     assert check_job(run(cluster, sql), sql.replace(DRAG, "true"), oracle, recompute_at_most=3).problems == []
+
+
+QUICK = "b WHERE id % 7 > 0 AND kg + 1 < 800"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT depot, {TOTALS} FROM {of(QUICK, A)} GROUP BY depot",
+        f"SELECT {TOTALS} FROM {A} UNION ALL SELECT {TOTALS} FROM {QUICK}",
+    ],
+    ids=["aggregated", "of aggregates"],
+)
+def test_a_branch_that_is_quick_to_read_does_not_cost_the_other_its_kept_sample(cluster, oracle, tables, sql):
+    cluster.add_sampled_table("a", tables["a"], "1/4")
+    events = run(cluster, sql)
+    plan = events[0]["plan"]
+    assert (plan["table"], plan.get("whole_rows"), "branches" in plan) == ("a", 560_000, False)
+    assert plan["sample"]
+    assert check_job(events, sql.replace(DRAG, "true"), oracle, recompute_at_most=3).problems == []
 
 
 def test_a_bad_record_counts_once_however_many_branches_read_it(cluster, tmp_path):

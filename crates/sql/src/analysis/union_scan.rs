@@ -8,8 +8,10 @@
 use std::cmp::Reverse;
 use std::collections::HashSet;
 
-use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use arrow::datatypes::DataType;
+use datafusion::common::DFSchema;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator as BinaryOperator};
 use firstlight_compute::aggregate::Function;
 use firstlight_model::{BlockId, Scan};
 
@@ -26,6 +28,8 @@ const ROWS_PER_WHOLE_ROW: u64 = 32;
 const WHOLE_ROWS_BESIDE_LARGE: u64 = 500_000;
 /// They may never have more than this, however large that table is.
 const WHOLE_ROWS_MAX: u64 = 4_000_000;
+/// Besides those, branches that [are quick to read](is_quick_to_read) may together have this many beside any table.
+const QUICK_WHOLE_ROWS: u64 = 10_000_000;
 
 /// A union with no more rows is left to the coordinator, as stages would take longer to start than it does to read.
 const ROWS_WITHOUT_STAGES: u64 = 100_000;
@@ -156,12 +160,42 @@ fn without_smallest(branches: Vec<(u64, ScanPath)>, largest: &ScanPath, always_w
     let most_rows = by_size.pop().map_or(0, |place| branches[place].0);
     let mut allowed = (most_rows / ROWS_PER_WHOLE_ROW).clamp(always_whole, WHOLE_ROWS_MAX);
     let mut is_scanned = vec![true; branches.len()];
+    let mut allowed_if_quick = QUICK_WHOLE_ROWS;
     for place in by_size {
-        let Some(left) = allowed.checked_sub(branches[place].0) else { break };
-        allowed = left;
-        is_scanned[place] = false;
+        let (rows, path) = &branches[place];
+        let left =
+            if *rows <= allowed_if_quick && is_quick_to_read(path) { &mut allowed_if_quick } else { &mut allowed };
+        if *rows <= *left {
+            *left -= rows;
+            is_scanned[place] = false;
+        }
     }
     branches.into_iter().zip(is_scanned).filter_map(|(branch, is_scanned)| is_scanned.then_some(branch)).collect()
+}
+
+/// Whether a row of a branch costs little, whatever it holds, from its scan to the end of the first aggregate: it needs no
+/// parsing, no join and no costly expression.
+fn is_quick_to_read(path: &ScanPath) -> bool {
+    let end = path.operators.iter().position(Operator::is_aggregate).map_or(path.operators.len(), |place| place + 1);
+    let is_quick = |operator: &Operator| {
+        let has_costly =
+            |expr: &Expr| expr.exists(|it| Ok(may_be_costly(it, operator.input().schema()))).unwrap_or(true);
+        !matches!(operator.plan, LogicalPlan::Join(_) | LogicalPlan::Unnest(_))
+            && !operator.plan.expressions().iter().any(has_costly)
+    };
+    path.is_weighed_in_rows() && path.operators[..end].iter().all(is_quick)
+}
+
+/// Nothing bounds the cost of a pattern, of a subquery, or of a function that takes or gives text or lists.
+fn may_be_costly(expr: &Expr, schema: &DFSchema) -> bool {
+    use BinaryOperator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
+    let has_fixed_width = |it: &Expr| it.get_type(schema).is_ok_and(|it| it.is_primitive() || it == DataType::Boolean);
+    match expr {
+        Expr::ScalarFunction(call) => !call.args.iter().chain([expr]).all(has_fixed_width),
+        Expr::BinaryExpr(binary) => matches!(binary.op, RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch),
+        Expr::Like(_) | Expr::SimilarTo(_) | Expr::ScalarSubquery(_) => true,
+        _ => false,
+    }
 }
 
 /// How many of the lowest operators of `path` a map task can run on a block, with no stage before it.
