@@ -51,3 +51,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_runaway_threads.py::test_a_user_loses_first_the_functions_of_a_runaway_query_and_then_every_query`: it demanded that a comment hide a call, and that a user lose every query, both of which were faults. Two tests replace it, and still demand each refusal of a costly call.
 - `crates/storage/src/tables/tests/parquet.rs`: the loose upper bound of a block that holds a NaN is now expected to be infinite, and not the greatest of its numbers. That finite bound was the bug. The bounds that queries skip by are expected as before. Second reader: as strict; it still demands one exact value.
 - `tests/sql/test_csv.py::test_the_first_line_of_a_lone_file_is_not_guessed_wrongly`: three of its four files are now refused, and have moved to `test_what_cannot_be_told_is_refused_with_the_option_that_settles_it`, which is stricter. Each is replaced by a file of the same kind that is still misread. Second reader: as strict; the moved files must now be refused and then read rightly, and the open bug keeps all four kinds.
+- `tests/support/promises.py` and `tests/audit/batch/oracle.py`: a plan may have `branches`. Each must tile its table's files, coverage must count the blocks of all, and an answer is recomputed with each branch's own blocks. A plan with no `branches` is checked as before. `test_union_scans.py` doctors four records to show that faults in a branch are caught. Second reader: as strict. A plan with no `branches` meets the same checks, and one with them meets each check for every branch. Both checkers pair branches with tables by their order in the text, so they would wrongly fail a query from which the planner drops a branch; no test has one.
+- `tests/sql/test_union_scans.py::test_a_union_of_aggregates_keeps_the_order_of_its_branches`: its large branches have a costly filter, since plain ones are now read whole. It asserts the same.
