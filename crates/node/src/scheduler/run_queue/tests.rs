@@ -38,8 +38,9 @@ fn run_costing(queue: &mut RunQueue<()>, count: usize, cost: impl Fn(usize) -> D
         let WorkItem::Job { job, share, .. } = queue.next()? else { panic!("there are only chunks") };
         let mut demand = queue.jobs[&job].record.demand;
         demand.chunks_mapped += 1;
-        demand.chunks_left -= 1;
-        demand.has_chunk = demand.chunks_left > 0;
+        // A job that is offered work with no chunks left is in a stage, which goes on.
+        demand.has_chunk = demand.chunks_left != 1;
+        demand.chunks_left = demand.chunks_left.saturating_sub(1);
         queue.set_demand(job, demand);
         queue.charge(job, share, cost(job.0 as usize));
         Some(job.0 as usize)
