@@ -11,14 +11,16 @@ import subprocess
 import sys
 import threading
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from itertools import cycle
 from pathlib import Path
 
 import pytest
 
-from support.api import Api
+from support.api import Api, lines_of
 from support.binary import WITH_PACKAGE, Firstlight
 from support.browser import Tab, running_chromium
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.etcd import running_etcd
 from support.processes import wait_until
@@ -29,12 +31,12 @@ pytestmark = pytest.mark.measured
 
 
 @contextmanager
-def slowed(pid: int, pause_s: float):
-    """Stops a process for `pause_s` at a time, and lets it run for 50 ms between."""
+def slowed(pid: int, pause_s: float, run_s: float = 0.05):
+    """Stops a process for `pause_s` at a time, and lets it run for `run_s` between."""
     is_over = threading.Event()
 
     def stutter() -> None:
-        while pause_s and not is_over.wait(0.05):
+        while pause_s and not is_over.wait(run_s):
             os.kill(pid, signal.SIGSTOP)
             time.sleep(pause_s)
             os.kill(pid, signal.SIGCONT)
@@ -69,12 +71,19 @@ def test_a_join_is_refreshed_in_time_while_its_coordinator_is_slow(tmp_path, pau
 
 @pytest.mark.parametrize(
     ("cut_off", "kind"),
-    [(4, "command"), (4, "python"), (4, "page"), (0, "command")],
-    ids=["command", "python", "page", "control"],
+    [
+        (4, "command"),
+        (4, "python"),
+        (4, "page"),
+        (0, "command"),
+        pytest.param(4, "busy", marks=known_bug("jobs-busy-node-is-slow-to-see-a-partition")),
+        pytest.param(4, "http", marks=known_bug("jobs-plain-client-tries-cut-off-nodes")),
+    ],
+    ids=["command", "python", "page", "control", "busy", "http"],
 )
 def test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time(tmp_path, cut_off, kind):
     """Four of nine nodes, with the job's coordinator, lose the other five. The client can reach them all, so it must
-    get a refresh within 10 s. This needs root or user namespaces."""
+    get a refresh within 10 s. This needs root or user namespaces. If `busy`, the command's node stalls now and then."""
     user = [] if os.geteuid() == 0 else ["--user", "--map-root-user"]
     private = ["unshare", *user, "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
     environment = os.environ | {"PYTHONPATH": os.pathsep.join([*sys.path, WITH_PACKAGE["PYTHONPATH"]])}
@@ -92,6 +101,22 @@ class EitherClient(CommandClient):
         events = Events(Nodes(list(urls), token, None), events_of(self.next(60, ["started"])["job"], 0))
         self.events = queue.Queue()
         threading.Thread(target=lambda: [*map(self.events.put, iter(events.next, None))], daemon=True).start()
+
+    def follow_over_http(self, apis: list[Api]) -> None:
+        """The same, for a client that only goes on to the next node whenever its stream breaks."""
+        job, answers = self.next(60, ["started"])["job"], queue.Queue()
+        self.events = answers
+
+        def follow() -> None:
+            after = 0
+            for api in cycle(apis):
+                with suppress(Exception), api.open("GET", f"/v1/jobs/{job}/events?after={after}") as reply:
+                    for event in map(json.loads, lines_of(reply)):
+                        if event.get("seq", 0) > after:
+                            after = event["seq"]
+                            answers.put(event)
+
+        threading.Thread(target=follow, daemon=True).start()
 
     def follow_in_the_page(self, api: Api) -> None:
         """The same, for the web page. Its list of nodes starts with the first, and here goes on with the second."""
@@ -122,6 +147,7 @@ def waits_around_a_partition(folder: Path, cut_off: int, kind: str) -> list[floa
     sh("mount -t tmpfs none /run; ip link set lo up; ip link add hub address 02:00:00:00:00:01 type bridge")
     sh(f"ip addr add {hub}/24 dev hub; ip link set hub up")
     firstlight, urls = Firstlight().with_variables(FIRSTLIGHT_TOKEN="0" * 32), [f"http://{h}:7401" for h in hosts]
+    pids = []
     with running_etcd(folder / "etcd", host=hub) as etcd:
         for n, host in enumerate(hosts):
             sh(f"ip netns add n{n}; ip link add v{n} master hub up type veth peer name eth0 netns n{n}")
@@ -131,7 +157,7 @@ def waits_around_a_partition(folder: Path, cut_off: int, kind: str) -> list[floa
             node = firstlight.command("node", allow_output=folder / "outputs", threads=1, memory="768MiB", **options)
             with (folder / f"n{n}.log").open("w") as log:
                 inside = ["nsenter", f"--net=/run/netns/n{n}", *node]
-                subprocess.Popen(inside, env=firstlight.environment(), stdout=log, stderr=log)
+                pids.append(subprocess.Popen(inside, env=firstlight.environment(), stdout=log, stderr=log).pid)
         for url in urls:
             wait_until(
                 lambda url=url: firstlight.attempt("nodes", cluster=url).stdout.count("http:") == 9, "all are up"
@@ -147,6 +173,8 @@ def waits_around_a_partition(folder: Path, cut_off: int, kind: str) -> list[floa
         ) as client:
             if kind == "python":
                 client.follow_in_python(urls, firstlight.variables["FIRSTLIGHT_TOKEN"])
+            if kind == "http":
+                client.follow_over_http([Api(url, firstlight.variables["FIRSTLIGHT_TOKEN"]) for url in urls])
             if kind == "page":
                 client.follow_in_the_page(Api(urls[0], firstlight.variables["FIRSTLIGHT_TOKEN"]))
             client.waits(1)
@@ -154,7 +182,8 @@ def waits_around_a_partition(folder: Path, cut_off: int, kind: str) -> list[floa
                 others = ", ".join(hosts[cut_off:] if n < cut_off else hosts[:cut_off])
                 chain = f"chain input {{ type filter hook input priority 0; ip saddr {{ {others} }} drop; }};"
                 sh(f"nsenter --net=/run/netns/n{n} nft 'table ip cut {{ {chain} }}'")
-            return client.waits(4)
+            with slowed(pids[0], 0.9 if kind == "busy" else 0, run_s=0.4):
+                return client.waits(4)
 
 
 if __name__ == "__main__":
