@@ -207,3 +207,47 @@ Every other check held too.
 - The `topic` set-up, a quiet machine, `--plant` and `--corrupt`.
 - The kinds of fault that these seeds did not reach: b7 had 16 kinds, b8 13, k4 18, and the embedded streams runs 7.
 - All that the first audit lists after its first item, except for hostile statements on etcd.
+
+## 4. The build of c552c11, after the scheduler's last fix
+
+**No record was lost or doubled, and no answer or window was wrong. Two promises were broken: P2, the refresh within 10 s,
+and P23, that a temporary fault fails no job.** A fourth auditor, who wrote neither the engine nor the recorders, ran each
+seed once and left nothing out. The runs took turns on six of 32 cores, which they shared with some tests, on a machine
+whose load was 45 to 86.
+
+| Run | Recorder and options | Seed | Faults | Took | Broken |
+| --- | --- | --- | --- | --- | --- |
+| b9 | `batch --seconds 300` | 6401 | 17 | 420 s | P2: 4 of 1,356 |
+| k5 | `streams --setup kafka --seconds 300` | 6402 | 17 | 459 s | none |
+| e11 | `streams --setup embedded --seconds 110 --fault-seconds 4 --faults missing_mount,fill_log_disk,lone_fast_clock,lone_slow_clock` | 6403 | 5 | 213 s | none |
+| e12 | `streams --setup embedded --seconds 150 --wrong-clock 3600` | 6404 | 8 | 256 s | P23: 1 of 137 |
+| t3 | `streams --setup topic --seconds 150 --fault-seconds 8` | 6405 | 12 | 293 s | none |
+
+### Broken
+
+| Promise | What | Fault | Cause |
+| --- | --- | --- | --- |
+| P2 | the command waited 10.3 s, while its job went on | two of five nodes cut from the others | Its node's timeouts were stretched. [Reproduced](../bugs/jobs-busy-node-is-slow-to-see-a-partition.md), with waits of up to 43 s. |
+| P2 | a plain HTTP client waited 12.5 s, while its job went on | the same | Probably that, or [a wait at each cut-off node](../bugs/jobs-plain-client-tries-cut-off-nodes.md), which was reproduced too. |
+| P2 | a program's client waited 11.9 s | the same, 4 s after a storm | The job was still recovering when it lost its coordinator, and it lost another node 2.5 s later. |
+| P2 | a union in stages waited 12.5 s, until the fault was healed | one link down, between two nodes that were not its coordinator | Not traced. None of its work was moved in 13 s, though other jobs' was in 2 to 7 s. It is [unconfirmed](../bugs/unconfirmed.md). |
+| P23 | a query with a large result failed | the store was full for 38 s | [The write is given up after 20 s](../bugs/jobs-full-store-fails-a-large-result.md), by design. |
+
+### Held
+
+| Promise | Checks in b9 | | Promise | Checks in the four streams runs |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 242 | | P7 the same window for every reader | 40,358 |
+| P4 exact answers of the main load | 354 | | P8 no acknowledged record is lost | 473,413 |
+| P4 sort keys, subqueries, everyday SQL | 759 | | P43 none that came in time is late | 397,064 |
+| P5 receipts recompute | 1,310 | | P44 a window equals DuckDB's | 8,619 |
+| P6 never backward | 1,751 | | P51 just the topic's committed messages | 120,874 |
+| P38 memory within 1.25 budgets | 19 | | P62 just the impossible windows fail | 214 |
+
+Every other check held too.
+
+### Not exercised
+
+- Commits after c552c11, batch jobs on the embedded stores, a quiet machine, `--plant` and `--corrupt`.
+- The kinds of fault that these seeds did not reach.
+- All that the first audit lists after its first item, except for hostile statements on etcd.

@@ -19,3 +19,11 @@ brief ones together count as one user. On three cores, the test's run then had 5
 
 **Cost.** While small builds run, the jobs that have a usable estimate share the node with one more user. Beside a long
 build and one user, that user's work with no deadline gets 3/16 of the background, and not 15/64.
+
+**Attacked.** An analyst can start builds at will, by asking for a stream's sample. So the run queue was given an endless
+supply: 4 or 40 at once, of 1 to 6,400 steps of 5 ms to 1 s, beside plain jobs, new ones and answers that are due. It held.
+The brief builds together never had more than one user's share, and the long ones added only their own small part. Due
+answers kept their three quarters, and new queries 88% or more. So the worst that an analyst can do is to count as two
+users, of which one only builds samples. One limit remains: *brief* is measured in elapsed time, so slow writes use it up.
+On one thread beside a busy user, a tiny build with four steps of 0.5 s takes 4 to 15 s, where it took 33, but with four
+of 1 s it takes 36 to 45 s, where it took 65. No real cluster was attacked.

@@ -27,3 +27,4 @@ These were found by reading, or seen once. None has a test yet.
 - The waits of over 10 s that [the guarantees](../../docs/guarantees.md#aims-that-are-met-only-in-part) still list, most of them for slow nodes and large state, have not been reproduced since the scheduler and the timer changed.
 - An embedded log whose disk has room for a probe's one byte, but not for a batch, would pass for silent while its senders are held up (by reading).
 - Around a fault on a starved machine (load 128 to 193 on 32 cores), 6 of 2,916 refreshes took 10.4 to 13.3 s: four of unions, one of a join in stages and one of a program. [The audit](../audit/runs.md) recorded them, but no test shows them every time.
+- A union in stages once had no refresh for 12.5 s, and none of its work was moved, for as long as one link was down between two nodes that were not its coordinator. A failing pull counts only after 4 s times the stretch, which may explain it ([the fourth audit](../audit/runs.md)).
