@@ -47,5 +47,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/audit` (a union's coverage counts `whole_rows`; a window has an `error` just when DuckDB fails too; the windows' table). Second reader: the contract asks for all three, and the table's check is as strict as before. The other two each had a gap, now closed. For `union_self` the checker believed any `whole_rows` up to the table's size, and then judged coverage by it; it now demands the exact number. A failed window could have had `rows: []`, and a good one an empty `error`; neither passes now. Another second reader, of 7b3d6d6: both are stricter, and are what P62 and P63 say. Whatever failed before still fails, and a `union_self` whose plan lacks `also_whole` is now checked too. Both pass on the third audit's records.
 - `tests/audit/streams/check.py`: of two notes of the same bytes it reads the first, in which `--corrupt` plants its errors. No verdict on a true record can change. Second reader: as strict. Notes with one digest have the same bytes, and readers whose bytes differ still fail P7.
 - `crates/node/src/scheduler/run_queue/tests.rs::upkeep_gives_way_to_users_but_does_not_starve`, `upkeep_keeps_its_share_beside_answers_that_go_by_deadline`: their build has already had 2 s, since a brief one now has a user's share. The counts that they demand are the same. Second reader: as strict for long builds. One or both fail if a long build weighs as a user, if its weight beside deadlines is 1 or 15, or if it stays brief for 3 s. What they no longer demand of a build's first 2 s is a change of policy, which is documented, and which `brief_builds_together_get_one_users_share` pins exactly.
-- `crates/node/src/scheduler/run_queue/tests.rs::run_costing`: it took a chunk from a job that had none left. That panics in a debug build, and in a release build it wrapped, so `work_that_goes_on_after_the_last_chunk_stops_counting_as_nearly_done` passed even without the rule that it is named for. The count now stays at zero, and without the rule the test fails, with 10 for 30. No assertion changed.
-- `tests/faults/test_waits_around_faults.py::test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time`: gains two cases that are expected to fail. The other four take the same steps as before.
+- `crates/node/src/scheduler/run_queue/tests.rs::run_costing`: it took a chunk from a job that had none left. That panics in a debug build, and in a release build it wrapped, so `work_that_goes_on_after_the_last_chunk_stops_counting_as_nearly_done` passed even without the rule that it is named for. The count now stays at zero, and without the rule the test fails, with 10 for 30. No assertion changed. Second reader: stricter.
+- `tests/faults/test_waits_around_faults.py::test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time`: gains two cases that are expected to fail. The other four take the same steps as before. Second reader: as strict.
