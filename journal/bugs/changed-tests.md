@@ -53,3 +53,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_csv.py::test_the_first_line_of_a_lone_file_is_not_guessed_wrongly`: three of its four files are now refused, and have moved to `test_what_cannot_be_told_is_refused_with_the_option_that_settles_it`, which is stricter. Each is replaced by a file of the same kind that is still misread. Second reader: as strict; the moved files must now be refused and then read rightly, and the open bug keeps all four kinds.
 - `tests/support/promises.py` and `tests/audit/batch/oracle.py`: a plan may have `branches`. Each must tile its table's files, coverage must count the blocks of all, and an answer is recomputed with each branch's own blocks. A plan with no `branches` is checked as before. `test_union_scans.py` doctors four records to show that faults in a branch are caught. Second reader: as strict. A plan with no `branches` meets the same checks, and one with them meets each check for every branch. Both checkers pair branches with tables by their order in the text, so they would wrongly fail a query from which the planner drops a branch; no test has one.
 - `tests/sql/test_union_scans.py::test_a_union_of_aggregates_keeps_the_order_of_its_branches`: its large branches have a costly filter, since plain ones are now read whole. It asserts the same.
+- `crates/node/src/scheduler/run_queue/tests.rs::upkeep_gives_way_to_users_but_does_not_starve`, `upkeep_keeps_its_share_beside_answers_that_go_by_deadline`: their build has already had 2 s, since a brief one now has a user's share. The counts that they demand are the same. Second reader: as strict for long builds. One or both fail if a long build weighs as a user, if its weight beside deadlines is 1 or 15, or if it stays brief for 3 s. What they no longer demand of a build's first 2 s is a change of policy, which is documented, and which `brief_builds_together_get_one_users_share` pins exactly.
+- `crates/node/src/scheduler/run_queue/tests.rs::run_costing`: it took a chunk from a job that had none left. That panics in a debug build, and in a release build it wrapped, so `work_that_goes_on_after_the_last_chunk_stops_counting_as_nearly_done` passed even without the rule that it is named for. The count now stays at zero, and without the rule the test fails, with 10 for 30. No assertion changed. Second reader: stricter.
+- `tests/faults/test_waits_around_faults.py::test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time`: gains two cases that are expected to fail. The other four take the same steps as before. Second reader: as strict.
