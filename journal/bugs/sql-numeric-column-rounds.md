@@ -1,17 +1,20 @@
 # On the PostgreSQL port, a column or an expression that is cast to a bare `numeric` is rounded to 12 decimal places
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
-- **Tests:** `tests/sql/test_postgres_dialect.py::test_a_column_cast_to_numeric_keeps_its_digits`
+- **Tests:** `tests/sql/test_postgres_dialect.py::test_a_column_cast_to_numeric_keeps_its_digits`, `tests/sql/test_postgres_dialect.py::test_a_cast_to_numeric_fails_rather_than_round`
 
 **How it showed.** `f::numeric` of the double 4e-13 is 0, where PostgreSQL keeps the value.
 
 **Cause.** The engine's decimals have a fixed scale, and the port picks it from the text, before any column has a type.
 
-**Tried.** The port now sizes the type by a constant or a parameter, which does not help a column. The plan is to pass a
-bare `numeric` on to the planner, which can keep a decimal's own scale, and fail on a float that would lose digits.
-That failure must spare `round(avg(x)::numeric, 2)`, the cast's commonest use, whose float nearly always has more places.
-Until then, write the scale, as in `numeric(38,20)`.
+**Fix.** The port sizes the type only for a single constant or parameter, and passes any other cast on as `BIGNUMERIC`
+(`language/numeric.rs`). A decimal keeps its scale. A float is written to 15 significant digits, as PostgreSQL does, and
+it or a text gets 20 places, or 12 in a product of two casts. A value that does not fit is an error. Directly inside `round`
+or `trunc` the further digits are cut off, which cannot change the result.
 
-**Cost.** None.
+**Cost.** A float with all its 15 digits fails below 0.000001, or in such a product below 100. Any float fails from 1e18,
+not 1e26. Two such casts that meet in a product only by way of a subquery's columns are refused, and so is a cast inside
+`round` that `GROUP BY` has bare. Writing the scale avoids each of these. Floats are converted through their text, which is
+slower; that was not measured. Keeping the value a float would never fail, but its sums would not be exact.

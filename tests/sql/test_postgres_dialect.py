@@ -1,13 +1,10 @@
 """On the PostgreSQL port, parameters, patterns and settings mean what they do in PostgreSQL."""
 
-from contextlib import suppress
 from decimal import Decimal
 from uuid import UUID
 
 import psycopg
 import pytest
-
-from support.bugs import known_bug
 
 
 @pytest.mark.parametrize(
@@ -51,10 +48,45 @@ def test_a_constant_cast_to_numeric_keeps_its_digits(judge):
         assert connection.execute(sql, [f"{small:f}", small, 4e-13]).fetchone() == (small,) * 5
 
 
-@known_bug("sql-numeric-column-rounds")
-def test_a_column_cast_to_numeric_keeps_its_digits(judge):
-    with judge.postgres() as connection, suppress(psycopg.DataError):
-        assert connection.execute("SELECT v::numeric > 0 FROM (SELECT 4e-13 AS v)").fetchone() == (True,)
+OPERANDS = """(SELECT 4e-13 AS tiny, 1.2345e-30 AS tinier, 2.675e0 AS price, 1e-1::real AS single, 1e0 / 3 AS third,
+    0.00000000000000000000000004 AS fine, ' -4.5e-15' AS spelled, 9223372036854775807 AS most, NULL::float AS nothing)"""
+
+
+@pytest.mark.parametrize(
+    ("value", "wanted"),
+    [
+        ("tiny::numeric", "4e-13"),
+        ("CAST(tiny * 2 AS numeric)", "8e-13"),
+        ("(tiny * 2)::decimal", "8e-13"),
+        ("(ARRAY[price, tiny]::numeric[])[2]", "4e-13"),
+        ("single::numeric", "0.1"),
+        ("third::numeric", "0.333333333333333"),
+        ("fine::numeric", "4e-26"),
+        ("spelled::numeric", "-4.5e-15"),
+        ("coalesce(TRY_CAST(spelled || '?' AS numeric), TRY_CAST(spelled AS numeric))", "-4.5e-15"),
+        ("most::numeric", "9223372036854775807"),
+        ("coalesce(nothing::numeric, 1)", "1"),
+        ("sum(price::numeric * 1000)", "2675"),
+        ("price::numeric * (1000 - single::numeric)", "2674.7325"),
+        ("round(price::numeric, 2)", "2.68"),
+        ("round(avg(tinier)::numeric, 2)", "0"),
+    ],
+)
+def test_a_column_cast_to_numeric_keeps_its_digits(judge, value, wanted):
+    with judge.postgres() as connection:
+        assert connection.execute(f"SELECT {value} FROM {OPERANDS}").fetchone() == (Decimal(wanted),)
+
+
+@pytest.mark.parametrize("value", ["tinier::numeric", "tiny::numeric * price::numeric", "(price * 1e30)::numeric"])
+def test_a_cast_to_numeric_fails_rather_than_round(judge, value):
+    with judge.postgres() as connection, pytest.raises(psycopg.Error, match="write the precision and scale"):
+        connection.execute(f"SELECT {value} FROM {OPERANDS}")
+
+
+def test_a_parameter_in_brackets_is_cast_to_numeric(judge):
+    with judge.postgres() as connection:
+        row = connection.execute("SELECT (%s)::numeric, (%s::numeric[])[2]", ["4e-13", [1.0, 4e-13]]).fetchone()
+    assert row == (Decimal("4e-13"),) * 2
 
 
 def test_a_uuid_has_one_spelling(judge):

@@ -16,6 +16,8 @@ pub(super) enum TypeName {
     Fixed(String),
     /// A `numeric`, whose digits follow from the value of the parameter with this index.
     NumericFor(usize),
+    /// A `numeric` whose operand is not a constant.
+    AnyNumeric,
 }
 
 /// The engine's name for the type at `index`, if the same name would be narrower in the engine than in PostgreSQL: a
@@ -40,16 +42,19 @@ pub(super) fn type_name(words: &[&Token], index: usize, brackets: &mut Vec<bool>
         return Some(TypeName::Fixed("FLOAT8".to_owned()));
     }
     ["numeric", "decimal", "dec"].iter().find(|name| is_word(words[index], name))?;
-    let operand = match after {
-        Some(text @ Token::SingleQuotedString(_)) => Some(text),
-        _ => words[..index - 1].iter().rfind(|word| ***word != Token::RParen),
+    // Only a single token can be sized here. The engine sizes any other operand by its type.
+    let operand = match (&words[..index], after) {
+        (_, Some(text @ Token::SingleQuotedString(_))) => Some(text),
+        (_, Some(Token::LBracket)) => None,
+        ([.., operand, Token::DoubleColon] | [.., Token::LParen, operand, _], _) => Some(operand),
+        _ => None,
     };
     Some(match operand {
         Some(Token::Placeholder(name)) if let Ok(number @ 1..) = name.trim_start_matches('$').parse::<usize>() => {
             TypeName::NumericFor(number - 1)
         }
         Some(Token::Number(text, _) | Token::SingleQuotedString(text)) => TypeName::Fixed(numeric_for(text)),
-        _ => TypeName::Fixed(numeric_for("")),
+        _ => TypeName::AnyNumeric,
     })
 }
 

@@ -105,8 +105,8 @@ impl Statement {
         let mut copied_to = None;
         let mut brackets = Vec::new();
         // The catalog's own rewriting sees to its patterns.
-        let pattern_ends =
-            if catalog::is_catalog_query(&words) { Default::default() } else { respelling::pattern_ends(&words) };
+        let is_catalog = catalog::is_catalog_query(&words);
+        let pattern_ends = if is_catalog { Default::default() } else { respelling::pattern_ends(&words) };
         while let Some(&index) = indexes.get(next) {
             // There is one database, with one schema of tables and one of functions, so those qualifiers are dropped.
             let is_implied = |schema| matches!(words[next..], [name, Token::Period, ..] if is_word(name, schema));
@@ -124,6 +124,8 @@ impl Statement {
                 let fragment = match engine_type.take() {
                     Some(TypeName::Fixed(name)) => Fragment::Sql(name),
                     Some(TypeName::NumericFor(parameter)) => Fragment::NumericFor(parameter),
+                    Some(TypeName::AnyNumeric) if is_catalog => Fragment::Sql(respelling::numeric_for("")),
+                    Some(TypeName::AnyNumeric) => Fragment::Sql("BIGNUMERIC".to_owned()),
                     None => fragment_for(lexeme, is_list)?,
                 };
                 // Adjacent text that is copied unchanged joins one fragment, within which offsets map one to one.

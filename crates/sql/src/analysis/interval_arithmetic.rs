@@ -13,6 +13,8 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Operator;
 use firstlight_estimator::ValueRange;
 
+use crate::language::numeric;
+
 const DAY_SECONDS: f64 = 86_400.0;
 /// The mean length of a year.
 const YEAR_SECONDS: f64 = 365.2425 * DAY_SECONDS;
@@ -124,6 +126,10 @@ pub(super) fn function(name: &str, unit: Option<&str>, arguments: &[ValueRange])
             if function(name, unit, &ordinary) == ValueRange::ANY { ValueRange::ANY } else { ValueRange::EMPTY }
         }
         ("comparable" | "length_of" | "to_timestamp" | "from_seconds" | "days_and_hours", &[value]) => value,
+        // A single-precision float keeps only six digits.
+        (_, &[value]) if numeric::is_cast(name) => {
+            rounded(at_corners(value, ValueRange::of([1.0 - 1e-5, 1.0 + 1e-5]), |a, b| a * b), 1e-12)
+        }
         ("floor", &[value]) => rising(value, f64::floor),
         ("ceil", &[value]) => rising(value, f64::ceil),
         ("round" | "round_to_even" | "trunc" | "to_unixtime", &[value]) => rounded(value, 1.0),

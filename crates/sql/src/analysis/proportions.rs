@@ -12,6 +12,7 @@ use firstlight_compute::aggregate::Function;
 use firstlight_estimator::Quantity;
 
 use super::split::key_columns;
+use crate::language::numeric;
 use crate::semantics::function_of;
 
 /// The values that stand for "all the rows" in a fraction and in a percentage.
@@ -113,6 +114,7 @@ fn indicator_value(expr: &Expr, input: &LogicalPlan) -> Option<f64> {
 fn without_factor(expr: &Expr) -> (f64, &Expr) {
     let expr = without_casts(expr);
     let (factor, rest) = match expr {
+        Expr::ScalarFunction(call) if numeric::is_cast(call.name()) => (1.0, &call.args[0]),
         Expr::ScalarFunction(call) if matches!(call.name(), "round" | "round_float" | "nullif") => (1.0, &call.args[0]),
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => match (number(left), op, number(right)) {
             (Some(factor), Operator::Multiply, None) => (factor, &**right),

@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_storage::tables::Table;
 
-use super::{aggregates, arithmetic, formats, generators, match_count, plan_limits, times};
+use super::{aggregates, arithmetic, formats, generators, match_count, numeric, plan_limits, times};
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable};
 
@@ -51,6 +51,7 @@ impl Functions {
             .map(generators::with_size_check)
             .map(match_count::interruptible)
             .chain(formats::functions())
+            .chain(numeric::functions())
             .collect();
         let aggregate = [SessionStateDefaults::default_aggregate_functions(), aggregates::declarations()].concat();
         let ours: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(arithmetic::Division), Arc::new(aggregates::NameCasts)];

@@ -35,6 +35,7 @@ mod macros;
 mod match_count;
 mod narrowing;
 mod nested;
+pub(crate) mod numeric;
 mod offsets;
 mod optimizer;
 mod ordering;
