@@ -1,6 +1,6 @@
 # Inside some correlated subqueries, an outer `-0.0` is read as `0.0`
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Tests:** `tests/sql/test_subqueries.py::test_subquery_sees_the_sign_of_an_outer_zero`
@@ -11,6 +11,8 @@ an expression that tells the two apart is affected. DuckDB merges them too.
 **Cause.** The subquery is evaluated once for each distinct outer value, and the two zeros are equal
 (`language/correlation/domain.rs`).
 
-**Tried.** Nothing yet. The plan is to carry a float's sign in the domain as a further column.
+**Fix.** The domain carries a float, or a list or struct with one, as its bytes, and the subquery decodes them
+(`language/encoding.rs`). A float that the subquery only compares is carried as before.
 
-**Cost.** None.
+**Cost.** A subquery that equates an outer float with a column, and also computes with it above a `GROUP BY` or the like,
+now reads the outer table a second time. A continuous query cannot, and refuses it.

@@ -175,10 +175,18 @@ def test_key_of_a_map_is_not_folded_to_lower_case(judge):
     assert judge.ask(f"SELECT m['Key'], m.key FROM {maps}") == [(1, 2)]
 
 
-@known_bug("sql-outer-negative-zero")
-def test_subquery_sees_the_sign_of_an_outer_zero(judge):
-    sql = "SELECT (SELECT max(b.id + sign(1 / zeros.f)) FROM zeros b) FROM zeros ORDER BY id"
-    assert judge.ask(sql) == [(2,), (4,), (4,)]
+@cases(
+    argument="SELECT max(b.id + sign(1 / a.f)) FROM zeros b",
+    equated="SELECT max(s) FROM (SELECT 3 + sign(1 / a.f) s FROM zeros b WHERE b.f = a.f GROUP BY b.f)",
+    nested="SELECT count(*) + 1 FROM zeros b WHERE b.id = 1 OR EXISTS (SELECT 1 FROM u WHERE u.id <= 1 / a.f)",
+    single="SELECT max(b.id + sign(1 / a.single)) FROM zeros b",
+    in_a_list="SELECT max(b.id + sign(1 / a.list[1])) FROM zeros b",
+    in_a_struct="SELECT max(b.id + sign(1 / a.pair['f'])) FROM zeros b",
+)
+def test_subquery_sees_the_sign_of_an_outer_zero(judge, sql):
+    outer = "SELECT id, f, f::REAL single, [f] list, {'f': f} pair FROM zeros"
+    for small_rows in (None, 1):
+        assert judge.ask(f"SELECT ({sql}) FROM ({outer}) a ORDER BY id", small_rows=small_rows) == [(2,), (4,), (4,)]
 
 
 @known_bug("sql-subqueries-refused")

@@ -23,6 +23,7 @@ mod correlation;
 pub(crate) mod count_distinct;
 mod dependencies;
 mod digest;
+mod encoding;
 mod error_location;
 mod folding;
 mod formats;

@@ -6,30 +6,32 @@
 //! Invariant: for each combination in the domain, NULLs included, the rows that carry it are exactly those that the
 //! original plan gives for it. Rows may also carry other combinations, which no outer row matches.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
+use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchemaRef, JoinType, Result, plan_err};
 use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::logical_expr::utils::{conjunction, enumerate_grouping_sets};
 use datafusion::logical_expr::{
-    Aggregate, Distinct, Expr, ExprSchemable, Filter, GroupingSet, Join, LogicalPlan, LogicalPlanBuilder, Operator,
-    Subquery, Union, Window, binary_expr, lit, try_cast,
+    Aggregate, BinaryExpr, Distinct, Expr, ExprSchemable, Filter, GroupingSet, Join, LogicalPlan, LogicalPlanBuilder,
+    Operator, Subquery, Union, Window, binary_expr, lit, try_cast,
 };
 
 use super::conditions::{Conditions, equated};
 use super::filtered;
 use super::references::{is_correlated, outer_columns, reference, replace_in_node, replace_outer};
 use crate::language::build::{Names, columns_of, project, renamed, with_input};
-use crate::language::ordering;
+use crate::language::{encoding, ordering};
 
 /// A plan, and its columns that carry the domain.
 type Carrying = (LogicalPlan, Vec<Column>);
 
 pub(super) struct Domain<'a> {
     outer: LogicalPlan,
-    /// The outer columns that the subquery reads.
-    columns: Vec<Column>,
+    /// The outer columns that the subquery reads. A float is [encoded](encoding) if the sign of its zero could show.
+    values: Vec<Expr>,
     /// The unique names under which the subquery reads them, so that none of its own columns can hide one.
     parameters: Vec<Column>,
     names: &'a Names,
@@ -50,8 +52,9 @@ impl Domain<'_> {
             let Expr::OuterReferenceColumn(field, _) = reference(column, outer.schema())? else { return None };
             Some(Expr::OuterReferenceColumn(field, parameters[columns.iter().position(|it| it == column)?].clone()))
         })?;
+        let (subquery, values) = with_encoded_floats(subquery, &columns, &parameters)?;
         let mut domain =
-            Domain { outer: ordering::repeatable(outer.clone())?, columns, parameters, names, is_copied: false };
+            Domain { outer: ordering::repeatable(outer.clone())?, values, parameters, names, is_copied: false };
         let (rows, carried) = domain.push(&subquery)?;
         if domain.is_copied {
             *outer = domain.outer;
@@ -60,8 +63,13 @@ impl Domain<'_> {
         let keys = Vec::from_iter(carried.iter().map(|_| names.column("KEY")));
         let named = carried.into_iter().zip(&keys).map(|(column, key)| Expr::Column(column).alias(&key.name));
         let rows = project(rows, columns_of(subquery.schema()).into_iter().chain(named))?;
-        let outer_values = domain.columns.iter().filter_map(|column| reference(column, outer.schema()));
-        let conditions = outer_values.zip(&keys).map(|(value, key)| same(value, key)).collect();
+        let from_within = |part: Expr| {
+            let outer_column = part.try_as_col().and_then(|column| reference(column, outer.schema()));
+            Ok(outer_column.map_or(Transformed::no(part), Transformed::yes))
+        };
+        let values = domain.values.into_iter().zip(&keys);
+        let conditions = values.map(|(value, key)| Ok(same(value.transform_up(from_within)?.data, key)));
+        let conditions = conditions.collect::<Result<_>>()?;
         Ok((rows, keys, conditions))
     }
 
@@ -242,7 +250,7 @@ impl Domain<'_> {
     fn copy(&mut self) -> Result<Carrying> {
         self.is_copied = true;
         self.names.count_copy_of(&self.outer)?;
-        let (keys, named) = self.named(self.columns.iter().cloned().map(Expr::Column));
+        let (keys, named) = self.named(self.values.clone());
         Ok((LogicalPlanBuilder::from(project(self.outer.clone(), named)?).distinct()?.build()?, keys))
     }
 
@@ -268,6 +276,43 @@ impl Domain<'_> {
         });
         Ok(nested?.data)
     }
+}
+
+/// Makes `subquery` decode each parameter that has floats, unless it only compares it. Also returns, for each parameter,
+/// its value in terms of the outer `columns`.
+fn with_encoded_floats(
+    subquery: LogicalPlan,
+    columns: &[Column],
+    parameters: &[Column],
+) -> Result<(LogicalPlan, Vec<Expr>)> {
+    let is_parameter = |expr: &Expr| matches!(expr, Expr::OuterReferenceColumn(..));
+    let mut floats = HashMap::new();
+    let mut note = |expr: &Expr| {
+        match expr {
+            Expr::BinaryExpr(BinaryExpr { left, op, right })
+                if op.negate().is_some() && [left, right].iter().all(|it| is_parameter(it) || !it.contains_outer()) =>
+            {
+                return Ok(TreeNodeRecursion::Jump);
+            }
+            Expr::OuterReferenceColumn(field, column)
+                if parameters.contains(column) && encoding::is_needed(field.data_type()) =>
+            {
+                floats.insert(column.clone(), field.data_type().clone());
+            }
+            _ => {}
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    subquery.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut note)))?;
+    let subquery = replace_outer(subquery, &mut |parameter| {
+        let bytes = Expr::OuterReferenceColumn(Arc::new(Field::new("", DataType::Binary, true)), parameter.clone());
+        Some(encoding::decoded(bytes, floats.get(parameter)?))
+    })?;
+    let values = columns.iter().cloned().zip(parameters).map(|(column, parameter)| match floats.get(parameter) {
+        Some(data_type) => encoding::encoded(column.into(), data_type),
+        None => column.into(),
+    });
+    Ok((subquery, values.collect()))
 }
 
 fn same(value: Expr, key: &Column) -> Expr {
