@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from support.bugs import known_bug
 from support.judge import Judge, cases
 from support.live_stream import SECONDS, eventually, record, send, stream, windows
 
@@ -47,11 +46,23 @@ def test_correlated_subquery_reads_the_windows_once(judge, sql):
     check(judge, sql)
 
 
-@known_bug("sql-window-subqueries-refused")
 @cases(
     having=COUNT + "id < (SELECT max(y) FROM u WHERE u.k = w.id HAVING count(*) > 1)",
     subquery_in_value=COUNT + "id < (SELECT max(y) / (SELECT count(*) FROM t) FROM u WHERE u.k = w.id)",
     subquery_in_condition=COUNT + "EXISTS (SELECT 1 FROM u WHERE u.k = w.id AND w.id > (SELECT min(k) FROM t))",
+    having_none=COUNT + "id < (SELECT count(*) + 5 FROM u WHERE u.k = w.id HAVING count(*) < 2)",
+    having_guards=COUNT + "id < (SELECT 9 // count(*) FROM u WHERE u.k = w.id HAVING count(*) > 0)",
+    exists_having=COUNT + "NOT EXISTS (SELECT 1 FROM u WHERE u.k = w.id HAVING max(y) > 6)",
+    in_having=COUNT + "id NOT IN (SELECT count(*) FROM u WHERE u.k = w.id HAVING max(y) < 50)",
+    all_of_total=COUNT + "id > ALL (SELECT count(*) FROM u WHERE u.k = w.id HAVING count(*) > 0)",
+    outer_in_value=COUNT + "7 < (SELECT max(y) + w.id FROM u WHERE u.k = w.id)",
+    two_totals=COUNT + "3 < (SELECT max(y) / (SELECT count(*) FROM t WHERE t.k = w.id) FROM u WHERE u.k = w.id)",
+    subquery_in_argument=COUNT + "id < (SELECT sum(y - (SELECT min(y) FROM u)) FROM u WHERE u.k = w.id)",
+    subquery_in_key=COUNT + "0 < (SELECT count(*) FROM u WHERE u.k = w.id + (SELECT min(k) FROM t))",
+    lateral_having="""SELECT count(*) n, sum(most) most
+        FROM {} w, LATERAL (SELECT max(y) most FROM u WHERE u.k = w.id HAVING count(*) > 1) q""",
+    left_lateral_having="""SELECT count(*) n, count(matches) matched
+        FROM {} w LEFT JOIN LATERAL (SELECT count(*) matches FROM u WHERE u.k = w.id HAVING count(*) < 2) q ON true""",
 )
 def test_other_correlated_subquery_reads_the_windows_once(judge, sql):
     check(judge, sql)

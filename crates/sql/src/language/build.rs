@@ -28,11 +28,24 @@ impl Names {
 
     /// Fails once the plan has grown by too many copies.
     pub(super) fn count_copy_of(&self, plan: &LogicalPlan) -> Result<()> {
-        let count = |_: &LogicalPlan| match self.copied_nodes.replace(self.copied_nodes.get() + 1) {
+        plan.apply_with_subqueries(|_| self.count_copied_node()).map(drop)
+    }
+
+    pub(super) fn count_copy_of_expression(&self, expr: &Expr) -> Result<()> {
+        let count = |part: &Expr| {
+            if let Expr::ScalarSubquery(inner) = part {
+                self.count_copy_of(&inner.subquery)?;
+            }
+            self.count_copied_node()
+        };
+        expr.apply(count).map(drop)
+    }
+
+    fn count_copied_node(&self) -> Result<TreeNodeRecursion> {
+        match self.copied_nodes.replace(self.copied_nodes.get() + 1) {
             ..COPIED_NODES_MAX => Ok(TreeNodeRecursion::Continue),
             _ => plan_err!("The query is too large: too many correlated subqueries build on one another. Use joins"),
-        };
-        plan.apply_with_subqueries(count).map(drop)
+        }
     }
 }
 

@@ -10,13 +10,13 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Filter, LogicalPlan, Operator};
 
 use super::filtered;
-use super::references::{has_subquery, is_correlated};
+use super::references::{has_varying_subquery, is_correlated};
 use crate::language::build::{Names, columns_of, project, with_input};
 
 pub(super) struct Conditions {
     /// The rows that pass the uncorrelated conditions. They do not depend on the outer query.
     pub rows: LogicalPlan,
-    /// The other conditions. None has a subquery.
+    /// The other conditions. Any subquery in them is a constant.
     pub correlated: Vec<Expr>,
 }
 
@@ -26,7 +26,7 @@ impl Conditions {
         let conditions = split_conjunction(&filter.predicate).into_iter().cloned();
         let (correlated, own): (Vec<_>, Vec<_>) = conditions.partition(Expr::contains_outer);
         let rows = filtered((*filter.input).clone(), own)?;
-        let is_separable = !is_correlated(&rows)? && !correlated.iter().any(has_subquery);
+        let is_separable = !is_correlated(&rows)? && !correlated.iter().any(has_varying_subquery);
         Ok(is_separable.then_some(Conditions { rows, correlated }))
     }
 
@@ -89,7 +89,7 @@ impl Conditions {
 
 /// Whether an expression reads only the columns of its own input.
 pub(super) fn is_plain(expr: &Expr) -> bool {
-    !expr.contains_outer() && !has_subquery(expr)
+    !expr.contains_outer() && !has_varying_subquery(expr)
 }
 
 /// The two sides of `inner column = outer expression`, if just one value of the column can satisfy it. A cast may merge
@@ -107,7 +107,7 @@ pub(super) fn equated<'a>(condition: &'a Expr, schema: &DFSchema) -> Option<(&'a
             }
             _ => inner,
         };
-        let column = uncast.try_as_col().filter(|_| !outer.any_column_refs() && !has_subquery(outer))?;
+        let column = uncast.try_as_col().filter(|_| !outer.any_column_refs() && !has_varying_subquery(outer))?;
         let (own, other) = (inner.get_type(schema).ok()?, outer.get_type(schema).ok()?);
         (own == other || own.is_integer() && other.is_integer()).then_some((column, &**outer))
     })

@@ -11,6 +11,7 @@ mod conditions;
 mod domain;
 mod places;
 mod references;
+mod totals;
 
 use std::sync::Arc;
 
@@ -20,8 +21,7 @@ use datafusion::logical_expr::expr::{Exists, InSubquery};
 use datafusion::logical_expr::expr_rewriter::{NamePreserver, strip_outer_reference};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{
-    Distinct, Expr, ExprSchemable, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Subquery, lit,
-    scalar_subquery,
+    Distinct, Expr, ExprSchemable, Filter, Join, LogicalPlan, LogicalPlanBuilder, Operator, Subquery,
 };
 use datafusion::optimizer::rewrite_set_comparison::RewriteSetComparison;
 use datafusion::optimizer::{OptimizerContext, OptimizerRule};
@@ -30,8 +30,7 @@ use firstlight_compute::budget::check_or_unwind;
 use self::conditions::{Conditions, has_one_row_at_most, is_plain};
 use self::domain::Domain;
 use self::references::{is_correlated, outer_columns};
-use super::build::{Names, columns_of, project, renamed, with_input};
-use super::optimizer::reads_windows;
+use super::build::{Names, columns_of, project, renamed};
 use super::ordering;
 use crate::semantics::rewrite::rewrite_expressions;
 
@@ -154,7 +153,7 @@ fn simplify_subqueries_of(node: LogicalPlan, names: &Names) -> Result<LogicalPla
         let plain = if !is_scalar {
             let plan = if is_exists { deciding_existence(&plan)? } else { without_distinct(&plan) };
             Decorrelated::new(plan, side.map(|side| &mut inputs[side]), names)?.into_subquery()?
-        } else if let Some(total) = total_by_equalities(&plan, names)? {
+        } else if let Some(total) = totals::by_equalities(&plan, names)? {
             total
         } else if let (Some(side), 1, true) = (side, plan.schema().fields().len(), has_one_row_at_most(&plan)?) {
             let decorrelated = Decorrelated::new(&plan, Some(&mut inputs[side]), names)?;
@@ -171,10 +170,11 @@ fn simplify_subqueries_of(node: LogicalPlan, names: &Names) -> Result<LogicalPla
         Ok(Transformed::yes(expr))
     };
     let takes_values = matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Filter(_));
+    let outer = takes_values.then(|| node.inputs()[0].clone());
     let mut simplify_all = |mut expr: Expr| {
         let name = preserver.save(&expr);
-        if takes_values {
-            expr = expr.transform_up(|part| in_total_as_comparison(part, names))?.data;
+        if let Some(outer) = &outer {
+            expr = expr.transform_down(|part| totals::inline(part, outer, names))?.data;
         }
         Ok(expr.transform_up(&mut simplify)?.update_data(|expr| name.restore(expr)))
     };
@@ -196,37 +196,14 @@ fn simplify_subqueries_of(node: LogicalPlan, names: &Names) -> Result<LogicalPla
     with_only(node.recompute_schema()?, &schema)
 }
 
-/// A `LATERAL` total as one scalar subquery for each of its values, if those do not need the left side a second time.
-fn total_as_values(join: &Join, names: &Names) -> Result<Option<LogicalPlan>> {
-    let LogicalPlan::Projection(total) = unwrapped(&join.right) else { return Ok(None) };
-    let keeps_every_row = matches!(join.join_type, JoinType::Inner | JoinType::Left)
-        && join.on.is_empty()
-        && join.filter.as_ref().is_none_or(|filter| *filter == lit(true));
-    // Each value becomes a join, so several are worth it only beside windows, which cannot be read twice.
-    if !keeps_every_row || total.expr.len() > 1 && !reads_windows(&join.left) {
-        return Ok(None);
-    }
-    let mut values = Vec::new();
-    for expr in &total.expr {
-        let value = ordering::repeatable(project(total.input.clone(), [expr.clone()])?)?;
-        if total_by_equalities(&value, names)?.is_none() {
-            return Ok(None);
-        }
-        names.count_copy_of(&value)?;
-        values.push(scalar_subquery(Arc::new(value)));
-    }
-    let columns = columns_of(join.left.schema()).into_iter().chain(renamed(values, join.right.schema()));
-    simplify_subqueries_of(project(join.left.clone(), columns)?, names).map(Some)
-}
-
 fn join_laterally(mut join: Join, names: &Names) -> Result<LogicalPlan> {
     let keeps_left =
         matches!(join.join_type, JoinType::Inner | JoinType::Left | JoinType::LeftSemi | JoinType::LeftAnti);
     if !keeps_left || !outer_columns(&join.right)?.iter().all(|column| join.left.schema().has_column(column)) {
         return plan_err!("A LATERAL subquery may read only the tables to its left, in an inner or a left join");
     }
-    if let Some(values) = total_as_values(&join, names)? {
-        return Ok(values);
+    if let Some(values) = totals::instead_of_lateral(&join, names)? {
+        return simplify_subqueries_of(values, names);
     }
     let (schema, mut left) = (join.schema.clone(), Arc::unwrap_or_clone(join.left));
     let Decorrelated { rows, values, conditions } = Decorrelated::new(&join.right, Some(&mut left), names)?;
@@ -235,20 +212,6 @@ fn join_laterally(mut join: Join, names: &Names) -> Result<LogicalPlan> {
     join.left = Arc::new(left);
     join.filter = conjunction(conditions.into_iter().map(strip_outer_reference).chain(join.filter));
     with_only(LogicalPlan::Join(join).recompute_schema()?, &schema)
-}
-
-/// The plain form of `SELECT aggregates FROM ... WHERE inner = outer`, if the subquery is one. Grouping by the inner
-/// columns then gives each outer row one group at most.
-fn total_by_equalities(subquery: &LogicalPlan, names: &Names) -> Result<Option<LogicalPlan>> {
-    let LogicalPlan::Projection(projection) = subquery else { return Ok(None) };
-    let total @ LogicalPlan::Aggregate(aggregate) = &*projection.input else { return Ok(None) };
-    if !aggregate.group_expr.is_empty() || !projection.expr.iter().chain(&aggregate.aggr_expr).all(is_plain) {
-        return Ok(None);
-    }
-    let lifted = Conditions::lifted(&aggregate.input, names)?;
-    let Some(conditions) = lifted.filter(Conditions::are_equalities) else { return Ok(None) };
-    let (rows, _, conditions) = conditions.isolated(names)?;
-    with_input(subquery, with_input(total, filtered(rows, conditions)?)?).map(Some)
 }
 
 /// The part of an `EXISTS` subquery that has rows just when the whole has.
@@ -269,19 +232,6 @@ fn deciding_existence(plan: &LogicalPlan) -> Result<&LogicalPlan> {
 /// An `IN` cannot tell how often a row is repeated.
 fn without_distinct(plan: &LogicalPlan) -> &LogicalPlan {
     if let LogicalPlan::Distinct(Distinct::All(input)) = plan { input } else { plan }
-}
-
-/// Spells `x IN (total)` as `x = (total)`, which does not need the outer rows a second time.
-fn in_total_as_comparison(expr: Expr, names: &Names) -> Result<Transformed<Expr>> {
-    if let Expr::InSubquery(InSubquery { expr: value, subquery, negated }) = &expr
-        && matches!(&subquery.subquery.schema().fields()[..], [only] if !only.data_type().is_nested())
-        && is_correlated(&subquery.subquery)?
-        && total_by_equalities(&subquery.subquery, names)?.is_some()
-    {
-        let (value, total) = ((**value).clone(), Expr::ScalarSubquery(subquery.clone()));
-        return Ok(Transformed::yes(if *negated { value.not_eq(total) } else { value.eq(total) }));
-    }
-    Ok(Transformed::no(expr))
 }
 
 /// A subquery without the nodes at its top that only name it.

@@ -15,6 +15,15 @@ pub(super) fn has_subquery(expr: &Expr) -> bool {
     expr.exists(is_subquery).unwrap_or(true)
 }
 
+/// Whether `expr` has a subquery that will become a join. An uncorrelated scalar one is computed once, as a constant.
+pub(super) fn has_varying_subquery(expr: &Expr) -> bool {
+    let varies = |part: &Expr| match part {
+        Expr::ScalarSubquery(inner) => is_correlated(&inner.subquery),
+        _ => Ok(matches!(part, Expr::Exists(_) | Expr::InSubquery(_))),
+    };
+    expr.exists(varies).unwrap_or(true)
+}
+
 pub(super) fn is_correlated(plan: &LogicalPlan) -> Result<bool> {
     Ok(!outer_columns(plan)?.is_empty())
 }
