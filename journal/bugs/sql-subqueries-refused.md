@@ -1,6 +1,6 @@
 # Some valid subqueries are refused, such as a correlated one in `ORDER BY` or `GROUP BY`
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Tests:** `tests/sql/test_subqueries.py::test_subquery_is_answered_wherever_it_stands`
@@ -12,8 +12,10 @@ gets a wrong answer.
 an aggregate above a total. And `language/ambiguity.rs` refuses a qualified outer column if any joined subquery uses the
 same name bare.
 
-**Tried.** A correlated subquery in an aggregate's argument or a join's `ON` is now computed below its node
-(`language/correlation/places.rs`). The plan is to do so for the other places, to hide an uncorrelated
-`IN` from DataFusion's decorrelation as a correlated one is, and to match bare names by their place in the text.
+**Fix.** A subquery that must become a join is computed below its sort, aggregate, window or join
+(`language/correlation/places.rs`). An uncorrelated `IN` or `EXISTS` with a total is hidden from DataFusion's decorrelation,
+as a correlated one is. A statement that may have an ambiguous name is planned again with a mark on each bare name, which
+shows exactly which of them reached the outer query.
 
-**Cost.** None.
+**Cost.** That second planning. Still refused, each with advice: a subquery in an outer join's `ON` that reads both sides,
+and one in `ORDER BY` that reads a column which is not selected, beside `DISTINCT` or together with an alias.

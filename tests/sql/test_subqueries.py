@@ -1,6 +1,5 @@
 """Subqueries, joins and totals keep their meaning when the planner rearranges them."""
 
-from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -189,16 +188,30 @@ def test_subquery_sees_the_sign_of_an_outer_zero(judge, sql):
         assert judge.ask(f"SELECT ({sql}) FROM ({outer}) a ORDER BY id", small_rows=small_rows) == [(2,), (4,), (4,)]
 
 
-@known_bug("sql-subqueries-refused")
 @cases(
     in_order_by="SELECT id FROM t ORDER BY (SELECT count(*) FROM u WHERE u.k = t.k), id",
     in_full_join="SELECT t.id, u.id FROM t FULL JOIN u ON t.k = u.k AND EXISTS (SELECT 1 FROM signs)",
     total_of_total="SELECT id FROM t WHERE id IN (SELECT max(n) FROM (SELECT count(*) n FROM u))",
     bare_elsewhere="""SELECT x FROM (SELECT x FROM t JOIN signs ON x = i) a
         WHERE EXISTS (SELECT 1 FROM t b JOIN t c ON b.id = c.id WHERE b.x = a.x)""",
+    bare_and_ambiguous="SELECT id FROM t WHERE EXISTS (SELECT 1 FROM t b JOIN t c ON b.id = c.id WHERE x = t.x)",
+    exists_in_order_by="SELECT id FROM t ORDER BY EXISTS (SELECT 1 FROM u WHERE u.y = t.x) DESC, id LIMIT 3",
+    in_in_order_by="SELECT -id AS id FROM t ORDER BY k IN (SELECT k FROM u WHERE y > 5), t.id",
+    selected_order_by="SELECT DISTINCT k FROM t ORDER BY (SELECT max(y) FROM u WHERE u.k > t.k), k",
+    grouped_order_by="SELECT count(*) FROM t GROUP BY k ORDER BY (SELECT sum(y) FROM u WHERE u.k = t.k), k",
+    inner_order_by="""SELECT id, id IN (SELECT id FROM t ORDER BY (SELECT sum(y) FROM u WHERE u.k = t.k), id LIMIT 3)
+        FROM t""",
+    in_group_by="SELECT (SELECT count(*) FROM u WHERE u.k = t.k) n, count(*) FROM t GROUP BY 1",
+    in_rollup="SELECT count(*) FROM t GROUP BY ROLLUP (k IN (SELECT k FROM u), x > ALL (SELECT k FROM u WHERE k > 0))",
+    in_argument="SELECT count(*) FILTER (WHERE k IN (SELECT k FROM u)), max(x) FROM t",
+    in_windows="""SELECT id, rank() OVER (ORDER BY (SELECT max(y) FROM u WHERE u.k = t.k)) r,
+        sum(x) OVER (PARTITION BY k IN (SELECT k FROM u)) s FROM t""",
+    on_kept_side="SELECT t.id, u.id FROM t LEFT JOIN u ON t.k = u.k AND t.x NOT IN (SELECT i + 4 FROM signs)",
+    on_both_sides="SELECT t.id, u.id FROM t JOIN u ON t.k + u.k IN (SELECT i FROM signs)",
 )
 def test_subquery_is_answered_wherever_it_stands(judge, sql):
-    judge.check(sql)
+    for small_rows in (None, 1):
+        judge.check(sql, ordered="ORDER BY" in sql and not sql.endswith("FROM t"), small_rows=small_rows)
 
 
 @cases(

@@ -40,7 +40,7 @@ pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<Logica
         let Some(alias_use) = found else {
             let plan = ordering::fix_hidden_columns(outcome?)?;
             replace::check(&statement, &plan, catalog)?;
-            return ambiguity::check(&statement, plan);
+            return ambiguity::check(&statement, plan, catalog);
         };
         alias_use.substitute(&mut statement, catalog)?;
 

@@ -130,7 +130,7 @@ impl Query {
         let plan = aliases::plan(statement, &catalog)?;
         let names = Names::default();
         let plan = set_operations::number(plan)?;
-        let plan = correlation::quantifiers_into_exists(plan, &names)?;
+        let plan = correlation::quantifiers_into_exists(correlation::below_their_nodes(plan, &names)?, &names)?;
         // The parser admits only queries, so this is a second line of defence.
         SQLOptions::new()
             .with_allow_ddl(false)

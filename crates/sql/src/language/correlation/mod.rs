@@ -29,6 +29,7 @@ use firstlight_compute::budget::check_or_unwind;
 
 use self::conditions::{Conditions, has_one_row_at_most, is_plain};
 use self::domain::Domain;
+pub(super) use self::places::below_their_nodes;
 use self::references::{is_correlated, outer_columns};
 use super::build::{Names, columns_of, project, renamed};
 use super::ordering;
@@ -75,7 +76,6 @@ pub(super) fn simplify(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> 
         check_or_unwind();
         let node = match node {
             LogicalPlan::Join(join) => places::out_of_join(join, names)?,
-            LogicalPlan::Aggregate(aggregate) => places::out_of_aggregates(aggregate, names)?,
             other => other,
         };
         let node = match node {
@@ -146,7 +146,8 @@ fn simplify_subqueries_of(node: LogicalPlan, names: &Names) -> Result<LogicalPla
             return Ok(Transformed::no(expr));
         };
         let (plan, read) = (subquery.subquery.clone(), outer_columns(&subquery.subquery)?);
-        if read.is_empty() {
+        // DataFusion would take a total for a correlated one, and give up, unless it is hidden like one.
+        if read.is_empty() && (is_scalar || !has_total(&plan)?) {
             return Ok(Transformed::no(expr));
         }
         let side = inputs.iter().position(|input| read.iter().all(|column| input.schema().has_column(column)));
@@ -227,6 +228,12 @@ fn deciding_existence(plan: &LogicalPlan) -> Result<&LogicalPlan> {
         }
         _ => Ok(plan),
     }
+}
+
+fn has_total(plan: &LogicalPlan) -> Result<bool> {
+    plan.exists(|node| {
+        Ok(matches!(node, LogicalPlan::Aggregate(it) if matches!(it.group_expr[..], [] | [Expr::GroupingSet(_)])))
+    })
 }
 
 /// An `IN` cannot tell how often a row is repeated.

@@ -19,7 +19,7 @@ pub(super) fn has_subquery(expr: &Expr) -> bool {
 pub(super) fn has_varying_subquery(expr: &Expr) -> bool {
     let varies = |part: &Expr| match part {
         Expr::ScalarSubquery(inner) => is_correlated(&inner.subquery),
-        _ => Ok(matches!(part, Expr::Exists(_) | Expr::InSubquery(_))),
+        _ => Ok(matches!(part, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_))),
     };
     expr.exists(varies).unwrap_or(true)
 }
