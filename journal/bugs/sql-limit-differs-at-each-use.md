@@ -20,5 +20,5 @@ A window cannot be ordered by lists, structs, maps or intervals, so rows that di
 BY` it now reads its whole table, and not just the first blocks.
 
 **Attacked.** Seventeen queries by hand that use a limit or a window twice. Their copies always agreed. Two costs
-showed: a column that no use reads is now computed, so its division by zero fails the query; and a `row_number() OVER
+showed: [a column that no use reads was computed](sql-unread-column-fails.md), which is mended; and a `row_number() OVER
 ()` of unsorted rows that is used twice numbers them by their values, not in the files' order.

@@ -87,6 +87,28 @@ def test_a_limited_subquery_is_one_set_of_rows(judge, sql):
 
 
 @cases(
+    sorted="SELECT id, 1 // x AS bad FROM t ORDER BY k LIMIT 3",
+    unsorted="SELECT id, s::INT AS bad FROM t LIMIT 3",
+    nested="SELECT * FROM (SELECT id, k, 1 // x AS bad FROM t) WHERE id > 2 ORDER BY k DESC LIMIT 3",
+    grouped="SELECT id, sum(1 // x) AS bad FROM t GROUP BY id ORDER BY count(*) LIMIT 3",
+    joined="SELECT q.* FROM (SELECT id, 1 // x AS bad FROM t) q LEFT JOIN u USING (id) LIMIT 3",
+    numbered="SELECT * FROM (SELECT id, k, 1 // x AS bad FROM t) QUALIFY row_number() OVER (ORDER BY k) <= 3",
+)
+def test_a_limited_subquery_computes_no_column_that_is_never_read(judge, sql):
+    twice = "SELECT count(*) FROM few a JOIN few b USING (id)"
+    correlated = "SELECT count((SELECT count(*) FROM u WHERE u.id < few.id)) FROM few"
+    for use in (twice, correlated):
+        for small_rows in (None, 1):
+            assert judge.ask(f"WITH few AS ({sql}) {use}", small_rows=small_rows) == [(3,)]
+
+
+def test_a_limited_subquery_picks_the_same_zero_at_each_use(judge):
+    few = "SELECT f, 1 / f AS inverse FROM zeros ORDER BY f LIMIT 1"
+    sql = f"WITH few AS ({few}) SELECT count(*) FROM few a JOIN few b ON a.inverse = 1 / b.f"
+    assert judge.ask(sql) == judge.ask(sql, small_rows=1) == [(1,)]
+
+
+@cases(
     expression="SELECT id % 3 AS id FROM t ORDER BY abs(id) DESC LIMIT 2",
     negated="SELECT -id AS id FROM t ORDER BY id + 0",
     grouped="SELECT -k AS k, count(*) FROM t GROUP BY t.k ORDER BY k + 0",

@@ -49,6 +49,7 @@ mod set_operations;
 mod shadowing;
 mod syntax;
 mod text_limits;
+mod ties;
 mod times;
 mod using;
 mod windows;
@@ -138,7 +139,7 @@ impl Query {
             .with_allow_statements(false)
             .verify_plan(&plan)?;
         offsets::refuse_ambiguous(&plan)?;
-        let plan = ordering::settle_repeated(arithmetic::coerce_like_duckdb(plan)?)?;
+        let plan = ordering::settle_repeated(arithmetic::coerce_like_duckdb(plan)?, &names)?;
         let plan = correlation::simplify(ordering::keep_visible_sorts(plan, true, &names)?, &names)?;
         let plan = Analyzer::new().execute_and_check(plan, &CONFIG, |_, _| check_or_unwind())?;
         plan_limits::check_inlining(&plan)?;

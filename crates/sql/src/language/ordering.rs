@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, Result};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{
     Distinct, Expr, FetchType, Limit, LogicalPlan, SkipType, Sort, SortExpr, Window, WindowFrame, WindowFrameBound,
@@ -16,6 +16,7 @@ use datafusion::logical_expr::{
 };
 
 use super::build::{Names, columns_of, project, with_input};
+use super::ties::TieBreaker;
 
 /// Puts the columns that only an `ORDER BY` reads in the order of their names. DataFusion adds them in the order of a
 /// hash set, which differs from node to node, whereas rows are exchanged by position.
@@ -130,7 +131,7 @@ fn with_sort_keys(plan: &LogicalPlan, names: &Names) -> Result<Option<(LogicalPl
 }
 
 /// Makes each `LIMIT` or window [`repeatable`] that the plan has more than once, as when a `WITH` query is used twice.
-pub(super) fn settle_repeated(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub(super) fn settle_repeated(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
     let may_choose = |node: &LogicalPlan| matches!(node, LogicalPlan::Limit(_) | LogicalPlan::Window(_));
     let mut uses = HashMap::<LogicalPlan, usize>::new();
     plan.apply_with_subqueries(|node| {
@@ -140,7 +141,7 @@ pub(super) fn settle_repeated(plan: LogicalPlan) -> Result<LogicalPlan> {
         Ok(TreeNodeRecursion::Continue)
     })?;
     let settled = plan.transform_down_with_subqueries(|node| match may_choose(&node) && uses.get(&node) > Some(&1) {
-        true => Ok(Transformed::new(repeatable(node)?, true, TreeNodeRecursion::Jump)),
+        true => Ok(Transformed::new(repeatable(node, names)?, true, TreeNodeRecursion::Jump)),
         false => Ok(Transformed::no(node)),
     });
     Ok(settled?.data)
@@ -148,23 +149,24 @@ pub(super) fn settle_repeated(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 /// Breaks every tie that could decide which rows `plan` gives. Otherwise two copies of it could differ, since each may be
 /// run in another way and be left with other columns.
-pub(super) fn repeatable(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub(super) fn repeatable(plan: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
     let settled = plan.transform_up_with_subqueries(|node| match node {
         LogicalPlan::Limit(limit) => {
-            let input = match with_total_sort(&limit.input)? {
+            let input = match with_total_sort(&limit.input, names)? {
                 Some(sorted) => sorted,
-                None => sorted(limit.input.clone(), Vec::new()),
+                None => sorted(&limit.input, Vec::new(), names)?,
             };
             Ok(Transformed::yes(LogicalPlan::Limit(Limit { input: Arc::new(input), ..limit })))
         }
         LogicalPlan::Window(window) if calls_of(&window).any(sees_ties) => {
-            let input = with_total_sort_under_windows(&window.input)?;
-            let is_sorted = input.is_some();
+            let input = with_total_sort_under_windows(&window.input, names)?;
+            let (is_sorted, breaker) = (input.is_some(), TieBreaker { names, is_usable: can_order_a_window });
+            let (input, keys) = breaker.keys_of(input.as_ref().unwrap_or(&window.input))?;
             let settle = |expr: Expr| match expr.clone().unalias() {
                 Expr::WindowFunction(mut call)
                     if sees_ties(&call) && !(is_sorted && call.params.order_by.is_empty()) =>
                 {
-                    break_ties(&mut call.params.order_by, window.input.schema(), can_order_a_window);
+                    append(&mut call.params.order_by, keys.clone());
                     // With no ties left this is the same frame, and unlike `RANGE` it allows keys of any type.
                     if call.params.window_frame.units != WindowFrameUnits::Rows {
                         call.params.window_frame = WindowFrame::new(Some(true));
@@ -174,39 +176,44 @@ pub(super) fn repeatable(plan: LogicalPlan) -> Result<LogicalPlan> {
                 _ => expr,
             };
             let calls = window.window_expr.iter().cloned().map(settle).collect();
-            let input = input.map_or(window.input.clone(), Arc::new);
-            Ok(Transformed::yes(LogicalPlan::Window(Window::try_new(calls, input)?)))
+            Ok(Transformed::yes(LogicalPlan::Window(Window::try_new(calls, Arc::new(input))?)))
         }
+        // The window below may have gained columns.
+        LogicalPlan::Window(_) => node.recompute_schema().map(Transformed::yes),
         other => Ok(Transformed::no(other)),
     });
     Ok(settled?.data)
 }
 
 /// `plan` with the ties of the sort that orders its rows broken, if there is such a sort.
-fn with_total_sort(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+fn with_total_sort(plan: &LogicalPlan, names: &Names) -> Result<Option<LogicalPlan>> {
     match plan {
-        LogicalPlan::Sort(sort) => Ok(Some(sorted(sort.input.clone(), sort.expr.clone()))),
+        LogicalPlan::Sort(sort) => sorted(&sort.input, sort.expr.clone(), names).map(Some),
         LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Limit(_) => {
-            with_total_sort(plan.inputs()[0])?.map(|input| with_input(plan, input)).transpose()
+            with_total_sort(plan.inputs()[0], names)?.map(|input| with_input(plan, input)).transpose()
         }
         _ => Ok(None),
     }
 }
 
-fn with_total_sort_under_windows(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
-    let LogicalPlan::Window(window) = plan else { return with_total_sort(plan) };
-    with_total_sort_under_windows(&window.input)?.map(|input| with_input(plan, input)).transpose()
+fn with_total_sort_under_windows(plan: &LogicalPlan, names: &Names) -> Result<Option<LogicalPlan>> {
+    let LogicalPlan::Window(window) = plan else { return with_total_sort(plan, names) };
+    with_total_sort_under_windows(&window.input, names)?.map(|input| with_input(plan, input)).transpose()
 }
 
-fn sorted(input: Arc<LogicalPlan>, mut expr: Vec<SortExpr>) -> LogicalPlan {
-    break_ties(&mut expr, input.schema(), |_| true);
-    if expr.is_empty() { Arc::unwrap_or_clone(input) } else { LogicalPlan::Sort(Sort { expr, input, fetch: None }) }
+fn sorted(rows: &LogicalPlan, mut expr: Vec<SortExpr>, names: &Names) -> Result<LogicalPlan> {
+    let (input, keys) = TieBreaker { names, is_usable: |_| true }.keys_of(rows)?;
+    append(&mut expr, keys);
+    if expr.is_empty() {
+        return Ok(rows.clone());
+    }
+    project(LogicalPlan::Sort(Sort { expr, input: Arc::new(input), fetch: None }), columns_of(rows.schema()))
 }
 
-fn break_ties(keys: &mut Vec<SortExpr>, schema: &DFSchema, is_usable: fn(&DataType) -> bool) {
-    for (column, field) in columns_of(schema).into_iter().zip(schema.fields()) {
-        if is_usable(field.data_type()) && keys.iter().all(|key| key.expr != column) {
-            keys.push(column.sort(true, false));
+fn append(keys: &mut Vec<SortExpr>, further: Vec<SortExpr>) {
+    for key in further {
+        if keys.iter().all(|earlier| earlier.expr != key.expr) {
+            keys.push(key);
         }
     }
 }

@@ -54,7 +54,7 @@ impl Domain<'_> {
         })?;
         let (subquery, values) = with_encoded_floats(subquery, &columns, &parameters)?;
         let mut domain =
-            Domain { outer: ordering::repeatable(outer.clone())?, values, parameters, names, is_copied: false };
+            Domain { outer: ordering::repeatable(outer.clone(), names)?, values, parameters, names, is_copied: false };
         let (rows, carried) = domain.push(&subquery)?;
         if domain.is_copied {
             *outer = domain.outer;

@@ -30,6 +30,7 @@ use firstlight_compute::budget::check_or_unwind;
 use self::conditions::{Conditions, has_one_row_at_most, is_plain};
 use self::domain::Domain;
 pub(super) use self::places::below_their_nodes;
+pub(super) use self::references::has_subquery;
 use self::references::{is_correlated, outer_columns};
 use super::build::{Names, columns_of, project, renamed};
 use super::ordering;
@@ -130,7 +131,7 @@ impl Decorrelated {
 }
 
 fn simplify_subqueries_of(node: LogicalPlan, names: &Names) -> Result<LogicalPlan> {
-    if !node.expressions().iter().any(references::has_subquery) {
+    if !node.expressions().iter().any(has_subquery) {
         return Ok(node);
     }
     let (schema, preserver) = (node.schema().clone(), NamePreserver::new(&node));

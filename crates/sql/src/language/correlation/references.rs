@@ -10,7 +10,7 @@ use datafusion::common::{Column, DFSchemaRef, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
-pub(super) fn has_subquery(expr: &Expr) -> bool {
+pub(in crate::language) fn has_subquery(expr: &Expr) -> bool {
     let is_subquery = |part: &Expr| Ok(matches!(part, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_)));
     expr.exists(is_subquery).unwrap_or(true)
 }

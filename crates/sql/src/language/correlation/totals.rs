@@ -139,7 +139,7 @@ impl Row {
                 return Ok(None);
             }
             names.count_copy_of(&value)?;
-            values.push(scalar_subquery(Arc::new(ordering::repeatable(value)?)));
+            values.push(scalar_subquery(Arc::new(ordering::repeatable(value, names)?)));
         }
         Ok(Some(Row { condition: None, values }))
     }
