@@ -21,8 +21,8 @@ are by DuckDB and PostgreSQL. A cast of a text column to a date or a timestamp m
 not measured.
 
 **Attacked.** About 130 casts and mixtures of types, against DuckDB. Dropping the offset had made a new bug: streams and
-text files move a record's time to UTC, so a filter with the record's own text missed it. Such bare text is now refused
-in a query that reads either (`language/offsets.rs`). Also mended: text lost its offset in an `IN` or `BETWEEN` that had
+text files move a record's time to UTC, so a filter with the record's own text missed it. Such bare text was then refused,
+and [is now moved too](sql-offset-text-refused.md). Also mended: text lost its offset in an `IN` or `BETWEEN` that had
 both kinds of timestamp, and kept it in `nullif`; floats inside structs became decimals; and a record's `DATE` was the
 day in UTC. `AT TIME ZONE` of bare text is refused, as in DuckDB. `coalesce(dt, '2020-01-01')` is still refused, as it
 was before.

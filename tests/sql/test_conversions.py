@@ -7,6 +7,7 @@ import pytest
 
 import firstlight
 from support.judge import cases, is_refusal
+from support.live_stream import eventually
 
 
 @cases(
@@ -92,11 +93,21 @@ def test_the_text_of_a_records_time_finds_it_or_is_refused(judge, tmp_path):
     (tmp_path / "moved.jsonl").write_text(json.dumps({"ts": time}) + "\n")
     judge.cluster.add_table("moved", tmp_path / "moved.jsonl")
     judge.cluster.run("stream", "create", "sent", schema="ts TIMESTAMP", time="ts", lateness="1s", partitions=1)
-    for condition in (f"ts = '{time}'", f"ts IN ('{time}')", f"ts BETWEEN '{time}' AND '2025-01-01'"):
-        for table in ("moved", "sent"):
-            assert "Write TIMESTAMPTZ" in judge.ask(f"SELECT count(*) FROM {table} WHERE {condition}")
-    windows = "FROM TUMBLE(sent, ts, INTERVAL '1 minute')"
-    assert "Write TIMESTAMPTZ" in judge.ask(f"SELECT count(*) {windows} WHERE ts > '{time}' GROUP BY window_start")
+    judge.cluster.api.json("POST", "/v1/streams/sent/records", json.dumps({"ts": time}).encode())
+    found = [f"ts = '{time}'", f"ts IN ('{time}')", f"ts BETWEEN '{time}' AND '{time}'", f"nullif(ts, '{time}') ISNULL"]
+    found += [f"ts = greatest(ts - INTERVAL 1 DAY, '{time}')", f"EXISTS (SELECT 1 FROM t WHERE q.ts = '{time}')"]
+    found += [f"'{time}' IN (SELECT ts FROM moved)", f"'{time}' >= ALL (SELECT ts FROM moved)"]
+    eventually(lambda: judge.ask("SELECT count(*) FROM sent") == [(1,)], 60)
+    for condition in found:
+        for table in ("moved", "sent", "(SELECT max(moved.ts) ts FROM t, moved)"):
+            assert judge.ask(f"SELECT count(*) FROM {table} q WHERE {condition}") == [(1,)], (table, condition)
+    windows = f"FROM TUMBLE(sent, ts, INTERVAL '1 minute') WHERE ts > '{time}' GROUP BY window_start"
+    assert "1704168000000000" in judge.cluster.run("explain", f"SELECT count(*) {windows}")
+    # A Parquet file's times, and text that is cast, were never moved.
+    assert judge.ask("SELECT id FROM t, moved WHERE t.ts = '2024-01-31 00:00:00-05:00'") == [(2,)]
+    assert judge.ask(f"SELECT count(*) FROM moved WHERE '{time}'::TIMESTAMP = '{time}'") == [(1,)]
+    both = "(SELECT ts FROM t UNION ALL SELECT ts FROM moved)"
+    assert "Write TIMESTAMPTZ" in judge.ask(f"SELECT count(*) FROM {both} WHERE ts = '{time}'")
     for same in (f"TIMESTAMPTZ '{time}'", "'2024-01-02T04:00:00Z'", "'2024-01-02 04:00:00+00'", "'2024-01-02 04:00'"):
         assert judge.ask(f"SELECT count(*) FROM moved WHERE ts = {same}") == [(1,)]
     judge.cluster.run("stream", "drop", "sent")

@@ -138,7 +138,7 @@ impl Query {
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
-        offsets::refuse_ambiguous(&plan)?;
+        let plan = offsets::read_like_records(plan)?;
         let plan = ordering::settle_repeated(arithmetic::coerce_like_duckdb(plan)?, &names)?;
         let plan = correlation::simplify(ordering::keep_visible_sorts(plan, true, &names)?, &names)?;
         let plan = Analyzer::new().execute_and_check(plan, &CONFIG, |_, _| check_or_unwind())?;
