@@ -22,6 +22,17 @@ def test_correlated_subquery_over_a_join_keeps_its_tables_apart(judge, sql):
 
 
 @cases(
+    total="SELECT id, (SELECT count(*) FROM (SELECT 1 FROM u WHERE u.k = t.k AND u.id = t.id) q) FROM t",
+    exists="SELECT id FROM t WHERE EXISTS (SELECT 1 FROM (SELECT k FROM u WHERE u.y > t.x AND u.k = t.k) q)",
+    twice="""SELECT t.id, q.y FROM t, LATERAL (SELECT y FROM
+        (SELECT * FROM (SELECT * FROM u WHERE u.y > t.x AND u.k <= t.k) a WHERE a.id > t.id) b) q""",
+)
+def test_conditions_inside_a_derived_table_keep_their_columns(judge, sql):
+    judge.check(sql)
+    judge.check(sql, small_rows=1)
+
+
+@cases(
     all_max="SELECT id FROM t WHERE x > ALL (SELECT max(y) FROM u WHERE u.k = t.k)",
     any_count="SELECT id FROM t WHERE x > ANY (SELECT count(*) FROM u WHERE u.k = t.k)",
     having="SELECT id, (SELECT max(y) FROM u WHERE u.k = t.k HAVING count(*) < 2) FROM t",

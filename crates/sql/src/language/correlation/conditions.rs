@@ -54,10 +54,12 @@ impl Conditions {
         let rows = match plan {
             LogicalPlan::Projection(projection) => project(rows, projection.expr.iter().cloned().chain(copies))?,
             _ => {
-                // An alias qualifies the copies too, whereas the conditions read them unqualified.
+                // An alias qualifies the copies too, whereas the conditions read them unqualified. They come last, after
+                // any that were made further down.
                 let aliased = with_input(plan, rows)?;
                 let mut columns = columns_of(aliased.schema());
-                let qualified = columns.split_off(plan.schema().fields().len());
+                let qualified = columns.split_off(columns.len() - copies.len());
+                columns.truncate(plan.schema().fields().len());
                 let bare = qualified.into_iter().zip(copies).map(|(column, copy)| column.alias(copy.to_string()));
                 project(aliased, columns.into_iter().chain(bare))?
             }
