@@ -79,7 +79,9 @@ fn changed_keys(
         if !matches!(bare(key), Expr::Identifier(_)) && (!is_distinct || is_shown(&(uses.spell)(key))) {
             let _ = VisitMut::visit(&mut rewritten, &mut uses);
         }
-        let is_qualified = matches!(key, Expr::CompoundIdentifier(path) if path.last().is_some_and(|it| uses.aliases.contains(&it.value)));
+        let is_namesake = |part: &Expr| matches!(part, Expr::CompoundIdentifier(path) if path.last().is_some_and(|it| uses.aliases.contains(&it.value)));
+        let find = |part: &Expr| if is_namesake(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+        let is_qualified = is_namesake(key) || uses.keys.is_none() && visit_expressions(key, find).is_break();
         if rewritten != *key || is_qualified && !is_distinct && !is_shown(key) {
             changed.push((place, rewritten));
         }
