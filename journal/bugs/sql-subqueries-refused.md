@@ -17,5 +17,9 @@ same name bare.
 as a correlated one is. A statement that may have an ambiguous name is planned again with a mark on each bare name, which
 shows exactly which of them reached the outer query.
 
-**Cost.** That second planning. Still refused, each with advice: a subquery in an outer join's `ON` that reads both sides,
-and one in `ORDER BY` that reads a column which is not selected, beside `DISTINCT` or together with an alias.
+**Attacked.** About 45 queries by hand. In a sort key's subquery an alias had come to win over a column, and two aggregates,
+keys or windows that differ only in a subquery were refused as duplicates (`language/subquery_names.rs`). Both are mended.
+
+**Cost.** That second planning. Still refused, each with advice: a subquery in an outer join's `ON` that reads both sides;
+and one in `ORDER BY` that reads a column which is not selected, beside `DISTINCT`, or whose name is an alias of a grouped
+`SELECT` too.

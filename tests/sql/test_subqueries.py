@@ -217,12 +217,25 @@ def test_subquery_sees_the_sign_of_an_outer_zero(judge, sql):
     in_argument="SELECT count(*) FILTER (WHERE k IN (SELECT k FROM u)), max(x) FROM t",
     in_windows="""SELECT id, rank() OVER (ORDER BY (SELECT max(y) FROM u WHERE u.k = t.k)) r,
         sum(x) OVER (PARTITION BY k IN (SELECT k FROM u)) s FROM t""",
+    column_and_alias="SELECT -id AS x FROM t ORDER BY (SELECT count(*) FROM u WHERE u.y > x), 1",
+    alias_in_order_by="SELECT id AS z FROM t ORDER BY (SELECT max(y) FROM u WHERE u.id = z), z",
+    alike_filters="""SELECT count(*) FILTER (WHERE k IN (SELECT k FROM u)), count(*) FILTER (WHERE k IN (SELECT id FROM
+        u)), max(x) FROM t WHERE x > ANY (SELECT k FROM u)""",
+    alike_groups="""SELECT (SELECT count(*) FROM u WHERE u.k = t.k) a, (SELECT count(*) FROM u WHERE u.id = t.k) b,
+        count(*) FROM t GROUP BY a, (SELECT count(*) FROM u WHERE u.id = t.k)""",
+    alike_windows="""SELECT id, sum((SELECT count(*) FROM u WHERE u.k = t.k)) OVER (ORDER BY id),
+        sum((SELECT count(*) FROM u WHERE u.id = t.k)) OVER (ORDER BY id) FROM t""",
     on_kept_side="SELECT t.id, u.id FROM t LEFT JOIN u ON t.k = u.k AND t.x NOT IN (SELECT i + 4 FROM signs)",
     on_both_sides="SELECT t.id, u.id FROM t JOIN u ON t.k + u.k IN (SELECT i FROM signs)",
 )
 def test_subquery_is_answered_wherever_it_stands(judge, sql):
     for small_rows in (None, 1):
         judge.check(sql, ordered="ORDER BY" in sql and not sql.endswith("FROM t"), small_rows=small_rows)
+
+
+def test_subquery_in_a_sort_key_does_not_take_an_alias_for_a_group(judge):
+    sql = "SELECT -x AS x FROM t GROUP BY t.x ORDER BY (SELECT count(*) FROM u WHERE u.y > x), 1"
+    judge.check(sql, ordered=True, may_refuse=True)
 
 
 @cases(

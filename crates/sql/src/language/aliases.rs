@@ -16,7 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer;
 
 use super::catalog::Catalog;
-use super::{aggregates, ambiguity, group_by, macros, ordering, replace, scopes, text_limits, using};
+use super::{aggregates, ambiguity, group_by, macros, ordering, replace, scopes, subquery_names, text_limits, using};
 use crate::error::Error;
 
 /// The most alias uses in a query. Each costs one more attempt at planning.
@@ -28,11 +28,16 @@ const MAX_ADDED_TERMS: usize = 5_000;
 /// Builds the unoptimised plan. Whenever planning fails on a name that is an alias, this substitutes the definition and
 /// tries again.
 pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<LogicalPlan> {
-    let (mut uses, mut first_terms) = (0, None);
+    let (mut uses, mut first_terms, mut is_numbered) = (0, None, false);
     scopes::add_probes(&mut statement);
     loop {
         let outcome = SqlToRel::new(catalog).sql_statement_to_plan(statement.clone());
         if outcome.as_ref().is_err_and(|error| scopes::resolve_probe(&mut statement, error)) {
+            continue;
+        }
+        if !is_numbered && outcome.as_ref().is_err_and(subquery_names::may_have_collided) {
+            subquery_names::number(&mut statement)?;
+            is_numbered = true;
             continue;
         }
         let unknown = outcome.as_ref().err().and_then(unknown_name).filter(|_| uses < MAX_USES);

@@ -47,6 +47,7 @@ mod rows;
 mod scopes;
 mod set_operations;
 mod shadowing;
+mod subquery_names;
 mod syntax;
 mod text_limits;
 mod ties;

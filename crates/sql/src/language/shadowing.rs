@@ -80,9 +80,13 @@ fn changed_keys(
             let _ = VisitMut::visit(&mut rewritten, &mut uses);
         }
         let is_namesake = |part: &Expr| matches!(part, Expr::CompoundIdentifier(path) if path.last().is_some_and(|it| uses.aliases.contains(&it.value)));
-        let find = |part: &Expr| if is_namesake(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
-        let is_qualified = is_namesake(key) || uses.keys.is_none() && visit_expressions(key, find).is_break();
-        if rewritten != *key || is_qualified && !is_distinct && !is_shown(key) {
+        let is_qualified = is_namesake(key) || uses.keys.is_none() && has_part(key, is_namesake);
+        // In the `SELECT` list, a subquery's bare names prefer a column to an alias too.
+        let is_alias = |part: &Expr| matches!(part, Expr::Identifier(name) if uses.aliases.contains(&name.value));
+        let is_subquery =
+            |part: &Expr| matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. });
+        let must_move = is_qualified || uses.keys.is_none() && has_part(key, is_subquery) && has_part(key, is_alias);
+        if rewritten != *key || must_move && !is_distinct && !is_shown(key) {
             changed.push((place, rewritten));
         }
     }
@@ -187,9 +191,10 @@ fn is_aggregate(expr: &Expr) -> bool {
 }
 
 fn has_aggregate(syntax: &impl Visit) -> bool {
-    visit_expressions(
-        syntax,
-        |expr| if is_aggregate(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) },
-    )
-    .is_break()
+    has_part(syntax, is_aggregate)
+}
+
+fn has_part(syntax: &impl Visit, is_wanted: impl Fn(&Expr) -> bool) -> bool {
+    let find = |expr: &Expr| if is_wanted(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    visit_expressions(syntax, find).is_break()
 }

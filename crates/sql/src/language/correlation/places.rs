@@ -73,10 +73,18 @@ fn add_sort_key(selected: &mut LogicalPlan, key: Expr, names: &Names) -> Result<
     let list = if let LogicalPlan::Distinct(distinct) = &*selected { &**distinct.input() } else { &*selected };
     let LogicalPlan::Projection(list) = list else { return add_column(selected, key, names) };
     let (shown, below) = (&list.schema, list.input.schema());
+    let is_alias = |column: &Column| {
+        let expr = shown.maybe_index_of_column(column).map(|place| list.expr[place].clone().unalias());
+        expr.is_some_and(|expr| expr.try_as_col().is_none_or(|source| source.name != column.name))
+    };
+    // DataFusion has taken the alias, where the column wins.
+    let hides_a_column = |it: &&Column| is_alias(it) && below.has_column_with_unqualified_name(&it.name);
+    if let Some(alias) = read_by_subqueries(&key)?.iter().find(hides_a_column) {
+        return plan_err!("In this subquery, {alias} could be the alias or the column; rename the alias");
+    }
     if read.iter().all(|column| shown.has_column(column) || !below.has_column(column)) {
         return add_column(selected, key, names);
     }
-    let is_alias = |column: &Column| shown.has_column(column) && !list.expr.contains(&Expr::Column(column.clone()));
     if matches!(selected, LogicalPlan::Distinct(_)) || read.iter().any(is_alias) {
         return plan_err!("This subquery in ORDER BY reads a column that is not selected; select that column too");
     }
