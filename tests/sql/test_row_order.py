@@ -110,6 +110,7 @@ def test_a_limited_subquery_picks_the_same_zero_at_each_use(judge):
 
 @cases(
     qualified_in_expression="SELECT id + 1 AS k FROM t ORDER BY t.x - t.k, id LIMIT 3",
+    beside_a_subquerys_total="SELECT -id AS x, (SELECT count(*) FROM u) n FROM t ORDER BY x + 0, id LIMIT 3",
     expression="SELECT id % 3 AS id FROM t ORDER BY abs(id) DESC LIMIT 2",
     negated="SELECT -id AS id FROM t ORDER BY id + 0",
     grouped="SELECT -k AS k, count(*) FROM t GROUP BY t.k ORDER BY k + 0",

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use datafusion::common::Column;
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, Value,
-    Visit, VisitMut, VisitorMut, visit_expressions,
+    Visit, VisitMut, Visitor, VisitorMut, visit_expressions,
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
@@ -190,8 +190,29 @@ fn is_aggregate(expr: &Expr) -> bool {
     matches!(expr, Expr::Function(call) if call.over.is_none() && aggregates::is_aggregate(&macros::last_part(&call.name)))
 }
 
+/// A subquery's aggregates are its own, and do not count.
 fn has_aggregate(syntax: &impl Visit) -> bool {
-    has_part(syntax, is_aggregate)
+    struct Search {
+        subqueries: usize,
+    }
+    impl Visitor for Search {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _query: &Query) -> ControlFlow<()> {
+            self.subqueries += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _query: &Query) -> ControlFlow<()> {
+            self.subqueries -= 1;
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+            if self.subqueries == 0 && is_aggregate(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
+    }
+    syntax.visit(&mut Search { subqueries: 0 }).is_break()
 }
 
 fn has_part(syntax: &impl Visit, is_wanted: impl Fn(&Expr) -> bool) -> bool {
