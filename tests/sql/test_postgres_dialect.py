@@ -49,7 +49,7 @@ def test_a_constant_cast_to_numeric_keeps_its_digits(judge):
 
 
 OPERANDS = """(SELECT 4e-13 AS tiny, 1.2345e-30 AS tinier, 2.675e0 AS price, 1e-1::real AS single, 1e0 / 3 AS third,
-    0.00000000000000000000000004 AS fine, ' -4.5e-15' AS spelled, 9223372036854775807 AS most, NULL::float AS nothing)"""
+    0.00000000000000000000000004 AS fine, ' -4.5e-15' AS spelled, 9223372036854775807 AS most, NULL::float AS absent)"""
 
 
 @pytest.mark.parametrize(
@@ -65,7 +65,7 @@ OPERANDS = """(SELECT 4e-13 AS tiny, 1.2345e-30 AS tinier, 2.675e0 AS price, 1e-
         ("spelled::numeric", "-4.5e-15"),
         ("coalesce(TRY_CAST(spelled || '?' AS numeric), TRY_CAST(spelled AS numeric))", "-4.5e-15"),
         ("most::numeric", "9223372036854775807"),
-        ("coalesce(nothing::numeric, 1)", "1"),
+        ("coalesce(absent::numeric, 1)", "1"),
         ("sum(price::numeric * 1000)", "2675"),
         ("price::numeric * (1000 - single::numeric)", "2674.7325"),
         ("round(price::numeric, 2)", "2.68"),
