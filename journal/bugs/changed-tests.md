@@ -56,3 +56,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/node/src/scheduler/run_queue/tests.rs::upkeep_gives_way_to_users_but_does_not_starve`, `upkeep_keeps_its_share_beside_answers_that_go_by_deadline`: their build has already had 2 s, since a brief one now has a user's share. The counts that they demand are the same. Second reader: as strict for long builds. One or both fail if a long build weighs as a user, if its weight beside deadlines is 1 or 15, or if it stays brief for 3 s. What they no longer demand of a build's first 2 s is a change of policy, which is documented, and which `brief_builds_together_get_one_users_share` pins exactly.
 - `crates/node/src/scheduler/run_queue/tests.rs::run_costing`: it took a chunk from a job that had none left. That panics in a debug build, and in a release build it wrapped, so `work_that_goes_on_after_the_last_chunk_stops_counting_as_nearly_done` passed even without the rule that it is named for. The count now stays at zero, and without the rule the test fails, with 10 for 30. No assertion changed. Second reader: stricter.
 - `tests/faults/test_waits_around_faults.py::test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time`: gains two cases that are expected to fail. The other four take the same steps as before. Second reader: as strict.
+- `tests/sql/test_conversions.py::test_the_text_of_a_records_time_finds_it_or_is_refused`: it demanded a refusal of queries that 96875c7 answered rightly. It now demands that they find the record, and the refusal only for a union with a Parquet file.
+- `tests/sql/test_postgres_dialect.py::test_a_column_cast_to_numeric_keeps_its_digits`, and `test_subquery_sees_the_sign_of_an_outer_zero` and `test_subquery_is_answered_wherever_it_stands` in `tests/sql/test_subqueries.py`: these were expected to fail. Each keeps its case and gains others. The first no longer accepts an error, and the last two also run in stages.

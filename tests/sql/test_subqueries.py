@@ -1,6 +1,5 @@
 """Subqueries, joins and totals keep their meaning when the planner rearranges them."""
 
-from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -18,6 +17,17 @@ from support.judge import cases
 )
 def test_correlated_subquery_over_a_join_keeps_its_tables_apart(judge, sql):
     """When two tables in a correlated subquery both have a column called `id`, one is taken for the other."""
+    judge.check(sql)
+    judge.check(sql, small_rows=1)
+
+
+@cases(
+    total="SELECT id, (SELECT count(*) FROM (SELECT 1 FROM u WHERE u.k = t.k AND u.id = t.id) q) FROM t",
+    exists="SELECT id FROM t WHERE EXISTS (SELECT 1 FROM (SELECT k FROM u WHERE u.y > t.x AND u.k = t.k) q)",
+    twice="""SELECT t.id, q.y FROM t, LATERAL (SELECT y FROM
+        (SELECT * FROM (SELECT * FROM u WHERE u.y > t.x AND u.k <= t.k) a WHERE a.id > t.id) b) q""",
+)
+def test_conditions_inside_a_derived_table_keep_their_columns(judge, sql):
     judge.check(sql)
     judge.check(sql, small_rows=1)
 
@@ -175,22 +185,57 @@ def test_key_of_a_map_is_not_folded_to_lower_case(judge):
     assert judge.ask(f"SELECT m['Key'], m.key FROM {maps}") == [(1, 2)]
 
 
-@known_bug("sql-outer-negative-zero")
-def test_subquery_sees_the_sign_of_an_outer_zero(judge):
-    sql = "SELECT (SELECT max(b.id + sign(1 / zeros.f)) FROM zeros b) FROM zeros ORDER BY id"
-    assert judge.ask(sql) == [(2,), (4,), (4,)]
+@cases(
+    argument="SELECT max(b.id + sign(1 / a.f)) FROM zeros b",
+    equated="SELECT max(s) FROM (SELECT 3 + sign(1 / a.f) s FROM zeros b WHERE b.f = a.f GROUP BY b.f)",
+    nested="SELECT count(*) + 1 FROM zeros b WHERE b.id = 1 OR EXISTS (SELECT 1 FROM u WHERE u.id <= 1 / a.f)",
+    single="SELECT max(b.id + sign(1 / a.single)) FROM zeros b",
+    in_a_list="SELECT max(b.id + sign(1 / a.list[1])) FROM zeros b",
+    in_a_struct="SELECT max(b.id + sign(1 / a.pair['f'])) FROM zeros b",
+)
+def test_subquery_sees_the_sign_of_an_outer_zero(judge, sql):
+    outer = "SELECT id, f, f::REAL single, [f] list, {'f': f} pair FROM zeros"
+    for small_rows in (None, 1):
+        assert judge.ask(f"SELECT ({sql}) FROM ({outer}) a ORDER BY id", small_rows=small_rows) == [(2,), (4,), (4,)]
 
 
-@known_bug("sql-subqueries-refused")
 @cases(
     in_order_by="SELECT id FROM t ORDER BY (SELECT count(*) FROM u WHERE u.k = t.k), id",
     in_full_join="SELECT t.id, u.id FROM t FULL JOIN u ON t.k = u.k AND EXISTS (SELECT 1 FROM signs)",
     total_of_total="SELECT id FROM t WHERE id IN (SELECT max(n) FROM (SELECT count(*) n FROM u))",
     bare_elsewhere="""SELECT x FROM (SELECT x FROM t JOIN signs ON x = i) a
         WHERE EXISTS (SELECT 1 FROM t b JOIN t c ON b.id = c.id WHERE b.x = a.x)""",
+    bare_and_ambiguous="SELECT id FROM t WHERE EXISTS (SELECT 1 FROM t b JOIN t c ON b.id = c.id WHERE x = t.x)",
+    exists_in_order_by="SELECT id FROM t ORDER BY EXISTS (SELECT 1 FROM u WHERE u.y = t.x) DESC, id LIMIT 3",
+    in_in_order_by="SELECT -id AS id FROM t ORDER BY k IN (SELECT k FROM u WHERE y > 5), t.id",
+    selected_order_by="SELECT DISTINCT k FROM t ORDER BY (SELECT max(y) FROM u WHERE u.k > t.k), k",
+    grouped_order_by="SELECT count(*) FROM t GROUP BY k ORDER BY (SELECT sum(y) FROM u WHERE u.k = t.k), k",
+    inner_order_by="""SELECT id, id IN (SELECT id FROM t ORDER BY (SELECT sum(y) FROM u WHERE u.k = t.k), id LIMIT 3)
+        FROM t""",
+    in_group_by="SELECT (SELECT count(*) FROM u WHERE u.k = t.k) n, count(*) FROM t GROUP BY 1",
+    in_rollup="SELECT count(*) FROM t GROUP BY ROLLUP (k IN (SELECT k FROM u), x > ALL (SELECT k FROM u WHERE k > 0))",
+    in_argument="SELECT count(*) FILTER (WHERE k IN (SELECT k FROM u)), max(x) FROM t",
+    in_windows="""SELECT id, rank() OVER (ORDER BY (SELECT max(y) FROM u WHERE u.k = t.k)) r,
+        sum(x) OVER (PARTITION BY k IN (SELECT k FROM u)) s FROM t""",
+    column_and_alias="SELECT -id AS x FROM t ORDER BY (SELECT count(*) FROM u WHERE u.y > x), 1",
+    alias_in_order_by="SELECT id AS z FROM t ORDER BY (SELECT max(y) FROM u WHERE u.id = z), z",
+    alike_filters="""SELECT count(*) FILTER (WHERE k IN (SELECT k FROM u)), count(*) FILTER (WHERE k IN (SELECT id FROM
+        u)), max(x) FROM t WHERE x > ANY (SELECT k FROM u)""",
+    alike_groups="""SELECT (SELECT count(*) FROM u WHERE u.k = t.k) a, (SELECT count(*) FROM u WHERE u.id = t.k) b,
+        count(*) FROM t GROUP BY a, (SELECT count(*) FROM u WHERE u.id = t.k)""",
+    alike_windows="""SELECT id, sum((SELECT count(*) FROM u WHERE u.k = t.k)) OVER (ORDER BY id),
+        sum((SELECT count(*) FROM u WHERE u.id = t.k)) OVER (ORDER BY id) FROM t""",
+    on_kept_side="SELECT t.id, u.id FROM t LEFT JOIN u ON t.k = u.k AND t.x NOT IN (SELECT i + 4 FROM signs)",
+    on_both_sides="SELECT t.id, u.id FROM t JOIN u ON t.k + u.k IN (SELECT i FROM signs)",
 )
 def test_subquery_is_answered_wherever_it_stands(judge, sql):
-    judge.check(sql)
+    for small_rows in (None, 1):
+        judge.check(sql, ordered="ORDER BY" in sql and not sql.endswith("FROM t"), small_rows=small_rows)
+
+
+def test_subquery_in_a_sort_key_does_not_take_an_alias_for_a_group(judge):
+    sql = "SELECT -x AS x FROM t GROUP BY t.x ORDER BY (SELECT count(*) FROM u WHERE u.y > x), 1"
+    judge.check(sql, ordered=True, may_refuse=True)
 
 
 @cases(

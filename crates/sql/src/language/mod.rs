@@ -24,6 +24,7 @@ mod costly_calls;
 pub(crate) mod count_distinct;
 mod dependencies;
 mod digest;
+mod encoding;
 mod error_location;
 mod folding;
 mod formats;
@@ -37,6 +38,7 @@ mod match_count;
 mod nanoseconds;
 mod narrowing;
 mod nested;
+pub(crate) mod numeric;
 mod offsets;
 mod optimizer;
 mod ordering;
@@ -47,8 +49,10 @@ mod rows;
 mod scopes;
 mod set_operations;
 mod shadowing;
+mod subquery_names;
 mod syntax;
 mod text_limits;
+mod ties;
 mod times;
 mod using;
 mod windows;
@@ -131,15 +135,15 @@ impl Query {
         let plan = aliases::plan(statement, &catalog)?;
         let names = Names::default();
         let plan = set_operations::number(plan)?;
-        let plan = correlation::quantifiers_into_exists(plan, &names)?;
+        let plan = correlation::quantifiers_into_exists(correlation::below_their_nodes(plan, &names)?, &names)?;
         // The parser admits only queries, so this is a second line of defence.
         SQLOptions::new()
             .with_allow_ddl(false)
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
-        offsets::refuse_ambiguous(&plan)?;
-        let plan = ordering::settle_repeated(arithmetic::coerce_like_duckdb(plan)?)?;
+        let plan = offsets::read_like_records(plan)?;
+        let plan = ordering::settle_repeated(arithmetic::coerce_like_duckdb(plan)?, &names)?;
         let plan = correlation::simplify(ordering::keep_visible_sorts(plan, true, &names)?, &names)?;
         let plan = Analyzer::new().execute_and_check(plan, &CONFIG, |_, _| check_or_unwind())?;
         plan_limits::check_inlining(&plan)?;

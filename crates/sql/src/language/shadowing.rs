@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use datafusion::common::Column;
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, Value,
-    Visit, VisitMut, VisitorMut, visit_expressions,
+    Visit, VisitMut, Visitor, VisitorMut, visit_expressions,
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
@@ -79,8 +79,14 @@ fn changed_keys(
         if !matches!(bare(key), Expr::Identifier(_)) && (!is_distinct || is_shown(&(uses.spell)(key))) {
             let _ = VisitMut::visit(&mut rewritten, &mut uses);
         }
-        let is_qualified = matches!(key, Expr::CompoundIdentifier(path) if path.last().is_some_and(|it| uses.aliases.contains(&it.value)));
-        if rewritten != *key || is_qualified && !is_distinct && !is_shown(key) {
+        let is_namesake = |part: &Expr| matches!(part, Expr::CompoundIdentifier(path) if path.last().is_some_and(|it| uses.aliases.contains(&it.value)));
+        let is_qualified = is_namesake(key) || uses.keys.is_none() && has_part(key, is_namesake);
+        // In the `SELECT` list, a subquery's bare names prefer a column to an alias too.
+        let is_alias = |part: &Expr| matches!(part, Expr::Identifier(name) if uses.aliases.contains(&name.value));
+        let is_subquery =
+            |part: &Expr| matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. });
+        let must_move = is_qualified || uses.keys.is_none() && has_part(key, is_subquery) && has_part(key, is_alias);
+        if rewritten != *key || must_move && !is_distinct && !is_shown(key) {
             changed.push((place, rewritten));
         }
     }
@@ -184,10 +190,32 @@ fn is_aggregate(expr: &Expr) -> bool {
     matches!(expr, Expr::Function(call) if call.over.is_none() && aggregates::is_aggregate(&macros::last_part(&call.name)))
 }
 
+/// A subquery's aggregates are its own, and do not count.
 fn has_aggregate(syntax: &impl Visit) -> bool {
-    visit_expressions(
-        syntax,
-        |expr| if is_aggregate(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) },
-    )
-    .is_break()
+    struct Search {
+        subqueries: usize,
+    }
+    impl Visitor for Search {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _query: &Query) -> ControlFlow<()> {
+            self.subqueries += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _query: &Query) -> ControlFlow<()> {
+            self.subqueries -= 1;
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+            if self.subqueries == 0 && is_aggregate(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
+    }
+    syntax.visit(&mut Search { subqueries: 0 }).is_break()
+}
+
+fn has_part(syntax: &impl Visit, is_wanted: impl Fn(&Expr) -> bool) -> bool {
+    let find = |expr: &Expr| if is_wanted(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
+    visit_expressions(syntax, find).is_break()
 }

@@ -10,9 +10,18 @@ use datafusion::common::{Column, DFSchemaRef, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
-pub(super) fn has_subquery(expr: &Expr) -> bool {
+pub(in crate::language) fn has_subquery(expr: &Expr) -> bool {
     let is_subquery = |part: &Expr| Ok(matches!(part, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_)));
     expr.exists(is_subquery).unwrap_or(true)
+}
+
+/// Whether `expr` has a subquery that will become a join. An uncorrelated scalar one is computed once, as a constant.
+pub(super) fn has_varying_subquery(expr: &Expr) -> bool {
+    let varies = |part: &Expr| match part {
+        Expr::ScalarSubquery(inner) => is_correlated(&inner.subquery),
+        _ => Ok(matches!(part, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_))),
+    };
+    expr.exists(varies).unwrap_or(true)
 }
 
 pub(super) fn is_correlated(plan: &LogicalPlan) -> Result<bool> {
