@@ -6,6 +6,8 @@ from uuid import UUID
 import psycopg
 import pytest
 
+from support.bugs import known_bug
+
 
 @pytest.mark.parametrize(
     ("condition", "parameter", "wanted"),
@@ -68,6 +70,11 @@ OPERANDS = """(SELECT 4e-13 AS tiny, 1.2345e-30 AS tinier, 2.675e0 AS price, 1e-
         ("coalesce(absent::numeric, 1)", "1"),
         ("sum(price::numeric * 1000)", "2675"),
         ("price::numeric * (1000 - single::numeric)", "2674.7325"),
+        ("third::numeric * length(spelled)::numeric", "2.999999999999997"),
+        ("round(third::numeric * 100::numeric, 2)", "33.33"),
+        ("third::numeric * price::numeric(10, 3)", "0.891666666666665775"),
+        ("(tinier::numeric / tinier::numeric)::int", "1"),
+        ("third::pg_catalog.numeric", "0.333333333333333"),
         ("round(price::numeric, 2)", "2.68"),
         ("round(avg(tinier)::numeric, 2)", "0"),
     ],
@@ -81,6 +88,16 @@ def test_a_column_cast_to_numeric_keeps_its_digits(judge, value, wanted):
 def test_a_cast_to_numeric_fails_rather_than_round(judge, value):
     with judge.postgres() as connection, pytest.raises(psycopg.Error, match="write the precision and scale"):
         connection.execute(f"SELECT {value} FROM {OPERANDS}")
+
+
+@known_bug("sql-numeric-float-refused")
+@pytest.mark.parametrize(
+    ("value", "wanted"),
+    [("round(sum(tinier::numeric), 2)", "0"), ("round(third::numeric * price::numeric, 2)", "0.89")],
+)
+def test_any_float_can_be_cast_to_numeric(judge, value, wanted):
+    with judge.postgres() as connection:
+        assert connection.execute(f"SELECT {value} FROM {OPERANDS}").fetchone() == (Decimal(wanted),)
 
 
 def test_a_parameter_in_brackets_is_cast_to_numeric(judge):

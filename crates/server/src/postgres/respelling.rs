@@ -25,7 +25,11 @@ pub(super) enum TypeName {
 ///
 /// This must be called for each word in turn. `brackets` records, for each open parenthesis, whether it is a `CAST`'s.
 pub(super) fn type_name(words: &[&Token], index: usize, brackets: &mut Vec<bool>) -> Option<TypeName> {
-    let (before, after) = (index.checked_sub(1).map(|before| words[before]), words.get(index + 1));
+    let earlier = match &words[..index] {
+        [earlier @ .., schema, Token::Period] if is_word(schema, "pg_catalog") => earlier,
+        earlier => earlier,
+    };
+    let (before, after) = (earlier.last().copied(), words.get(index + 1));
     let follows = |wanted| before.is_some_and(|before| is_word(before, wanted));
     match words[index] {
         Token::LParen => brackets.push(follows("cast") || follows("try_cast")),
@@ -43,7 +47,7 @@ pub(super) fn type_name(words: &[&Token], index: usize, brackets: &mut Vec<bool>
     }
     ["numeric", "decimal", "dec"].iter().find(|name| is_word(words[index], name))?;
     // Only a single token can be sized here. The engine sizes any other operand by its type.
-    let operand = match (&words[..index], after) {
+    let operand = match (earlier, after) {
         (_, Some(text @ Token::SingleQuotedString(_))) => Some(text),
         (_, Some(Token::LBracket)) => None,
         ([.., operand, Token::DoubleColon] | [.., Token::LParen, operand, _], _) => Some(operand),

@@ -54,7 +54,8 @@ impl Functions {
             .chain(numeric::functions())
             .collect();
         let aggregate = [SessionStateDefaults::default_aggregate_functions(), aggregates::declarations()].concat();
-        let ours: Vec<Arc<dyn ExprPlanner>> = vec![Arc::new(arithmetic::Division), Arc::new(aggregates::NameCasts)];
+        let ours: Vec<Arc<dyn ExprPlanner>> =
+            vec![Arc::new(numeric::Operators), Arc::new(arithmetic::Division), Arc::new(aggregates::NameCasts)];
         let planners = [ours, SessionStateDefaults::default_expr_planners()].concat();
         Functions {
             scalar: by_name(scalar, |f| (f.name(), f.aliases())),

@@ -4,22 +4,25 @@
 //!
 //! Invariant: the cast gives PostgreSQL's value or fails. It drops only digits that a `round` around it would not see.
 
+mod operators;
+
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, ListArray};
+use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array, ListArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Float64Type};
 use datafusion::common::{Result, exec_err, plan_err};
 use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 use datafusion::sql::sqlparser::ast::{
-    self, ArrayElemTypeDef, BinaryOperator, CastKind, ExactNumberInfo, Expr, FunctionArguments, Ident, Query, Value,
-    visit_expressions, visit_expressions_mut,
+    self, ArrayElemTypeDef, CastKind, ExactNumberInfo, Expr, FunctionArguments, Ident, Query, Value,
+    visit_expressions_mut,
 };
 use firstlight_model::abridge;
 use firstlight_storage::tables::sql_type_name;
 
+pub(super) use self::operators::Operators;
 use super::casts::item_of;
 use super::{macros, text_limits};
 
@@ -31,14 +34,19 @@ const WIDE_SCALE: i8 = 20;
 // The functions that stand for the cast. A query cannot name them, since its names are in lower case.
 const ALONE: &str = "NUMERIC";
 const MULTIPLIED: &str = "NUMERIC_FACTOR";
+const DIVIDED: &str = "NUMERIC_TO_DIVIDE";
 const ROUNDED: &str = "NUMERIC_TO_ROUND";
 
 pub(crate) fn is_cast(function: &str) -> bool {
-    [ALONE, MULTIPLIED, ROUNDED].contains(&function)
+    [ALONE, MULTIPLIED, DIVIDED, ROUNDED].contains(&function)
 }
 
-pub(super) fn functions() -> [Arc<ScalarUDF>; 3] {
-    [ALONE, MULTIPLIED, ROUNDED].map(|name| Arc::new(ToNumeric(name, Signature::any(1, Volatility::Immutable)).into()))
+pub(super) fn functions() -> [Arc<ScalarUDF>; 4] {
+    [ALONE, MULTIPLIED, DIVIDED, ROUNDED].map(function)
+}
+
+fn function(name: &'static str) -> Arc<ScalarUDF> {
+    Arc::new(ToNumeric(name, Signature::any(1, Volatility::Immutable)).into())
 }
 
 /// Replaces each cast by a call. The query's names must be in lower case already.
@@ -66,18 +74,13 @@ pub(super) fn casts_into_calls(query: &mut Query) -> crate::error::Result<()> {
                     }
                 }
             }
-            // A product's scale is the sum of its factors'.
-            Expr::BinaryOp { left, op: BinaryOperator::Multiply, right } if has_decimal(left) && has_decimal(right) => {
-                let _: ControlFlow<()> = visit_expressions_mut(expr, |part| {
-                    rename(part, MULTIPLIED);
-                    ControlFlow::Continue(())
-                });
-            }
             Expr::Function(outer) if keeps_few_places(outer) => {
                 if let FunctionArguments::List(list) = &mut outer.args
                     && let ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(value)) = &mut list.args[0]
+                    && let Expr::Function(call) = unnested(value)
+                    && macros::last_part(&call.name) == ALONE
                 {
-                    rename(unnested(value), ROUNDED);
+                    call.name = Ident::with_quote('"', ROUNDED).into();
                 }
             }
             _ => {}
@@ -101,23 +104,6 @@ fn unnested(expr: &mut Expr) -> &mut Expr {
     }
 }
 
-fn rename(expr: &mut Expr, name: &str) {
-    if let Expr::Function(call) = expr
-        && macros::last_part(&call.name) == ALONE
-    {
-        call.name = Ident::with_quote('"', name).into();
-    }
-}
-
-fn has_decimal(expr: &Expr) -> bool {
-    let found = visit_expressions(expr, |part| match part {
-        Expr::Function(call) if is_cast(&macros::last_part(&call.name)) => ControlFlow::Break(()),
-        Expr::Cast { data_type: ast::DataType::Decimal(_) | ast::DataType::Numeric(_), .. } => ControlFlow::Break(()),
-        _ => ControlFlow::Continue(()),
-    });
-    found.is_break()
-}
-
 /// Whether this is a `round` or a `trunc` to fewer than [`SCALE`] places.
 fn keeps_few_places(call: &ast::Function) -> bool {
     ["round", "trunc"].contains(&&*macros::last_part(&call.name))
@@ -134,6 +120,7 @@ struct ToNumeric(&'static str, Signature);
 impl ToNumeric {
     fn result_for(&self, operand: &DataType) -> Result<DataType> {
         let scale = match operand {
+            _ if self.0 == DIVIDED => return Ok(DataType::Float64),
             _ if let Some(item) = item_of(operand) => return Ok(DataType::new_list(self.result_for(item)?, true)),
             DataType::Decimal256(..) => return Ok(operand.clone()),
             DataType::Decimal32(_, scale) | DataType::Decimal64(_, scale) | DataType::Decimal128(_, scale) => *scale,
@@ -156,14 +143,17 @@ impl ToNumeric {
                 let offsets = OffsetBuffer::from_lengths(offsets.lengths());
                 Ok(Arc::new(ListArray::try_new(field.clone(), offsets, items, nulls)?))
             }
+            (from, DataType::Float64) => {
+                let shorten = |float: f64| significant_digits(float, from).parse().unwrap_or(float);
+                let floats: Float64Array = cast(to)?.as_primitive::<Float64Type>().unary(shorten);
+                Ok(Arc::new(floats))
+            }
             (from, &DataType::Decimal128(_, scale)) if is_spelled_out(from) => {
                 let read = |text: &str| self.read(text, scale);
                 let decimals: Result<Decimal128Array> = if from.is_floating() {
-                    // PostgreSQL keeps 15 significant digits of a double, and 6 of a single.
-                    let places = if *from == DataType::Float64 { 14 } else { 5 };
                     let floats = cast(&DataType::Float64)?;
                     let floats = floats.as_primitive::<Float64Type>().iter();
-                    floats.map(|float| float.map(|float| read(&format!("{float:.places$e}"))).transpose()).collect()
+                    floats.map(|float| float.map(|float| read(&significant_digits(float, from))).transpose()).collect()
                 } else {
                     cast(&DataType::Utf8)?.as_string::<i32>().iter().map(|text| text.map(read).transpose()).collect()
                 };
@@ -208,6 +198,12 @@ impl ScalarUDFImpl for ToNumeric {
 /// Whether values of this type are converted by way of their decimal digits.
 fn is_spelled_out(data_type: &DataType) -> bool {
     data_type.is_floating() || data_type.is_string()
+}
+
+/// PostgreSQL keeps 15 significant digits of a double, and 6 of a single. It has no negative zero.
+fn significant_digits(float: f64, data_type: &DataType) -> String {
+    let places = if *data_type == DataType::Float64 { 14 } else { 5 };
+    format!("{:.places$e}", float + 0.0)
 }
 
 /// A number in units of its `scale`th decimal place, and whether it has only zeros after that place. `None` if `text`
