@@ -16,3 +16,7 @@ moved, so is the text. If none was, the text loses its offset.
 
 **Cost.** Still refused: a value that may be of either kind, and such text as the argument of a function that does not
 compare it.
+
+**Attacked.** About 50 forms, beside 96875c7. Text that was not a literal still lost its offset, so a bound from a `WITH` query or
+a subquery missed the record. Any text that is compared with such a time is now moved. [Two other
+places are open](sql-offset-dropped-outside-comparisons.md).

@@ -6,6 +6,7 @@ from decimal import Decimal
 import pytest
 
 import firstlight
+from support.bugs import known_bug
 from support.judge import cases, is_refusal
 from support.live_stream import eventually
 
@@ -97,6 +98,7 @@ def test_the_text_of_a_records_time_finds_it_or_is_refused(judge, tmp_path):
     found = [f"ts = '{time}'", f"ts IN ('{time}')", f"ts BETWEEN '{time}' AND '{time}'", f"nullif(ts, '{time}') ISNULL"]
     found += [f"ts = greatest(ts - INTERVAL 1 DAY, '{time}')", f"EXISTS (SELECT 1 FROM t WHERE q.ts = '{time}')"]
     found += [f"'{time}' IN (SELECT ts FROM moved)", f"'{time}' >= ALL (SELECT ts FROM moved)"]
+    found += [f"ts = (SELECT '{time}')", f"ts IN (SELECT '{time}')", f"ts = trim(' {time}')"]
     eventually(lambda: judge.ask("SELECT count(*) FROM sent") == [(1,)], 60)
     for condition in found:
         for table in ("moved", "sent", "(SELECT max(moved.ts) ts FROM t, moved)"):
@@ -197,3 +199,16 @@ def test_python_reads_a_sum_of_39_digits(monkeypatch):
     with firstlight.connect() as db:
         sql = "SELECT x + x AS total FROM (SELECT repeat('6', 38)::DECIMAL(38, 0) AS x)"
         assert db.sql(sql).exact().rows == [{"total": Decimal(2 * int("6" * 38))}]
+
+
+@known_bug("sql-offset-dropped-outside-comparisons")
+@cases(
+    difference="SELECT count(*) FROM one_record WHERE date_diff('hour', ts, '{}') = 0",
+    union="SELECT count(*) FROM (SELECT ts FROM one_record UNION SELECT '{}')",
+)
+def test_the_text_of_a_records_time_is_that_time_outside_comparisons(judge, tmp_path, sql):
+    time = "2024-01-01T23:00:00-05:00"
+    (tmp_path / "one.jsonl").write_text(json.dumps({"ts": time}) + "\n")
+    judge.cluster.add_table("one_record", tmp_path / "one.jsonl")
+    answer = judge.ask(sql.format(time))
+    assert answer == [(1,)] or "Write TIMESTAMPTZ" in answer

@@ -5,18 +5,20 @@
 //! are of both kinds, or if it may not be meant as a time.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use arrow::compute::kernels::cast_utils::string_to_datetime;
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use chrono::{DateTime, Utc};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, plan_err};
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, LogicalPlan, lit};
+use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, LogicalPlan, cast, lit};
 use firstlight_model::stream::TIMING_COLUMN;
 use firstlight_storage::tables::Format;
 
 use super::WINDOWED;
+use super::build::{columns_of, project};
 use super::casts::item_of;
 use super::conversion::local_time;
 use super::correlation::has_subquery;
@@ -27,11 +29,15 @@ use crate::semantics::rewrite::rewrite_expressions;
 const UNIFYING_FUNCTIONS: [&str; 6] = ["coalesce", "nvl", "nvl2", "greatest", "least", "nullif"];
 
 pub(super) fn read_like_records(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let is_shifted = |expr: &Expr| expr.exists(|part| Ok(shifted(part).is_some())).unwrap_or(true);
+    let mut moves_times = false;
+    plan.apply_with_subqueries(|node| {
+        moves_times |= CatalogTable::of(node).is_some_and(is_read_from_text);
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if !moves_times {
+        return Ok(plan);
+    }
     let read = plan.clone().transform_up_with_subqueries(|node| {
-        if !node.expressions().iter().any(is_shifted) {
-            return Ok(Transformed::no(node));
-        }
         let scope = node.clone();
         let rewrite = |mut expr: Expr, schema: &DFSchema| {
             if let Expr::InSubquery(test) = &mut expr
@@ -43,13 +49,26 @@ pub(super) fn read_like_records(plan: LogicalPlan) -> Result<LogicalPlan> {
                     false => refuse_ambiguous(&member.eq(*test.expr.clone()), schema, &scope, &plan)?,
                 }
             }
+            if let Expr::InSubquery(test) = &mut expr
+                && let members = &mut test.subquery.subquery
+                && let [member] = &columns_of(members.schema())[..]
+                && is_computed_text(member, members.schema())
+                && Origins::of([&*test.expr], schema, &scope, &plan)?.are_all_moved()
+            {
+                *members = Arc::new(project(members.clone(), [in_utc(member.clone())])?);
+            }
+            // Anywhere else, text that is not a literal is refused beside a time.
+            let compares = matches!(expr, Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_));
+            let is_compared_text = |peer: &Expr| compares && is_computed_text(peer, schema);
             for peers in peers_in(&mut expr) {
-                if peers.iter().any(|peer| shifted(peer).is_some())
+                if peers.iter().any(|peer| shifted(peer).is_some() || is_compared_text(peer))
                     && Origins::of(peers.iter().map(|peer| &**peer), schema, &scope, &plan)?.are_all_moved()
                 {
                     for peer in peers {
                         if let Some((_, time)) = shifted(peer) {
                             *peer = lit(time.to_rfc3339());
+                        } else if is_compared_text(peer) {
+                            *peer = in_utc(peer.clone());
                         }
                     }
                 }
@@ -59,6 +78,16 @@ pub(super) fn read_like_records(plan: LogicalPlan) -> Result<LogicalPlan> {
         rewrite_expressions(node, rewrite).map(Transformed::yes)
     });
     Ok(read?.data)
+}
+
+fn is_computed_text(expr: &Expr, schema: &DFSchema) -> bool {
+    expr.as_literal().is_none() && expr.get_type(schema).is_ok_and(|found| found.is_string())
+}
+
+/// `text` as a `TIMESTAMP` to which its offset has been applied.
+fn in_utc(text: Expr) -> Expr {
+    let instant = cast(text, DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())));
+    cast(instant, DataType::Timestamp(TimeUnit::Microsecond, None))
 }
 
 /// The sets of an expression's operands that are brought to one type.
