@@ -109,6 +109,17 @@ def test_a_limited_subquery_picks_the_same_zero_at_each_use(judge):
 
 
 @cases(
+    aggregate="SELECT k, max(t.x) FROM t GROUP BY k ORDER BY max(t.x) > (SELECT max(t.x) FROM t WHERE k = 3), k",
+    column="SELECT id, x FROM (SELECT id, x + 0 AS x FROM t) ORDER BY abs(x - (SELECT x FROM t WHERE id = 5)), id",
+    distinct="SELECT DISTINCT x FROM (SELECT x + 0 AS x FROM t) ORDER BY abs(x - (SELECT x FROM t WHERE id = 5)), x",
+    grouped="""SELECT (SELECT max(y) FROM u WHERE u.k = t.k), count(*) FROM t GROUP BY 1
+        ORDER BY (SELECT max(y) FROM u WHERE u.k = t.k)""",
+)
+def test_a_subquery_in_a_sort_key_is_not_taken_for_a_column_of_its_name(judge, sql):
+    judge.check(sql, ordered=True)
+
+
+@cases(
     qualified_in_expression="SELECT id + 1 AS k FROM t ORDER BY t.x - t.k, id LIMIT 3",
     beside_a_subquerys_total="SELECT -id AS x, (SELECT count(*) FROM u) n FROM t ORDER BY x + 0, id LIMIT 3",
     expression="SELECT id % 3 AS id FROM t ORDER BY abs(id) DESC LIMIT 2",

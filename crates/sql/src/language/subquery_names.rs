@@ -1,18 +1,73 @@
 //! Gives different subqueries different names.
 //!
 //! DataFusion names a group's key, an aggregate or a window function by its text, but leaves out that of any subquery in
-//! it. Two that differ only there are refused as duplicates.
+//! it. Two that differ only there are refused as duplicates. And it names a scalar subquery after its column, so that in a
+//! sort key it would take `(SELECT max(t.x) FROM t)` for the outer query's own `max(t.x)`.
 
 use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::common::{DataFusionError, SchemaError};
-use datafusion::sql::sqlparser::ast::{Expr, Statement, visit_expressions_mut};
+use datafusion::sql::sqlparser::ast::{
+    Expr, Query, SetExpr, Statement, TableFactor, Visit, VisitMut, Visitor, VisitorMut, visit_expressions,
+    visit_expressions_mut,
+};
+use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
-use super::macros;
-use crate::error::Result;
+use super::{macros, syntax};
+use crate::error::{Error, Result};
 
 const TAG: &str = "'SUBQUERY";
+
+/// Gives the column of each scalar subquery in an `ORDER BY` a name of its own. A copy elsewhere gets the same name, so
+/// that it can still be matched with the sort key.
+pub(super) fn rename_in_sort_keys(query: &mut Query) -> Result<()> {
+    let mut subqueries = SortedBy::default();
+    let _ = Visit::visit(query, &mut subqueries);
+    if subqueries.numbers.is_empty() {
+        return Ok(());
+    }
+    VisitMut::visit(query, &mut subqueries).break_value().map_or(Ok(()), Err)
+}
+
+#[derive(Default)]
+struct SortedBy {
+    /// By each subquery's text.
+    numbers: HashMap<String, usize>,
+}
+
+impl Visitor for SortedBy {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
+        visit_expressions(&query.order_by, |expr| {
+            if let Expr::Subquery(subquery) = expr {
+                let next = self.numbers.len();
+                self.numbers.entry(subquery.to_string()).or_insert(next);
+            }
+            ControlFlow::Continue(())
+        })
+    }
+}
+
+impl VisitorMut for SortedBy {
+    type Break = Error;
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        let Expr::Subquery(subquery) = expr else { return ControlFlow::Continue(()) };
+        let Some(number) = self.numbers.get(&subquery.to_string()) else { return ControlFlow::Continue(()) };
+        let text = format!("SELECT * FROM (SELECT 1) AS \"RENAMED\" (\"SUBQUERY{number}\")");
+        let mut outer =
+            syntax::parse_query(&DuckDbDialect, &text).map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
+        if let SetExpr::Select(select) = &mut *outer.body
+            && let TableFactor::Derived { subquery: inner, .. } = &mut select.from[0].relation
+        {
+            std::mem::swap(inner, subquery);
+            *subquery = outer;
+        }
+        ControlFlow::Continue(())
+    }
+}
 
 pub(super) fn may_have_collided(error: &DataFusionError) -> bool {
     match error.iter().next().map(DataFusionError::find_root) {

@@ -16,7 +16,9 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
 
 use super::allowed::ONLY_QUERIES;
-use super::{WindowCall, allowed, conversion, group_by, macros, numeric, rows, text_limits, using, windows};
+use super::{
+    WindowCall, allowed, conversion, group_by, macros, numeric, rows, subquery_names, text_limits, using, windows,
+};
 use crate::error::{Error, Result};
 use crate::semantics::distinct_names;
 
@@ -108,6 +110,7 @@ impl Syntax {
             return Err(error);
         }
         numeric::casts_into_calls(&mut query)?;
+        subquery_names::rename_in_sort_keys(&mut query)?;
         // Check again, since macros have been expanded.
         text_limits::check_tree(&query)?;
         let statement = ast::Statement::Query(query);
