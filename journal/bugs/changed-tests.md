@@ -46,5 +46,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_key_samples.py::test_a_distinct_count_that_is_too_large_for_a_list_is_scaled_by_all_the_levels`: its job is usable at 6%, and nothing promises another estimate before the exact answer, so it failed now and then for lack of one to judge. It now judges the first run that has an estimate on the whole sample, by the same 2%. Second reader: as strict; it runs again only for want of an estimate, and never after a wrong one.
 - `tests/audit` (a union's coverage counts `whole_rows`; a window has an `error` just when DuckDB fails too; the windows' table). Second reader: the contract asks for all three, and the table's check is as strict as before. The other two each had a gap, now closed. For `union_self` the checker believed any `whole_rows` up to the table's size, and then judged coverage by it; it now demands the exact number. A failed window could have had `rows: []`, and a good one an empty `error`; neither passes now. Another second reader, of 7b3d6d6: both are stricter, and are what P62 and P63 say. Whatever failed before still fails, and a `union_self` whose plan lacks `also_whole` is now checked too. Both pass on the third audit's records.
 - `tests/audit/streams/check.py`: of two notes of the same bytes it reads the first, in which `--corrupt` plants its errors. No verdict on a true record can change. Second reader: as strict. Notes with one digest have the same bytes, and readers whose bytes differ still fail P7.
-- `tests/sql/test_conversions.py::test_the_text_of_a_records_time_finds_it_or_is_refused`: it demanded a refusal of queries that 96875c7 answered rightly. It now demands that they find the record, and the refusal only for a union with a Parquet file.
-- `tests/sql/test_postgres_dialect.py::test_a_column_cast_to_numeric_keeps_its_digits`, and `test_subquery_sees_the_sign_of_an_outer_zero` and `test_subquery_is_answered_wherever_it_stands` in `tests/sql/test_subqueries.py`: these were expected to fail. Each keeps its case and gains others. The first no longer accepts an error, and the last two also run in stages.
+- `tests/sql/test_conversions.py::test_the_text_of_a_records_time_finds_it_or_is_refused`: it demanded a refusal of queries that 96875c7 answered rightly. It now demands that they find the record, and the refusal only for a union with a Parquet file. Second reader: stricter, as each answer is pinned, for both kinds of time.
+- `tests/sql/test_postgres_dialect.py::test_a_column_cast_to_numeric_keeps_its_digits`, and `test_subquery_sees_the_sign_of_an_outer_zero` and `test_subquery_is_answered_wherever_it_stands` in `tests/sql/test_subqueries.py`: these were expected to fail. Each keeps its case and gains others. The first no longer accepts an error, and the last two also run in stages. Second reader: all three are stricter, and none depends on timing.

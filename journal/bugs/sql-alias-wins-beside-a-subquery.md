@@ -13,3 +13,5 @@
 **Fix.** The search for aggregates skips subqueries (`language/shadowing.rs`).
 
 **Cost.** None.
+
+**Attacked.** About 30 sort keys in which an alias meets a column of its name. None gave another order than DuckDB's.

@@ -16,3 +16,6 @@ an expression that tells the two apart is affected. DuckDB merges them too.
 
 **Cost.** A subquery that equates an outer float with a column, and also computes with it above a `GROUP BY` or the like,
 now reads the outer table a second time. A continuous query cannot, and refuses it.
+
+**Attacked.** Ten subqueries over outer floats and NULLs. None lost a sign. The refusal under **Cost** also holds for
+`sum(b.id * w.f) ... WHERE b.f = w.f` beside windows.

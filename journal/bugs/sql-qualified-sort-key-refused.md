@@ -14,3 +14,5 @@ was just that column, or named it bare.
 **Fix.** In a `SELECT` that does not aggregate, so is any key that has such a column (`language/shadowing.rs`).
 
 **Cost.** None.
+
+**Attacked.** About 30 sort keys in which an alias meets a column of its name. None gave another order than DuckDB's.

@@ -23,3 +23,6 @@ keys or windows that differ only in a subquery were refused as duplicates (`lang
 **Cost.** That second planning. Still refused, each with advice: a subquery in an outer join's `ON` that reads both sides;
 and one in `ORDER BY` that reads a column which is not selected, beside `DISTINCT`, or whose name is an alias of a grouped
 `SELECT` too.
+
+**Attacked again.** About 170 queries against DuckDB, on one node and in stages on three. They showed
+[one older wrong order](sql-sort-subquery-taken-for-a-column.md) and [some refusals](sql-sort-subquery-alias-refused.md).

@@ -17,3 +17,6 @@ sort reads them.
 **Cost.** The sort carries those columns, which may be wider than what is computed from them. An unread column is still
 computed if it has a subquery, or comes out of a `UNION`, a `DISTINCT`, grouping sets, a window function or the optional side
 of an outer join.
+
+**Attacked.** Twenty-six limits and windows that are used twice, over joins, groups, renamed columns and subqueries, on one node
+and in stages on three. Their copies always agreed.

@@ -16,3 +16,7 @@ That serves values, `EXISTS`, `IN`, `ANY`, `ALL` and `LATERAL`. An uncorrelated 
 correlation is lifted through projections, and a date may equal a timestamp.
 
 **Cost.** Beside windows, each use of an aggregate of such a subquery is a join of its own.
+
+**Attacked.** About 150 batch queries and 24 continuous ones, against DuckDB: empty groups, `HAVING`, `CASE`, guarded divisions,
+`NOT IN` and `LATERAL`. No answer was wrong. A total was refused if the outer query had a column of its name, as when both
+have a `count(*)`; it now gets a name of its own.

@@ -1,5 +1,6 @@
 """Subqueries, joins and totals keep their meaning when the planner rearranges them."""
 
+from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -212,6 +213,10 @@ def test_subquery_sees_the_sign_of_an_outer_zero(judge, sql):
     grouped_order_by="SELECT count(*) FROM t GROUP BY k ORDER BY (SELECT sum(y) FROM u WHERE u.k = t.k), k",
     inner_order_by="""SELECT id, id IN (SELECT id FROM t ORDER BY (SELECT sum(y) FROM u WHERE u.k = t.k), id LIMIT 3)
         FROM t""",
+    order_by_beside_a_count="""SELECT k, count(*) FROM t GROUP BY k
+        ORDER BY (SELECT count(*) FROM u WHERE u.k = t.k), k""",
+    beside_a_count="SELECT k, (SELECT count(*) + t.k FROM u WHERE u.k = t.k), count(*) FROM t GROUP BY k",
+    beside_a_namesake="SELECT n, (SELECT count(*) n FROM u WHERE u.k = key) FROM (SELECT k AS key, x n FROM t)",
     in_group_by="SELECT (SELECT count(*) FROM u WHERE u.k = t.k) n, count(*) FROM t GROUP BY 1",
     in_rollup="SELECT count(*) FROM t GROUP BY ROLLUP (k IN (SELECT k FROM u), x > ALL (SELECT k FROM u WHERE k > 0))",
     in_argument="SELECT count(*) FILTER (WHERE k IN (SELECT k FROM u)), max(x) FROM t",
@@ -231,6 +236,15 @@ def test_subquery_sees_the_sign_of_an_outer_zero(judge, sql):
 def test_subquery_is_answered_wherever_it_stands(judge, sql):
     for small_rows in (None, 1):
         judge.check(sql, ordered="ORDER BY" in sql and not sql.endswith("FROM t"), small_rows=small_rows)
+
+
+@known_bug("sql-sort-subquery-alias-refused")
+@cases(
+    negated="SELECT id AS z FROM t ORDER BY (SELECT -z)",
+    grouping="SELECT k IN (SELECT k FROM u) a, grouping(a), count(*) FROM t GROUP BY CUBE (a, x > 5)",
+)
+def test_subquery_is_answered_through_an_alias(judge, sql):
+    judge.check(sql)
 
 
 def test_subquery_in_a_sort_key_does_not_take_an_alias_for_a_group(judge):

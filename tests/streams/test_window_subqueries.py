@@ -59,6 +59,8 @@ def test_correlated_subquery_reads_the_windows_once(judge, sql):
     two_totals=COUNT + "3 < (SELECT max(y) / (SELECT count(*) FROM t WHERE t.k = w.id) FROM u WHERE u.k = w.id)",
     subquery_in_argument=COUNT + "id < (SELECT sum(y - (SELECT min(y) FROM u)) FROM u WHERE u.k = w.id)",
     subquery_in_key=COUNT + "0 < (SELECT count(*) FROM u WHERE u.k = w.id + (SELECT min(k) FROM t))",
+    beside_a_count="""SELECT id, count(*) n FROM {} w GROUP BY id
+        HAVING count(*) = (SELECT count(*) FROM u WHERE u.k = w.id HAVING max(y) > 5)""",
     lateral_having="""SELECT count(*) n, sum(most) most
         FROM {} w, LATERAL (SELECT max(y) most FROM u WHERE u.k = w.id HAVING count(*) > 1) q""",
     left_lateral_having="""SELECT count(*) n, count(matches) matched

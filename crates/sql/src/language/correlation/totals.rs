@@ -31,7 +31,9 @@ pub(super) fn by_equalities(subquery: &LogicalPlan, names: &Names) -> Result<Opt
     let lifted = Conditions::lifted(&aggregate.input, names)?;
     let Some(conditions) = lifted.filter(Conditions::are_equalities) else { return Ok(None) };
     let (rows, _, conditions) = conditions.isolated(names)?;
-    with_input(subquery, with_input(total, filtered(rows, conditions)?)?).map(Some)
+    // The value becomes a column of the outer query, which may have an aggregate of the same name.
+    let values = projection.expr.iter().map(|expr| expr.clone().unalias().alias(names.next("VALUE")));
+    project(with_input(total, filtered(rows, conditions)?)?, values).map(Some)
 }
 
 /// Spells a subquery over `outer` in terms of plain totals, if it is built on one.
