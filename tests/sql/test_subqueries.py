@@ -176,6 +176,20 @@ def test_edge_of_the_syntax_is_answered_or_refused_as_in_duckdb(judge, sql):
     judge.check(sql)
 
 
+@cases(
+    member="SELECT * FROM (SELECT id FROM t UNION ALL SELECT id + 1 FROM t) WHERE id IN (SELECT id FROM u)",
+    no_member="SELECT * FROM (SELECT id + 1 AS id FROM t) WHERE id NOT IN (SELECT id FROM u)",
+    using="SELECT id FROM (SELECT min(id) AS id FROM t) JOIN u USING (id)",
+    product="SELECT u.id FROM (SELECT max(id) AS id FROM t), u",
+)
+def test_subquery_without_an_alias_may_share_a_column_s_name(judge, sql):
+    judge.check(sql)
+
+
+def test_a_name_that_two_tables_have_stays_ambiguous_without_an_alias(judge):
+    assert "mbiguous" in judge.ask("SELECT id FROM (SELECT max(id) AS id FROM t), u")
+
+
 def test_count_if_counts_the_numbers_that_are_not_zero(judge):
     assert judge.ask("SELECT count_if(x) FROM t") == [(5,)]
 

@@ -104,7 +104,14 @@ impl Query {
     /// Plans `sql`. `now` is the value of `now()`, and must be the same on every node.
     pub(super) fn new(sql: &str, tables: &Tables, now: DateTime<Utc>) -> Result<Query> {
         let syntax = Syntax::parse(sql)?;
-        Query::of(syntax.clone(), tables, now).map_err(|error| {
+        // DataFusion confuses a column of a subquery that has no alias with any table's column of the same name.
+        let with_aliases = |error: Error| {
+            let mut named = syntax.clone();
+            let is_confused = matches!(&error, Error::Query(why) if why.to_string().contains("unqualified field"));
+            let may_help = is_confused && scopes::name_all(&mut named.statement);
+            if may_help { Query::of(named, tables, now).or(Err(error)) } else { Err(error) }
+        };
+        Query::of(syntax.clone(), tables, now).or_else(with_aliases).map_err(|error| {
             let is_valid = |statement| Query::of(Syntax { statement, ..syntax.clone() }, tables, now).is_ok();
             error.or_at(|| error_location::locate(&syntax.statement, is_valid))
         })

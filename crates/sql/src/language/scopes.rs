@@ -57,6 +57,13 @@ fn failed_probe(error: &DataFusionError) -> Option<(&str, &[Column])> {
     field.name.starts_with(PROBE).then_some((&field.name, valid_fields))
 }
 
+/// Gives an alias to every subquery in a `FROM`, and returns whether any lacked one.
+pub(super) fn name_all(statement: &mut Statement) -> bool {
+    let mut numbers = 0..;
+    for_each_select(statement, |select, _| select.from.iter_mut().for_each(|it| name_subqueries(it, &mut numbers)));
+    numbers.start > 0
+}
+
 /// Names the subqueries in `FROM` that have no alias, so that every column can be qualified.
 fn name_subqueries(tables: &mut TableWithJoins, numbers: &mut RangeFrom<usize>) {
     for factor in [&mut tables.relation].into_iter().chain(tables.joins.iter_mut().map(|join| &mut join.relation)) {
