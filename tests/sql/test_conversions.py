@@ -201,10 +201,18 @@ def test_python_reads_a_sum_of_39_digits(monkeypatch):
         assert db.sql(sql).exact().rows == [{"total": Decimal(2 * int("6" * 38))}]
 
 
-@known_bug("sql-offset-dropped-outside-comparisons")
-@cases(
-    difference="SELECT count(*) FROM one_record WHERE date_diff('hour', ts, '{}') = 0",
-    union="SELECT count(*) FROM (SELECT ts FROM one_record UNION SELECT '{}')",
+@pytest.mark.parametrize(
+    "sql",
+    [
+        pytest.param("SELECT count(*) FROM one_record WHERE date_diff('hour', ts, '{}') = 0", id="to"),
+        pytest.param("SELECT count(*) FROM one_record WHERE date_diff('day', '{}', ts) = 0", id="from"),
+        pytest.param("SELECT count(*) FROM one_record WHERE date_diff('hour', ts::TIMESTAMPTZ, '{}') = 0", id="zoned"),
+        pytest.param(
+            "SELECT count(*) FROM (SELECT ts FROM one_record UNION SELECT '{}')",
+            id="union",
+            marks=known_bug("sql-offset-dropped-outside-comparisons"),
+        ),
+    ],
 )
 def test_the_text_of_a_records_time_is_that_time_outside_comparisons(judge, tmp_path, sql):
     time = "2024-01-01T23:00:00-05:00"

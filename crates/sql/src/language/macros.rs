@@ -30,7 +30,12 @@ fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
         ("date", [_]) => "CAST($1 AS DATE)",
         // SQLite has the format first, and DuckDB takes either order.
         ("strftime", [format, time]) if is_format(format) && !is_format(time) => "strftime($2, $1)",
-        ("date_diff" | "datediff", [Expr::Value(unit), _, _]) => return date_diff(&unit.value.clone().into_string()?),
+        ("date_diff" | "datediff", [Expr::Value(unit), start, end]) => {
+            // What becomes of an offset depends on the other time's type, which `coalesce` gives to the text.
+            let start = if has_offset(start) { "coalesce($2, $3)" } else { "$2" };
+            let end = if has_offset(end) { "coalesce($3, $2)" } else { "$3" };
+            return date_diff(&unit.value.clone().into_string()?, start, end);
+        }
         ("sign", [_]) => "CASE WHEN isnan($1) OR $1 = 0 THEN 0 WHEN $1 > 0 THEN 1 WHEN $1 < 0 THEN -1 END",
         ("regexp_matches", [_, _]) => "regexp_like($1, $2)",
         ("isfinite", [_]) => "NOT isnan($1) AND abs($1) <> CAST('inf' AS DOUBLE)",
@@ -43,8 +48,13 @@ fn is_format(argument: &Expr) -> bool {
     matches!(argument, Expr::Value(literal) if matches!(&literal.value, Value::SingleQuotedString(text) if text.contains('%')))
 }
 
+fn has_offset(argument: &Expr) -> bool {
+    let Expr::Value(literal) = argument else { return false };
+    matches!(&literal.value, Value::SingleQuotedString(text) if super::offsets::shifted_time(text).is_some())
+}
+
 /// The definition of `date_diff`: the number of `unit` boundaries between two times.
-fn date_diff(unit: &str) -> Option<String> {
+fn date_diff(unit: &str, start: &str, end: &str) -> Option<String> {
     let months = "date_part('year', $) * 12 + date_part('month', $)";
     // A float holds whole seconds exactly, but would round the last microsecond of a distant day up.
     let epoch = "date_part('epoch', date_trunc('second', CAST($ AS TIMESTAMP)))";
@@ -58,7 +68,7 @@ fn date_diff(unit: &str) -> Option<String> {
         "second" => whole(1),
         _ => return None,
     };
-    Some(format!("({}) - ({})", position.replace('$', "$3"), position.replace('$', "$2")))
+    Some(format!("({}) - ({})", position.replace('$', end), position.replace('$', start)))
 }
 
 /// Expands a call, if it is to one of these functions.

@@ -127,8 +127,14 @@ fn refuse_ambiguous(expr: &Expr, schema: &DFSchema, node: &LogicalPlan, whole: &
 
 /// The text of a literal that is a time with an offset other than zero, and that time.
 fn shifted(expr: &Expr) -> Option<(&str, DateTime<Utc>)> {
-    let (text, read) = (expr.as_literal()?.try_as_str()??, |text: &str| string_to_datetime(&Utc, text).ok());
-    read(text.trim()).filter(|time| read(&local_time(text)) != Some(*time)).map(|time| (text, time))
+    let text = expr.as_literal()?.try_as_str()??;
+    shifted_time(text).map(|time| (text, time))
+}
+
+/// The time that `text` gives, if it has an offset other than zero.
+pub(super) fn shifted_time(text: &str) -> Option<DateTime<Utc>> {
+    let read = |text: &str| string_to_datetime(&Utc, text).ok();
+    read(text.trim()).filter(|time| read(&local_time(text)) != Some(*time))
 }
 
 /// Which kinds of tables' `TIMESTAMP` columns some values are computed from.
