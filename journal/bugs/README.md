@@ -2,23 +2,19 @@
 
 | Class | Fixed | Open |
 | --- | ---: | ---: |
-| Lost data | 14 | 1 |
-| Wrong answers | 69 | 7 |
-| Crashes and hangs | 36 | 1 |
-| Security | 7 | 3 |
-| Other broken promises | 37 | 7 |
-| **All** | 163 | 19 |
+| Lost data | 16 | 0 |
+| Wrong answers | 79 | 4 |
+| Crashes and hangs | 37 | 0 |
+| Security | 12 | 1 |
+| Other broken promises | 53 | 10 |
+| **All** | 197 | 15 |
 
 ## Open, and losing data or giving a wrong answer
 
-- Without a sample, a sum has a finite interval until the block with its NaN is read. ([More](estimates-nan-in-an-unread-block.md))
-- On the PostgreSQL port, a column or an expression that is cast to a bare `numeric` is rounded to 12 decimal places. ([More](sql-numeric-column-rounds.md))
-- Inside some correlated subqueries, an outer `-0.0` is read as `0.0`. ([More](sql-outer-negative-zero.md))
-- If etcd is lost, a stream's records cannot be recovered exactly once. ([More](streams-lost-etcd-abandons-records.md))
+- Without a sample, a sum has a finite interval until the block with its NaN is read, if the table is large or remote and its files do not count NaNs. ([More](estimates-nan-in-an-unread-block.md))
+- In a `UNION`, bare text loses its offset beside a stream's or a text file's time. ([More](sql-offset-dropped-outside-comparisons.md))
 - Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
-- An HDFS file that is replaced by one with the same size, time, start and end is read as it was. ([More](tables-hdfs-middle-overwritten.md))
-- A time in CSV or JSON loses its digits after the microsecond. ([More](tables-text-loses-nanoseconds.md))
-- A backfill is late if its very first batch is mostly dated now, and is alone in the stream. ([More](windows-lone-misdated-first-batch.md))
+- A backfill is late if its very first batch is mostly dated now, and a pause follows it. ([More](windows-lone-misdated-first-batch.md))
 
 ## Every bug
 
@@ -37,8 +33,9 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [One damaged batch in the log keeps all later ones out of the table](streams-damaged-batch-strands-others.md) | fixed | streams 12 |
 | [A node that wakes from a suspend can acknowledge a batch for a stream that has been dropped](streams-lease-across-suspend.md) | fixed | streams, by hand |
 | [A node with a wrong clock that is alone for a moment makes fresh records late for hours, and forgets idempotency keys](streams-lone-clock-believed.md) | fixed | streams 2, windows 5 |
-| [If etcd is lost, a stream's records cannot be recovered exactly once](streams-lost-etcd-abandons-records.md) | **open** | streams (by hand) |
+| [If etcd is lost, a stream's records cannot be recovered exactly once](streams-lost-etcd-abandons-records.md) | fixed | streams (by hand) |
 | [After a long outage a stream's table never takes another record](streams-manifest-outgrows-etcd.md) | fixed | streams 9 |
+| [A stream that is created while only one broker is up has one replica for good](streams-one-replica-while-brokers-are-down.md) | fixed | streams (by reading) |
 | [A large stream is unreadable once its stopped cluster is restored from a backup, or moved](streams-unreadable-after-move.md) | fixed | streams 8 |
 | [An upgrade that changes the stored format abandons every stream](streams-upgrade-abandons-records.md) | fixed | streams (by hand) |
 | [One wrong date cuts `--retention` to about an hour](streams-wrong-date-cuts-retention.md) | fixed | streams 13b |
@@ -67,7 +64,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The page replaces a query with the one before it](clients-stale-query.md) | fixed | clients 18 |
 | [The table's blocks replaced one group's right interval with a narrow, wrong one](estimates-handover.md) | fixed | samples 1 |
 | [With `--sample-by`, a job stopped without a large group and said that none could be missing](estimates-large-key.md) | fixed | samples 9 |
-| [Without a sample, a sum has a finite interval until the block with its NaN is read](estimates-nan-in-an-unread-block.md) | **open** | samples 10 |
+| [Without a sample, a sum has a finite interval until the block with its NaN is read, if the table is large or remote and its files do not count NaNs](estimates-nan-in-an-unread-block.md) | **open** | samples 10 |
 | [The bound on an unread row was too narrow for some expressions, and for a crowded compressed file](estimates-narrow-bounds.md) | fixed | new |
 | [A sum that is infinite or NaN had a narrow, finite interval from the sample](estimates-not-finite.md) | fixed | samples 10 |
 | [`--until-error` stopped with NULL in a cell that has a value](estimates-null-at-stop.md) | fixed | samples 3 |
@@ -79,22 +76,27 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [What a command's child writes after the command exits is lost](programs-late-output-lost.md) | fixed | tables 15 |
 | [`--output` writes NULL for infinity, NaN and the empty string](programs-output-writes-null.md) | fixed | tables 16 |
 | [Python jobs turn decimals and NumPy numbers into strings](programs-python-numbers-become-text.md) | fixed | tables 5 |
+| [A sample keeps a CSV file's rows in their old columns after the header that it borrows has changed](samples-borrowed-header-changes.md) | fixed | samples, by reading |
 | [In an expression in `ORDER BY`, an alias hides the column of the same name](sql-alias-hides-column.md) | fixed | sql 13 |
+| [An alias hides a column in `ORDER BY` if a subquery has an aggregate](sql-alias-wins-beside-a-subquery.md) | fixed | new |
 | [A cast to `BOOLEAN`, or a `TRY_CAST`, in a filter selects the wrong rows](sql-casts-in-filters.md) | fixed | sql 17 |
 | [Some correlated subqueries lose a `HAVING`, a `DISTINCT` or the row of an empty total, or repeat outer rows](sql-correlated-forms.md) | fixed | sql 8 |
 | [A correlated subquery that has a join confuses columns of one name](sql-correlated-names.md) | fixed | sql 2 |
 | [After a grouped subquery is joined and grouped again, a later `DISTINCT`, join, or key of `GROUP BY` or `ORDER BY` is dropped](sql-false-unique-keys.md) | fixed | new |
 | [A filter above a grand total leaves a row of zeros](sql-filter-below-total.md) | fixed | sql 3 |
 | [Some functions give a wrong value, such as `extract(minute FROM a - b)`](sql-function-values.md) | fixed | sql 14 |
+| [Two correlated conditions inside a derived table can be tested on each other's columns](sql-lifted-conditions-swap.md) | fixed | new |
 | [A `WITH` query that has a `LIMIT` gives other rows at each use](sql-limit-differs-at-each-use.md) | fixed | sql 9 |
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
 | [`=` in a `WHERE` is true of two NULLs after a join whose NULLs match](sql-null-equals-null.md) | fixed | sql 4 |
-| [On the PostgreSQL port, a column or an expression that is cast to a bare `numeric` is rounded to 12 decimal places](sql-numeric-column-rounds.md) | **open** | new |
-| [Inside some correlated subqueries, an outer `-0.0` is read as `0.0`](sql-outer-negative-zero.md) | **open** | new |
+| [On the PostgreSQL port, a column or an expression that is cast to a bare `numeric` is rounded to 12 decimal places](sql-numeric-column-rounds.md) | fixed | new |
+| [In a `UNION`, bare text loses its offset beside a stream's or a text file's time](sql-offset-dropped-outside-comparisons.md) | **open** | new |
+| [Inside some correlated subqueries, an outer `-0.0` is read as `0.0`](sql-outer-negative-zero.md) | fixed | new |
 | [Arithmetic on constants, and a window's sum of wide decimals, wrap around](sql-overflow-wraps.md) | fixed | sql 16 |
 | [`ORDER BY` an expression of two columns that are not selected gives random rows on a cluster](sql-plans-differ-between-nodes.md) | fixed | sql 1 |
 | [On the PostgreSQL port, some parameters and patterns change their meaning](sql-postgres-parameters.md) | fixed | sql 15 |
 | [A value changes silently when it is converted, as in `WHERE dt > 2024-01-01`](sql-silent-conversions.md) | fixed | sql 12 |
+| [A subquery in `ORDER BY` is taken for a selected column that has its name](sql-sort-subquery-taken-for-a-column.md) | fixed | new |
 | [A correlated subquery in a join's `ON` reads the wrong table, or is refused](sql-subquery-in-join-condition.md) | fixed | new |
 | [A subquery's `ORDER BY` is dropped, so that a wrapped top three is the bottom three](sql-subquery-order-dropped.md) | fixed | sql 5 |
 | [`time_bucket` starts weeks on Saturday, or months on the 3rd, unless its width is a plain literal](sql-time-bucket-origin.md) | fixed | sql 11 |
@@ -103,6 +105,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [On an existing topic, a deposed Kafka leader makes records late, or stops the stream for good](streams-deposed-kafka-leader.md) | fixed | streams 7 |
 | [A flipped bit in a stream's table, or in a table of windows, gives a wrong exact answer](streams-flipped-bit-in-table.md) | fixed | streams 6 |
 | [After a machine sleeps, good records are called `future` for up to 10 s](streams-future-after-suspend.md) | fixed | streams 13a |
+| [An embedded log whose disk has room for a probe, but not for a batch, makes the rest of a load of old records late](streams-nearly-full-log-taken-for-silence.md) | fixed | new |
 | [An outage of a few seconds during a load of old records makes all the rest late](streams-outage-taken-for-silence.md) | fixed | streams 3 |
 | [An embedded log that can be read but not written makes the rest of a load of old records late](streams-unwritable-log-taken-for-silence.md) | fixed | new |
 | [CSV with CR line endings counts no rows, or hangs `table add`](tables-csv-cr-line-endings.md) | fixed | tables 14 |
@@ -110,7 +113,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one](tables-csv-lone-first-line.md) | **open** | tables 3 |
 | [Spark's CSV is mangled, and a stray quote swallows records](tables-csv-text-after-quote.md) | fixed | tables 4 |
 | [A declared schema gives a column another value](tables-declared-schema-changes-values.md) | fixed | tables 20 |
-| [An HDFS file that is replaced by one with the same size, time, start and end is read as it was](tables-hdfs-middle-overwritten.md) | **open** | tables 17 |
+| [An HDFS file that is replaced by one with the same size, time, start and end is read as it was](tables-hdfs-middle-overwritten.md) | fixed | tables 17 |
 | [An HDFS file that is replaced by one of the same size and time is read as it was, even after `table add`](tables-hdfs-overwrite-unseen.md) | fixed | tables 17 |
 | [A link to a folder of the same table counts it twice](tables-link-counted-twice.md) | fixed | tables 18 |
 | [A column whose name differs in case between files is read as NULL](tables-names-in-another-case.md) | fixed | tables 1 |
@@ -119,12 +122,13 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A pipe is read as an empty file](tables-pipe-read-as-empty.md) | fixed | tables 13 |
 | [Records that are skipped in a joined or united table are not reported](tables-skipped-records-unreported.md) | fixed | tables 8 |
 | [`WHERE day = 2` misses the folder `day=2` if its files store another day](tables-stored-column-beats-folder.md) | fixed | tables 22 |
-| [A time in CSV or JSON loses its digits after the microsecond](tables-text-loses-nanoseconds.md) | **open** | new |
+| [A time in CSV or JSON loses its digits after the microsecond](tables-text-loses-nanoseconds.md) | fixed | new |
 | [`--until-error` ends with an estimate of files that were replaced](tables-until-error-replaced-files.md) | fixed | tables 10 |
 | [Values and JSON keys that inference did not see are altered or dropped](tables-values-beyond-inference.md) | fixed | tables 7 |
 | [Once a stream has been live, a sender that falls behind or goes offline has its records called late, whatever `--idle` says](windows-clock-followed-without-silence.md) | fixed | windows 3 |
 | [A window whose records failed to map only once could be published without those records](windows-failure-known-to-one-partition.md) | fixed | new |
-| [A backfill is late if its very first batch is mostly dated now, and is alone in the stream](windows-lone-misdated-first-batch.md) | **open** | new |
+| [A backfill is late if its very first batch is mostly dated now, and a pause follows it](windows-lone-misdated-first-batch.md) | **open** | new |
+| [In a stream of one partition, a misdated first batch makes the rest of a backfill late](windows-misdated-first-batch-of-one-partition.md) | fixed | new |
 | [A misdated record among a stream's first batches makes the rest of a backfill late](windows-misdated-first-record.md) | fixed | new |
 | [One misdated record makes the rest of a backfill late](windows-misdated-record-moves-watermark.md) | fixed | windows 3 |
 | [A restore of etcd that loses under a second can publish a window again with other rows](windows-reissued-after-restore.md) | fixed | streams 14 |
@@ -134,7 +138,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | Bug | Status | Reported as |
 | --- | --- | --- |
 | [`cluster up` discards a new option, or stores one with which no node can start](clients-cluster-up-options.md) | fixed | tables 24, tables 25, clients 5 |
-| [On a running Ray cluster, `cluster up` stores an option that parses but stops a node from starting, such as a missing `--config` file](clients-ray-unusable-option.md) | **open** | new |
+| [On a running Ray cluster, `cluster up` stores an option that parses but stops a node from starting, such as a missing `--config` file](clients-ray-unusable-option.md) | fixed | new |
 | [`cluster up` from another shell takes the store's keys from the nodes that start later on Ray](clients-ray-variables.md) | fixed | clients 5 |
 | [The page hangs in a seventh tab](clients-seventh-tab.md) | fixed | clients 9 |
 | [Python cannot read a struct that has a map before another field](clients-struct-with-map.md) | fixed | clients 20 |
@@ -178,11 +182,14 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [One user can take every place for a job by submitting to each node in turn](security-jobs-counted-per-node.md) | fixed | security 18 |
 | [An unread `SELECT` stores many times its table](security-large-results-fill-the-store.md) | fixed | security 17 |
 | [One analyst's long queries fill etcd, and break the list of jobs](security-long-queries-fill-etcd.md) | fixed | security 13, protocol 6 |
-| [One analyst's unread answers can fill the shared store](security-no-quota-on-stored-bytes.md) | **open** | security 17 |
+| [One analyst's unread answers can fill the shared store](security-no-quota-on-stored-bytes.md) | fixed | security 17 |
+| [Before Linux 6.12, a command that looks for its node can kill it after every restart](security-old-kernels-let-commands-kill-nodes.md) | **open** | security 4 |
+| [An analyst can add rows to a table, by writing an output into its folder](security-output-into-a-table.md) | fixed | security, by reading |
 | [An output named `_SUCCESS` stops everybody's outputs for good](security-output-named-like-the-marker.md) | fixed | security 11 |
-| [A command that looks for its node and kills it does so again after every restart](security-programs-that-seek-out-their-node.md) | **open** | security 4 |
+| [One user's PostgreSQL sessions together can take all of a node's memory](security-postgres-sessions-together.md) | fixed | new |
+| [A command that looks for its node and kills it does so again after every restart](security-programs-that-seek-out-their-node.md) | fixed | security 4 |
 | [A refused output tells an analyst which files exist on the node](security-refusals-show-files.md) | fixed | security 21 |
-| [Each new spelling of a runaway query makes the nodes that it reaches restart again](security-restarts-without-end.md) | **open** | security 6, security 16 |
+| [Each new spelling of a runaway query makes the nodes that it reaches restart again](security-restarts-without-end.md) | fixed | security 6, security 16 |
 | [A revoked token can finish a request that it held open, and so make a new token](security-revoked-mid-request.md) | fixed | security 19 |
 | [An error passes a record's escape sequences on to the terminal](security-terminal-escapes.md) | fixed | security 20 |
 
@@ -191,6 +198,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | Bug | Status | Reported as |
 | --- | --- | --- |
 | [`stream send` fails on valid input with long lines](clients-batch-size.md) | fixed | clients 15, streams (by hand) |
+| [A damaged large result is retried for minutes and then blamed on the connection, and a damaged index takes a minute to be named](clients-damaged-result-blames-connection.md) | fixed | tables, seen once |
 | [A long run of short bad lines stops a send, and stops it again at every resume](clients-many-bad-lines.md) | fixed | new |
 | [A client that runs for long dies once the nodes that it first knew have been replaced](clients-new-members.md) | fixed | clients 1 |
 | [`cluster down` on Ray reports success and leaves a node running](clients-ray-down.md) | fixed | clients 2 |
@@ -202,35 +210,53 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The coverage of a `UNION ALL` left out the branches that were read whole](estimates-union-coverage.md) | fixed | samples 11, batch 6 |
 | [A running job fails if the store loses both the index of its table's sample and the jobs' copy of it](jobs-both-indexes-are-lost.md) | **open** | batch 2 |
 | [A sample's build can take a minute beside queries that refresh often](jobs-builds-starve-beside-deadlines.md) | fixed | new |
+| [A client of a busy node that is cut off from its job can wait 40 s for a refresh](jobs-busy-node-is-slow-to-see-a-partition.md) | **open** | new |
 | [A cancel takes 30 s and fails the job, if its coordinator has died and its cut has no answer](jobs-cancel-fails-the-job.md) | fixed | protocol 10 |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
+| [A job with a large result fails if the shared store stays full for 20 s](jobs-full-store-fails-a-large-result.md) | **open** | new |
+| [One very large block is begun again by each speculative run that overtakes its neighbours](jobs-huge-block-restarts.md) | fixed | new |
 | [A client hears nothing while an answer takes over 10 s, or while cuts have no answer](jobs-late-answer-is-not-announced.md) | fixed | protocol (by reading) |
 | [With the embedded store, a node that is paused can take away a healthy node's lease](jobs-live-node-loses-its-lease.md) | fixed | suite 2 |
+| [A plain HTTP client waits 4 s for each node that it tries on the smaller side of a partition](jobs-plain-client-tries-cut-off-nodes.md) | **open** | new |
 | [A query is refused, or not, by whether its planning sample runs out of memory before it runs out of time](jobs-planning-sample-runs-out-of-memory.md) | fixed | new |
 | [The timer of refreshes lets over 10 s pass by its own choice, and after an outage is silent for as long again](jobs-refresh-timer-passes-10-s.md) | fixed | protocol 8, batch 8 |
+| [A query whose only large table is in a scalar subquery has no early answers](jobs-scalar-subquery-has-no-early-answer.md) | **open** | batch, by reading |
 | [A coordinator whose node is slow, but not dead, holds refreshes for 10 to 21 s](jobs-slow-coordinator.md) | fixed | batch 10 |
+| [A cancelled job can stop with no rows, though its last cut has an answer](jobs-stop-without-rows.md) | fixed | new |
 | [A temporary fault of the store fails a job](jobs-store-outage-fails-jobs.md) | fixed | protocol 7, batch 11 |
-| [A `UNION ALL` has no estimate until its other branches have been read whole, and a small one has none](jobs-union-has-no-early-estimate.md) | **open** | batch 5 |
+| [A `UNION ALL` had no estimate until its other branches had been read whole, and a small one had none](jobs-union-has-no-early-estimate.md) | fixed | batch 5 |
+| [A branch of a `UNION ALL` that needs an aggregate or a shuffle of its own is read whole before the first estimate](jobs-union-of-unlike-branches.md) | **open** | batch 5 |
 | [A job with a combiner gives another result once its table's sample is built](programs-combiner-depends-on-sample.md) | fixed | tables 28 |
 | [A job is `finished` although its output is partial, or is another job's](programs-finished-with-partial-output.md) | fixed | tables 11, tables (by reading), tables (seen once) |
 | [A command with no cluster leaves its output's hidden folder when it is terminated](programs-hidden-folder-after-sigterm.md) | fixed | tables (seen once) |
 | [A reducer's output loses each CR before an LF](programs-reducer-output-altered.md) | fixed | tables 23 |
-| [A distinct count over a cross join can take a node to 1.5 times its `--memory`](security-cross-join-passes-the-budget.md) | **open** | new |
+| [A distinct count over a cross join can take a node to 1.5 times its `--memory`](security-cross-join-passes-the-budget.md) | fixed | new |
 | [A query that fits fails as out of memory, because another user's state is not spilled for it](security-spill-before-failing.md) | fixed | security 7 |
+| [A list that is nested over 60 deep fails its job as damaged data](sql-list-too-deep-to-send.md) | fixed | new |
+| [A query fails if it joins or combines a column of nanoseconds with times before 1678 or after 2261](sql-nanoseconds-meet-far-dates.md) | **open** | new |
+| [On the PostgreSQL port, a cast to a bare `numeric` fails for a float below 0.000001 or above 1e18, and in a product of two floats](sql-numeric-float-refused.md) | **open** | new |
+| [A time with an offset, written as bare text, cannot be compared with a stream's or a text file's](sql-offset-text-refused.md) | fixed | new |
+| [A sort key that computes with a qualified column is refused if an alias has that column's name](sql-qualified-sort-key-refused.md) | fixed | new |
 | [A `SET` stays in force though a later statement of the same message fails](sql-setting-outlives-failed-message.md) | fixed | new |
-| [Some valid subqueries are refused, such as a correlated one in `ORDER BY` or `GROUP BY`](sql-subqueries-refused.md) | **open** | new |
-| [A continuous query is refused if a correlated subquery has a `HAVING` on its total, or a further subquery in its value or its correlation](sql-window-subqueries-refused.md) | **open** | new |
-| [A small node that takes in records at full speed goes over its memory budget](streams-ingest-passes-small-budget.md) | **open** | windows 6 |
+| [A subquery in `ORDER BY` is refused if it negates an alias, and `grouping()` of a subquery is refused](sql-sort-subquery-alias-refused.md) | **open** | new |
+| [Some valid subqueries are refused, such as a correlated one in `ORDER BY` or `GROUP BY`](sql-subqueries-refused.md) | fixed | new |
+| [A query is refused as ambiguous if a subquery with no alias shares a column's name with a table](sql-subquery-without-alias.md) | fixed | new |
+| [A sorted query of wide rows runs out of memory for its early answer, though its exact answer fits](sql-top-k-pins-text.md) | fixed | suite 4 |
+| [A column that nothing reads fails the query, if its subquery has a `LIMIT` and is used twice](sql-unread-column-fails.md) | fixed | new |
+| [A continuous query is refused if a correlated subquery has a `HAVING` on its total, or a further subquery in its value or its correlation](sql-window-subqueries-refused.md) | fixed | new |
+| [A small node that takes in records at full speed goes over its memory budget](streams-ingest-passes-small-budget.md) | fixed | windows 6 |
 | [A node that spells --store otherwise silently founds an empty cluster of its own](streams-other-spelling-of-store.md) | fixed | streams (by hand) |
 | [An empty `x.csv` among Parquet files has the table refused](tables-empty-file-mixes-formats.md) | fixed | tables (by reading) |
 | [A query that returns DuckDB's infinite date fails](tables-infinite-date.md) | fixed | tables 30 |
 | [Python cannot add a Polars frame with a Categorical column](tables-polars-categorical.md) | fixed | tables 29 |
 | [Python raises `ArrowInvalid` for a date after the year 9999](tables-python-distant-dates.md) | fixed | tables (seen once) |
 | [A continuous query does not report the records that are skipped in a table that it joins](tables-windows-hide-skipped-records.md) | fixed | new |
+| [A few records with huge keys end another user's continuous query](windows-huge-keys-end-a-query.md) | fixed | new |
 | [A reader of windows is not told that records were left out as late](windows-late-records-not-reported.md) | fixed | windows 3 |
 | [A window with records is left out if a HAVING on its group key removes them all](windows-left-out-for-having.md) | fixed | windows 8 |
 | [Another user's large job, or one large window, ends a continuous query for good](windows-memory-ends-query.md) | fixed | security 7, windows 4 |
 | [A query's name gives 404 while it is being used again](windows-name-unknown-while-reused.md) | fixed | windows 7 |
 | [A program's windows are not the table `windows_JOB`](windows-program-has-no-table.md) | fixed | windows 8 |
-| [A continuous program's windows get errors if what it calls is down for over 10 s on a node where it has yet to succeed](windows-program-outage-on-new-node.md) | **open** | new |
+| [A continuous program's windows get errors if what it calls is down for over 10 s before it has ever succeeded](windows-program-outage-before-first-success.md) | **open** | new |
+| [A continuous program's windows get errors if what it calls is down for over 10 s on a node where it has yet to succeed](windows-program-outage-on-new-node.md) | fixed | new |
 | [An upgrade fails every continuous query, and submitting it again leaves windows out](windows-upgrade-skips-windows.md) | fixed | streams 10 |

@@ -48,15 +48,13 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/audit/streams/check.py`: of two notes of the same bytes it reads the first, in which `--corrupt` plants its errors. No verdict on a true record can change. Second reader: as strict. Notes with one digest have the same bytes, and readers whose bytes differ still fail P7.
 - `test_a_streams_records_can_be_salvaged_once_each_after_etcd_is_lost`, now in `tests/faults/test_stream_recovery.py`: it followed the guide's old advice, to read the folder as a table, which cannot hold a record that is only in the log. It now really deletes the metadata and follows the new advice, with the same fault and the same expected rows. `tests/api/test_openapi.py` also calls the new route. Second reader: stricter, since the metadata is really gone and the command is repeated; the other only gains a request, as does `tests/api/test_access.py`. `test_a_misdated_first_batch_that_is_alone_makes_no_backfill_late` only lost its mark.
 - `tests/faults/test_large_values.py::test_a_program_that_kills_nodes_does_not_kill_them_after_every_restart[kills_its_grandparent]`: it was an expected failure. It must now pass, but is skipped on a kernel that cannot scope signals. Second reader: stricter where it runs. What it no longer shows on old kernels now has an open entry, and an expected failure that hides Landlock.
-- `tests/faults/test_runaway_threads.py::test_a_user_loses_first_the_functions_of_a_runaway_query_and_then_every_query`: it demanded that a comment hide a call, and that a user lose every query, both of which were faults. Two tests replace it, and still demand each refusal of a costly call.
+- `tests/faults/test_runaway_threads.py::test_a_user_loses_first_the_functions_of_a_runaway_query_and_then_every_query`: it demanded that a comment hide a call, and that a user lose every query, both of which were faults. Two tests replace it, and still demand each refusal of a costly call. Second reader: right; both demands were themselves bugs, and the two new tests pin the rule that replaced them.
 - `crates/storage/src/tables/tests/parquet.rs`: the loose upper bound of a block that holds a NaN is now expected to be infinite, and not the greatest of its numbers. That finite bound was the bug. The bounds that queries skip by are expected as before. Second reader: as strict; it still demands one exact value.
 - `tests/sql/test_csv.py::test_the_first_line_of_a_lone_file_is_not_guessed_wrongly`: three of its four files are now refused, and have moved to `test_what_cannot_be_told_is_refused_with_the_option_that_settles_it`, which is stricter. Each is replaced by a file of the same kind that is still misread. Second reader: as strict; the moved files must now be refused and then read rightly, and the open bug keeps all four kinds.
 - `tests/support/promises.py` and `tests/audit/batch/oracle.py`: a plan may have `branches`. Each must tile its table's files, coverage must count the blocks of all, and an answer is recomputed with each branch's own blocks. A plan with no `branches` is checked as before. `test_union_scans.py` doctors four records to show that faults in a branch are caught. Second reader: as strict. A plan with no `branches` meets the same checks, and one with them meets each check for every branch. Both checkers pair branches with tables by their order in the text, so they would wrongly fail a query from which the planner drops a branch; no test has one.
-- `tests/sql/test_union_scans.py::test_a_union_of_aggregates_keeps_the_order_of_its_branches`: its large branches have a costly filter, since plain ones are now read whole. It asserts the same.
+- `tests/sql/test_union_scans.py::test_a_union_of_aggregates_keeps_the_order_of_its_branches`: its large branches have a costly filter, since plain ones are now read whole. It asserts the same. Second reader: as strict.
 - `crates/node/src/scheduler/run_queue/tests.rs::upkeep_gives_way_to_users_but_does_not_starve`, `upkeep_keeps_its_share_beside_answers_that_go_by_deadline`: their build has already had 2 s, since a brief one now has a user's share. The counts that they demand are the same. Second reader: as strict for long builds. One or both fail if a long build weighs as a user, if its weight beside deadlines is 1 or 15, or if it stays brief for 3 s. What they no longer demand of a build's first 2 s is a change of policy, which is documented, and which `brief_builds_together_get_one_users_share` pins exactly.
 - `crates/node/src/scheduler/run_queue/tests.rs::run_costing`: it took a chunk from a job that had none left. That panics in a debug build, and in a release build it wrapped, so `work_that_goes_on_after_the_last_chunk_stops_counting_as_nearly_done` passed even without the rule that it is named for. The count now stays at zero, and without the rule the test fails, with 10 for 30. No assertion changed. Second reader: stricter.
 - `tests/faults/test_waits_around_faults.py::test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time`: gains two cases that are expected to fail. The other four take the same steps as before. Second reader: as strict.
-- `tests/sql/test_conversions.py::test_the_text_of_a_records_time_finds_it_or_is_refused`: it demanded a refusal of queries that 96875c7 answered rightly. It now demands that they find the record, and the refusal only for a union with a Parquet file.
-- `tests/sql/test_postgres_dialect.py::test_a_column_cast_to_numeric_keeps_its_digits`, and `test_subquery_sees_the_sign_of_an_outer_zero` and `test_subquery_is_answered_wherever_it_stands` in `tests/sql/test_subqueries.py`: these were expected to fail. Each keeps its case and gains others. The first no longer accepts an error, and the last two also run in stages.
 - `tests/sql/test_conversions.py::test_the_text_of_a_records_time_finds_it_or_is_refused`: it demanded a refusal of queries that 96875c7 answered rightly. It now demands that they find the record, and the refusal only for a union with a Parquet file. Second reader: stricter, as each answer is pinned, for both kinds of time.
 - `tests/sql/test_postgres_dialect.py::test_a_column_cast_to_numeric_keeps_its_digits`, and `test_subquery_sees_the_sign_of_an_outer_zero` and `test_subquery_is_answered_wherever_it_stands` in `tests/sql/test_subqueries.py`: these were expected to fail. Each keeps its case and gains others. The first no longer accepts an error, and the last two also run in stages. Second reader: all three are stricter, and none depends on timing.
