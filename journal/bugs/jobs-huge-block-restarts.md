@@ -11,7 +11,8 @@ nodes in turn, and the job still ran after 215 s.
 **Cause.** A speculative run gave one node several maps in one task. When another run overtook any of them, the whole task
 was withdrawn, and the work on the large block with it.
 
-**Fix.** From the second speculative run on, each map is a task of its own, for up to 64 maps.
+**Fix.** From the second speculative run on, each map is a task of its own, for up to 64 maps. Two million
+fresh seeds of each of the four kinds then passed, from 430,000,000 past each kind's first.
 
 **Cost.** Up to 64 more map tasks in the job state for each straggler of that kind. The block may still be begun again by
 the first two runs, and once for each smaller chunk before it in its map.
