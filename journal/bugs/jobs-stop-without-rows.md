@@ -14,3 +14,6 @@ no answer. It kept that right when it stored the next cut, so a cancel that came
 **Fix.** The right holds only for the cut that had no answer.
 
 **Cost.** Such a cancel waits for one answer.
+
+**Attacked.** By reading only. A verdict is recorded against the cut that it is for, and a cancel still ends a job whose
+cuts all lack an answer. A cut that is skipped and followed by the next in one poll makes the cancel wait for that one too.

@@ -15,3 +15,6 @@ row that it had discarded, and its partial result had a copy of it all.
 **Fix.** A top-k copies out the text of the rows that it keeps, in a stage too. The reducer's peak fell from 737 to 380 MiB.
 
 **Cost.** One copy of each kept row's views. It was not measured.
+
+**Attacked.** 49 queries on two nodes against DuckDB and 96875c7: top-ks of views, dictionaries, blobs and NULLs, alone
+and inside lists and structs, with offsets, filters and groups. All gave DuckDB's rows in its order. Memory was not measured.
