@@ -16,3 +16,9 @@ it. A `UNION` has no expression in which the two meet.
 the same tracing to the inputs of a `UNION`.
 
 **Cost.** None.
+
+**Attacked.** About 80 queries against DuckDB and 96875c7, with dates, two literals, and the times of Parquet and JSON files.
+In `WHERE`, b50f898 gave DuckDB's answers. In a select list, an aggregate or `GROUP BY` it made `date_diff` of such a literal
+an error, since `coalesce` of text and a time is refused there; `CASE` in its place was right everywhere. A literal in
+parentheses, or computed text, still loses its offset. Beside a `DATE`, a literal with an offset loses its time of day, as in
+DuckDB, while one without keeps it.
