@@ -251,3 +251,52 @@ Every other check held too.
 - Commits after c552c11, batch jobs on the embedded stores, a quiet machine, `--plant` and `--corrupt`.
 - The kinds of fault that these seeds did not reach.
 - All that the first audit lists after its first item, except for hostile statements on etcd.
+
+## 5. The build of a37584c, after the round's last fixes
+
+**No record was lost or doubled, and no answer or window of these runs was wrong. One promise was broken: P2, the refresh
+within 10 s.** A fifth auditor, who wrote neither the engine nor the recorders, ran each seed once and left nothing out. Five
+runs went side by side, each on six or seven of 32 cores, beside the full test suite. The load rose from 10 to 126, and was
+mostly over 50.
+
+| Run | Recorder and options | Seed | Faults | Took | Broken |
+| --- | --- | --- | --- | --- | --- |
+| b10 | `batch --seconds 300` | 9801 | 16 | 423 s | P2: 2 of 1,399 |
+| b11 | `batch --embedded --seconds 300` | 9802 | 18 | 407 s | P2: 4 of 1,538 |
+| k6 | `streams --setup kafka --seconds 300` | 9803 | 17 | 465 s | none |
+| t4 | `streams --setup topic --seconds 200 --fault-seconds 8` | 9804 | 11 | 334 s | none |
+| e13 | `streams --setup embedded --seconds 110 --fault-seconds 4 --faults missing_mount,fill_log_disk,lone_fast_clock,lone_slow_clock` | 9805 | 5 | 206 s | none |
+| e14 | `streams --setup embedded --seconds 150 --wrong-clock 3600` | 9806 | 8 | 244 s | none |
+
+### Broken
+
+| Run | Job | Wait | Fault | Load |
+| --- | --- | --- | --- | --- |
+| b10 | a union; a program | 14.0 s; 13.3 s | two of five nodes came back from a partition, and were killed 5 s later | 111 |
+| b11 | a program; a percentile; a large join | 12.6 s; 11.4 s; 10.1 s, from the end of a storm | a node was killed 3 s after that storm | 68 |
+| b11 | a union in stages | 10.4 s | its coordinator was killed, 4 s after the last fault had healed | 74 |
+
+Each client kept hearing `status` events, so it was the job that was slow. These are therefore not the two open bugs of
+clients that are cut off. They resemble [the unconfirmed waits](../bugs/unconfirmed.md) on a starved machine, but were not
+traced in the nodes' logs.
+
+### Held
+
+| Promise | Checks in b10 and b11 | | Promise | Checks in the four streams runs |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 510 | | P7 the same window for every reader | 38,345 |
+| P4 exact answers of the main load | 696 | | P8 no acknowledged record is lost | 569,794 |
+| P4 sort keys, subqueries, everyday SQL | 1,541 | | P43 none that came in time is late | 479,002 |
+| P5 receipts recompute | 2,846 | | P44 a window equals DuckDB's | 8,762 |
+| P6 never backward | 3,820 | | P51 just the topic's committed messages | 196,750 |
+| P38 memory within 1.25 budgets | 57 | | P62 just the impossible windows fail | 250 |
+
+Every other check held too. Queries by hand found that this build breaks P67 for
+[`date_diff` of text with an offset](../bugs/sql-offset-dropped-outside-comparisons.md), and for
+[a subquery with no alias](../bugs/sql-subquery-without-alias.md).
+
+### Not exercised
+
+- Commits after a37584c, a quiet machine, `--plant` and `--corrupt`.
+- The kinds of fault that these seeds did not reach.
+- All that the first audit lists after its first item, except for hostile statements on etcd.
