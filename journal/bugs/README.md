@@ -6,13 +6,13 @@
 | Wrong answers | 79 | 4 |
 | Crashes and hangs | 37 | 0 |
 | Security | 12 | 1 |
-| Other broken promises | 53 | 10 |
-| **All** | 197 | 15 |
+| Other broken promises | 53 | 12 |
+| **All** | 197 | 17 |
 
 ## Open, and losing data or giving a wrong answer
 
 - Without a sample, a sum has a finite interval until the block with its NaN is read, if the table is large or remote and its files do not count NaNs. ([More](estimates-nan-in-an-unread-block.md))
-- In a `UNION`, bare text loses its offset beside a stream's or a text file's time. ([More](sql-offset-dropped-outside-comparisons.md))
+- In a `UNION`, or if it is computed for `date_diff`, bare text loses its offset beside a stream's or a text file's time. ([More](sql-offset-dropped-outside-comparisons.md))
 - Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
 - A backfill is late if its very first batch is mostly dated now, and a pause follows it. ([More](windows-lone-misdated-first-batch.md))
 
@@ -90,7 +90,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
 | [`=` in a `WHERE` is true of two NULLs after a join whose NULLs match](sql-null-equals-null.md) | fixed | sql 4 |
 | [On the PostgreSQL port, a column or an expression that is cast to a bare `numeric` is rounded to 12 decimal places](sql-numeric-column-rounds.md) | fixed | new |
-| [In a `UNION`, bare text loses its offset beside a stream's or a text file's time](sql-offset-dropped-outside-comparisons.md) | **open** | new |
+| [In a `UNION`, or if it is computed for `date_diff`, bare text loses its offset beside a stream's or a text file's time](sql-offset-dropped-outside-comparisons.md) | **open** | new |
 | [Inside some correlated subqueries, an outer `-0.0` is read as `0.0`](sql-outer-negative-zero.md) | fixed | new |
 | [Arithmetic on constants, and a window's sum of wide decimals, wrap around](sql-overflow-wraps.md) | fixed | sql 16 |
 | [`ORDER BY` an expression of two columns that are not selected gives random rows on a cluster](sql-plans-differ-between-nodes.md) | fixed | sql 1 |
@@ -232,6 +232,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A reducer's output loses each CR before an LF](programs-reducer-output-altered.md) | fixed | tables 23 |
 | [A distinct count over a cross join can take a node to 1.5 times its `--memory`](security-cross-join-passes-the-budget.md) | fixed | new |
 | [A query that fits fails as out of memory, because another user's state is not spilled for it](security-spill-before-failing.md) | fixed | security 7 |
+| [`coalesce` of a time or a date with bare text is refused in a select list](sql-coalesce-of-time-and-text-refused.md) | **open** | new |
 | [A list that is nested over 60 deep fails its job as damaged data](sql-list-too-deep-to-send.md) | fixed | new |
 | [A query fails if it joins or combines a column of nanoseconds with times before 1678 or after 2261](sql-nanoseconds-meet-far-dates.md) | **open** | new |
 | [On the PostgreSQL port, a cast to a bare `numeric` fails for a float below 0.000001 or above 1e18, and in a product of two floats](sql-numeric-float-refused.md) | **open** | new |
@@ -243,6 +244,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A query is refused as ambiguous if a subquery with no alias shares a column's name with a table](sql-subquery-without-alias.md) | fixed | new |
 | [A sorted query of wide rows runs out of memory for its early answer, though its exact answer fits](sql-top-k-pins-text.md) | fixed | suite 4 |
 | [A column that nothing reads fails the query, if its subquery has a `LIMIT` and is used twice](sql-unread-column-fails.md) | fixed | new |
+| [A `USING` column of a subquery that has no alias is refused as ambiguous in `WHERE`](sql-using-beside-subquery-without-alias.md) | **open** | new |
 | [A continuous query is refused if a correlated subquery has a `HAVING` on its total, or a further subquery in its value or its correlation](sql-window-subqueries-refused.md) | fixed | new |
 | [A small node that takes in records at full speed goes over its memory budget](streams-ingest-passes-small-budget.md) | fixed | windows 6 |
 | [A node that spells --store otherwise silently founds an empty cluster of its own](streams-other-spelling-of-store.md) | fixed | streams (by hand) |

@@ -18,5 +18,4 @@ fresh seeds of each of the four kinds then passed, from 430,000,000 past each ki
 the first two runs, and once for each smaller chunk before it in its map.
 
 **Attacked.** By reading only. The new tasks hold the same chunks on the same nodes, none twice, and a map is not split.
-A straggler of over 64 maps is run as before. After the fix, 8 million fresh seeds passed: 2 million of each kind, from
-430,000,000.
+A straggler of over 64 maps is run as before.

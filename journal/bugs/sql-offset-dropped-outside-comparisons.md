@@ -1,4 +1,4 @@
-# In a `UNION`, bare text loses its offset beside a stream's or a text file's time
+# In a `UNION`, or if it is computed for `date_diff`, bare text loses its offset beside a stream's or a text file's time
 
 - **Status:** open
 - **Class:** 2
@@ -18,7 +18,6 @@ the same tracing to the inputs of a `UNION`.
 **Cost.** None.
 
 **Attacked.** About 80 queries against DuckDB and 96875c7, with dates, two literals, and the times of Parquet and JSON files.
-In `WHERE`, b50f898 gave DuckDB's answers. In a select list, an aggregate or `GROUP BY` it made `date_diff` of such a literal
-an error, since `coalesce` of text and a time is refused there; `CASE` in its place was right everywhere. A literal in
-parentheses, or computed text, still loses its offset. Beside a `DATE`, a literal with an offset loses its time of day, as in
+The first fix used `coalesce`, which [a select list refuses](sql-coalesce-of-time-and-text-refused.md), and missed a literal in
+parentheses. Both are mended. Computed text in `date_diff` still loses its offset. Beside a `DATE`, a literal with an offset loses its time of day, as in
 DuckDB, while one without keeps it.

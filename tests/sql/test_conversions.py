@@ -207,6 +207,8 @@ def test_python_reads_a_sum_of_39_digits(monkeypatch):
         pytest.param("SELECT count(*) FROM one_record WHERE date_diff('hour', ts, '{}') = 0", id="to"),
         pytest.param("SELECT count(*) FROM one_record WHERE date_diff('day', '{}', ts) = 0", id="from"),
         pytest.param("SELECT count(*) FROM one_record WHERE date_diff('hour', ts::TIMESTAMPTZ, '{}') = 0", id="zoned"),
+        pytest.param("SELECT date_diff('hour', ts, '{}') + 1 FROM one_record", id="selected"),
+        pytest.param("SELECT max(date_diff('hour', ('{}'), ts)) + 1 FROM one_record", id="in_parentheses"),
         pytest.param(
             "SELECT count(*) FROM (SELECT ts FROM one_record UNION SELECT '{}')",
             id="union",
@@ -220,3 +222,8 @@ def test_the_text_of_a_records_time_is_that_time_outside_comparisons(judge, tmp_
     judge.cluster.add_table("one_record", tmp_path / "one.jsonl")
     answer = judge.ask(sql.format(time))
     assert answer == [(1,)] or "Write TIMESTAMPTZ" in answer
+
+
+@known_bug("sql-coalesce-of-time-and-text-refused")
+def test_coalesce_takes_text_for_a_time_in_a_select_list(judge):
+    judge.check("SELECT coalesce(ts, '2024-01-01') FROM t")

@@ -186,6 +186,11 @@ def test_subquery_without_an_alias_may_share_a_column_s_name(judge, sql):
     judge.check(sql)
 
 
+@known_bug("sql-using-beside-subquery-without-alias")
+def test_using_column_of_a_subquery_without_an_alias_can_be_filtered(judge):
+    judge.check("SELECT id, y FROM (SELECT id + 1 AS id FROM t) JOIN u USING (id) WHERE id > 5")
+
+
 def test_a_name_that_two_tables_have_stays_ambiguous_without_an_alias(judge):
     assert "mbiguous" in judge.ask("SELECT id FROM (SELECT max(id) AS id FROM t), u")
 

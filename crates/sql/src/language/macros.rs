@@ -31,9 +31,9 @@ fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
         // SQLite has the format first, and DuckDB takes either order.
         ("strftime", [format, time]) if is_format(format) && !is_format(time) => "strftime($2, $1)",
         ("date_diff" | "datediff", [Expr::Value(unit), start, end]) => {
-            // What becomes of an offset depends on the other time's type, which `coalesce` gives to the text.
-            let start = if has_offset(start) { "coalesce($2, $3)" } else { "$2" };
-            let end = if has_offset(end) { "coalesce($3, $2)" } else { "$3" };
+            // What becomes of an offset depends on the other time's type, which `CASE` gives to the text.
+            let start = if has_offset(start) { "CASE WHEN true THEN $2 ELSE $3 END" } else { "$2" };
+            let end = if has_offset(end) { "CASE WHEN true THEN $3 ELSE $2 END" } else { "$3" };
             return date_diff(&unit.value.clone().into_string()?, start, end);
         }
         ("sign", [_]) => "CASE WHEN isnan($1) OR $1 = 0 THEN 0 WHEN $1 > 0 THEN 1 WHEN $1 < 0 THEN -1 END",
@@ -49,8 +49,13 @@ fn is_format(argument: &Expr) -> bool {
 }
 
 fn has_offset(argument: &Expr) -> bool {
-    let Expr::Value(literal) = argument else { return false };
-    matches!(&literal.value, Value::SingleQuotedString(text) if super::offsets::shifted_time(text).is_some())
+    match argument {
+        Expr::Nested(inner) => has_offset(inner),
+        Expr::Value(literal) => {
+            matches!(&literal.value, Value::SingleQuotedString(text) if super::offsets::shifted_time(text).is_some())
+        }
+        _ => false,
+    }
 }
 
 /// The definition of `date_diff`: the number of `unit` boundaries between two times.

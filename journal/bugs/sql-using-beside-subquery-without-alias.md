@@ -1,0 +1,15 @@
+# A `USING` column of a subquery that has no alias is refused as ambiguous in `WHERE`
+
+- **Status:** open
+- **Class:** 5
+- **Reported as:** new
+- **Tests:** `tests/sql/test_subqueries.py::test_using_column_of_a_subquery_without_an_alias_can_be_filtered`
+
+**How it showed.** `SELECT id, y FROM (SELECT id + 1 AS id FROM t) JOIN u USING (id) WHERE id > 5` is refused, as in 96875c7.
+It is answered if the subquery has an alias.
+
+**Cause.** Not traced.
+
+**Tried.** [Giving such subqueries an alias](sql-subquery-without-alias.md) mended the other forms.
+
+**Cost.** None yet.
