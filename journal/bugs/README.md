@@ -6,8 +6,8 @@
 | Wrong answers | 79 | 4 |
 | Crashes and hangs | 37 | 0 |
 | Security | 12 | 1 |
-| Other broken promises | 53 | 12 |
-| **All** | 197 | 17 |
+| Other broken promises | 54 | 12 |
+| **All** | 198 | 17 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -212,6 +212,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A sample's build can take a minute beside queries that refresh often](jobs-builds-starve-beside-deadlines.md) | fixed | new |
 | [A client of a busy node that is cut off from its job can wait 40 s for a refresh](jobs-busy-node-is-slow-to-see-a-partition.md) | **open** | new |
 | [A cancel takes 30 s and fails the job, if its coordinator has died and its cut has no answer](jobs-cancel-fails-the-job.md) | fixed | protocol 10 |
+| [A cancelled job gives up its last estimate while that is still being recomputed](jobs-cancel-gives-up-on-a-slow-recovery.md) | fixed | new |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
 | [A job with a large result fails if the shared store stays full for 20 s](jobs-full-store-fails-a-large-result.md) | **open** | new |
 | [One very large block is begun again by each speculative run that overtakes its neighbours](jobs-huge-block-restarts.md) | fixed | new |

@@ -10,7 +10,7 @@
 **Cause.** A successor could stop only with an estimate of its own. The timeout also ran from the cancel, so an outage
 of etcd counted against it.
 
-**Fix.** If the stored cut has no answer, or none comes within 30 s of the first write after the cancel, the job stops
+**Fix.** If the stored cut has no answer, or none comes [in time](jobs-cancel-gives-up-on-a-slow-recovery.md), the job stops
 with no rows and that cut's coverage.
 
 **Cost.** Such a `stopped` has no rows, though its coverage is above zero. It has a warning that says so.

@@ -21,6 +21,7 @@ use super::events::{self, ArrowAnswer};
 use super::latency::LatencyTimers;
 use super::registry::{Claim, CoordinatorInput};
 use super::runner::{CoordinatorRunner, ExternalRows, FileCheck, FinishedCut, StoredJobState};
+use super::stop_timer::StopTimer;
 use super::window_driver::{WindowCutOutcome, WindowDriver};
 use crate::cluster::health::Watch;
 use crate::cluster::records::{Halt, Stored};
@@ -34,10 +35,6 @@ const PAUSE_PER_POLL: u32 = 20;
 /// A shorter pause, as on a small cluster, is not worth a timer.
 const PAUSE_MIN: Duration = Duration::from_millis(1);
 const PAUSE_MAX: Duration = Duration::from_millis(15);
-
-/// How long a cancelled job waits for its last estimate, before it stops without one. A successor must compute that
-/// again, and the job may have been cancelled precisely because the computation never ends.
-const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// How often a coordinator looks for a stored cancel of which no message has told it.
 const CANCEL_CHECK_PERIOD: Duration = Duration::from_secs(1);
@@ -67,9 +64,9 @@ struct CoordinatorDriver {
     /// When to tell clients that the next answer is late, unless one is shown first. `None` once they know.
     late_notice_at: Option<Time>,
     is_cancelled: bool,
-    /// When the first job state was stored after a cancel. The stop timeout runs from then, so that an earlier outage
-    /// of the store does not count against it.
-    stopping_since: Option<Time>,
+    /// Starts when the first job state is stored after a cancel, so that an earlier outage of the store does not count
+    /// against it.
+    stop_timer: Option<StopTimer>,
     /// Present only for a continuous job.
     window_driver: Option<Arc<WindowDriver>>,
     /// The `seq` of the last cut whose windows were emitted, and the provisional event for its open windows.
@@ -166,7 +163,7 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
         file_check,
         late_notice_at: None,
         is_cancelled: false,
-        stopping_since: None,
+        stop_timer: None,
         pending_actions,
     };
     driver.on_members();
@@ -257,7 +254,8 @@ impl CoordinatorDriver {
     /// least every few seconds.
     fn enforce_stop_timeout(&mut self) {
         let now = self.runner.clock.now();
-        if self.is_cancelled && now - *self.stopping_since.get_or_insert(now) > STOP_TIMEOUT {
+        let recomputed = self.coordinator.job_state().costs.values().map(|costs| costs.chunks_recomputed).sum();
+        if self.is_cancelled && self.stop_timer.get_or_insert(StopTimer::new(now)).has_expired(now, recomputed) {
             self.coordinator.stop_without_waiting();
         }
     }

@@ -22,6 +22,7 @@ mod late_records;
 mod latency;
 mod registry;
 mod runner;
+mod stop_timer;
 mod takeover;
 mod window_driver;
 
