@@ -31,3 +31,6 @@ of 1010000, 1011000 and so on to 1017000 gave 31,999 agreed and one refused. Tha
 a `NOT IN` with a correlated total inside it, is left unplanned. Without `--nested`, seeds 1003000 to 1003019 gave 3,925
 agreed, 25 refused, 50 unjudged and none wrong. [One later fix](sql-alias-wins-beside-a-subquery.md) was not fuzzed.
 After it, TPC-H's 22 queries and TPC-DS's 99, at scale 0.1, equal DuckDB's in one stage and in many; 18 of the 99 have no rows.
+
+On a37584c, the fifty seeds from each of 1200000, 1201000 and so on to 1209000 gave 100,000 queries, of which 90,000 were
+`--nested`: 99,852 agreed, 54 were refused, 94 were unjudged, and none was wrong. Only `date_diff` of a literal has changed since.
