@@ -6,8 +6,8 @@
 | Wrong answers | 79 | 4 |
 | Crashes and hangs | 37 | 0 |
 | Security | 12 | 1 |
-| Other broken promises | 54 | 12 |
-| **All** | 198 | 17 |
+| Other broken promises | 54 | 13 |
+| **All** | 198 | 18 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -220,6 +220,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [With the embedded store, a node that is paused can take away a healthy node's lease](jobs-live-node-loses-its-lease.md) | fixed | suite 2 |
 | [A plain HTTP client waits 4 s for each node that it tries on the smaller side of a partition](jobs-plain-client-tries-cut-off-nodes.md) | **open** | new |
 | [A query is refused, or not, by whether its planning sample runs out of memory before it runs out of time](jobs-planning-sample-runs-out-of-memory.md) | fixed | new |
+| [On a fast, quiet machine, a short job's only reducer is left on a slow node](jobs-reducer-stays-on-a-slow-node.md) | **open** | new |
 | [The timer of refreshes lets over 10 s pass by its own choice, and after an outage is silent for as long again](jobs-refresh-timer-passes-10-s.md) | fixed | protocol 8, batch 8 |
 | [A query whose only large table is in a scalar subquery has no early answers](jobs-scalar-subquery-has-no-early-answer.md) | **open** | batch, by reading |
 | [A coordinator whose node is slow, but not dead, holds refreshes for 10 to 21 s](jobs-slow-coordinator.md) | fixed | batch 10 |
