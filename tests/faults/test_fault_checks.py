@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import pytest
 
-from faults.chaos.checks import judge
+from faults.chaos.checks import judge, kinds_still_needed
 from faults.chaos.flow import TUMBLE
 from faults.chaos.record import Batch, Exchange, Fault, Flow, Query, Record, Request
 from support import data
@@ -251,3 +251,15 @@ def test_a_corrupted_record_fails_the_check_that_is_meant_for_it(oracle, doctori
     record = right_record()
     doctor(record)
     assert check in judge(record, oracle).problems
+
+
+def test_a_run_that_lacks_a_mark_needs_the_fault_that_leaves_it_and_fails_without_it(oracle):
+    record = right_record()
+    assert kinds_still_needed(record) == set()
+    record.faults[0].kind = "kill_all"
+    event(record, 1, 0)["coordinator"] = "b"
+    record.flow.batches[0].exchanges.pop(0)
+    assert kinds_still_needed(record) == {"kill_coordinator", "kill_ingest_node"}
+    assert judge(record, oracle).problems["faults_struck"] == [
+        "the faults left no mark: no jobs that changed coordinator"
+    ]

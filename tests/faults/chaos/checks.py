@@ -18,6 +18,17 @@ from support.oracle import Oracle
 STATES = {"final": "finished", "stopped": "stopped", "error": "failed"}
 UNCHECKED = "The store has not confirmed that the tables' files are unchanged"
 STRUCK_SHARE = 0.9
+# Marks that a run must show, each with a fault that is aimed at leaving it. Others leave it only by chance: when every
+# node restarts, for one, a job's next coordinator may have the name of its last.
+MARKS = {
+    "chunks_rerun": "kill_reducer",
+    "partitions_rebuilt": "kill_reducer",
+    "jobs that changed coordinator": "kill_coordinator",
+}
+STREAM_MARKS = {
+    "batches sent again": "kill_ingest_node",
+    "queries that changed coordinator": "pause_window_coordinator",
+}
 JUDGES = 4
 SHOWN_PROBLEMS = 10
 
@@ -195,12 +206,21 @@ def faults_struck(record: Record) -> Iterator[str]:
     if firsts_landed < max(1, STRUCK_SHARE * firsts):
         yield f"only {firsts_landed} of {firsts} faults struck a running job"
     counts = _count(record)
-    for sign in ("chunks_rerun", "partitions_rebuilt", "jobs that changed coordinator"):
+    for sign in MARKS:
         if not counts[sign]:
             yield f"the faults left no mark: no {sign}"
 
 
-def was_aimed_badly(fault: Fault, record: Record) -> bool:
+def kinds_still_needed(record: Record) -> set[str]:
+    """The kinds of fault that have only missed so far, and those that are aimed at a mark which the record lacks."""
+    landed = {fault.kind for fault in record.faults if not _was_aimed_badly(fault, record)}
+    counts, marks = _count(record), MARKS
+    if record.flow:
+        counts, marks = counts + flow_checks.count(record.flow), marks | STREAM_MARKS
+    return {fault.kind for fault in record.faults} - landed | {kind for sign, kind in marks.items() if not counts[sign]}
+
+
+def _was_aimed_badly(fault: Fault, record: Record) -> bool:
     """Whether the fault found no job, or cut an unused link. Any other lack of effect may be the system's doing."""
     return not jobs_struck_by(fault, record) or fault.effects.get("packets") == 0
 

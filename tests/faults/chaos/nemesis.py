@@ -13,7 +13,7 @@ from itertools import cycle, product
 from pathlib import Path
 from random import Random
 
-from faults.chaos.checks import was_aimed_badly
+from faults.chaos.checks import kinds_still_needed
 from faults.chaos.faults import KINDS, Kind
 from faults.chaos.flow import LATENESS_S
 from faults.chaos.record import Fault, Record, Request, now
@@ -62,8 +62,7 @@ class Nemesis:
             is_first_round = False
         # A fault can miss, as when it cuts an unused link. Every kind must take effect, so it is repeated.
         for _ in range(SECOND_CHANCES):
-            landed = {fault.kind for fault in self.record.faults if not was_aimed_badly(fault, self.record)}
-            for kind in map(KINDS.get, sorted({fault.kind for fault in self.record.faults} - landed)):
+            for kind in map(KINDS.get, sorted(kinds_still_needed(self.record))):
                 self._strike_again(kind, [it for it in kinds if it.name.startswith(DOUBLED)])
 
     def _strike_again(self, kind: Kind, firsts: list[Kind]) -> None:
