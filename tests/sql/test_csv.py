@@ -179,6 +179,12 @@ def test_headers_and_delimiters_are_decided_for_the_whole_table(tmp_path, files,
         ({"0.csv": "depot,10,50\nA,1,7\n"}, "t=depot TEXT, small INT, large INT", "header", "all", 1),
         ({"0.csv": "Name,10,50\nAnn,1,7\n", "1.csv": "Name,10,50\nBob,2,3\n"}, None, "header", "all", 2),
         ({"0.csv": "Site,Kind\nA,in\n"}, "t=a TEXT, b TEXT", "header", "all", 1),
+        ({"0.csv": "Name,10,20,50\nAnn,1,7,3\n"}, None, "header", "all", 1),
+        ({"0.csv": "Name,0.5,2.5\nAnn,1.0,7.0\nBob,,3.0\n"}, None, "header", "all", 2),
+        ({"0.csv": "Name,10,50\nAnn,7,1\n", "1.csv": "Name,20,50\nBob,3,2\n"}, None, "header", "all", 2),
+        ({"0.csv": "Name,10,50\nAnn,7,1\n"}, "t=who TEXT, small INT, large INT", "header", "all", 1),
+        ({"0.csv": "Name,City\nAnn,York\n"}, "t=a TEXT, b TEXT", "header", "all", 1),
+        ({"0.csv": "Ann,Leeds\nBob,York\n"}, "t=a TEXT, b TEXT", "header", "none", 2),
         ({"0.csv": "Ann,unknown\nBob,3\n"}, None, "header", "none", 2),
         ({"0.csv": "Ann,#DIV/0!\nBob,3\n"}, None, "header", "none", 2),
         ({"0.csv": "NA,Ann\n3,Bob\n"}, None, "header", "none", 2),
@@ -191,6 +197,23 @@ def test_what_cannot_be_told_is_refused_with_the_option_that_settles_it(tmp_path
     table, sql = folder_of(tmp_path, files), "SELECT count(*) FROM t"
     assert f"--{option}" in refusal(table, sql, schema=schema)
     assert_right(table, sql, [(rows,)], schema=schema, **{option: value})
+
+
+@pytest.mark.parametrize(
+    ("files", "schema"),
+    [
+        ({"0.csv": "Ann,1,70\nBob,2,30\n"}, None),
+        ({"0.csv": "Ann,70,1\nBob,2,30\n"}, None),
+        ({"0.csv": "Ann,1,7\nAnn,7,3\n"}, None),
+        ({SPARK(0): "Ann,10,20,50\nBob,1,7,3\n"}, None),
+        ({SPARK(0): "Ann,Leeds\nBob,York\n"}, "t=a TEXT, b TEXT"),
+        ({"0.csv": "Ann,Leeds\nBob,Leeds\n"}, "t=a TEXT, b TEXT"),
+        ({"0.csv": "D7,Leeds\nD12,York\n"}, "t=a TEXT, b TEXT"),
+        ({"0.csv": "Ann,Leeds\n", "1.csv": "Bob,York\n"}, "t=a TEXT, b TEXT"),
+    ],
+)
+def test_a_first_line_that_is_plainly_a_record_needs_no_option(tmp_path, files, schema):
+    assert_right(folder_of(tmp_path, files), "SELECT count(*) FROM t", [(2,)], schema=schema)
 
 
 def test_a_header_may_spell_the_declared_names_with_spaces(tmp_path):
@@ -235,16 +258,15 @@ def test_the_numbers_that_pandas_gives_as_names_are_not_counted_as_a_record(tmp_
 
 @known_bug("tables-csv-lone-first-line")
 @pytest.mark.parametrize(
-    ("text", "schema", "rows"),
+    ("text", "rows"),
     [
-        pytest.param("Ann,Leeds\nBob,York\n", None, 2, id="record_of_words"),
-        pytest.param("Ann,absent\nBob,3\n", None, 2, id="record_with_a_word_above_numbers"),
-        pytest.param("Name,10,20,50\nAnn,1,7,3\n", None, 1, id="header_of_numbers"),
-        pytest.param("Name,City\nAnn,York\n", "t=a TEXT, b TEXT", 1, id="header_with_other_names"),
+        pytest.param("Ann,Leeds\nBob,York\n", 2, id="record_of_words"),
+        pytest.param("Ann,absent\nBob,3\n", 2, id="record_with_a_word_above_numbers"),
+        pytest.param("Name,10\nAnn,7\n", 1, id="header_with_one_number"),
     ],
 )
-def test_the_first_line_of_a_lone_file_is_not_guessed_wrongly(tmp_path, text, schema, rows):
-    assert_right_or_refused(folder_of(tmp_path, {"a.csv": text}), "SELECT count(*) FROM t", [(rows,)], schema=schema)
+def test_the_first_line_of_a_lone_file_is_not_guessed_wrongly(tmp_path, text, rows):
+    assert_right_or_refused(folder_of(tmp_path, {"a.csv": text}), "SELECT count(*) FROM t", [(rows,)])
 
 
 def test_times_that_differ_in_their_nanoseconds_stay_different(tmp_path):

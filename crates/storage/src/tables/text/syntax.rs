@@ -37,6 +37,8 @@ pub struct FileStart {
     pub below: Vec<ColumnStart>,
     /// Whether the second record has a run of [consecutive](has_consecutive) integers. `None` if there is none.
     pub second_has_consecutive: Option<bool>,
+    /// Whether the first record ends in several [ascending](ascending_numbers) numbers, and a later one does not.
+    pub is_only_first_sorted: bool,
     /// Whether most of the compared records have as many fields as the first.
     is_regular: bool,
     is_misquoted: bool,
@@ -129,6 +131,12 @@ pub fn has_consecutive(fields: &[impl AsRef<str>]) -> bool {
         [Some(Some(c)), Some(Some(b)), Some(Some(a))] => c == b + 1 && b == a + 1,
         last => last == [Some(Some(1)), Some(Some(0)), None],
     }
+}
+
+/// How many numbers the record ends in, if each is above the one before, as a pivot table's names are. Otherwise zero.
+fn ascending_numbers(fields: &[impl AsRef<str>]) -> usize {
+    let from_the_end = Vec::from_iter(fields.iter().rev().map_while(|text| text.as_ref().parse::<f64>().ok()));
+    if from_the_end.is_sorted_by(|later, earlier| later > earlier) { from_the_end.len() } else { 0 }
 }
 
 /// Reads a file's start with the likeliest syntax. The `leader` is the start of the first file that has a record.
@@ -232,6 +240,7 @@ fn read_start(file: &OpenFile, syntax: CsvSyntax) -> Result<FileStart, Failure> 
         unreadable: None,
         below: Vec::new(),
         second_has_consecutive: None,
+        is_only_first_sorted: false,
         is_regular: true,
         is_misquoted: false,
         is_quoting_proven: false,
@@ -304,6 +313,8 @@ impl FileStart {
     fn observe<'a>(&mut self, fields: impl Iterator<Item = Option<&'a str>>, row: usize) {
         let fields = Vec::from_iter(fields.map(|text| text.unwrap_or_default().trim()));
         self.second_has_consecutive.get_or_insert_with(|| has_consecutive(&fields));
+        let sorted = ascending_numbers(&self.first);
+        self.is_only_first_sorted |= sorted > 1 && ascending_numbers(&fields) < sorted;
         for ((column, first), text) in self.below.iter_mut().zip(&self.first).zip(fields) {
             column.inferred.observe(Some(text));
             column.repeats_first |= !text.is_empty() && text == first;
