@@ -96,7 +96,7 @@ impl Shell {
                 blob.iter().filter(|_| self.outages.is_some()).for_each(|it| kept.add(it, !self.commands.resident))
             };
             let outcome = self.attempt(&task, &mut input.by_ref().inspect(keep), &mut output, &mut stderr);
-            let what = match outcome {
+            let (what, is_temporary) = match outcome {
                 Ok(()) => {
                     if !stderr.lines.is_empty() {
                         self.host.log(format!("{role} on {subject}\n{}", stderr.last(usize::MAX)));
@@ -109,10 +109,11 @@ impl Shell {
                 }
                 // The engine retries its own failures, so they do not use up the command's attempts.
                 Err(TaskError::Engine(failure)) => return Err(failure),
-                Err(TaskError::Program(what)) => what,
+                Err(TaskError::Program(what)) => (what, false),
+                Err(TaskError::Temporary(what)) => (what, true),
             };
             self.host.log(format!("{role} on {subject}: attempt {attempt} {what}\n{}", stderr.last(usize::MAX)));
-            if task.is_needed && self.is_down(&task)? {
+            if task.is_needed && self.is_down(&task, is_temporary)? {
                 drop((input, output, kept));
                 outages::wait(began.elapsed())?;
                 continue;
@@ -130,9 +131,9 @@ impl Shell {
         }
     }
 
-    fn is_down(&self, task: &CommandTask<'_>) -> Result<bool> {
+    fn is_down(&self, task: &CommandTask<'_>, says_so: bool) -> Result<bool> {
         let Some(outages) = &self.outages else { return Ok(false) };
-        outages.is_down(task.role, |input| self.fails_on(task, input))
+        Ok(says_so || outages.is_down(task.role, |input| self.fails_on(task, input))?)
     }
 
     fn fails_on(&self, task: &CommandTask<'_>, input: Vec<Bytes>) -> Result<bool> {
