@@ -2,14 +2,13 @@
 
 These were found by reading, or seen once. None has a test yet.
 
-- A node that freezes for over 65 minutes between reading a batch and appending it would count a resent batch twice. Two attempts to provoke it held (streams, by reading).
-- Windows of our own topics may stall for as long as one broker is cut off from the other two. It was seen in one cut of three, on busy cores (windows 9).
+- Windows of our own topics wait longer than Kafka's election when one broker is cut off from the other two (windows 9), though not for as long as the cut lasts. In 12 cuts on busy cores, Kafka had new leaders after 3 to 7 s, and the watermark moved after 6 to 28 s (median 14), always before the cut ended. The likely cause is that each new client asks a broker at random, so one in three gets the deposed leader and loses 5 s more. No test can show that every time. Starting new clients from the brokers that all the others list should mend it, and has not been tried.
 - A renewal of a lease in the embedded store is a write to a file, so a disk that stalls may still cost a live node its lease.
 - A background merge that lets urgent work run on its thread waits with that work, if it then waits for a store (by reading).
 - When a partition healed, a job was once taken from its healthy coordinator, perhaps on a stale suspicion.
 - A submit whose hint alone is not written is started by garbage collection an hour after its 503.
 - With 740 million rows, one fault delayed a refresh by 11.4 s. The timer now leaves 4 s for a fault, but `make bench NAME=limits ARGS=loss` has not been run again.
-- From the journal and the guides: one `seq` may have two versions (54); slow senders may fill their user's ingest buffer (69); early answers shuffle over 1.25 times what `--blocking` does on small tables (16); 200 nodes on 8 cores lost their leases.
+- From the journal and the guides: early answers shuffle over 1.25 times what `--blocking` does on small tables (16); 200 nodes on 8 cores lost their leases.
 - The page's "Download CSV" does not neutralise a leading `=`, `+`, `-` or `@`. Doing so would change the exported values.
 - No quota limits the number of one user's ended jobs and of `names/` records in etcd.
 - `/readyz` reads the metadata store for each request, with no token. A flood of 1,800 connections locked nobody out.
@@ -24,3 +23,7 @@ These were found by reading, or seen once. None has a test yet.
 
 One report turned out to be no bug. `suite` 7 says that a later stage of a Rust program could mix two attempts, but
 `Registry::plan` gives such a program no stages. The guarantees said so wrongly, and have been mended.
+
+Slow senders do fill their own user's ingest buffer, for up to 30 s (journal 69), and that breaks no promise. Others of that user get
+a 429 and send again, other users are not kept out, and [the guide](../../docs/streams.md#sending-records) says both.
+`test_overload_is_refused_at_16_mib_and_not_queued` demands that very 429.

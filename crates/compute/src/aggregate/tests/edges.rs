@@ -175,3 +175,18 @@ fn calls_share_state_and_only_those_that_can_be_estimated_are_observed() {
     assert_eq!(columns(&[STDDEV]), [6, 5]);
     assert_eq!(columns(&[Function::CountDistinct, Function::SumDistinct]), [2, 2]);
 }
+
+/// An expected failure: see `journal/bugs/estimates-one-seq-two-versions.md`.
+#[test]
+#[should_panic(expected = "the order of the merges shows")]
+fn observations_do_not_depend_on_the_order_of_the_merges() {
+    let aggregation = Aggregation::new(&[], &[call(Function::Sum, &DataType::Float64, &DataType::Float64)]).unwrap();
+    let [a, b, c] = [0.1, 0.2, 0.3].map(|value| {
+        let mut grouper = aggregation.grouper();
+        grouper.update(1, &[], &[array(Float64Array::from(vec![value]))], &[]).unwrap();
+        grouper.finish(Some(0)).unwrap()
+    });
+    let merge = |one, other| aggregation.combine(&[one, other]).unwrap();
+    let left_first = merge(merge(a.clone(), b.clone()), c.clone());
+    assert!(left_first == merge(a, merge(b, c)), "the order of the merges shows");
+}
