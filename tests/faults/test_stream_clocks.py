@@ -17,7 +17,7 @@ from support.live_stream import (
     stream,
 )
 from support.machines import Nodes, settable_clock, wrong_clock
-from support.processes import kill
+from support.processes import kill, wait_until
 from support.scans import PER_SECOND, answer, create, deliver, tabled, windows, within
 from support.streams import scan
 
@@ -72,6 +72,23 @@ def test_records_that_are_sent_just_after_a_machine_wakes_are_on_time(tmp_path, 
         deliver(api, [scan(1, time.time() + slept_s + 10)], "1")
         assert within(20, lambda: tabled(api) == 2)
         assert answer(api, "SELECT _timing FROM scans WHERE id = 1") == [{"_timing": "on_time"}]
+
+
+def test_a_copy_that_reaches_the_log_after_its_key_has_expired_counts_once(tmp_path):
+    """The test stands in for a node that froze just before it appended a batch, and wakes 70 minutes later."""
+    variables, set_offset = settable_clock(tmp_path / "clock")
+    with Nodes(tmp_path) as nodes:
+        api = nodes.start("a", variables)
+        create(api, partitions=1, idle="1s")
+        messages, copy = next(tmp_path.glob("shared/log/*/0/messages")), tmp_path / "copy"
+        deliver(api, [scan(0, time.time())], "0")
+        copy.write_bytes((messages / "0").read_bytes())
+        set_offset(4200)
+        wait_until(lambda: streams.watermark_s(api, "scans") > time.time() + 4100, "the key has expired")
+        copy.rename(messages / "1")
+        deliver(api, [scan(1, time.time() + 4230)], "1")
+        wait_until(lambda: {"id": 1} in answer(api, "SELECT id FROM scans"), "the table has the last record")
+        assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": 0}, {"id": 1}]
 
 
 @pytest.mark.parametrize("date", ["+2d", pytest.param("+0", id="control")])

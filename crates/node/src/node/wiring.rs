@@ -38,6 +38,7 @@ use crate::operations::samples::SampleKeeper;
 use crate::operations::submit::{SubmitCounter, Submitter};
 use crate::scheduler::Pool;
 use crate::streams::continuous::ContinuousPlanner;
+use crate::streams::freezes::Freezes;
 use crate::streams::ingest::Ingest;
 use crate::streams::sequencing::Sequencing;
 use crate::worker::{WorkerServices, Workers};
@@ -235,11 +236,14 @@ impl Wiring {
         self.lifecycle.spawn_vital("the placement of sequencers", sequencing.clone().run(listings));
         self.lifecycle.spawn_vital("the collector of streams' garbage", sequencing.collect_garbage());
 
+        let freezes = Freezes::new();
+        self.lifecycle.spawn_vital("the watch for freezes", freezes.clone().watch());
         let ingest = Arc::new(Ingest {
             streams: self.streams.clone(),
             membership: self.membership.clone(),
             exchange: self.exchange.clone(),
             cluster_clock: self.cluster_clock.clone(),
+            freezes,
             metrics: self.metrics.clone(),
             parsers: Semaphore::new(threads),
         });

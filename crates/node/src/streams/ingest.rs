@@ -11,6 +11,7 @@ use firstlight_storage::streams::Streams;
 use firstlight_transport::Exchange;
 use tokio::sync::Semaphore;
 
+use super::freezes::Freezes;
 use super::key_conflicts::is_conflict;
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
@@ -22,6 +23,7 @@ pub(crate) struct Ingest {
     pub(crate) membership: Membership,
     pub(crate) exchange: Exchange,
     pub(crate) cluster_clock: ClusterClock,
+    pub(crate) freezes: Freezes,
     pub(crate) metrics: Arc<Metrics>,
     /// Limits how many batches are parsed at once, since parsing runs outside the compute pool.
     pub(crate) parsers: Semaphore,
@@ -64,6 +66,12 @@ impl Ingest {
             }
             let parser = self.parsers.acquire().await;
             let (arrival, parsed) = (self.cluster_clock.now().await?, stream.clone());
+            if has_key && self.freezes.has_just_thawed() {
+                return Err(Failure::Transient(format!(
+                    "{} has just woken from a long freeze, and cannot tell how old the batch is; send it again, with the same key",
+                    self.membership.name()
+                )));
+            }
             let batch = tokio::task::spawn_blocking(move || parsed.parse(&key, arrival, &lines))
                 .await
                 .map_err(task_failed)??;

@@ -1,6 +1,7 @@
 //! Streams on this node: ingesting records, sequencing them into chunks, and planning continuous jobs over them.
 
 pub(crate) mod continuous;
+pub(crate) mod freezes;
 pub(crate) mod ingest;
 pub(crate) mod key_conflicts;
 pub(crate) mod sequencing;

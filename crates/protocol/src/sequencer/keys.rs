@@ -1,12 +1,18 @@
 //! The idempotency keys that a partition remembers. They are stored with the decisions that first saw them.
+//!
+//! Invariant: a batch is known for a repeat if its key was first seen in the hour before it *arrived*. A node that freezes
+//! may append it much later. The key may be forgotten by then, and must be [looked up](Keys::is_overdue).
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
-use firstlight_model::stream::{Admission, BatchId, Decision, Micros};
+use firstlight_model::stream::{Admission, BatchId, Decision, MIN_TIME, Micros};
 
-/// Keys are promised to last an hour. The margin is for batches that reach the log out of their order of arrival.
-const KEY_RETENTION: Micros = 65 * 60 * 1_000_000;
+/// How long keys are promised to last.
+const KEY_LIFE: Micros = 60 * 60 * 1_000_000;
+
+/// The margin is for batches that reach the log out of their order of arrival.
+pub const KEY_RETENTION: Micros = KEY_LIFE + 5 * 60 * 1_000_000;
 
 /// Beyond this many keys, the oldest are forgotten early.
 const REMEMBERED_MAX: usize = 500_000;
@@ -24,9 +30,27 @@ pub struct Keys {
     /// The log has been read up to what arrived at this time. Keys age by this and not by the clock, so that a repeat
     /// is still known for one after waiting out an outage in the log.
     read_until: Micros,
+    /// Keys that were decided before this time may have expired.
+    expired_before: Micros,
 }
 
 impl Keys {
+    /// No keys yet, for a log that had been read up to what arrived at `read_until`.
+    pub fn after(read_until: Micros) -> Keys {
+        Keys { expired_before: read_until.saturating_sub(KEY_RETENTION), ..Keys::default() }
+    }
+
+    /// Whether the batch has been so long on its way to the log that it could repeat one whose key has expired.
+    pub fn is_overdue(&self, batch: BatchId, arrival: Micros) -> bool {
+        arrival.saturating_sub(KEY_LIFE) < self.expired_before && !self.known.contains_key(&batch.key)
+    }
+
+    /// Remembers an expired key again, until the next decision.
+    pub fn revive(&mut self, first: BatchId) {
+        self.known.insert(first.key, first.body);
+        self.decided.push_front((0, MIN_TIME, vec![first]));
+    }
+
     pub fn recall(&mut self, decision: &Decision, first_seq: u64) {
         if decision.from.seq >= first_seq && !decision.keys.is_empty() {
             self.known.extend(decision.keys.iter().map(|batch| (batch.key, batch.body)));
@@ -58,6 +82,8 @@ impl Keys {
     /// Expires old keys, and returns those that are new in decision `seq`.
     pub fn decide(&mut self, seq: u64, clock: Micros) -> Vec<BatchId> {
         let horizon = self.read_until.min(clock) - KEY_RETENTION;
+        // If the clock has been set back, new batches must not all seem overdue.
+        self.expired_before = self.expired_before.max(horizon).min(clock - KEY_RETENTION);
         while let Some((_, _, old)) =
             self.decided.pop_front_if(|(_, seen, _)| *seen < horizon || self.known.len() > REMEMBERED_MAX)
         {

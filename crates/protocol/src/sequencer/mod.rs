@@ -87,7 +87,7 @@ pub struct Sequencer {
 impl Sequencer {
     /// Carries on from a stored `head`, given the decisions before its page, from its `keys_from` on.
     pub fn resume<'a>(rules: Rules, head: Head, earlier: impl Iterator<Item = &'a Decision>) -> Sequencer {
-        let mut keys = Keys::default();
+        let mut keys = Keys::after(head.caught_up.max(front_of(&head, rules)));
         earlier.for_each(|decision| keys.recall(decision, head.keys_from));
         head.page.iter().for_each(|decision| keys.recall(decision, head.keys_from));
         // A front that has moved no watermark is not stored, so it begins again at the least time on record.
@@ -114,6 +114,17 @@ impl Sequencer {
     /// The head to store.
     pub fn head(&self) -> &Head {
         &self.head
+    }
+
+    /// If the batch could repeat one whose key has expired, the time since which the stored decisions before
+    /// [`Head::keys_from`] must be searched for that key. What is found goes to [`Sequencer::on_key_found`].
+    pub fn must_search_since(&self, batch: BatchId, arrival: Micros) -> Option<Micros> {
+        self.keys.is_overdue(batch, arrival).then_some(arrival.saturating_sub(keys::KEY_RETENTION))
+    }
+
+    /// A search has found the `first` batch with the key of one that is about to be admitted.
+    pub fn on_key_found(&mut self, first: BatchId) {
+        self.keys.revive(first);
     }
 
     /// Whether the batch at `offset` counts. Only the first with each key does.

@@ -85,7 +85,14 @@ impl World {
         let mut position = sequencer.head().position;
         let (mut offset, mut times) = (position.offset, EventTimes::default());
         for batch in self.log.iter().skip(offset as usize).take(shown) {
-            if sequencer.admit(offset, BatchId { key: batch.key, body: 0 }, batch.arrival) == Admission::First {
+            let id = BatchId { key: batch.key, body: 0 };
+            if let Some(since) = sequencer.must_search_since(id, batch.arrival) {
+                let expired = self.decisions.iter().take(sequencer.head().keys_from as usize).rev();
+                if expired.take_while(|decision| decision.clock >= since).any(|decision| decision.keys.contains(&id)) {
+                    sequencer.on_key_found(id);
+                }
+            }
+            if sequencer.admit(offset, id, batch.arrival) == Admission::First {
                 position.classify(RULES, Arrival::at(batch.arrival), &[batch.time], |timing| {
                     times
                         .push(Arrival::at(batch.arrival), (timing == Timing::OnTime).then_some(batch.time).into_iter());
@@ -326,6 +333,33 @@ fn keys_are_kept_for_an_hour_and_then_let_go() {
     world.run_healthy(HOUR / 6);
     assert_eq!(world.replay().len(), 1);
     assert_eq!(world.head.keys_from, world.head.position.seq);
+}
+
+#[test]
+fn a_copy_that_a_frozen_node_appends_after_its_key_has_expired_does_not_count_again() {
+    for (resent_after, frozen_for) in [(0, 70), (0, 300), (55, 15)] {
+        for is_taken_over in [false, true] {
+            let mut world = World::new(0);
+            world.take_over();
+            world.send(START);
+            world.run_healthy(SECOND + resent_after * HOUR / 60);
+            let copy = Batch { arrival: world.now, ..world.log[0].clone() };
+            let only_copy = Batch { key: u128::MAX, ..copy.clone() };
+            world.run_healthy(frozen_for * HOUR / 60);
+            assert_eq!(world.head.keys_from, world.head.position.seq);
+            if is_taken_over {
+                world.lives.clear();
+                world.take_over();
+            }
+            for _ in 0..2 {
+                world.appending.extend([copy.clone(), only_copy.clone()]);
+                world.run_healthy(SECOND);
+            }
+            assert_eq!(world.replay().len(), 2);
+            let fresh = BatchId { key: 0, body: 0 };
+            assert_eq!(world.lives[0].sequencer.must_search_since(fresh, world.now - 60 * SECOND), None);
+        }
+    }
 }
 
 /// Gives a lone partition a first batch at `START`, and then a batch each second, with these times. Returns how many

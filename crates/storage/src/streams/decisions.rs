@@ -10,8 +10,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use firstlight_model::stream::{Decision, Head, Micros, PAGE_DECISIONS, Position, StreamId};
+use firstlight_model::stream::{BatchId, Decision, Head, Micros, PAGE_DECISIONS, Position, StreamId};
 use firstlight_model::{Cut, Failure, vital};
+use futures::StreamExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -26,6 +27,11 @@ const POLL_PERIOD: Duration = Duration::from_millis(200);
 
 /// If the local sequencer has stored nothing for this long it may have been replaced, so polling resumes.
 const LOCAL_SEQUENCER_TIMEOUT: Duration = Duration::from_millis(750);
+
+/// A search for an expired key reads at most this many pages, which cover over three hours. A much longer one could
+/// outlast every sequencer that tried it, since a standby replaces one that stores nothing for some seconds.
+const SEARCHED_PAGES_MAX: usize = 2048;
+const SEARCHED_AT_ONCE: usize = 64;
 
 /// How far a partition has been sequenced.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -122,6 +128,33 @@ impl Stream {
             }
         }
         Ok(wanted(&self.page(partition, seqs.start / PAGE_DECISIONS).await?))
+    }
+
+    /// The latest batch that counted with this `key`, among the decisions before `end` that were made `since` then and
+    /// are still stored.
+    pub async fn find_key(
+        &self,
+        partition: u32,
+        key: u128,
+        since: Micros,
+        end: u64,
+    ) -> Result<Option<BatchId>, Failure> {
+        let pages = (0..end.div_ceil(PAGE_DECISIONS)).rev().take(SEARCHED_PAGES_MAX);
+        let read = |page| self.decisions(partition, page * PAGE_DECISIONS..end);
+        let mut pages = futures::stream::iter(pages).map(read).buffered(SEARCHED_AT_ONCE);
+        while let Some(page) = pages.next().await {
+            let page = match page {
+                Err(Failure::Permanent(_past_the_history)) => break,
+                page => page?,
+            };
+            for decision in page.iter().rev() {
+                let found = decision.keys.iter().find(|batch| batch.key == key).filter(|_| decision.clock >= since);
+                if found.is_some() || decision.clock < since {
+                    return Ok(found.copied());
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// How many records the chunks of `cut` found late before their partitions' watermarks reached `time`. The count

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use arrow::array::AsArray;
 use arrow::datatypes::Decimal128Type;
 use arrow::util::pretty::pretty_format_batches;
-use firstlight_model::stream::{Decision, Head, Micros, PAGE_DECISIONS, Position};
+use firstlight_model::stream::{BatchId, Decision, Head, Micros, PAGE_DECISIONS, Position};
 use firstlight_model::{JobId, NodeId};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -73,7 +73,7 @@ impl StreamFixture {
             clock,
             duplicates: Vec::new(),
             conflicts: Vec::new(),
-            keys: Vec::new(),
+            keys: vec![BatchId { key: seq.into(), body: seq }],
         };
         self.decisions.push(decision.clone());
         let page = self.decisions[(seq - seq % PAGE_DECISIONS) as usize..].to_vec();
@@ -216,6 +216,21 @@ fn a_creation_that_died_neither_holds_the_name_nor_takes_it_back() {
         streams.give_name(&late, reservation).await.unwrap();
         assert_eq!(streams.named("t").await.unwrap().unwrap().id(), created.id());
     });
+}
+
+#[test]
+fn an_expired_key_is_found_in_the_stored_decisions() {
+    let mut fixture = StreamFixture::new();
+    (0..70).for_each(|_| drop(fixture.decide()));
+    let find = |key, since| {
+        let stream = fixture.elsewhere();
+        fixture.runtime.block_on(stream.find_key(0, key, since * SECOND, 68)).unwrap().map(|batch| batch.body)
+    };
+    assert_eq!([5, 10, 40, 67, 68, 99].map(|key| find(key, 10)), [None, Some(10), Some(40), Some(67), None, None]);
+    for key in fixture.stream.page_keys(0, 0) {
+        fixture.runtime.block_on(fixture.stream.stores.store.delete(&key)).unwrap();
+    }
+    assert_eq!([10, 40].map(|key| find(key, 0)), [None, Some(40)]);
 }
 
 #[test]

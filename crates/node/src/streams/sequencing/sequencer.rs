@@ -9,7 +9,7 @@
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
-use firstlight_model::stream::{Admission, Head, PAGE_DECISIONS};
+use firstlight_model::stream::{Admission, BatchId, Head, Micros, PAGE_DECISIONS};
 use firstlight_protocol::{NextStep, Probe, Sequencer};
 use firstlight_storage::meta::Version;
 use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Reader};
@@ -92,6 +92,23 @@ async fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), Failu
     Ok((Sequencer::resume(stream.rules(), head, pages.iter().flat_map(|page| page.iter())), version))
 }
 
+/// Whether the batch at `offset` counts. If it was held up on its way to the log, expired keys are searched too.
+fn admit(
+    owned: &OwnedPartition,
+    sequencer: &mut Sequencer,
+    offset: u64,
+    batch: BatchId,
+    arrival: Micros,
+) -> Result<Admission, Failure> {
+    if let Some(since) = sequencer.must_search_since(batch, arrival)
+        && let Some(first) =
+            owned.wait(owned.stream.find_key(owned.partition, batch.key, since, sequencer.head().keys_from))?
+    {
+        sequencer.on_key_found(first);
+    }
+    Ok(sequencer.admit(offset, batch, arrival))
+}
+
 /// The heads of the stream's other partitions. One that has had no sequencer gets a head that has never caught up.
 fn other_heads(owned: &OwnedPartition) -> Result<Vec<Head>, Failure> {
     let mut heads = if owned.stream.partitions() > 1 { owned.wait(owned.stream.heads())? } else { vec![None] };
@@ -125,8 +142,8 @@ impl SequencerDriver<'_> {
         let (mut builder, read_from) =
             self.open_chunk.take().unwrap_or_else(|| (ChunkBuilder::new(stream), sequencer.head().position.offset));
         let read = self.reader.read(Instant::now() + CHUNK_PERIOD, u64::MAX, &mut |message| {
-            let admit = |(batch, arrival)| sequencer.admit(message.offset, batch, arrival);
-            let admission = stream.key_of(&message).map(admit);
+            let admit = |(batch, arrival)| admit(owned, sequencer, message.offset, batch, arrival);
+            let admission = stream.key_of(&message).map(admit).transpose()?;
             admission.inspect(|&admission| stream.note_admission(*partition, message.offset, admission));
             // Duplicates and key conflicts are left out. A message without a key cannot be deduplicated, so it always
             // counts.
