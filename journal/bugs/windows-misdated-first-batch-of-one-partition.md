@@ -15,7 +15,7 @@ just like a live stream whose second batch is late.
 watermark by itself, and a chunk that lies behind it stays open; its batches are acknowledged as usual. Three such
 batches in a row, or a hundred times the first one's records, outvote it. A batch that agrees with it, or a pause of 5 s
 (or a shorter `--idle`), confirms it: the watermark is then stored first, and the open chunk gets the timings that it
-always got. [A longer pause is still open](windows-lone-misdated-first-batch.md).
+always got. [A later fix](windows-lone-misdated-first-batch.md) lets the pause last for all of `--idle`.
 
 **Cost.** Once in the life of a stream of one partition: if no second batch comes, its first watermark is up to 5 s
 later; and a late second or third batch reaches the table up to 5 s after the last of them. If the sequencer is replaced

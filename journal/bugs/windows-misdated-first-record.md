@@ -14,7 +14,7 @@ are none. So any partition's first record could be believed, and the others then
 since. It is then held to the least of those records. A front that had moved no watermark was also forgotten at a
 takeover, and now begins again from the stored decisions.
 
-A first batch that is alone in its stream for a second is still believed:
-[that is open](windows-lone-misdated-first-batch.md).
+A first batch that is alone in its stream for a second was still believed,
+until [a later fix](windows-lone-misdated-first-batch.md).
 
 **Cost.** The first watermark of a stream with several partitions comes up to a heartbeat (1 s) later.

@@ -4,7 +4,6 @@ import time
 
 import pytest
 
-from support.bugs import known_bug
 from support.live_stream import (
     SECONDS,
     eventually,
@@ -117,17 +116,20 @@ def test_a_misdated_first_batch_that_is_alone_makes_no_backfill_late(tmp_path):
 
 
 def test_a_lone_first_batch_is_believed_if_too_few_contradict_it(tmp_path):
-    with stream(tmp_path, idle="1h", partitions=1) as cluster:
+    """Only once the stream has gone idle: until then the second batch may be the start of a slow backfill."""
+    with stream(tmp_path, partitions=1) as cluster:
         send(cluster, record(time.time()))
         send(cluster, record(time.time() - 7200))
         assert timings(cluster, 2) == {"on_time": 1, "late": 1}
 
 
-@known_bug("windows-lone-misdated-first-batch")
-def test_a_misdated_first_batch_that_a_pause_follows_makes_no_backfill_late(tmp_path):
-    with stream(tmp_path, idle="1h") as cluster:
+@pytest.mark.parametrize("partitions", [1, 4])
+def test_a_misdated_first_batch_that_a_pause_follows_makes_no_backfill_late(tmp_path, partitions):
+    with stream(tmp_path, idle="1h", partitions=partitions) as cluster:
+        start = time.time() - 7200
         send(cluster, record(time.time(), id=1))
-        eventually(lambda: cluster.api.json("GET", "/v1/streams/s")["watermark"], 90)
+        assert not eventually(lambda: cluster.api.json("GET", "/v1/streams/s")["watermark"], 8)
         for second in range(10):
-            send(cluster, record(time.time() - 7200 + second))
+            send(cluster, record(start + second))
         assert timings(cluster, 11) == {"on_time": 11}
+        wait_until(lambda: cluster.api.json("GET", "/v1/streams/s")["watermark"], "the backfill starts the watermark")

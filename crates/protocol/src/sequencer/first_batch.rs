@@ -1,15 +1,15 @@
-//! Checks the first batch of a stream that has one partition, and so no other partition's records to be held to.
+//! Checks a stream's first batch, which has no earlier records to be held to.
 //!
-//! That batch may be misdated, or the next may be late, and only the batches after those two tell which. So the first
-//! moves no watermark by itself, and a chunk that contradicts it stays open until they have come or the sender pauses.
+//! Invariant: until the stream goes idle, that batch moves no watermark by itself, unless it is a load of old records.
 //!
-//! Invariant: unless the first batch is outvoted, or the sequencer is replaced meanwhile, every record gets the timing
-//! that it would have had without the wait.
+//! It may be misdated, or the next may be late, and only the batches after those two tell which. So in a stream of one
+//! partition, a chunk that contradicts it stays open until they have come or the sender pauses. With several partitions
+//! no sequencer sees enough batches for that, and the earlier of the two is believed.
 
 use firstlight_model::stream::{Decision, EventTimes, MIN_TIME, Micros, Position};
 
 use super::front::{Front, VOTES_MIN};
-use super::{SENDER_PAUSE, Sequencer};
+use super::{HEARTBEAT_PERIOD, SENDER_PAUSE, Sequencer};
 
 /// Fewer batches than [`VOTES_MIN`] outvote the first if they have this many times its records, as a loaded file has.
 const RECORDS_RATIO: u64 = 100;
@@ -46,8 +46,7 @@ impl Sequencer {
         let against = chunk.medians.iter().take_while(|&&median| median < watermark).count();
         let is_unanimous = against == chunk.medians.len();
         if against >= VOTES_MIN || (is_unanimous && chunk.times.len() as u64 >= RECORDS_RATIO * from.counts.on_time) {
-            (self.front, self.unchecked_since) = (Front::at(MIN_TIME), None);
-            return NextStep::Decide;
+            return self.overrule_first_batch();
         }
 
         let probe = self.confirmed.filter(|&(_, end)| offset >= end).map(|(probe, _)| probe);
@@ -67,6 +66,14 @@ impl Sequencer {
             }
             return NextStep::KeepOpen;
         }
+        // A pause that is shorter than `idle` proves nothing, but an open chunk must not keep its records from the table.
+        if is_unanimous && self.rules.idle > SENDER_PAUSE {
+            if against > 0 {
+                return self.overrule_first_batch();
+            } else if !self.is_corroborated {
+                return NextStep::Decide;
+            }
+        }
 
         self.unchecked_since = None;
         if self.first_arrived.is_none() {
@@ -79,7 +86,26 @@ impl Sequencer {
         NextStep::StoreThenDecide
     }
 
-    /// When a first batch that nothing has outvoted is believed.
+    fn overrule_first_batch(&mut self) -> NextStep {
+        (self.front, self.unchecked_since) = (Front::at(MIN_TIME), None);
+        NextStep::Decide
+    }
+
+    /// Notes what a chunk says of a front that has moved no watermark. If a batch lies behind it, it begins again there.
+    pub(super) fn weigh_first_batches(&mut self, chunk: &EventTimes, clock: Micros) {
+        let (Some(_), Some((least, greatest))) = (self.unchecked_since, chunk.span()) else { return };
+        let is_behind = |median: Micros, time: Micros| median < time.saturating_sub(self.rules.lateness);
+        let earliest = chunk.medians.iter().copied().min().unwrap_or(least);
+        let arrived = chunk.arrived.filter(|_| !self.rules.is_external).unwrap_or(clock);
+        // A loaded file has windows to close. A batch of one moment has none, so nothing is lost by doubting it.
+        let is_load = is_behind(least, greatest) && is_behind(earliest, arrived - HEARTBEAT_PERIOD);
+        self.is_corroborated = self.has_begun() || chunk.medians.len() > 1 || is_load;
+        if is_behind(earliest, self.front.time()) {
+            self.front = Front::at(earliest);
+        }
+    }
+
+    /// When the sender of a first batch is taken to have paused.
     pub(super) fn first_batch_deadline(&self) -> Micros {
         self.active.saturating_add(self.rules.idle.min(SENDER_PAUSE))
     }

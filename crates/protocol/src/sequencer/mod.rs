@@ -73,6 +73,8 @@ pub struct Sequencer {
     front: Front,
     /// When the front began, while it has yet to be compared with other records. Until then it moves no watermark.
     unchecked_since: Option<Micros>,
+    /// Whether that front rests on more than one batch, or on one that is a load of old records.
+    is_corroborated: bool,
     /// When a lone partition's first batch arrived, if this sequencer read it.
     first_arrived: Option<Micros>,
     /// How many batches of the open chunk contradict that batch.
@@ -97,6 +99,7 @@ impl Sequencer {
         Sequencer {
             front: Front::at(if is_unchecked { least } else { front_of(&head, rules) }),
             unchecked_since: is_unchecked.then_some(head.heard),
+            is_corroborated: false,
             first_arrived: None,
             votes_against: 0,
             active: head.heard,
@@ -152,16 +155,22 @@ impl Sequencer {
 
     /// Starts this partition's event time no later than the other partitions', since its first record may be misdated.
     /// If none of them has a watermark yet, that waits until each has shown its own first records, or that it has none.
+    /// A batch that is still alone in the stream then waits for a second one, or for the stream to go idle.
     pub fn check_beginning(&mut self, chunk: &EventTimes, others: &[Head], clock: Micros) {
         let vouched = others.iter().map(|head| front_of(head, self.rules)).max().filter(|&front| front > MIN_TIME);
         let Some(since) = self.unchecked_since else {
             self.front.raise(vouched.map_or(MIN_TIME, |front| chunk.medians.iter().copied().fold(front, Micros::min)));
-            self.unchecked_since = (vouched.is_none() && !others.is_empty()).then_some(clock);
+            let may_be_contradicted = !others.is_empty() || (self.rules.is_external && chunk.medians.len() == 1);
+            self.unchecked_since = (vouched.is_none() && may_be_contradicted).then_some(clock);
             return;
         };
         let reached = |head: &Head| Some(head.position.greatest).filter(|&greatest| greatest > MIN_TIME);
-        if vouched.is_some() || others.iter().all(|head| reached(head).is_some() || last_at_work(head) >= since) {
-            self.front.hold_to(vouched.or(others.iter().filter_map(reached).min()).unwrap_or(Micros::MAX));
+        let have_all_shown = others.iter().all(|head| reached(head).is_some() || last_at_work(head) >= since);
+        let least_reached = others.iter().filter_map(reached).min();
+        if vouched.is_some() || (have_all_shown && (least_reached.is_some() || self.is_corroborated)) {
+            // The chunk that has just been read may contradict the front too.
+            self.weigh_first_batches(chunk, clock);
+            self.front.hold_to(vouched.or(least_reached).unwrap_or(Micros::MAX));
             self.unchecked_since = None;
         }
     }
@@ -176,6 +185,7 @@ impl Sequencer {
         // A probe takes effect only once the log has been read up to the end that it confirmed.
         let probe = self.confirmed.take_if(|&mut (_, end)| offset >= end).map(|(probe, _)| probe);
         if !chunk.times.is_empty() {
+            self.weigh_first_batches(chunk, clock);
             self.front.follow(chunk, self.rules.lateness, clock.saturating_sub(self.active).clamp(0, SENDER_PAUSE));
         }
         if offset > from.offset || probe.is_some() {
@@ -186,7 +196,10 @@ impl Sequencer {
             self.head.caught_up = probe.asked;
             self.keys.note_drained(probe.asked);
             // Records that have come since the probe show that the partition was not idle.
-            self.front.raise(probe.reached.filter(|_| self.active < probe.asked).unwrap_or(MIN_TIME));
+            if let Some(reached) = probe.reached.filter(|_| self.active < probe.asked) {
+                self.front.raise(reached);
+                self.unchecked_since = None;
+            }
             bound = bound.max(probe.asked);
         }
         to.watermark = to.watermark.max(self.checked_front().min(bound).saturating_sub(self.rules.lateness));
@@ -213,7 +226,8 @@ impl Sequencer {
     pub fn probe(&mut self, clock: Micros, others: &[Head]) -> Option<Probe> {
         self.next_probe = clock + PROBE_PERIOD.max(PROBE_PERIOD_PER_PARTITION * others.len() as Micros);
         let Rules { lateness, idle, is_external, .. } = self.rules;
-        let front = Some(self.greatest_front(others)).filter(|&front| front > MIN_TIME)?;
+        let has_records = others.iter().chain([&self.head]).any(|head| head.position.greatest > MIN_TIME);
+        let front = Some(self.greatest_front(others)).filter(|&front| front > MIN_TIME || has_records)?;
         let heard = others.iter().map(|head| head.heard).fold(self.head.heard, Micros::max);
         // The stream is known to have been silent only until the partition that is furthest behind last caught up.
         let silent_until = others.iter().map(|head| head.caught_up).fold(clock, Micros::min);
@@ -238,7 +252,8 @@ impl Sequencer {
         let is_held_back = self.checked_front().min(clock) > front_of(&self.head, self.rules);
         let is_heartbeat = clock.saturating_sub(last_at_work(&self.head)) >= HEARTBEAT_PERIOD;
         let lacks_bound = self.rules.is_external || self.head.position.watermark == MIN_TIME;
-        let is_wait_over = self.first_arrived.is_some() && self.is_unsettled() && clock >= self.first_batch_deadline();
+        let is_waiting = self.first_arrived.is_some() && self.is_unsettled();
+        let is_wait_over = is_waiting && (self.head.caught_up + 1..=clock).contains(&self.first_batch_deadline());
         let is_due = is_heartbeat || (lacks_bound && is_held_back) || is_wait_over;
         (is_due && self.confirmed.is_none()).then_some(Probe { asked: clock, reached: None })
     }

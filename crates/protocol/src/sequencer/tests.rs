@@ -258,7 +258,8 @@ fn a_first_record_moves_no_watermark_until_the_other_partitions_have_shown_their
     let unread = Head::start(ME, 0);
     let empty = Head { caught_up: START + SECOND, ..unread.clone() };
     let older = Head { position: Position { greatest: HOUR, ..Position::start(0) }, ..unread.clone() };
-    for (other, front) in [(unread.clone(), MIN_TIME), (empty, START), (older, HOUR)] {
+    let same = Head { position: Position { greatest: START, ..Position::start(0) }, ..unread.clone() };
+    for (other, front) in [(unread.clone(), MIN_TIME), (empty, MIN_TIME), (older, HOUR), (same, START)] {
         for is_taken_over in [false, true] {
             let mut first = Sequencer::resume(RULES, unread.clone(), [].iter());
             let (mut position, mut times) = (Position::start(0), EventTimes::default());
@@ -406,4 +407,66 @@ fn the_batches_after_a_lone_first_one_decide_whether_it_was_misdated() {
     }
     assert_eq!(late_after_a_lone_first_batch(&[old], false), 1);
     assert_eq!(late_after_a_lone_first_batch(&[old, old, live], false), 2);
+}
+
+/// Drives one partition of a new stream, whose others stay empty, for a minute. Each of the `batches` is sent at its
+/// second. The sequencer is replaced after 10 s if it `is_taken_over`.
+fn after_a_minute(rules: Rules, partitions: usize, batches: &[(i64, &[Micros])], is_taken_over: bool) -> Position {
+    let mut sequencer = Sequencer::resume(rules, Head::start(ME, 0), [].iter());
+    let is_alone = partitions == 1 && !rules.is_external;
+    for second in 0..60 {
+        let clock = START + second * SECOND;
+        let others = vec![Head { caught_up: clock, ..Head::start(ME, 0) }; partitions - 1];
+        if is_taken_over && second == 10 {
+            sequencer = Sequencer::resume(rules, sequencer.head().clone(), [].iter());
+        }
+        let end = batches.iter().filter(|&&(sent, _)| sent <= second).count() as u64;
+        let read = |mut position: Position| {
+            let mut chunk = EventTimes::default();
+            for &(sent, times) in &batches[position.offset as usize..end as usize] {
+                let arrival = Arrival::at(START + sent * SECOND);
+                position.classify(rules, arrival, times, drop);
+                chunk.push(arrival, times.iter().copied().filter(|&time| time >= position.watermark));
+            }
+            (position, chunk)
+        };
+        let probe = sequencer.is_silent(clock).then(|| sequencer.probe(clock, &others)).flatten();
+        probe.or_else(|| sequencer.probe_end(clock)).inspect(|&probe| sequencer.on_confirmed(probe, end));
+        let (_, chunk) = read(sequencer.head().position);
+        if is_alone && sequencer.is_unsettled() {
+            if sequencer.check_first_batch(end, &chunk, false, clock) == NextStep::KeepOpen {
+                continue;
+            }
+        } else if !is_alone && sequencer.is_beginning(&chunk) {
+            sequencer.check_beginning(&chunk, &others, clock);
+        }
+        let (classified, chunk) = read(sequencer.head().position);
+        sequencer.decide(end, classified, &chunk, clock);
+    }
+    assert_eq!(sequencer.head().position.offset, batches.len() as u64);
+    sequencer.head().position
+}
+
+#[test]
+fn a_lone_first_batch_waits_for_a_second_or_for_the_stream_to_go_idle() {
+    let misdated: [&[Micros]; 4] = [&[START], &[START; 50], &[HOUR, START - 1, START], &[START - HOUR]];
+    let backfill: [(i64, &[Micros]); 3] = [(20, &[HOUR]), (30, &[HOUR + SECOND]), (40, &[HOUR + 2 * SECOND])];
+    for (partitions, is_external) in [(1, false), (4, false), (1, true), (4, true)] {
+        let (hasty, patient) = (Rules { is_external, ..RULES }, Rules { is_external, idle: HOUR, ..RULES });
+        for (first, is_taken_over) in misdated.into_iter().flat_map(|first| [(first, false), (first, true)]) {
+            let case = format!("{partitions} {is_external} {first:?} {is_taken_over}");
+            let run = |rules, later: &[(i64, &[Micros])]| {
+                after_a_minute(rules, partitions, &[&[(0, first)], later].concat(), is_taken_over)
+            };
+            assert_eq!(run(patient, &[]).watermark, MIN_TIME, "{case}");
+            assert!(run(hasty, &[]).watermark > START + 50 * SECOND, "{case}");
+            assert!(run(patient, &[(20, &[START])]).watermark > MIN_TIME, "{case}");
+            let Position { counts, watermark, .. } = run(patient, &backfill);
+            assert_eq!((counts.late, watermark), (0, HOUR), "{case}");
+            let soon = backfill.map(|(sent, times)| (2 + sent / 20, times));
+            assert_eq!(run(hasty, &soon).counts.late, 0, "{case}");
+        }
+        let loaded = after_a_minute(patient, partitions, &[(0, &[HOUR, 2 * HOUR, 3 * HOUR])], false);
+        assert_eq!(loaded.watermark, 2 * HOUR - RULES.lateness);
+    }
 }
