@@ -15,8 +15,7 @@ or if every input has been larger than that and the command fails without its en
 **Tried.** The command is tried for 10 s. An empty input tells nothing, since both commands fail on it. To wait for as long
 as the empty input fails would hold a job for ever behind one bad first record: `grep x` fails on both, and a map's chunks go in order.
 
-Only the command can say which it is, and now it may. One that exits with status 75, `EX_TEMPFAIL`, is tried for as long as it
-does so, whatever its input: `curl ... || exit 75`. `test_a_program_that_says_that_its_failure_is_temporary_is_waited_for_from_the_start`
-holds that. What is still open is a command that does not say. No record is lost: submit the job again, with `--since`.
+Only the command could say which it is. Waiting for one that exits with status 75, `EX_TEMPFAIL`, was built, worked, and was
+taken out again: it is a new feature, and does nothing for a command that does not say. No record is lost: submit the job again, with `--since`.
 
 **Cost.** The first error of a command that never works comes 10 s later.

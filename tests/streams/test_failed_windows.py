@@ -157,25 +157,6 @@ def test_a_long_outage_only_delays_the_windows_of_a_program_that_has_ever_succee
         assert [(it["row_count"], "error" in it) for it in found] == [(1, False)] * 2, found
 
 
-def test_a_program_that_says_that_its_failure_is_temporary_is_waited_for_from_the_start(tmp_path):
-    down, calls = tmp_path / "down", tmp_path / "calls"
-    down.touch()
-    with stream(tmp_path / "cluster", lateness="1s", partitions=1, cluster_options={"nodes": 1}) as cluster:
-        step = {"mapper": f"if test -e {down}; then date +%s >> {calls}; exit 75; fi; cat", "reducer": "cat"}
-        program = {"input": {"windows": {"stream": "s", "size": "1s"}}, "code": {"commands": {"steps": [step]}}}
-        send_seconds(cluster, "1")
-        job = cluster.api.json("POST", "/v1/jobs", {"program": program, "since": "start"})["job"]
-
-        def has_outlasted_the_grace() -> bool:
-            seconds = [int(it) for it in calls.read_text().split()] if calls.exists() else []
-            return bool(seconds) and seconds[-1] - seconds[0] > 15
-
-        wait_until(has_outlasted_the_grace, "the mapper has been tried for 15 s")
-        down.unlink()
-        (window,) = first_windows(cluster, job, 1)
-        assert (window["row_count"], "error" in window) == (1, False)
-
-
 @known_bug("windows-program-outage-before-first-success")
 def test_a_long_outage_only_delays_the_windows_of_a_program_that_has_yet_to_succeed_on_its_node(tmp_path):
     (down := tmp_path / "down").touch()

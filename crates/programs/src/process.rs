@@ -35,9 +35,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(4);
 const READ_BYTES: usize = 64 << 10;
 const LINE_BYTES_MAX: usize = 64 << 20;
 
-/// The status of `sysexits.h` by which a command says that it should be tried again later.
-const EX_TEMPFAIL: i32 = 75;
-
 /// Takes the lines that a process writes, without their endings.
 pub(super) trait LineSink {
     fn take(&mut self, line: &[u8]) -> Result<()>;
@@ -56,8 +53,6 @@ pub(super) fn without_ending(line: &[u8]) -> &[u8] {
 pub(super) enum TaskError {
     /// The user's process failed. The text says how, and completes a sentence that starts with "it".
     Program(String),
-    /// The same, but the process said that the cause will pass.
-    Temporary(String),
     /// The engine failed, through no fault of the process.
     Engine(Failure),
 }
@@ -140,8 +135,7 @@ impl Process {
                 return Ok(self.stderr.flush(stderr)?);
             } else if let Some(status) = status.filter(|status| !status.success() || self.resident) {
                 self.stderr.flush(stderr)?;
-                let error = if status.code() == Some(EX_TEMPFAIL) { TaskError::Temporary } else { TaskError::Program };
-                return Err(error(format!("ended with {status}")));
+                return Err(TaskError::Program(format!("ended with {status}")));
             } else if status.is_some() && self.stdout.is_closed {
                 self.stderr.flush(stderr)?;
                 return Ok(self.stdout.flush(&mut stdout)?);

@@ -96,7 +96,7 @@ impl Shell {
                 blob.iter().filter(|_| self.outages.is_some()).for_each(|it| kept.add(it, !self.commands.resident))
             };
             let outcome = self.attempt(&task, &mut input.by_ref().inspect(keep), &mut output, &mut stderr);
-            let (what, is_temporary) = match outcome {
+            let what = match outcome {
                 Ok(()) => {
                     if !stderr.lines.is_empty() {
                         self.host.log(format!("{role} on {subject}\n{}", stderr.last(usize::MAX)));
@@ -109,11 +109,10 @@ impl Shell {
                 }
                 // The engine retries its own failures, so they do not use up the command's attempts.
                 Err(TaskError::Engine(failure)) => return Err(failure),
-                Err(TaskError::Program(what)) => (what, false),
-                Err(TaskError::Temporary(what)) => (what, true),
+                Err(TaskError::Program(what)) => what,
             };
             self.host.log(format!("{role} on {subject}: attempt {attempt} {what}\n{}", stderr.last(usize::MAX)));
-            if task.is_needed && self.is_down(&task, is_temporary)? {
+            if task.is_needed && self.is_down(&task)? {
                 drop((input, output, kept));
                 outages::wait(began.elapsed())?;
                 continue;
@@ -131,9 +130,9 @@ impl Shell {
         }
     }
 
-    fn is_down(&self, task: &CommandTask<'_>, says_so: bool) -> Result<bool> {
+    fn is_down(&self, task: &CommandTask<'_>) -> Result<bool> {
         let Some(outages) = &self.outages else { return Ok(false) };
-        Ok(says_so || outages.is_down(task.role, |input| self.fails_on(task, input))?)
+        outages.is_down(task.role, |input| self.fails_on(task, input))
     }
 
     fn fails_on(&self, task: &CommandTask<'_>, input: Vec<Bytes>) -> Result<bool> {
