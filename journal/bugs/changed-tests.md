@@ -59,8 +59,8 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_conversions.py::test_the_text_of_a_records_time_finds_it_or_is_refused`: it demanded a refusal of queries that 96875c7 answered rightly. It now demands that they find the record, and the refusal only for a union with a Parquet file. Second reader: stricter, as each answer is pinned, for both kinds of time.
 - `tests/sql/test_postgres_dialect.py::test_a_column_cast_to_numeric_keeps_its_digits`, and `test_subquery_sees_the_sign_of_an_outer_zero` and `test_subquery_is_answered_wherever_it_stands` in `tests/sql/test_subqueries.py`: these were expected to fail. Each keeps its case and gains others. The first no longer accepts an error, and the last two also run in stages. Second reader: all three are stricter, and none depends on timing.
 - `tests/faults/test_limits.py::test_a_single_reducer_with_large_state_is_moved_off_a_slow_node`: **weaker for now.** A reducer that is not moved is an expected failure, for [an open bug](jobs-reducer-stays-on-a-slow-node.md) that 96875c7 has too. Its workload, its timing and its checks of the answers are unchanged. It has had no second reader.
-- `tests/streams/test_watermarks.py::test_a_misdated_first_batch_that_a_pause_follows_makes_no_backfill_late`: it was an expected failure, and paused until there was a watermark, which now never comes. It pauses for 8 s, demands that none comes, and also runs on one partition.
-- `tests/streams/test_watermarks.py::test_a_lone_first_batch_is_believed_if_too_few_contradict_it`: its stream has the default `--idle`, and not an hour. With an hour it demanded [the bug](windows-lone-misdated-first-batch.md) for a backfill that pauses after its first batch. The assertion is the same.
-- `crates/protocol/src/sequencer/tests.rs::a_first_record_moves_no_watermark_until_the_other_partitions_have_shown_theirs`: it demanded that a first record be believed once the other partitions were seen to be empty, which was the same bug. It now demands no watermark there, and the old one beside a partition that agrees.
-- `crates/protocol/src/sequencer/tests.rs`: its driver searches for an overdue batch's key, as the node's does. The decisions of the fixture in `crates/storage/src/streams/tests.rs` have a key each. No assertion changed.
-- `tests/sql/test_csv.py::test_the_first_line_of_a_lone_file_is_not_guessed_wrongly`: two more of its files are now refused, and have moved to `test_what_cannot_be_told_is_refused_with_the_option_that_settles_it`. It gains the header with a single number, which is still misread.
+- `tests/streams/test_watermarks.py::test_a_misdated_first_batch_that_a_pause_follows_makes_no_backfill_late`: it was an expected failure, and paused until there was a watermark, which now never comes. It pauses for 8 s, demands that none comes, and also runs on one partition. Second reader: stricter. The pause outlasts both old waits, and a slow machine cannot fail it.
+- `tests/streams/test_watermarks.py::test_a_lone_first_batch_is_believed_if_too_few_contradict_it`: its stream has the default `--idle`, and not an hour. With an hour it demanded [the bug](windows-lone-misdated-first-batch.md) for a backfill that pauses after its first batch. The assertion is the same. Second reader: as strict for the default, and the verdict is the same however long the sender takes. What happens with an hour changed on purpose, and the sequencer's test holds that.
+- `crates/protocol/src/sequencer/tests.rs::a_first_record_moves_no_watermark_until_the_other_partitions_have_shown_theirs`: it demanded that a first record be believed once the other partitions were seen to be empty, which was the same bug. It now demands no watermark there, and the old one beside a partition that agrees. Second reader: as strict; each case pins the front.
+- `crates/protocol/src/sequencer/tests.rs`: its driver searches for an overdue batch's key, as the node's does. The decisions of the fixture in `crates/storage/src/streams/tests.rs` have a key each. No assertion changed. Second reader: as strict, and the driver's search is the node's.
+- `tests/sql/test_csv.py::test_the_first_line_of_a_lone_file_is_not_guessed_wrongly`: its header of three numbers is now refused, and has moved to `test_what_cannot_be_told_is_refused_with_the_option_that_settles_it`. A header of two, which is still misread, takes its place. Second reader: stricter for the file that moved. The reader narrowed the refusals and chose the new case, so that part has had no other.

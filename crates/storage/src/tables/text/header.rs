@@ -181,12 +181,15 @@ fn inferred_headers(files: &[CsvFile]) -> Result<Vec<bool>, Failure> {
 
 /// Fails if the first line, though it fits the records below it, could be the header of a pivot table: labels, and then
 /// numbers for names. The signs are a label that is unlike those below it, the same line in every file, or numbers that
-/// are in order in each file's first line and not in the rest.
+/// ascend in each file's first line and in no other.
 fn refuse_pivot_table(files: &[CsvFile]) -> Result<(), Failure> {
     let (leader, first) = (&files[0], &files[0].start.first);
     let labels = first.iter().take_while(|text| !text.is_empty() && !is_value(text)).count();
     let has_form = (1..first.len()).contains(&labels) && first[labels..].iter().all(|text| is_value(text));
-    let is_sorted = files.iter().all(|file| file.start.is_only_first_sorted && !file.has_recurring_word());
+    let is_sorted = files.iter().all(|file| {
+        let has_like_label = file.words_above().any(|it| it.repeats_first || it.has_form_of_first == Some(true));
+        file.start.is_only_first_sorted == Some(true) && !has_like_label
+    });
     if has_form && !is_named_by_spark(leader.path) && (leader.has_odd_word() || is_in_every_file(files) || is_sorted) {
         return Err(leader.undecided("may have numbers for names"));
     }
@@ -211,12 +214,9 @@ fn declared_headers(files: &[CsvFile], declared: &Schema) -> Result<Vec<bool>, F
     let is_all_text = leader.by_position(declared).iter().all(|field| field.data_type() == &DataType::Utf8);
     if evidence[0] == Evidence::None && is_all_text && !start.first.is_empty() {
         let likeness = leader.likeness(&start.below);
-        // With no schema, a lone file's first line is a header unless it resembles the records.
-        let resembles_records = start.below.iter().any(|it| it.repeats_first || it.has_form_of_first == Some(true));
-        let is_odd =
-            (leader.has_odd_word() || (files.len() == 1 && !resembles_records)) && !is_named_by_spark(leader.path);
+        let is_odd = leader.has_odd_word() && !is_named_by_spark(leader.path);
         if likeness == Likeness::Header || (likeness == Likeness::Text && (is_odd || is_in_every_file(files))) {
-            return Err(leader.undecided("could be a header, though not with the schema's names"));
+            return Err(leader.undecided("looks like a header, but not with the schema's names"));
         }
     }
     if evidence[0] == Evidence::None {

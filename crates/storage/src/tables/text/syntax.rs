@@ -24,6 +24,9 @@ const EXAMINED_BYTES: u64 = 48 << 10;
 /// The first record is compared with this many others.
 const COMPARED_RECORDS: usize = 100;
 
+/// Fewer numbers than this ascend too often by chance to suggest a header.
+const SORTED_NAMES_MIN: usize = 3;
+
 /// The start of a CSV file, as one syntax reads it.
 pub struct FileStart {
     pub syntax: CsvSyntax,
@@ -37,8 +40,9 @@ pub struct FileStart {
     pub below: Vec<ColumnStart>,
     /// Whether the second record has a run of [consecutive](has_consecutive) integers. `None` if there is none.
     pub second_has_consecutive: Option<bool>,
-    /// Whether the first record ends in several [ascending](ascending_numbers) numbers, and a later one does not.
-    pub is_only_first_sorted: bool,
+    /// Whether the first record ends in several [ascending](ascending_numbers) numbers, and no later one does. `None` if
+    /// there is no later one.
+    pub is_only_first_sorted: Option<bool>,
     /// Whether most of the compared records have as many fields as the first.
     is_regular: bool,
     is_misquoted: bool,
@@ -240,7 +244,7 @@ fn read_start(file: &OpenFile, syntax: CsvSyntax) -> Result<FileStart, Failure> 
         unreadable: None,
         below: Vec::new(),
         second_has_consecutive: None,
-        is_only_first_sorted: false,
+        is_only_first_sorted: None,
         is_regular: true,
         is_misquoted: false,
         is_quoting_proven: false,
@@ -314,7 +318,7 @@ impl FileStart {
         let fields = Vec::from_iter(fields.map(|text| text.unwrap_or_default().trim()));
         self.second_has_consecutive.get_or_insert_with(|| has_consecutive(&fields));
         let sorted = ascending_numbers(&self.first);
-        self.is_only_first_sorted |= sorted > 1 && ascending_numbers(&fields) < sorted;
+        *self.is_only_first_sorted.get_or_insert(sorted >= SORTED_NAMES_MIN) &= ascending_numbers(&fields) < sorted;
         for ((column, first), text) in self.below.iter_mut().zip(&self.first).zip(fields) {
             column.inferred.observe(Some(text));
             column.repeats_first |= !text.is_empty() && text == first;
