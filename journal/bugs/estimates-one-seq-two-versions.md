@@ -21,3 +21,5 @@ on either side of one of its steps.
 - A successor could withhold the inherited cut's estimate. A client that had not seen it would then wait a whole cut longer, just after a fault.
 
 **Cost.** None.
+
+**Attacked.** A second reader only read this. The test adds three fixed numbers in two orders, so it fails every time. No run was made to provoke two versions.

@@ -22,6 +22,10 @@ behind it is late, as for any load that is out of order.
 
 **Cost.** With a long `--idle`, a stream whose only batch is mostly dated now, or is all of one moment, shows no watermark until
 its second batch. Only the first kind can have a window that waits for that. A live stream's second batch is on time even if it is old.
+A load of one batch also waits for a second, or for `--idle`, if its sequencer is replaced in the seconds before it is believed.
 
 **Attacked.** The sequencer's test tries four misdated batches, on one and four partitions, of our own log and of an existing
 topic, with and without a takeover, before a quick backfill and one that pauses 10 s between batches.
+A second reader sent one live record, a load of old records, a load of the last minute, and a live stream with an old second batch, to one and
+four partitions, with an `--idle` of 5 s and of an hour, before and after the fix. Every record had the same timing, and every stream showed its open
+windows. Each first window came within 0.5 s of its old time, but for one that was 3 s later: four partitions, after the old second batch.
