@@ -179,6 +179,10 @@ def test_headers_and_delimiters_are_decided_for_the_whole_table(tmp_path, files,
         ({"0.csv": "depot,10,50\nA,1,7\n"}, "t=depot TEXT, small INT, large INT", "header", "all", 1),
         ({"0.csv": "Name,10,50\nAnn,1,7\n", "1.csv": "Name,10,50\nBob,2,3\n"}, None, "header", "all", 2),
         ({"0.csv": "Site,Kind\nA,in\n"}, "t=a TEXT, b TEXT", "header", "all", 1),
+        ({"0.csv": "Name,10,20,50\nAnn,1,7,3\n"}, None, "header", "all", 1),
+        ({"0.csv": "Name,0.5,2.5,5.0\nAnn,1.0,7.0,2.0\nBob,,3.0,4.0\n"}, None, "header", "all", 2),
+        ({"0.csv": "Name,10,20,50\nAnn,7,1,3\n", "1.csv": "Name,5,20,50\nBob,3,2,4\n"}, None, "header", "all", 2),
+        ({"0.csv": "Name,10,20,50\nAnn,7,1,3\n"}, "t=who TEXT, s INT, m INT, l INT", "header", "all", 1),
         ({"0.csv": "Ann,unknown\nBob,3\n"}, None, "header", "none", 2),
         ({"0.csv": "Ann,#DIV/0!\nBob,3\n"}, None, "header", "none", 2),
         ({"0.csv": "NA,Ann\n3,Bob\n"}, None, "header", "none", 2),
@@ -191,6 +195,25 @@ def test_what_cannot_be_told_is_refused_with_the_option_that_settles_it(tmp_path
     table, sql = folder_of(tmp_path, files), "SELECT count(*) FROM t"
     assert f"--{option}" in refusal(table, sql, schema=schema)
     assert_right(table, sql, [(rows,)], schema=schema, **{option: value})
+
+
+@pytest.mark.parametrize(
+    ("files", "schema"),
+    [
+        ({"0.csv": "Leeds,12,30\nYork,40,11\n"}, None),
+        ({"0.csv": "Delhi,28.6,77.2\nParis,48.9,2.4\n"}, "t=city TEXT, lat DOUBLE, lon DOUBLE"),
+        ({"0.csv": "Ann,1,5,70\nBob,9,2,30\nEve,2,4,30\n"}, None),
+        ({"0.csv": "Ann,70,1,5\nBob,2,30,4\n"}, None),
+        ({"0.csv": "Ann,1,7,9\nAnn,7,3,5\n"}, None),
+        ({"0.csv": "P100,1,7,9\nP101,7,3,5\n"}, None),
+        ({SPARK(0): "Ann,10,20,50\nBob,1,7,3\n"}, None),
+        ({"0.csv": "Leeds,North\nDover,South\n"}, "t=depot TEXT, region TEXT"),
+        ({"0.csv": "apple\npear\n"}, "t=word TEXT"),
+    ],
+)
+def test_a_first_line_that_is_plainly_a_record_needs_no_option(tmp_path, files, schema):
+    rows = sum(text.count("\n") for text in files.values())
+    assert_right(folder_of(tmp_path, files), "SELECT count(*) FROM t", [(rows,)], schema=schema)
 
 
 def test_a_header_may_spell_the_declared_names_with_spaces(tmp_path):
@@ -239,7 +262,7 @@ def test_the_numbers_that_pandas_gives_as_names_are_not_counted_as_a_record(tmp_
     [
         pytest.param("Ann,Leeds\nBob,York\n", None, 2, id="record_of_words"),
         pytest.param("Ann,absent\nBob,3\n", None, 2, id="record_with_a_word_above_numbers"),
-        pytest.param("Name,10,20,50\nAnn,1,7,3\n", None, 1, id="header_of_numbers"),
+        pytest.param("Name,10,50\nAnn,7,1\n", None, 1, id="header_of_numbers"),
         pytest.param("Name,City\nAnn,York\n", "t=a TEXT, b TEXT", 1, id="header_with_other_names"),
     ],
 )

@@ -180,12 +180,17 @@ fn inferred_headers(files: &[CsvFile]) -> Result<Vec<bool>, Failure> {
 }
 
 /// Fails if the first line, though it fits the records below it, could be the header of a pivot table: labels, and then
-/// numbers for names. The signs are a label that is unlike those below it, or the same line in every file.
+/// numbers for names. The signs are a label that is unlike those below it, the same line in every file, or numbers that
+/// ascend in each file's first line and in no other.
 fn refuse_pivot_table(files: &[CsvFile]) -> Result<(), Failure> {
     let (leader, first) = (&files[0], &files[0].start.first);
     let labels = first.iter().take_while(|text| !text.is_empty() && !is_value(text)).count();
     let has_form = (1..first.len()).contains(&labels) && first[labels..].iter().all(|text| is_value(text));
-    if has_form && !is_named_by_spark(leader.path) && (leader.has_odd_word() || is_in_every_file(files)) {
+    let is_sorted = files.iter().all(|file| {
+        let has_like_label = file.words_above().any(|it| it.repeats_first || it.has_form_of_first == Some(true));
+        file.start.is_only_first_sorted == Some(true) && !has_like_label
+    });
+    if has_form && !is_named_by_spark(leader.path) && (leader.has_odd_word() || is_in_every_file(files) || is_sorted) {
         return Err(leader.undecided("may have numbers for names"));
     }
     Ok(())
