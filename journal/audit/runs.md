@@ -300,3 +300,70 @@ Every other check held too. Queries by hand found that this build breaks P67 for
 - Commits after a37584c, a quiet machine, `--plant` and `--corrupt`.
 - The kinds of fault that these seeds did not reach.
 - All that the first audit lists after its first item, except for hostile statements on etcd.
+
+## 6. The build of 63367c5
+
+**No record was lost or doubled, and no answer or window was wrong. One promise was broken: P2, the refresh within 10 s,
+twice, both during one slow node.** A sixth auditor, who wrote neither the engine nor the recorders, ran each seed once and
+left nothing out. The runs had six cores to themselves, on a machine whose load rose to 178. Each batch run filled those
+cores alone; the streams runs went two at a time.
+
+| Run | Recorder and options | Seed | Faults | Took | Broken |
+| --- | --- | --- | --- | --- | --- |
+| b12 | `batch --seconds 300` | 15701 | 18 | 570 s | P2: 2 of 1,598. P22, P30 and P65 failed through the recorder's own fault. |
+| b13 | `batch --embedded --seconds 240` | 15702 | 15 | 339 s | none |
+| k7 | `streams --setup kafka --seconds 240` | 15703 | 13 | 401 s | none |
+| t5 | `streams --setup topic --seconds 200 --fault-seconds 8` | 15704 | 15 | 338 s | none |
+| e15 | `streams --setup embedded --seconds 110 --fault-seconds 4 --faults missing_mount,fill_log_disk,lone_fast_clock,lone_slow_clock` | 15705 | 5 | 197 s | none |
+| e16 | `streams --setup embedded --seconds 150 --wrong-clock 3600` | 15706 | 10 | 274 s | none |
+
+### Broken
+
+From 256.1 s of b12, the fault `slow_node` let n2 run for 50 ms of each second. **No node found it starved for 5.0 s**,
+which is more than the 4 s that the refresh timer leaves for a fault.
+
+| Job | Last answer | Work moved | Next answer | Wait |
+| --- | --- | --- | --- | --- |
+| a union, whose coordinator was n2 | 252.9 s | 262.2 s | 264.2 s | 11.3 s: 3.2 before the fault, 6.0 until n2 handed over, and 2.0 to recover |
+| a percentile, with a reducer on n2 | 256.1 s | 261.7 s | 266.3 s | 10.2 s: 5.6 until the reducer moved, and 4.6 to rebuild it |
+
+- **Finding a starved node is slow, on quiet cores too.** With one job on five otherwise idle nodes, the same fault moved a
+  reducer after 4.5 to 5.5 s in 6 trials of 14. In the other 8 the job ended without a move, and no wait of the 14 was over
+  6 s. By reading, `Probe::is_starved_after` wants 700 ms of evidence. The slow node gets one tick a second, which counts
+  for at most 300 ms, and its peers divide their own ticks by its stretch. So the lateness that shows the fault also delays
+  the verdict.
+- **The rebuild probably waited for the node that it had just left.** It fetched from all five nodes and mapped nothing
+  again. Its answer came within 70 ms of the ends of three other jobs that had left n2, just as n2 had a turn to run.
+  `Peers::shuffle_holders` includes a starved node, and `Search::is_over` waits for a holder for 3 s times the reducer's
+  own allowance. This is inferred: none of those 14 trials fetched retained parcels.
+
+The fifth audit's waits followed kills and partitions, so this does not explain them. Here the longest around such a fault
+was 9.1 s.
+
+### A fault of the recorder
+
+In b12 the hostile `cross_join` was accepted just before `kill_all`. `ask_hostile` tried its cancel ten times in one
+second, found no node, and gave up. So the job rightly outlived the restart, and went on with its 720 million pairs. Its
+coverage rose from 12% to 100% while the recorder waited, but it had not ended. The checker then reported a job that hangs
+(P22), checkpoints and spills that were left (P30) and four busy nodes (P65). **So b12 says nothing about P30 and P65.**
+The recorder should repeat that cancel until a node answers. It has not been changed.
+
+### Held
+
+| Promise | Checks in b12 and b13 | | Promise | Checks in the four streams runs |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 557 | | P7 the same window for every reader | 36,962 |
+| P4 exact answers of the main load | 756 | | P8 no acknowledged record is lost | 469,669 |
+| P4 sort keys, subqueries, everyday SQL | 1,450 | | P43 none that came in time is late | 406,205 |
+| P5 receipts recompute | 2,954 | | P44 a window equals DuckDB's | 8,643 |
+| P6 never backward | 3,921 | | P51 just the topic's committed messages | 111,395 |
+| P38 memory within 1.25 budgets | 56 | | P62 just the impossible windows fail | 204 |
+
+Every other check held too.
+
+### Not exercised
+
+- Commits after 63367c5, `--plant` and `--corrupt`.
+- The kinds of fault that these seeds did not reach, among them `cut_pair` and `minority_with_etcd`, which were behind the
+  fourth audit's waits.
+- All that the first audit lists after its first item, except for hostile statements on etcd.
