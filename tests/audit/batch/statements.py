@@ -180,7 +180,7 @@ class Asker(Client):
                         while time.monotonic() < leave and response.read1(1 << 16):
                             pass
             if job:
-                self.s.call("cancel hostile", None, itertools.islice(self.nodes(), 10), "DELETE", f"/v1/jobs/{job}")
+                self.s.call("cancel hostile", None, self.nodes(), "DELETE", f"/v1/jobs/{job}")
             self.s.note("hostile ended", name=name, job=job, refusal=str(ending)[:300])
 
     def turns(self, names: list[str], pause_s: float):
