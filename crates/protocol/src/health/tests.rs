@@ -113,3 +113,46 @@ fn a_job_may_leave_only_a_few_stragglers_in_a_period() {
     let mut spend_all = |now, nodes| (0..nodes).filter(|_| budget.try_spend(now, period, nodes)).count();
     assert_eq!([spend_all(Time::ZERO, 8), spend_all(period / 2, 8), spend_all(period, 400)], [2, 0, 50]);
 }
+
+/// The time until each of five busy nodes has found node 1 starved, once that runs for only 50 ms of each second.
+fn times_to_find_a_stuttering_node() -> Vec<Duration> {
+    let members: Vec<NodeId> = (0..=PEERS).map(node).collect();
+    let watched = Watchlist { nodes: members.iter().copied().collect(), ..Watchlist::default() };
+    let start = |&me| (Detector::new(Time::ZERO, me, Timeouts::default()), CpuShare::default());
+    let mut nodes: Vec<_> = members.iter().map(start).collect();
+    let (struck, mut found) = (50u32, BTreeMap::new());
+    for tick in 1..=struck + 200 {
+        let is_stuttering = |id| id == node(1) && tick > struck;
+        for &id in members.iter().filter(|&&id| !is_stuttering(id) || tick.is_multiple_of(10)) {
+            let (detector, cpu_share) = &mut nodes[id.seat as usize];
+            let (elapsed, got) = if is_stuttering(id) { (10 * TICK, TICK) } else { (TICK, 2 * TICK) };
+            cpu_share.add(elapsed, 2, got);
+            detector.on_tick(tick * TICK, &members, &watched, cpu_share.slowdown(), 1);
+            if detector.health().is_starved(node(1)) {
+                found.entry(id).or_insert((tick - struck) * TICK);
+            }
+            let vitals = detector.health().own_vitals();
+            nodes.iter_mut().for_each(|(peer, _)| peer.on_heard(id, Some(vitals)));
+        }
+    }
+    assert_eq!(found.len(), members.len(), "some node never found it");
+    found.into_values().collect()
+}
+
+/// Expected to fail: `journal/bugs/jobs-starved-node-is-found-late.md`. The refresh timer leaves 4 s for a fault.
+#[test]
+#[should_panic(expected = "found too late")]
+fn a_node_that_runs_for_a_twentieth_of_each_second_is_found_starved_in_the_time_left_for_a_fault() {
+    let times = times_to_find_a_stuttering_node();
+    assert!(times.iter().all(|&time| time < Duration::from_secs(4)), "found too late: {times:?}");
+}
+
+/// Its peers keep the vitals that it sent as it woke until they next ping it, which its stretch puts off.
+#[test]
+fn a_peer_that_paused_once_is_not_found_starved() {
+    let mut observer = Observer::new(Timeouts::default());
+    observer.run(1000, TICK);
+    observer.detector.on_heard(node(1), Some(Vitals { slowdown: 15, jobs: 1, stretch: STRETCH_MAX }));
+    observer.run(10_000, TICK);
+    assert_eq!(observer.verdicts, []);
+}
