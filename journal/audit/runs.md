@@ -337,6 +337,9 @@ which is more than the 4 s that the refresh timer leaves for a fault.
   `Peers::shuffle_holders` includes a starved node, and `Search::is_over` waits for a holder for 3 s times the reducer's
   own allowance. This is inferred: none of those 14 trials fetched retained parcels.
 
+Both have since been reproduced. [The wait in a rebuild](../bugs/jobs-rebuild-waits-for-a-starved-node.md) is fixed, and
+[the slow verdict](../bugs/jobs-starved-node-is-found-late.md) is open.
+
 The fifth audit's waits followed kills and partitions, so this does not explain them. Here the longest around such a fault
 was 9.1 s.
 
@@ -346,7 +349,7 @@ In b12 the hostile `cross_join` was accepted just before `kill_all`. `ask_hostil
 second, found no node, and gave up. So the job rightly outlived the restart, and went on with its 720 million pairs. Its
 coverage rose from 12% to 100% while the recorder waited, but it had not ended. The checker then reported a job that hangs
 (P22), checkpoints and spills that were left (P30) and four busy nodes (P65). **So b12 says nothing about P30 and P65.**
-The recorder should repeat that cancel until a node answers. It has not been changed.
+The recorder now repeats that cancel until a node answers, but b12 has not been run again.
 
 ### Held
 

@@ -6,7 +6,9 @@ use firstlight_model::{Cut, Failure, Label, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::spec::SENDERS_MAX;
-use crate::{ChunkTotals, Commit, Costs, Digest, JobState, MapTask, MapTaskId, ParcelId, ReduceTask, StageReport};
+use crate::{
+    ChunkTotals, Commit, Costs, Digest, Health, JobState, MapTask, MapTaskId, ParcelId, ReduceTask, StageReport,
+};
 
 /// One node's view of a stored job state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +29,8 @@ pub struct Assignment {
     pub commit: Option<Commit>,
     /// The nodes to ask for retained parcels in a rebuild, if this node is a reducer.
     pub shuffle_holders: Vec<NodeId>,
+    /// Those of them that the coordinator has found starved. A reducer may not be watching them itself.
+    pub starved_holders: Vec<NodeId>,
     /// Whether the job has a good estimate.
     pub usable: bool,
     /// Whether the job's clients have gone.
@@ -44,8 +48,9 @@ pub struct Assignment {
 }
 
 impl Assignment {
-    pub(crate) fn new(job_state: &JobState, node: NodeId, shuffle_holders: &[NodeId]) -> Assignment {
+    pub(crate) fn new(job_state: &JobState, node: NodeId, shuffle_holders: &[NodeId], health: &Health) -> Assignment {
         let is_reduce_task = job_state.reduce_tasks.iter().any(|reduce_task| reduce_task.node == node);
+        let shuffle_holders = if is_reduce_task { shuffle_holders } else { &[] };
         Assignment {
             revision: job_state.revision,
             epoch: job_state.epoch,
@@ -54,7 +59,8 @@ impl Assignment {
             map_tasks: job_state.map_tasks.iter().filter(|map_task| map_task.node == node).cloned().collect(),
             seq: job_state.commit.seq,
             commit: is_reduce_task.then(|| job_state.commit.clone()),
-            shuffle_holders: if is_reduce_task { shuffle_holders.to_vec() } else { Vec::new() },
+            shuffle_holders: shuffle_holders.to_vec(),
+            starved_holders: shuffle_holders.iter().copied().filter(|&holder| health.is_starved(holder)).collect(),
             usable: job_state.usable,
             is_unwatched: job_state.is_unwatched,
             has_many_senders: job_state.map_tasks.len() > SENDERS_MAX,

@@ -284,7 +284,7 @@ impl Coordinator {
         let shuffle_holders = self.peers.shuffle_holders(now);
         actions.extend(behind.into_iter().map(|to| CoordinatorAction::Assign {
             to,
-            assignment: Assignment::new(state, to, &shuffle_holders),
+            assignment: Assignment::new(state, to, &shuffle_holders, self.peers.health()),
             with_plan: self.peers.report(to).is_none(),
         }));
     }

@@ -28,7 +28,7 @@ pub struct Timeouts {
     pub lease: Duration,
     /// A reducer to which every send or pull has failed for this long is unreachable.
     pub unreachable: Duration,
-    /// A starved node keeps its reducers until an answer is this late.
+    /// A starved node keeps its reducers until an answer is this late, and a rebuild waits this long for its parcels.
     pub starvation: Duration,
     /// No chunk, slice, fetch or partial result counts as slow before this.
     pub straggler: Duration,

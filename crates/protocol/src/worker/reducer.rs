@@ -231,7 +231,7 @@ impl<D: Clone> Reducer<D> {
             }
             // Chunks are missing. Try the checkpoint, then retained parcels, and last ask for a recompute.
             Phase::Behind if self.label.is_empty() => self.search(now, false, [FetchSource::Checkpoint], actions),
-            Phase::Searching(search) if !search.is_over(now, assignment, health, is_most_missing) => false,
+            Phase::Searching(search) if !search.is_over(now, spec, assignment, health, is_most_missing) => false,
             Phase::Behind | Phase::Searching(Search { among_shuffle_holders: false, .. }) => self.search(
                 now,
                 true,
@@ -346,16 +346,28 @@ impl Search {
     /// A holder that is merely late is waited for, like any other slow node: to map its chunks again would add load
     /// just when the cluster is short of time. But if most of the cut is still missing when three quarters of the
     /// holders have replied, the rest cannot avert a long recomputation, and it had better start.
-    fn is_over(&self, now: Time, assignment: &Assignment, health: &Health, is_most_missing: bool) -> bool {
-        let is_present = |source: &FetchSource| match source {
+    ///
+    /// A starved holder has no allowance, and holds a refresh up only briefly. What it sends later is still folded. A
+    /// blocking job has no refresh to be late for, and no checkpoint to keep a recomputation short.
+    fn is_over(
+        &self,
+        now: Time,
+        spec: &JobSpec,
+        assignment: &Assignment,
+        health: &Health,
+        is_most_missing: bool,
+    ) -> bool {
+        let waits_for_starved = spec.blocking || now - self.since <= health.timeouts().starvation;
+        let is_worth_waiting_for = |source: &FetchSource| match source {
             FetchSource::Checkpoint => true,
+            FetchSource::Retained(node) if !waits_for_starved && assignment.starved_holders.contains(node) => false,
             FetchSource::Retained(node) => assignment.shuffle_holders.contains(node),
         };
         // The holders' load is not known here, so it is taken to be like this node's.
         let waited = (now - self.since) / health.own_allowance();
         let median = self.replies.get((self.replies.len() + self.awaited.len()) / 2);
         let is_futile = is_most_missing && self.replies.len() >= 3 * self.awaited.len();
-        !self.awaited.iter().any(is_present)
+        !self.awaited.iter().any(is_worth_waiting_for)
             || median.is_some_and(|&median| waited > health.timeouts().for_straggler(median, 0))
             || is_futile && self.replies.last().is_some_and(|&slowest| waited > REPORT_PERIOD.max(slowest * 5))
     }
