@@ -337,7 +337,7 @@ which is more than the 4 s that the refresh timer leaves for a fault.
   `Peers::shuffle_holders` includes a starved node, and `Search::is_over` waits for a holder for 3 s times the reducer's
   own allowance. This is inferred: none of those 14 trials fetched retained parcels.
 
-Both have since been reproduced. [The wait in a rebuild](../bugs/jobs-rebuild-waits-for-a-starved-node.md) is fixed, and
+Both have since been reproduced. [The wait in a rebuild](../bugs/jobs-rebuild-waits-for-a-starved-node.md) is fixed for queries, and
 [the slow verdict](../bugs/jobs-starved-node-is-found-late.md) is open.
 
 The fifth audit's waits followed kills and partitions, so this does not explain them. Here the longest around such a fault

@@ -20,3 +20,6 @@ help a starved coordinator, which acts on its own verdict. Counting separate lat
 but needs measuring under real load, since the simulator's slow nodes tick on time.
 
 **Cost.** None yet.
+
+**Attacked.** There is no fix to attack. A second reader checked that the test uses no clock, so it fails every time, and that
+only the late verdict gives the expected panic: a node that is never found fails the test.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use firstlight_model::{Chunk, Continuous, Label, Plan, Scan, StageGraph};
+use firstlight_model::{Chunk, Continuous, Label, Plan, Scan, StageGraph, Work};
 
 use crate::Commit;
 
@@ -40,6 +40,8 @@ pub struct JobSpec {
     pub blocking: bool,
     /// Whether the job ends once its estimate is precise enough.
     pub stops_early: bool,
+    /// Whether the job runs a user's code, which may give other output when a chunk is mapped again.
+    pub is_program: bool,
     /// The stream and its windows, if the job is continuous.
     pub continuous: Option<Continuous>,
 }
@@ -97,6 +99,7 @@ impl From<&Plan> for JobSpec {
             every: plan.options.every,
             blocking: plan.options.blocking,
             stops_early: plan.options.until_error.is_some(),
+            is_program: matches!(plan.work, Work::Program(_)),
             continuous: plan.continuous.clone(),
         }
     }

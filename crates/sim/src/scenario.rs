@@ -92,6 +92,8 @@ pub struct Scenario {
     pub no_answer_percent: u32,
     /// Whether a chunk gives other output each time that it is mapped.
     pub nondeterministic: bool,
+    /// Whether the job is a user's program, and not a query.
+    pub is_program: bool,
     /// Whether a slow node can tell that it is. It cannot if, say, each of its instructions takes longer.
     pub shows_slowdown: bool,
     /// Whether a crash leaves the machine up, to refuse connections.
@@ -172,6 +174,7 @@ impl Scenario {
             eviction_percent: 0,
             no_answer_percent: 0,
             nondeterministic: false,
+            is_program: false,
             shows_slowdown: false,
             refuses: false,
             damages_partial_results: false,
@@ -227,6 +230,7 @@ impl Scenario {
             eviction_percent: rng.pick(&[0, 0, 30, 100]),
             no_answer_percent: 0,
             nondeterministic: false,
+            is_program: false,
             shows_slowdown: seed.is_multiple_of(2),
             refuses: seed.is_multiple_of(3),
             damages_partial_results: seed.is_multiple_of(11),

@@ -85,7 +85,9 @@ impl World {
         let (scan, stage_graph) = (scenario.scan(), scenario.stage_graph.clone());
         let log = scenario.stream.map(|stream| Log::new(stream, seed, &scan.end()));
         let (stops_early, continuous) = (scenario.sufficient_percent.is_some(), log.as_ref().map(Log::plan));
-        let spec = Arc::new(JobSpec { scan, reducers, stage_graph, every, blocking, stops_early, continuous });
+        let is_program = scenario.is_program;
+        let spec =
+            Arc::new(JobSpec { scan, reducers, stage_graph, every, blocking, stops_early, is_program, continuous });
         let mut rng = Rng::new(!seed);
         World {
             now: Time::ZERO,

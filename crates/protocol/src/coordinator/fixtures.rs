@@ -33,6 +33,7 @@ pub(super) fn batch_spec() -> JobSpec {
         every: at(1000),
         blocking: false,
         stops_early: false,
+        is_program: false,
         continuous: None,
     }
 }

@@ -348,7 +348,8 @@ impl Search {
     /// holders have replied, the rest cannot avert a long recomputation, and it had better start.
     ///
     /// A starved holder has no allowance, and holds a refresh up only briefly. What it sends later is still folded. A
-    /// blocking job has no refresh to be late for, and no checkpoint to keep a recomputation short.
+    /// blocking job has no refresh to be late for, and no checkpoint to keep a recomputation short. A program's job
+    /// waits too, since mapping again fails it if the program is not deterministic.
     fn is_over(
         &self,
         now: Time,
@@ -357,7 +358,7 @@ impl Search {
         health: &Health,
         is_most_missing: bool,
     ) -> bool {
-        let waits_for_starved = spec.blocking || now - self.since <= health.timeouts().starvation;
+        let waits_for_starved = spec.blocking || spec.is_program || now - self.since <= health.timeouts().starvation;
         let is_worth_waiting_for = |source: &FetchSource| match source {
             FetchSource::Checkpoint => true,
             FetchSource::Retained(node) if !waits_for_starved && assignment.starved_holders.contains(node) => false,

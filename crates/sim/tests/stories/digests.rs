@@ -3,7 +3,7 @@
 use super::*;
 
 fn nondeterministic(seed: u64, faults: Vec<Fault>) -> Scenario {
-    Scenario { nondeterministic: true, eviction_percent: 100, faults, ..Scenario::calm(seed) }
+    Scenario { is_program: true, nondeterministic: true, eviction_percent: 100, faults, ..Scenario::calm(seed) }
 }
 
 #[test]
@@ -25,4 +25,12 @@ fn a_nondeterministic_job_fails_rather_than_rebuild_a_reducer_from_other_output(
         );
         assert!(!job_state.commit.complete, "it fails at once, and not only at its end");
     }
+}
+
+/// The reducer leaves one starved node, and a second holds parcels that no checkpoint has yet.
+#[test]
+fn a_nondeterministic_job_waits_for_a_starved_nodes_parcels_rather_than_fail() {
+    let faults = [Victim::ReduceTasks(1..2), Victim::Seats(7..8)].map(|victim| for_good(30, victim, Harm::Slow));
+    let job = |seed| Scenario { shows_slowdown: true, eviction_percent: 0, ..nondeterministic(seed, faults.to_vec()) };
+    assert!(run_story(|calm| job(calm.seed)).iter().all(|outcome| moves(outcome) == 1));
 }

@@ -61,12 +61,24 @@ fn a_reduce_task_of_stages_is_moved_off_a_slow_node_even_if_there_is_only_one_ot
 }
 
 /// The job is too young for a checkpoint, and a burst of other jobs has given its new reducer a long allowance.
-#[test]
-fn a_rebuild_on_a_busy_node_does_not_wait_long_for_the_starved_node_that_it_left() {
+fn rebuild_on_a_busy_node(job: fn(Scenario) -> Scenario) -> Vec<Outcome> {
     let (moment, delay, lasts) = (Moment::Recovery, Duration::ZERO, seconds(1) / 5);
     let burst = Fault { moment, delay, lasts, victim: Victim::Seats(0..8), harm: Harm::Busy };
     let faults = vec![for_good(3, Victim::ReduceTasks(1..2), Harm::Slow), burst];
     let reduce_time = seconds(1) / 5;
-    let outcomes = run_story(|calm| Scenario { shows_slowdown: true, reduce_time, faults: faults.clone(), ..calm });
-    assert_moved_in_time("a starved holder", &outcomes, 1);
+    run_story(|calm| Scenario { shows_slowdown: true, reduce_time, faults: faults.clone(), ..job(calm) })
+}
+
+#[test]
+fn a_rebuild_on_a_busy_node_does_not_wait_long_for_the_starved_node_that_it_left() {
+    assert_moved_in_time("a starved holder", &rebuild_on_a_busy_node(|calm| calm), 1);
+}
+
+/// Expected to fail: `journal/bugs/jobs-program-waits-for-a-starved-node.md`.
+#[test]
+#[should_panic(expected = "a refresh is late")]
+fn a_programs_rebuild_does_not_wait_long_for_a_starved_node() {
+    let outcomes = rebuild_on_a_busy_node(|calm| Scenario { is_program: true, ..calm });
+    let gap = longest(&outcomes, Outcome::longest_refresh_gap);
+    assert!(gap < seconds(10), "a refresh is late: {gap:?}");
 }
