@@ -66,3 +66,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/protocol/src/sequencer/tests.rs::a_first_record_moves_no_watermark_until_the_other_partitions_have_shown_theirs`: it demanded that a first record be believed once the other partitions were seen to be empty, which was the same bug. It now demands no watermark there, and the old one beside a partition that agrees. Second reader: as strict; each case pins the front.
 - `crates/protocol/src/sequencer/tests.rs`: its driver searches for an overdue batch's key, as the node's does. The decisions of the fixture in `crates/storage/src/streams/tests.rs` have a key each. No assertion changed. Second reader: as strict, and the driver's search is the node's.
 - `tests/sql/test_csv.py::test_the_first_line_of_a_lone_file_is_not_guessed_wrongly`: its header of three numbers is now refused, and has moved to `test_what_cannot_be_told_is_refused_with_the_option_that_settles_it`. A header of two, which is still misread, takes its place. Second reader: stricter for the file that moved. The reader narrowed the refusals and chose the new case, so that part has had no other.
+- `tests/audit/batch/statements.py`: the cancel of a hostile job is repeated until a node answers or the run's deadline passes, as every other cancel is. It gave up after ten tries in a second, so a job that was accepted just before all nodes were killed rightly ran on, and was then reported under P22, P30 and P65. No check has changed. Second reader: as strict. Only silence, 429 and 503 are retried, the run's deadline ends the loop, and each reply is still recorded and checked, so a job that outlives an accepted cancel is still reported. Read, and not run.
