@@ -148,7 +148,7 @@ fn simplify_subqueries_of(node: LogicalPlan, names: &Names) -> Result<LogicalPla
         };
         let (plan, read) = (subquery.subquery.clone(), outer_columns(&subquery.subquery)?);
         // DataFusion would take a total for a correlated one, and give up, unless it is hidden like one.
-        if read.is_empty() && (is_scalar || !has_total(&plan)?) {
+        if read.is_empty() && (is_scalar || !has_total(&plan, names)?) {
             return Ok(Transformed::no(expr));
         }
         let side = inputs.iter().position(|input| read.iter().all(|column| input.schema().has_column(column)));
@@ -231,9 +231,17 @@ fn deciding_existence(plan: &LogicalPlan) -> Result<&LogicalPlan> {
     }
 }
 
-fn has_total(plan: &LogicalPlan) -> Result<bool> {
-    plan.exists(|node| {
-        Ok(matches!(node, LogicalPlan::Aggregate(it) if matches!(it.group_expr[..], [] | [Expr::GroupingSet(_)])))
+/// Whether `plan` has a total, or will once its correlated scalar subqueries have become joins.
+fn has_total(plan: &LogicalPlan, names: &Names) -> Result<bool> {
+    let joins_total = |part: &Expr| match part {
+        Expr::ScalarSubquery(Subquery { subquery, .. }) => Ok(is_correlated(subquery)?
+            && totals::by_equalities(subquery, names)?.is_none()
+            && has_total(subquery, names)?),
+        _ => Ok(false),
+    };
+    plan.exists(|node| match node {
+        LogicalPlan::Aggregate(it) if matches!(it.group_expr[..], [] | [Expr::GroupingSet(_)]) => Ok(true),
+        _ => node.expressions().iter().try_fold(false, |found, expr| Ok(found || expr.exists(joins_total)?)),
     })
 }
 
