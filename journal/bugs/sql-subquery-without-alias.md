@@ -16,6 +16,6 @@ the same name.
 **Cost.** Such a query is planned twice.
 
 **Attacked.** 33 queries against DuckDB and 96875c7. Ambiguous names stay refused, correlated ones keep their meaning, and
-a table that is named `"SUBQUERY0"` does no harm. No answer was wrong. Two forms are still refused, as in 96875c7, unless the
-subquery has an alias: `SELECT id, y FROM (SELECT id + 1 AS id FROM t) JOIN u USING (id) WHERE id > 5`, and such a join in
+a table that is named `"SUBQUERY0"` does no harm. No answer was wrong. Two forms [were mended later](sql-using-beside-subquery-without-alias.md):
+ `SELECT id, y FROM (SELECT id + 1 AS id FROM t) JOIN u USING (id) WHERE id > 5`, and such a join in
 parentheses that is joined again with `USING`.

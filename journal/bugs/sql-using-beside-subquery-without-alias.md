@@ -1,6 +1,6 @@
 # A `USING` column of a subquery that has no alias is refused as ambiguous in `WHERE`
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Tests:** `tests/sql/test_subqueries.py::test_using_column_of_a_subquery_without_an_alias_can_be_filtered`
@@ -8,8 +8,11 @@
 **How it showed.** `SELECT id, y FROM (SELECT id + 1 AS id FROM t) JOIN u USING (id) WHERE id > 5` is refused, as in 96875c7.
 It is answered if the subquery has an alias.
 
-**Cause.** Not traced.
+**Cause.** A merged column is spelled out with the name of the left table, and this one had none.
 
-**Tried.** [Giving such subqueries an alias](sql-subquery-without-alias.md) mended the other forms.
+**Fix.** Each subquery in a `FROM` that merges columns is given an alias first. That also mends the outer joins with such a
+subquery, which were refused.
 
-**Cost.** None yet.
+**Cost.** None.
+
+**Attacked.** By its author only, against DuckDB: full, natural, nested and correlated joins.

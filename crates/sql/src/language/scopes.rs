@@ -3,7 +3,7 @@
 //! Such a `SELECT` is given a first column that no table has. Planning fails on that *probe* with a list of the columns
 //! in scope, which saves resolving `WITH`, `*` and joins a second time. The probe is then removed, and planning retried.
 
-use std::ops::{ControlFlow, RangeFrom};
+use std::ops::ControlFlow;
 
 use datafusion::common::{Column, DataFusionError, SchemaError};
 use datafusion::sql::sqlparser::ast::{
@@ -18,12 +18,12 @@ const PROBE: &str = "PROBE";
 
 /// Gives a probe to each `SELECT` that needs one.
 pub(super) fn add_probes(statement: &mut Statement) {
-    let (mut probes, mut merges_columns) = (0.., false);
+    let (mut probes, mut named, mut merges_columns) = (0.., 0, false);
     for_each_select(statement, |select, _| merges_columns |= using::merges_columns(select));
     for_each_select(statement, |select, order| {
         if merges_columns && using::has_star_over_join(select) || shadowing::may_apply(select, order.as_deref()) {
             let probe = format!("{PROBE}{}", probes.next().unwrap_or_default());
-            select.from.iter_mut().for_each(|tables| name_subqueries(tables, &mut probes));
+            select.from.iter_mut().for_each(|tables| name_subqueries(tables, "SUBQUERY", &mut named));
             select.projection.insert(0, SelectItem::UnnamedExpr(Expr::Identifier(Ident::with_quote('"', probe))));
         }
     });
@@ -59,20 +59,23 @@ fn failed_probe(error: &DataFusionError) -> Option<(&str, &[Column])> {
 
 /// Gives an alias to every subquery in a `FROM`, and returns whether any lacked one.
 pub(super) fn name_all(statement: &mut Statement) -> bool {
-    let mut numbers = 0..;
-    for_each_select(statement, |select, _| select.from.iter_mut().for_each(|it| name_subqueries(it, &mut numbers)));
-    numbers.start > 0
+    let mut named = 0;
+    for_each_select(statement, |select, _| {
+        select.from.iter_mut().for_each(|it| name_subqueries(it, "SUBQUERY", &mut named))
+    });
+    named > 0
 }
 
 /// Names the subqueries in `FROM` that have no alias, so that every column can be qualified.
-fn name_subqueries(tables: &mut TableWithJoins, numbers: &mut RangeFrom<usize>) {
+pub(super) fn name_subqueries(tables: &mut TableWithJoins, prefix: &str, named: &mut usize) {
     for factor in [&mut tables.relation].into_iter().chain(tables.joins.iter_mut().map(|join| &mut join.relation)) {
         match factor {
             TableFactor::Derived { alias: alias @ None, .. } => {
-                let name = Ident::with_quote('"', format!("SUBQUERY{}", numbers.next().unwrap_or_default()));
+                let name = Ident::with_quote('"', format!("{prefix}{named}"));
+                *named += 1;
                 *alias = Some(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
             }
-            TableFactor::NestedJoin { table_with_joins, .. } => name_subqueries(table_with_joins, numbers),
+            TableFactor::NestedJoin { table_with_joins, .. } => name_subqueries(table_with_joins, prefix, named),
             _ => {}
         }
     }

@@ -136,6 +136,8 @@ struct Normalizer {
     spellings: HashMap<String, String>,
     folded_fields: HashSet<String>,
     window_call: Option<WindowCall>,
+    /// How many subqueries have been given an alias, for the sake of a `USING`.
+    joined_subqueries: usize,
 }
 
 impl VisitorMut for Normalizer {
@@ -147,7 +149,8 @@ impl VisitorMut for Normalizer {
     }
 
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
-        let spelled_out = using::spell_out(query).and_then(|()| rows::count_table_rows(query));
+        let spelled_out =
+            using::spell_out(query, &mut self.joined_subqueries).and_then(|()| rows::count_table_rows(query));
         spelled_out.map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 

@@ -14,8 +14,8 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
-use super::macros;
 use super::syntax::parse_query;
+use super::{macros, scopes};
 use crate::error::{Error, Result};
 
 /// The expression that each merged column's name stands for.
@@ -27,16 +27,21 @@ struct Shared {
 }
 
 /// Spells out the shared columns in a query's own `SELECT`s. Its names must be in lower case by now.
-pub(super) fn spell_out(query: &mut Query) -> Result<()> {
-    spell_out_in(&mut query.body, query.order_by.as_mut())
+pub(super) fn spell_out(query: &mut Query, named: &mut usize) -> Result<()> {
+    spell_out_in(&mut query.body, query.order_by.as_mut(), named)
 }
 
-fn spell_out_in(body: &mut SetExpr, order: Option<&mut OrderBy>) -> Result<()> {
+fn spell_out_in(body: &mut SetExpr, order: Option<&mut OrderBy>, named: &mut usize) -> Result<()> {
     let select = match body {
         SetExpr::Select(select) => select,
-        SetExpr::SetOperation { left, right, .. } => return spell_out_in(left, None).and(spell_out_in(right, None)),
+        SetExpr::SetOperation { left, right, .. } => {
+            return spell_out_in(left, None, named).and(spell_out_in(right, None, named));
+        }
         _ => return Ok(()),
     };
+    if merges_columns(select) {
+        select.from.iter_mut().for_each(|tables| scopes::name_subqueries(tables, "JOINED", named));
+    }
     let mut shared = Shared::default();
     let has_star = select.projection.iter().any(|item| matches!(item, SelectItem::Wildcard(_)));
     select.from.iter().try_for_each(|tables| shared.find_in(tables, has_star))?;
