@@ -1,16 +1,19 @@
-# A query fails if it joins or combines a column of nanoseconds with times before 1678 or after 2261
+# A query fails if a `UNION` or `coalesce` combines a column of nanoseconds with times before 1678 or after 2261
 
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
-- **Tests:** `tests/sql/test_text_times.py::test_nanoseconds_are_joined_with_a_column_that_has_a_far_date`
+- **Tests:** `tests/sql/test_text_times.py::test_nanoseconds_are_combined_with_a_far_date`, `tests/sql/test_text_times.py::test_nanoseconds_are_joined_with_a_column_that_has_a_far_date`, `tests/sql/test_conversions.py::test_a_far_date_is_united_and_matched_with_timestamps`
 
-**How it showed.** A join, `IN`, `UNION` or `coalesce` of a column of nanoseconds with a `TIMESTAMP` that holds 9999-12-31 fails with
-"converted value exceeds the representable i64 range". Parquet's nanoseconds always did, and [text's](tables-text-loses-nanoseconds.md) now do.
+**How it showed.** A join, `IN`, `UNION` or `coalesce` of a column of nanoseconds with a `TIMESTAMP` that holds 9999-12-31 failed with
+"converted value exceeds the representable i64 range". Parquet's nanoseconds always did, and [text's](tables-text-loses-nanoseconds.md) now did.
 
 **Cause.** The common type is nanoseconds, and no 64-bit type holds both.
 
-**Tried.** A comparison with a written time is mended. For two columns, microseconds as the common type would make different times equal.
-`CAST(column AS TIMESTAMP)`, or `TIMESTAMP` in the table's `--schema`, chooses that.
+**Tried.** Comparisons, joins, `IN`, `INTERSECT` and `EXCEPT` are mended: they compare counts of nanoseconds in 128 bits
+(`language/nanoseconds.rs`). So is a far `DATE` that meets a plain `TIMESTAMP` in a `UNION`, a join or `IN`, for which DataFusion chose
+nanoseconds too. What remains is one result that must hold both, as in `UNION`, `coalesce`, `nullif` and `CASE`. Microseconds would make
+different times equal, and DuckDB fails on the first two as well. `CAST(column AS TIMESTAMP)`, or `TIMESTAMP` in the table's
+`--schema`, chooses microseconds.
 
-**Cost.** None.
+**Cost.** No block is skipped by a comparison of nanoseconds with a coarser column or subquery, or with a far date. That was not measured.

@@ -22,4 +22,5 @@ slower; that was not measured. Keeping the value a float would never fail, but i
 **Attacked.** About 100 casts, beside the build before the fix. None lost digits, except that `::pg_catalog.numeric` was not
 recognised, and kept three places. But `round(avg(f)::numeric * 100::numeric, 2)` and `f::numeric * n::numeric` had come to fail
 for most floats. Factors are now fitted by their types, so an integer or a decimal adds only its own places, and a float that
-is divided stays a float (`language/numeric/operators.rs`). [The other failures are open](sql-numeric-float-refused.md).
+is divided stays a float (`language/numeric/operators.rs`). [A wider type](sql-numeric-float-refused.md) has since
+moved the limits above.

@@ -1,23 +1,24 @@
 # In a `UNION`, or if it is computed for `date_diff`, bare text loses its offset beside a stream's or a text file's time
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
-- **Tests:** `tests/sql/test_conversions.py::test_the_text_of_a_records_time_is_that_time_outside_comparisons`
+- **Tests:** `tests/sql/test_conversions.py::test_the_text_of_a_records_time_is_that_time_outside_comparisons`, `tests/sql/test_conversions.py::test_computed_text_with_an_offset_is_refused_beside_both_kinds_of_time`
 
 **How it showed.** `SELECT ts FROM t UNION SELECT '2024-01-01T23:00:00-05:00'` has two rows for the record that has that very
 text. Writing `TIMESTAMPTZ '...'` avoids it. A parameter that is inferred to be a `TIMESTAMP` drops its offset too, as in
 PostgreSQL, and so does text that is compared with `ts::DATE`.
 
-**Cause.** Text [is moved to UTC](sql-offset-text-refused.md) only where it is compared with such a time, or is an alternative to
-it. A `UNION` has no expression in which the two meet.
+**Cause.** Text [was moved to UTC](sql-offset-text-refused.md) only in a list of expressions that compare it with such a time.
+The list lacked unions, the keys of `INTERSECT`, `EXCEPT` and `USING`, `ANY` and `ALL` of a list, structs, and `date_diff`.
 
-**Tried.** `date_diff` had the same fault, and now gives such a literal the other argument's type first. The plan is to apply
-the same tracing to the inputs of a `UNION`.
+**Fix.** The casts that a query writes are settled before coercion. Any cast of text to a `TIMESTAMP` that is there afterwards
+was added because the text meets a time, and it treats the offset as that time's table did (`language/offsets.rs`). `date_diff`
+keeps its two times side by side until then (`language/untyped_text.rs`).
 
-**Cost.** None.
+**Cost.** Beside times of both kinds, computed text with an offset is now an error, as a literal was. Computed text beside a
+timestamp is read in that timestamp's unit, and no longer in nanoseconds. The parameter and the `ts::DATE` above are SQL's own
+meaning, and are unchanged.
 
-**Attacked.** About 80 queries against DuckDB and 96875c7, with dates, two literals, and the times of Parquet and JSON files.
-The first fix used `coalesce`, which [a select list refuses](sql-coalesce-of-time-and-text-refused.md), and missed a literal in
-parentheses. Both are mended. Computed text in `date_diff` still loses its offset. Beside a `DATE`, a literal with an offset loses its time of day, as in
-DuckDB, while one without keeps it.
+**Attacked.** By its author only: about 55 forms, beside the build before the fix. Text in a struct still lost its offset, which
+is mended.

@@ -14,9 +14,8 @@ stood in for telling the two kinds of time apart.
 **Fix.** The `TIMESTAMP` is traced to the tables' columns that it comes from (`language/offsets.rs`). If all of those were
 moved, so is the text. If none was, the text loses its offset.
 
-**Cost.** Still refused: a value that may be of either kind, and such text as the argument of a function that does not
-compare it.
+**Cost.** Still refused: a value that may be of either kind.
 
 **Attacked.** About 50 forms, beside 96875c7. Text that was not a literal still lost its offset, so a bound from a `WITH` query or
 a subquery missed the record. Any text that is compared with such a time is now moved. [Two other
-places are open](sql-offset-dropped-outside-comparisons.md).
+places were mended later](sql-offset-dropped-outside-comparisons.md).

@@ -1,6 +1,6 @@
 # A subquery in `ORDER BY` is refused if it negates an alias, and `grouping()` of a subquery is refused
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Tests:** `tests/sql/test_subqueries.py::test_subquery_is_answered_through_an_alias`
@@ -8,9 +8,13 @@
 **How it showed.** `SELECT id AS z FROM t ORDER BY (SELECT -z)` fails with "No field named z", though `u.id = z` works there. It
 was answered before [such keys moved to the `SELECT` list](sql-subqueries-refused.md).
 
-**Cause.** Not confirmed. The alias is found by the place that the planner's error gives, and a minus sign seems to change that
-place. The argument of `grouping()` has another name than the key once its subquery has become a column.
+**Cause.** An alias is found by the place that the planner's error gives. `-`, `+` and `NOT` ask for their operand's type first,
+and that error has no place, so `SELECT id AS z, -z` and `WHERE NOT alias` were refused too. A key that any rewrite changes keeps
+its old name as an alias, and so no longer equalled the argument of `grouping()`. That included `-k` and `substr(s, 1, 1)`.
 
-**Tried.** Nothing yet. Writing the alias's definition avoids the first.
+**Fix.** After such an error the query is planned once more, with each use of the name inside a call that reports its place
+(`language/unknown_names.rs`). The arguments of `grouping()` are respelled as their keys just before DataFusion matches them.
 
-**Cost.** None.
+**Cost.** One more attempt at planning for each such use of an alias.
+
+**Attacked.** By its author only: about 20 queries against DuckDB. A column still wins over an alias of the same name.

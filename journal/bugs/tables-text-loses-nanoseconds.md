@@ -20,7 +20,7 @@ for any column but a stream's event time.
 **Attacked.** The first fix made such a time a bad record under a declared `TIMESTAMP`, which refused tables that had worked. That is
 undone. On an inferred column, `seen = TIMESTAMP '...123456789'` matched the row with `.123456`, and `seen < '9999-12-31'` failed, as both
 did on Parquet's nanoseconds. `language/nanoseconds.rs` mends both. [A far date in another column](sql-nanoseconds-meet-far-dates.md)
-still fails. `time_bucket`, `date_trunc`, `extract` and differences gave what they did before.
+still fails in a `UNION` or `coalesce`. `time_bucket`, `date_trunc`, `extract` and differences gave what they did before.
 
 **Cost.** A table with nanoseconds whose types an older build inferred must be added again. Until then its queries fail, or count
 those records as skipped. A column that has both nanoseconds and 9999-12-31 is now text. Each time of an inferred column is scanned

@@ -6,7 +6,6 @@ from decimal import Decimal
 import pytest
 
 import firstlight
-from support.bugs import known_bug
 from support.judge import cases, is_refusal
 from support.live_stream import eventually
 
@@ -209,21 +208,61 @@ def test_python_reads_a_sum_of_39_digits(monkeypatch):
         pytest.param("SELECT count(*) FROM one_record WHERE date_diff('hour', ts::TIMESTAMPTZ, '{}') = 0", id="zoned"),
         pytest.param("SELECT date_diff('hour', ts, '{}') + 1 FROM one_record", id="selected"),
         pytest.param("SELECT max(date_diff('hour', ('{}'), ts)) + 1 FROM one_record", id="in_parentheses"),
+        pytest.param("SELECT date_diff('hour', ts, trim('{}')) + 1 FROM one_record", id="computed"),
+        pytest.param("SELECT count(*) FROM (SELECT ts FROM one_record UNION SELECT '{}')", id="union"),
         pytest.param(
-            "SELECT count(*) FROM (SELECT ts FROM one_record UNION SELECT '{}')",
-            id="union",
-            marks=known_bug("sql-offset-dropped-outside-comparisons"),
+            "SELECT count(*) FROM (SELECT '{0}' UNION SELECT ts FROM one_record UNION SELECT '{0}')", id="unions"
         ),
+        pytest.param("SELECT count(*) FROM (SELECT ts FROM one_record INTERSECT SELECT '{}')", id="intersect"),
+        pytest.param("SELECT count(*) FROM one_record JOIN (SELECT '{}' AS ts) USING (ts)", id="using"),
+        pytest.param("SELECT count(*) FROM one_record WHERE trim('{}') IN (SELECT ts FROM one_record)", id="in"),
+        pytest.param("SELECT count(*) FROM one_record WHERE ts <= ALL (['{}', '2025-01-01'])", id="all"),
+        pytest.param("SELECT count(*) FROM one_record WHERE {{'at': ts}} = {{'at': '{}'}}", id="struct"),
+        pytest.param("SELECT CASE ts WHEN trim('{}') THEN 1 END FROM one_record", id="case"),
+        pytest.param("SELECT (coalesce(nullif(ts, ts), '{}') = ts)::INT FROM one_record", id="coalesce"),
+        pytest.param("SELECT (lag(ts, 1, '{}') OVER (ORDER BY ts) = ts)::INT FROM one_record", id="lag"),
+        pytest.param("SELECT count(*) FROM one_record WHERE ts = '2024-1-1 23:00:00-05:00'", id="unpadded"),
     ],
 )
 def test_the_text_of_a_records_time_is_that_time_outside_comparisons(judge, tmp_path, sql):
     time = "2024-01-01T23:00:00-05:00"
     (tmp_path / "one.jsonl").write_text(json.dumps({"ts": time}) + "\n")
     judge.cluster.add_table("one_record", tmp_path / "one.jsonl")
-    answer = judge.ask(sql.format(time))
-    assert answer == [(1,)] or "Write TIMESTAMPTZ" in answer
+    assert judge.ask(sql.format(time)) == [(1,)]
 
 
-@known_bug("sql-coalesce-of-time-and-text-refused")
-def test_coalesce_takes_text_for_a_time_in_a_select_list(judge):
-    judge.check("SELECT coalesce(ts, '2024-01-01') FROM t")
+def test_computed_text_with_an_offset_is_refused_beside_both_kinds_of_time(judge, tmp_path):
+    (tmp_path / "one.jsonl").write_text('{"ts": "2024-01-01T23:00:00-05:00"}\n')
+    judge.cluster.add_table("one_record", tmp_path / "one.jsonl")
+    sql = "SELECT count(*) FROM (SELECT ts FROM t UNION ALL SELECT ts FROM one_record) WHERE ts = (SELECT '{}')"
+    assert "Write TIMESTAMPTZ" in judge.ask(sql.format("2024-01-01T23:00:00-05:00"))
+    assert judge.ask(sql.format("2024-01-02T04:00:00Z")) == [(1,)]
+
+
+@cases(
+    time="SELECT coalesce(ts, '2024-01-01') FROM t",
+    date="SELECT coalesce(dt, '9999-12-31'), ifnull(dt, '2024-01-01'), coalesce(dt, ts, '2020-01-01 01:00:00') FROM t",
+    boolean="SELECT coalesce(x > 5, 'false') FROM t",
+    key="SELECT year(coalesce(dt, '2024-01-01')), count(*) FROM t GROUP BY 1",
+    aggregates="SELECT coalesce(max(ts), '2024-01-01'), min(coalesce(dt, '1970-01-01')) FROM t",
+    column="SELECT coalesce(ts, s) FROM t",
+    malformed="SELECT coalesce(ts, 'never') FROM t",
+)
+def test_coalesce_takes_text_for_a_time_in_a_select_list(judge, sql):
+    judge.check(sql)
+
+
+@cases(
+    date="SELECT date_diff('hour', dt, '2024-01-02 05:00:00'), date_diff('minute', '2024-01-02 05:00:00', dt) FROM t",
+    time="SELECT date_diff('hour', ts, '2024-01-02 05:00:00'), date_diff('month', '2020-05-05', ts) FROM t",
+    zoned="SELECT date_diff('hour', ts::TIMESTAMPTZ, '2024-01-02 05:00:00+02:00') FROM t",
+    units="""SELECT date_diff('week', ts, '2024-01-04'), date_diff('quarter', dt, '2024-04-01'),
+        date_diff('millisecond', '1960-01-01 00:00:01.0129', ts) FROM t""",
+)
+def test_date_diff_reads_text_as_the_other_time_s_type(judge, sql):
+    judge.check(sql)
+
+
+def test_a_far_date_is_united_and_matched_with_timestamps(judge):
+    judge.check("SELECT ts FROM t UNION SELECT DATE '9999-12-31'")
+    judge.check("SELECT id FROM t WHERE ts NOT IN (SELECT DATE '9999-12-31')")

@@ -84,16 +84,29 @@ def test_a_column_cast_to_numeric_keeps_its_digits(judge, value, wanted):
         assert connection.execute(f"SELECT {value} FROM {OPERANDS}").fetchone() == (Decimal(wanted),)
 
 
-@pytest.mark.parametrize("value", ["tinier::numeric", "tiny::numeric * price::numeric", "(price * 1e30)::numeric"])
+@pytest.mark.parametrize(
+    "value", ["(tinier / 1e9)::numeric", "tinier::numeric * price::numeric", "(price * 1e40)::numeric"]
+)
 def test_a_cast_to_numeric_fails_rather_than_round(judge, value):
     with judge.postgres() as connection, pytest.raises(psycopg.Error, match="write the precision and scale"):
         connection.execute(f"SELECT {value} FROM {OPERANDS}")
 
 
-@known_bug("sql-numeric-float-refused")
 @pytest.mark.parametrize(
     ("value", "wanted"),
-    [("round(sum(tinier::numeric), 2)", "0"), ("round(third::numeric * price::numeric, 2)", "0.89")],
+    [
+        ("round(sum(tinier::numeric), 2)", "0"),
+        ("round(third::numeric * price::numeric, 2)", "0.89"),
+        ("tinier::numeric", "1.2345e-30"),
+        ("tiny::numeric * price::numeric", "1.07e-12"),
+        ("(price * 1e30)::numeric", "2.675e30"),
+        ("sum((0.1e0 + 0.2e0 - 0.3e0)::numeric + 1)", "1.0000000000000000555111512312578"),
+        ("round(100.0 * sum(price::numeric), 1)", "267.5"),
+        ("price::numeric * 100::numeric + most::hugeint", "9223372036854776074.5"),
+        ("avg((price - 1.175)::numeric)::text::numeric", "1.5"),
+        ("price::numeric::float::text::numeric", "2.675"),
+        pytest.param("tinier::numeric * price::numeric", "3.3022875e-30", marks=known_bug("sql-numeric-float-refused")),
+    ],
 )
 def test_any_float_can_be_cast_to_numeric(judge, value, wanted):
     with judge.postgres() as connection:

@@ -1,6 +1,5 @@
 """Subqueries, joins and totals keep their meaning when the planner rearranges them."""
 
-from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -186,9 +185,19 @@ def test_subquery_without_an_alias_may_share_a_column_s_name(judge, sql):
     judge.check(sql)
 
 
-@known_bug("sql-using-beside-subquery-without-alias")
-def test_using_column_of_a_subquery_without_an_alias_can_be_filtered(judge):
-    judge.check("SELECT id, y FROM (SELECT id + 1 AS id FROM t) JOIN u USING (id) WHERE id > 5")
+@cases(
+    inner="SELECT id, y FROM (SELECT id + 1 AS id FROM t) JOIN u USING (id) WHERE id > 5",
+    full="SELECT id, y FROM u FULL JOIN (SELECT id + 1 AS id FROM t) USING (id) WHERE id > 0",
+    twice="SELECT id, y FROM ((SELECT id + 1 AS id FROM t) JOIN u USING (id)) JOIN t USING (id) WHERE id > 2",
+)
+def test_using_column_of_a_subquery_without_an_alias_can_be_filtered(judge, sql):
+    judge.check(sql)
+
+
+def test_a_total_in_a_correlated_subquery_may_be_within_not_in(judge):
+    total = "(SELECT count(*) AS id, max(k) AS k FROM u) e"
+    matched = f"SELECT b.k FROM t b WHERE b.id = (SELECT max(e.id) FROM {total} WHERE e.id - e.k + 1 = b.k)"
+    judge.check(f"SELECT id FROM t WHERE k NOT IN ({matched})")
 
 
 def test_a_name_that_two_tables_have_stays_ambiguous_without_an_alias(judge):
@@ -257,10 +266,12 @@ def test_subquery_is_answered_wherever_it_stands(judge, sql):
         judge.check(sql, ordered="ORDER BY" in sql and not sql.endswith("FROM t"), small_rows=small_rows)
 
 
-@known_bug("sql-sort-subquery-alias-refused")
 @cases(
     negated="SELECT id AS z FROM t ORDER BY (SELECT -z)",
     grouping="SELECT k IN (SELECT k FROM u) a, grouping(a), count(*) FROM t GROUP BY CUBE (a, x > 5)",
+    unary="SELECT id AS z, -z, x > 5 AS b, NOT b FROM t WHERE NOT b OR -z < -7",
+    column_wins="SELECT id AS x, -x, (SELECT -x) FROM t",
+    rewritten_keys="SELECT -k a, substr(s, 1, 1) b, grouping(a, b), count(*) FROM t GROUP BY ROLLUP (a, b)",
 )
 def test_subquery_is_answered_through_an_alias(judge, sql):
     judge.check(sql)

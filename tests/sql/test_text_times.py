@@ -66,10 +66,29 @@ def test_nanoseconds_are_compared_exactly_with_a_written_time(tmp_path, conditio
     assert_right(table, f"SELECT id FROM t WHERE {condition} ORDER BY id", [(it,) for it in ids])
 
 
+@pytest.mark.parametrize(
+    ("sql", "ids"),
+    [
+        ("SELECT id FROM t JOIN u USING (seen)", [0]),
+        ("SELECT id FROM t JOIN u ON t.seen > u.seen", [1]),
+        ("SELECT id FROM t WHERE seen NOT IN (SELECT seen FROM u)", [1]),
+        ("SELECT id FROM t WHERE seen < (SELECT max(seen)::DATE FROM u)", [0, 1]),
+        ("SELECT id FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.seen = t.seen)", [0]),
+        ("SELECT count(*) AS id FROM (SELECT seen FROM t EXCEPT SELECT seen FROM u)", [1]),
+        (f"SELECT id FROM t WHERE seen IN ('9999-12-31', '{NANO}')", [1]),
+        ("SELECT id FROM t WHERE seen < TIMESTAMP '9999-12-31' - INTERVAL 1 DAY AND seen < '2262-12-31'", [0, 1]),
+    ],
+)
+def test_nanoseconds_are_joined_with_a_column_that_has_a_far_date(tmp_path, sql, ids):
+    far = f"WITH u(seen) AS (VALUES (TIMESTAMP '{MICRO}'), (TIMESTAMP '9999-12-31'))"
+    table = folder_of(tmp_path, files_with([MICRO, NANO], "csv"))
+    assert_right(table, f"{far} {sql} ORDER BY id", [(it,) for it in ids])
+
+
 @known_bug("sql-nanoseconds-meet-far-dates")
-def test_nanoseconds_are_joined_with_a_column_that_has_a_far_date(tmp_path):
-    sql = f"SELECT id FROM t JOIN (VALUES (TIMESTAMP '{MICRO}'), (TIMESTAMP '9999-12-31')) u(seen) USING (seen)"
-    assert_right(folder_of(tmp_path, files_with([MICRO, NANO], "csv")), sql, [(0,)])
+def test_nanoseconds_are_combined_with_a_far_date(tmp_path):
+    sql = "SELECT count(*) FROM (SELECT seen FROM t UNION SELECT TIMESTAMP '9999-12-31')"
+    assert_right(folder_of(tmp_path, files_with([MICRO, NANO], "csv")), sql, [(3,)])
 
 
 @pytest.mark.parametrize(("usual", "late"), [(MICRO, NANO), (NANO, "9999-12-31")], ids=["finer", "further"])

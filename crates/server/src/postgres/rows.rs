@@ -100,8 +100,17 @@ fn values_of(column: &ArrayRef, pg_type: Type) -> Result<Vec<Value>, ArrowError>
             let texts = json::values(column)?.into_iter().map(|json| (!json.is_null()).then(|| json.to_string()));
             each(texts, |text| Some(Value::Text(text)))
         }
+        Scalar::Numeric if matches!(column.data_type(), DataType::Decimal256(76, 21..)) => without_padding(column),
         Scalar::Text | Scalar::Uuid | Scalar::Numeric => texts(column),
     }
+}
+
+/// The digits of very fine decimals, without trailing zeros. A float that is cast to `numeric` has 38 places, which is
+/// more than some drivers accept.
+fn without_padding(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
+    each(cast(column, &DataType::Utf8)?.as_string::<i32>(), |digits| {
+        Some(Value::Text(digits.trim_end_matches('0').trim_end_matches('.').to_owned()))
+    })
 }
 
 fn lists(column: &ArrayRef, item: Type) -> Result<Vec<Value>, ArrowError> {

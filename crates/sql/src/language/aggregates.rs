@@ -6,13 +6,15 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregateExpr};
-use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility};
+use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Expr, LogicalPlan, Signature, Volatility};
 
 use super::catalog::FUNCTIONS;
 use super::macros;
+use crate::semantics::rewrite::rewrite_expressions;
 
 /// Whether a function, named in lower case, is an aggregate or a macro that stands for one.
 pub(super) fn is_aggregate(name: &str) -> bool {
@@ -120,4 +122,33 @@ impl AggregateUDFImpl for Declared {
         // The engine computes these itself, so DataFusion asks only for a window that has no `window_counterpart`.
         plan_err!("{}() cannot be used over a window; percentile_cont() and median() can", self.name)
     }
+}
+
+/// Spells each argument of `grouping()` as its key is spelled. A key that has been rewritten keeps its old name as an
+/// alias, and DataFusion would no longer match the two.
+pub(super) fn match_grouping_with_keys(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let matched = plan.transform_up_with_subqueries(|node| {
+        let LogicalPlan::Aggregate(aggregate) = &node else { return Ok(Transformed::no(node)) };
+        let groups = aggregate.group_expr.clone();
+        let bare = |expr: &Expr| expr.clone().unalias_nested().data;
+        let spell = |mut expr: Expr, _: &DFSchema| {
+            if let Expr::AggregateFunction(call) = &mut expr
+                && call.func.name() == "grouping"
+            {
+                let keys = groups.iter().flat_map(|group| match group {
+                    Expr::GroupingSet(sets) => sets.distinct_expr(),
+                    key => vec![key],
+                });
+                let keys = Vec::from_iter(keys);
+                for argument in call.params.args.iter_mut().filter(|argument| !keys.contains(&&**argument)) {
+                    if let Some(key) = keys.iter().find(|key| bare(key) == bare(argument)) {
+                        *argument = (*key).clone();
+                    }
+                }
+            }
+            Ok(expr)
+        };
+        rewrite_expressions(node, spell).map(Transformed::yes)
+    });
+    Ok(matched?.data)
 }

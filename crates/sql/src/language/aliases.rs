@@ -6,7 +6,7 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use datafusion::common::{Column, DataFusionError, Result, SchemaError, Span};
+use datafusion::common::{Column, Result, Span};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast::{
@@ -16,6 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::tokenizer;
 
 use super::catalog::Catalog;
+use super::unknown_names::{self, unknown_name};
 use super::{aggregates, ambiguity, group_by, macros, ordering, replace, scopes, subquery_names, text_limits, using};
 use crate::error::Error;
 
@@ -40,8 +41,9 @@ pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<Logica
             is_numbered = true;
             continue;
         }
-        let unknown = outcome.as_ref().err().and_then(unknown_name).filter(|_| uses < MAX_USES);
-        let found = unknown.and_then(|(place, _)| Visit::visit(&statement, &mut FindAlias(place)).break_value());
+        let error = outcome.as_ref().err().filter(|_| uses < MAX_USES);
+        let unknown = error.and_then(|error| unknown_names::locate(error, &statement, catalog));
+        let found = unknown.and_then(|place| Visit::visit(&statement, &mut FindAlias(place)).break_value());
         let Some(alias_use) = found else {
             let plan = ordering::fix_hidden_columns(outcome?)?;
             replace::check(&statement, &plan, catalog)?;
@@ -56,14 +58,6 @@ pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<Logica
         }
         uses += 1;
     }
-}
-
-/// If `error` is an unknown column, its location and the columns that are in scope there.
-fn unknown_name(error: &DataFusionError) -> Option<(Span, &[Column])> {
-    let first = error.iter().next()?;
-    let DataFusionError::SchemaError(cause, _) = first.find_root() else { return None };
-    let SchemaError::FieldNotFound { valid_fields, .. } = &**cause else { return None };
-    Some((first.diagnostic()?.span?, valid_fields))
 }
 
 /// One use of an alias.

@@ -22,10 +22,12 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
-use super::common_type::{self, coerce_alternatives, item_type, literal_type, promote_to_float};
+use super::common_type::{
+    self, coerce_alternatives, coerce_key, item_type, literal_type, promote_to_float, widen_decimal,
+};
 use super::functions::conform;
 use super::nanoseconds::{self, has_nanoseconds};
-use super::{casts, intervals, nested};
+use super::{casts, intervals, nested, untyped_text};
 use crate::semantics::floats::has_floats;
 use crate::semantics::rewrite::rewrite_expressions;
 
@@ -73,14 +75,16 @@ impl ExprPlanner for Division {
 /// Adds the casts that DuckDB would, before DataFusion adds its own.
 pub(super) fn coerce_like_duckdb(plan: LogicalPlan) -> Result<LogicalPlan> {
     let coerced = plan.transform_up_with_subqueries(|node| {
-        let node = rewrite_expressions(node, |expr, schema| conform(coerce(expr, schema)?, schema))?;
+        let node = rewrite_expressions(node, |expr, schema| {
+            conform(coerce(untyped_text::resolve(expr, schema)?, schema)?, schema)
+        })?;
         let node = match node {
             LogicalPlan::Union(union) => common_type::coerce_union(union)?,
             LogicalPlan::Values(values) => common_type::coerce_values(values)?,
             LogicalPlan::Join(mut join) => {
                 for (left, right) in &mut join.on {
                     let types = [left.get_type(join.left.schema())?, right.get_type(join.right.schema())?];
-                    [left, right].into_iter().zip(&types).for_each(|(key, own)| promote_to_float(key, own, &types));
+                    [left, right].into_iter().zip(&types).for_each(|(key, own)| coerce_key(key, own, &types));
                 }
                 LogicalPlan::Join(join).recompute_schema()?
             }
@@ -109,6 +113,9 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         if peers.iter().any(|peer| is(peer, has_floats)) {
             let types = Vec::from_iter(peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)));
             peers.into_iter().zip(&types).for_each(|(peer, own)| promote_to_float(peer, own, &types));
+        } else if peers.iter().any(|peer| is(peer, |found| matches!(found, DataType::Decimal256(..)))) {
+            let types = Vec::from_iter(peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)));
+            peers.into_iter().zip(&types).for_each(|(peer, own)| widen_decimal(peer, own, &types));
         } else if peers.iter().any(|peer| is(peer, is_duration)) && peers.iter().any(|peer| is(peer, is_interval)) {
             peers.into_iter().for_each(to_duration);
         } else if let Some(time) = peers.iter().filter_map(|peer| peer.get_type(schema).ok()).find(is_timestamp) {
@@ -118,26 +125,28 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             }
         }
     };
-    let compare = |mut peers: Vec<&mut Expr>| {
+    let read_text = |peers: &mut [&mut Expr]| {
         let types = peers.iter().filter_map(|peer| peer.get_type(schema).ok());
         // Beside a timestamp with a zone, text keeps its offset.
         let typed = types.filter(|found| found.is_numeric() || found.is_temporal());
         if let Some(other) = typed.min_by_key(|found| !matches!(found, DataType::Timestamp(_, Some(_)))) {
             for text in peers.iter_mut().filter(|peer| is(peer, DataType::is_string)) {
                 match &mut **text {
-                    // DataFusion would read it in nanoseconds, which overflow in the year 2262.
-                    Expr::Literal(..) if is_timestamp(&other) => {
-                        **text = cast(std::mem::take(*text), literal_type(&other))
-                    }
                     // `ANY` and `ALL` of a list are planned with these, which would rank its items as text.
                     Expr::ScalarFunction(call) if matches!(call.name(), "array_max" | "array_min") => {
                         let items = DataType::new_list(item_type(&other), true);
                         call.args[0] = cast(std::mem::take(&mut call.args[0]), items);
                     }
+                    // DataFusion would read it in nanoseconds, which overflow in the year 2262.
+                    _ if is_timestamp(&other) => **text = cast(std::mem::take(*text), literal_type(&other)),
                     _ => {}
                 }
             }
         }
+    };
+    let compare = |mut peers: Vec<&mut Expr>| {
+        nanoseconds::fit(&mut peers, schema);
+        read_text(&mut peers);
         unify(peers);
     };
     match &mut expr {
@@ -166,12 +175,10 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             return plan_err!("A DECIMAL or HUGEINT cannot be shifted; multiply or divide it by a power of two");
         }
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => {
-            nanoseconds::fit(left, right, schema);
-            nanoseconds::fit(right, left, schema);
             compare(vec![left, right]);
         }
         Expr::BinaryExpr(BinaryExpr { left, right, .. }) => unify(vec![left, right]),
-        // Each bound may need another unit.
+        // One bound may skip blocks, even if the other is far.
         Expr::Between(Between { expr: value, negated, low, high }) if is(value, has_nanoseconds) => {
             let above = coerce(value.clone().gt_eq(std::mem::take(low)), schema)?;
             let within = above.and(coerce(value.clone().lt_eq(std::mem::take(high)), schema)?);
@@ -179,9 +186,6 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::Between(Between { expr, low, high, .. }) => compare(vec![expr, low, high]),
         Expr::InList(list) => {
-            if is(&list.expr, has_nanoseconds) {
-                list.list.iter_mut().for_each(nanoseconds::keep_digits);
-            }
             compare(list.list.iter_mut().chain([&mut *list.expr]).collect());
         }
         Expr::Case(case) => {
@@ -189,6 +193,7 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
                 case.when_then_expr.iter_mut().map(|(when, then)| (&mut **when, &mut **then)).unzip();
             whens.extend(case.expr.as_deref_mut());
             thens.extend(case.else_expr.as_deref_mut());
+            nanoseconds::fit(&mut whens, schema);
             unify(whens);
             coerce_alternatives(&mut thens, schema)?;
             unify(thens);
@@ -199,7 +204,11 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             coerce_alternatives(&mut alternatives, schema)?;
             unify(alternatives);
         }
-        Expr::ScalarFunction(call) if call.name() == "nullif" => compare(call.args.iter_mut().collect()),
+        Expr::ScalarFunction(call) if call.name() == "nullif" => {
+            let mut peers = Vec::from_iter(&mut call.args);
+            read_text(&mut peers);
+            unify(peers);
+        }
         // `= ANY` of a list is planned with this.
         Expr::ScalarFunction(call)
             if let ("array_has", [texts, value]) = (call.name(), &call.args[..])

@@ -13,7 +13,9 @@ use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_storage::tables::Table;
 
-use super::{aggregates, arithmetic, formats, generators, match_count, numeric, plan_limits, times};
+use super::{
+    aggregates, arithmetic, formats, generators, match_count, numeric, plan_limits, times, unknown_names, untyped_text,
+};
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable};
 
@@ -52,10 +54,16 @@ impl Functions {
             .map(match_count::interruptible)
             .chain(formats::functions())
             .chain(numeric::functions())
+            .chain([untyped_text::function(), unknown_names::function()])
             .collect();
         let aggregate = [SessionStateDefaults::default_aggregate_functions(), aggregates::declarations()].concat();
-        let ours: Vec<Arc<dyn ExprPlanner>> =
-            vec![Arc::new(numeric::Operators), Arc::new(arithmetic::Division), Arc::new(aggregates::NameCasts)];
+        let ours: Vec<Arc<dyn ExprPlanner>> = vec![
+            Arc::new(numeric::Operators),
+            Arc::new(arithmetic::Division),
+            Arc::new(aggregates::NameCasts),
+            Arc::new(untyped_text::StandIns),
+            Arc::new(unknown_names::Locator),
+        ];
         let planners = [ours, SessionStateDefaults::default_expr_planners()].concat();
         Functions {
             scalar: by_name(scalar, |f| (f.name(), f.aliases())),

@@ -15,6 +15,7 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use firstlight_storage::tables::sql_type_name;
 
 use super::casts::item_of;
+use super::nanoseconds;
 
 /// The type of a value, or of the innermost items of a list.
 fn leaf_of(data_type: &DataType) -> &DataType {
@@ -32,6 +33,16 @@ fn with_leaf(data_type: &DataType, leaf: DataType) -> DataType {
 pub(super) fn promote_to_float(expr: &mut Expr, own: &DataType, peers: &[DataType]) {
     if let Some(promoted) = promoted(own, &Vec::from_iter(peers)) {
         *expr = cast(std::mem::take(expr), promoted);
+    }
+}
+
+/// Gives a decimal 256 bits if one of its `peers` has them. DataFusion would give both one scale, which doubles that of a
+/// product, or would find no type for both.
+pub(super) fn widen_decimal(expr: &mut Expr, own: &DataType, peers: &[DataType]) {
+    if let DataType::Decimal128(digits, scale) = *own
+        && peers.iter().any(|peer| matches!(peer, DataType::Decimal256(..)))
+    {
+        *expr = cast(std::mem::take(expr), DataType::Decimal256(digits, scale));
     }
 }
 
@@ -58,18 +69,39 @@ fn promoted(own: &DataType, peers: &[&DataType]) -> Option<DataType> {
     Some(with_leaf(own, leaf))
 }
 
-/// Promotes `value`, or the one column of the subquery with which it is compared.
+/// Coerces `value`, and the one column of the subquery with which it is compared.
 pub(super) fn coerce_subquery(value: &mut Expr, subquery: &mut Subquery, schema: &DFSchema) -> Result<()> {
     let (table, field) = subquery.subquery.schema().qualified_field(0);
     let types = [value.get_type(schema).unwrap_or(DataType::Null), field.data_type().clone()];
     let mut member = Expr::Column((table, field).into());
-    promote_to_float(value, &types[0], &types);
-    promote_to_float(&mut member, &types[1], &types);
-    if matches!(member, Expr::Cast(_)) {
-        let floats = Projection::try_new(vec![member], subquery.subquery.clone())?;
-        subquery.subquery = Arc::new(LogicalPlan::Projection(floats));
+    coerce_key(value, &types[0], &types);
+    coerce_key(&mut member, &types[1], &types);
+    if member.try_as_col().is_none() {
+        let coerced = Projection::try_new(vec![member], subquery.subquery.clone())?;
+        subquery.subquery = Arc::new(LogicalPlan::Projection(coerced));
     }
     Ok(())
+}
+
+/// Coerces one of two values that are matched, by a join or by `IN`. They have these `types`, of which `own` is one.
+pub(super) fn coerce_key(key: &mut Expr, own: &DataType, types: &[DataType; 2]) {
+    if nanoseconds::have_no_common_type(types) {
+        *key = nanoseconds::counted(std::mem::take(key));
+    } else {
+        promote(key, own, types);
+    }
+}
+
+/// [`promote_to_float`], and reads text or a date beside a timestamp in the unit of that timestamp. DataFusion would take
+/// nanoseconds, which overflow in the year 2262.
+fn promote(expr: &mut Expr, own: &DataType, peers: &[DataType]) {
+    match peers.iter().find(|peer| matches!(peer, DataType::Timestamp(..))) {
+        Some(time) if own.is_string() || *own == DataType::Date32 => {
+            *expr = cast(std::mem::take(expr), literal_type(time));
+        }
+        _ if peers.iter().all(DataType::is_decimal) => widen_decimal(expr, own, peers),
+        _ => promote_to_float(expr, own, peers),
+    }
 }
 
 /// Gives each string literal among the alternatives for one result the type of the others, if those are numbers, times
@@ -143,7 +175,7 @@ pub(super) fn coerce_union(mut union: Union) -> Result<LogicalPlan> {
         let columns = input.schema().iter().enumerate().map(|(place, (table, field))| {
             let mut column = Expr::Column((table, field).into());
             let peers = Vec::from_iter(schemas.iter().map(|schema| schema.field(place).data_type().clone()));
-            promote_to_float(&mut column, field.data_type(), &peers);
+            promote(&mut column, field.data_type(), &peers);
             if matches!(column, Expr::Cast(_)) { column.alias_qualified(table.cloned(), field.name()) } else { column }
         });
         *input = Arc::new(LogicalPlan::Projection(Projection::try_new(columns.collect(), input.clone())?));

@@ -8,11 +8,13 @@ use arrow::array::{
     Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, ListArray, StringArray, StructArray, new_null_array,
 };
 use arrow::buffer::OffsetBuffer;
+use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::compute::kernels::numeric::add;
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalUnit};
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
+use chrono::Utc;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, TryCast, lit};
@@ -27,7 +29,7 @@ pub(super) fn correct_casts(plan: LogicalPlan) -> Result<LogicalPlan> {
     Ok(plan.transform_up_with_subqueries(|node| rewrite_expressions(node, correct).map(Transformed::yes))?.data)
 }
 
-fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
+pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let is_try = matches!(expr, Expr::TryCast(_));
     let (Expr::Cast(Cast { expr: value, field }) | Expr::TryCast(TryCast { expr: value, field })) = &mut expr else {
         return Ok(expr);
@@ -36,7 +38,7 @@ fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     // A literal keeps its cast, so that a malformed one is reported when the query is planned.
     if let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = &**value {
         if is_local_time(&to) {
-            **value = lit(local_time(text).as_ref());
+            **value = lit(Offset::Dropped.read(text)?.as_ref());
             return Ok(expr);
         } else if matches!(to, DataType::Interval(_)) && dropped_fractions(text) == IntervalMonthDayNano::ZERO {
             return Ok(expr);
@@ -49,14 +51,50 @@ fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         _ if to.is_decimal() => is_try,
         _ => differs_in_arrow(&from, &to),
     };
-    Ok(if is_ours { own_cast(std::mem::take(value), to, is_try) } else { expr })
+    Ok(if is_ours { own_cast(std::mem::take(value), to, is_try, Offset::Dropped) } else { expr })
+}
+
+/// What becomes of the offset from UTC in text that is read as a time without a zone.
+#[derive(Clone, Copy)]
+pub(super) enum Offset {
+    /// As in SQL.
+    Dropped,
+    /// As in a record of a stream or a text file.
+    Applied,
+    /// Unless it is zero.
+    Refused,
+}
+
+impl Offset {
+    /// The text that Arrow is to read.
+    pub(super) fn read(self, text: &str) -> Result<Cow<'_, str>, ArrowError> {
+        let (local, zone) = split_zone(text);
+        let local = in_iso_form(local);
+        if zone.is_empty() || matches!(self, Offset::Dropped) {
+            return Ok(local);
+        }
+        let whole = format!("{local}{zone}");
+        let instant = |text: &str| string_to_datetime(&Utc, text).ok();
+        if matches!(self, Offset::Refused) && instant(&whole) != instant(&local) {
+            return Err(ArrowError::CastError(format!(
+                "'{whole}' has an offset, but meets a TIMESTAMP, which has none. Write TIMESTAMPTZ '{whole}' to move \
+                 it to UTC, as the times of records are, or leave the offset out"
+            )));
+        }
+        Ok(whole.into())
+    }
 }
 
 /// A cast as a call of [`convert`], which the optimiser leaves alone.
-pub(super) fn own_cast(value: Expr, to: DataType, is_try: bool) -> Expr {
-    let name = format!("{}cast_to_{}", if is_try { "try_" } else { "" }, sql_type_name(&to).to_lowercase());
+pub(super) fn own_cast(value: Expr, to: DataType, is_try: bool, offset: Offset) -> Expr {
+    let prefix = match offset {
+        Offset::Dropped => "",
+        Offset::Applied => "utc_",
+        Offset::Refused => "local_",
+    };
+    let name = format!("{prefix}{}cast_to_{}", if is_try { "try_" } else { "" }, sql_type_name(&to).to_lowercase());
     let options = CastOptions { safe: is_try, ..CastOptions::default() };
-    let function = kernel(name, to.clone(), move |values| Ok(convert(&values[0], &to, &options)?));
+    let function = kernel(name, to.clone(), move |values| Ok(convert(&values[0], &to, &options, offset)?));
     function.call(vec![value])
 }
 
@@ -67,13 +105,13 @@ fn differs_in_arrow(from: &DataType, to: &DataType) -> bool {
             let mut namesakes = from.iter().filter_map(|from| Some((from, to.find(from.name())?.1)));
             namesakes.any(|(from, to)| differs_in_arrow(from.data_type(), to.data_type()))
         }
-        (DataType::Float64, DataType::Float32) => true,
+        (DataType::Float64, DataType::Float32) | (DataType::Decimal256(..), DataType::Float64) => true,
         _ if from.is_string() => is_local_time(to) || *to == DataType::Interval(IntervalUnit::MonthDayNano),
         _ => to.is_integer() && (from.is_floating() || from.is_decimal()),
     }
 }
 
-fn convert(values: &ArrayRef, to: &DataType, options: &CastOptions) -> Result<ArrayRef, ArrowError> {
+fn convert(values: &ArrayRef, to: &DataType, options: &CastOptions, offset: Offset) -> Result<ArrayRef, ArrowError> {
     let cast = |values: &dyn Array, to: &DataType| cast_with_options(values, to, options);
     let list_of = |item: &DataType| DataType::new_list(item.clone(), true);
     match (values.data_type(), to) {
@@ -83,19 +121,21 @@ fn convert(values: &ArrayRef, to: &DataType, options: &CastOptions) -> Result<Ar
                 cast(values, &list_of(from_item))?.as_list::<i32>().clone().into_parts();
             // The items of a slice lie among those of other rows, which must neither cost time nor fail the cast.
             let (first, last) = (offsets[0] as usize, offsets[offsets.len() - 1] as usize);
-            let items = convert(&items.slice(first, last - first), to_item, options)?;
+            let items = convert(&items.slice(first, last - first), to_item, options, offset)?;
             let field = Arc::new(field.as_ref().clone().with_data_type(to_item.clone()));
             let offsets = OffsetBuffer::from_lengths(offsets.lengths());
             cast(&ListArray::try_new(field, offsets, items, nulls)?, to)
         }
         (_, DataType::Struct(fields)) => {
             let members = fields.iter().map(|field| match values.as_struct().column_by_name(field.name()) {
-                Some(member) => convert(member, field.data_type(), options),
+                Some(member) => convert(member, field.data_type(), options, offset),
                 None => Ok(new_null_array(field.data_type(), values.len())),
             });
             let members = members.collect::<Result<_, _>>()?;
             Ok(Arc::new(StructArray::try_new(fields.clone(), members, values.nulls().cloned())?))
         }
+        // Arrow would divide by a power of ten that no float holds, and make 1.4999999999999998 of 1.5.
+        (_, DataType::Float64) => cast(&cast(values, &DataType::Utf8)?, to),
         (_, DataType::Float32) => {
             let narrow = |value: f64| Some(value as f32).filter(|narrow| narrow.is_finite() == value.is_finite());
             let too_large = |value: f64| ArrowError::CastError(format!("{value:e} is too large for a FLOAT"));
@@ -109,7 +149,8 @@ fn convert(values: &ArrayRef, to: &DataType, options: &CastOptions) -> Result<Ar
             let texts = cast(values, &DataType::Utf8)?;
             let texts = texts.as_string::<i32>().iter();
             if is_local_time(to) {
-                return cast(&texts.map(|text| text.map(local_time)).collect::<StringArray>(), to);
+                let times = texts.map(|text| text.map(|text| offset.read(text)).transpose());
+                return cast(&times.collect::<Result<StringArray, _>>()?, to);
             }
             let dropped = texts.map(|text| text.map(dropped_fractions));
             add(&cast(values, to)?, &dropped.collect::<IntervalMonthDayNanoArray>())
@@ -127,16 +168,19 @@ fn is_local_time(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Date32 | DataType::Date64 | DataType::Timestamp(_, None))
 }
 
-/// The text of a date or a timestamp in ISO 8601's form, without its time zone. SQL ignores the zone when it reads a
-/// type that has none, whereas Arrow would convert the time to UTC.
-pub(super) fn local_time(text: &str) -> Cow<'_, str> {
+/// Splits the text of a date or a timestamp before its time zone. SQL ignores the zone when it reads a type that has none,
+/// whereas Arrow would convert the time to UTC.
+fn split_zone(text: &str) -> (&str, &str) {
     let text = text.trim();
     let clock = text.find([' ', 'T', 't']).map_or(text.len(), |separator| separator + 1);
     let is_in_clock = |letter: char| letter.is_ascii_digit() || letter == ':' || letter == '.';
     let (local, zone) = text.split_at(text.len() - text[clock..].trim_start_matches(is_in_clock).len());
     // Anything else after the clock, such as `PM`, is left for the cast to refuse.
     let is_zone = local.len() > clock && !zone.is_empty() && zone.trim().parse::<Tz>().is_ok();
-    let text = if is_zone { local } else { text };
+    if is_zone { (local, zone) } else { (text, "") }
+}
+
+fn in_iso_form(text: &str) -> Cow<'_, str> {
     match text.as_bytes() {
         [_, _, _, _, b'-', _, _, b'-', _, b'0'..=b'9'] => text.into(),
         [_, _, _, _, b'-', _, _, b'-', _, b'0'..=b'9', _, _, _, b':', ..] => text.into(),

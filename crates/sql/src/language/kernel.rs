@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 
 use arrow::array::ArrayRef;
 use arrow::datatypes::DataType;
-use datafusion::common::Result;
+use datafusion::common::{Result, internal_err};
 use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 
 type Compute = dyn Fn(&[ArrayRef]) -> Result<ArrayRef> + Send + Sync;
@@ -19,6 +19,11 @@ pub(super) fn kernel(
 ) -> ScalarUDF {
     let signature = Signature::variadic_any(Volatility::Immutable);
     Kernel { name: name.into(), returns, signature, compute: Box::new(compute) }.into()
+}
+
+/// A function that only holds a place in a plan, until a rewrite replaces it.
+pub(super) fn stand_in(name: &'static str, returns: DataType) -> ScalarUDF {
+    kernel(name, returns, move |_| internal_err!("{name} was left in the plan"))
 }
 
 struct Kernel {

@@ -9,6 +9,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
+use super::untyped_text::TIME_BESIDE;
 use crate::error::Result;
 
 /// The macros that stand for aggregates.
@@ -30,12 +31,7 @@ fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
         ("date", [_]) => "CAST($1 AS DATE)",
         // SQLite has the format first, and DuckDB takes either order.
         ("strftime", [format, time]) if is_format(format) && !is_format(time) => "strftime($2, $1)",
-        ("date_diff" | "datediff", [Expr::Value(unit), start, end]) => {
-            // What becomes of an offset depends on the other time's type, which `CASE` gives to the text.
-            let start = if has_offset(start) { "CASE WHEN true THEN $2 ELSE $3 END" } else { "$2" };
-            let end = if has_offset(end) { "CASE WHEN true THEN $3 ELSE $2 END" } else { "$3" };
-            return date_diff(&unit.value.clone().into_string()?, start, end);
-        }
+        ("date_diff" | "datediff", [Expr::Value(unit), _, _]) => return date_diff(&unit.value.clone().into_string()?),
         ("sign", [_]) => "CASE WHEN isnan($1) OR $1 = 0 THEN 0 WHEN $1 > 0 THEN 1 WHEN $1 < 0 THEN -1 END",
         ("regexp_matches", [_, _]) => "regexp_like($1, $2)",
         ("isfinite", [_]) => "NOT isnan($1) AND abs($1) <> CAST('inf' AS DOUBLE)",
@@ -48,32 +44,27 @@ fn is_format(argument: &Expr) -> bool {
     matches!(argument, Expr::Value(literal) if matches!(&literal.value, Value::SingleQuotedString(text) if text.contains('%')))
 }
 
-fn has_offset(argument: &Expr) -> bool {
-    match argument {
-        Expr::Nested(inner) => has_offset(inner),
-        Expr::Value(literal) => {
-            matches!(&literal.value, Value::SingleQuotedString(text) if super::offsets::shifted_time(text).is_some())
-        }
-        _ => false,
-    }
-}
-
 /// The definition of `date_diff`: the number of `unit` boundaries between two times.
-fn date_diff(unit: &str, start: &str, end: &str) -> Option<String> {
+fn date_diff(unit: &str) -> Option<String> {
     let months = "date_part('year', $) * 12 + date_part('month', $)";
     // A float holds whole seconds exactly, but would round the last microsecond of a distant day up.
     let epoch = "date_part('epoch', date_trunc('second', CAST($ AS TIMESTAMP)))";
     let whole = |seconds: u32| format!("CAST(floor({epoch} / {seconds}) AS BIGINT)");
     let position = match unit.to_lowercase().trim_end_matches('s') {
         "year" => "date_part('year', $)".to_owned(),
+        "quarter" => "date_part('year', $) * 4 + date_part('quarter', $)".to_owned(),
         "month" => months.to_owned(),
+        // DuckDB counts whole weeks, and not their boundaries.
+        "week" => return Some(format!("({}) // 7", date_diff("day")?)),
         "day" => whole(86_400),
         "hour" => whole(3_600),
         "minute" => whole(60),
         "second" => whole(1),
+        "millisecond" => format!("{} * 1000 + date_part('millisecond', CAST($ AS TIMESTAMP)) % 1000", whole(1)),
         _ => return None,
     };
-    Some(format!("({}) - ({})", position.replace('$', end), position.replace('$', start)))
+    let [start, end] = ["$2, $3", "$3, $2"].map(|times| position.replace('$', &format!("\"{TIME_BESIDE}\"({times})")));
+    Some(format!("({end}) - ({start})"))
 }
 
 /// Expands a call, if it is to one of these functions.

@@ -54,6 +54,8 @@ mod syntax;
 mod text_limits;
 mod ties;
 mod times;
+mod unknown_names;
+mod untyped_text;
 mod using;
 mod windows;
 
@@ -149,10 +151,13 @@ impl Query {
             .with_allow_dml(false)
             .with_allow_statements(false)
             .verify_plan(&plan)?;
-        let plan = offsets::read_like_records(plan)?;
-        let plan = ordering::settle_repeated(arithmetic::coerce_like_duckdb(plan)?, &names)?;
+        let plan = arithmetic::coerce_like_duckdb(offsets::settle_written_casts(plan)?)?;
+        // Once for our own casts, while a union's are at the top of its branches, and again for DataFusion's.
+        let plan = ordering::settle_repeated(offsets::read_like_records(plan)?, &names)?;
         let plan = correlation::simplify(ordering::keep_visible_sorts(plan, true, &names)?, &names)?;
+        let plan = aggregates::match_grouping_with_keys(plan)?;
         let plan = Analyzer::new().execute_and_check(plan, &CONFIG, |_, _| check_or_unwind())?;
+        let plan = offsets::read_like_records(plan)?;
         plan_limits::check_inlining(&plan)?;
         checks::check_types(&plan, &folded_fields)?;
         let plan = conversion::correct_casts(plan)?;

@@ -1,39 +1,88 @@
-//! Compares a timestamp in nanoseconds with a written time, which is otherwise read in microseconds and then widened.
-//! That would drop the written time's last digits, and fail for one such as `9999-12-31`.
+//! Compares a timestamp in nanoseconds exactly with a coarser time, which DataFusion would convert to nanoseconds.
+//! That would fail for one such as `9999-12-31`, and a written time would have lost its last digits by then.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::array::AsArray;
+use arrow::datatypes::{DataType, Decimal128Type, Int64Type, TimeUnit};
+use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use datafusion::common::DFSchema;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, cast};
 
-use super::conversion::own_cast;
+use super::arithmetic::HUGEINT;
+use super::correlation::has_subquery;
+use super::kernel::kernel;
 
-/// The years that 64 bits of nanoseconds reach.
-const YEARS: RangeInclusive<u16> = 1677..=2262;
+/// The years that 64 bits of nanoseconds reach, from their start to their end.
+const YEARS: RangeInclusive<u16> = 1678..=2261;
+
+/// The name of the function that [`counted`] calls.
+pub(super) const COUNTED: &str = "nanoseconds_since_1970";
 
 pub(super) fn has_nanoseconds(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Timestamp(TimeUnit::Nanosecond, _))
 }
 
-/// Makes the comparison of `value` with `other` exact, if `value` has nanoseconds and `other` is a written time.
-pub(super) fn fit(value: &mut Expr, other: &mut Expr, schema: &DFSchema) {
-    let Ok(DataType::Timestamp(TimeUnit::Nanosecond, zone)) = value.get_type(schema) else { return };
-    if written_year(other).is_some_and(|year| !YEARS.contains(&year)) {
-        // The value is so far from the written time that its last digits do not matter.
-        *value = own_cast(std::mem::take(value), DataType::Timestamp(TimeUnit::Microsecond, zone), false);
-    } else {
-        keep_digits(other);
+/// Makes the comparison of `peers` exact, if one has nanoseconds. They are [`counted`] only if another may be beyond the
+/// reach of nanoseconds, since no block is skipped by such a comparison.
+pub(super) fn fit(peers: &mut [&mut Expr], schema: &DFSchema) {
+    let type_of = |peer: &&mut Expr| peer.get_type(schema).unwrap_or(DataType::Null);
+    let Some(DataType::Timestamp(_, zone)) = peers.iter().map(type_of).find(has_nanoseconds) else { return };
+    peers.iter_mut().for_each(|peer| read_written(peer, &zone));
+    let types = Vec::from_iter(peers.iter().map(type_of));
+    let may_be_far =
+        |peer: &Expr| peer.any_column_refs() || peer.contains_outer() || has_subquery(peer) || is_far(peer);
+    if have_no_common_type(&types) && peers.iter().zip(&types).any(|(peer, own)| is_coarse(own) && may_be_far(peer)) {
+        peers.iter_mut().for_each(|peer| **peer = counted(std::mem::take(*peer)));
     }
 }
 
-/// Reads a `TIMESTAMP '...'` in nanoseconds.
-pub(super) fn keep_digits(written: &mut Expr) {
-    if written_year(written).is_some()
-        && let Expr::Cast(Cast { expr: text, field }) = written
-        && let DataType::Timestamp(TimeUnit::Microsecond, zone) = field.data_type()
-    {
-        *written = cast(std::mem::take(text), DataType::Timestamp(TimeUnit::Nanosecond, zone.clone()));
+/// Whether these are all the types of times, some in nanoseconds and some coarser.
+pub(super) fn have_no_common_type(types: &[DataType]) -> bool {
+    types.iter().any(has_nanoseconds)
+        && types.iter().any(is_coarse)
+        && types.iter().all(|it| has_nanoseconds(it) || is_coarse(it) || it.is_null())
+}
+
+fn is_coarse(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Date32 | DataType::Timestamp(..)) && !has_nanoseconds(data_type)
+}
+
+/// A time as a count of nanoseconds in 128 bits, which hold any time.
+pub(super) fn counted(time: Expr) -> Expr {
+    let function = kernel(COUNTED, HUGEINT, |times| {
+        let tick = match times[0].data_type() {
+            DataType::Timestamp(TimeUnit::Nanosecond, _) => 1,
+            DataType::Timestamp(TimeUnit::Microsecond, _) => 1_000,
+            DataType::Timestamp(TimeUnit::Millisecond, _) => 1_000_000,
+            DataType::Timestamp(TimeUnit::Second, _) => 1_000_000_000,
+            _ => i128::from(NANOSECONDS_IN_DAY),
+        };
+        let ticks = arrow::compute::cast(&times[0], &DataType::Int64)?;
+        let counts = ticks.as_primitive::<Int64Type>().unary::<_, Decimal128Type>(|ticks| i128::from(ticks) * tick);
+        Ok(Arc::new(counts.with_data_type(HUGEINT)))
+    });
+    function.call(vec![time])
+}
+
+/// Whether a time that is beyond the reach of nanoseconds, or may be, is written anywhere in `expr`.
+fn is_far(expr: &Expr) -> bool {
+    expr.exists(|part| Ok(written_year(part).is_some_and(|year| !YEARS.contains(&year)))).unwrap_or(true)
+}
+
+/// Reads a written time in nanoseconds if they reach it, and otherwise in microseconds.
+fn read_written(written: &mut Expr, zone: &Option<Arc<str>>) {
+    let Some(year) = written_year(written) else { return };
+    let unit = if YEARS.contains(&year) { TimeUnit::Nanosecond } else { TimeUnit::Microsecond };
+    match written {
+        Expr::Cast(Cast { expr: text, field }) => {
+            if let DataType::Timestamp(TimeUnit::Microsecond, own_zone) = field.data_type() {
+                *written = cast(std::mem::take(text), DataType::Timestamp(unit, own_zone.clone()));
+            }
+        }
+        text => *text = cast(std::mem::take(text), DataType::Timestamp(unit, zone.clone())),
     }
 }
 

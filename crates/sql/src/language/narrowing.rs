@@ -10,7 +10,7 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
-use super::conversion::own_cast;
+use super::conversion::{Offset, own_cast};
 use crate::semantics::rewrite::rewrite_expressions;
 
 #[derive(Debug)]
@@ -55,7 +55,7 @@ fn keep(operand: &mut Expr, schema: &DFSchema) {
         && value.any_column_refs()
         && value.get_type(schema).is_ok_and(|from| whole_digits(&from) > whole_digits(to))
     {
-        *operand = own_cast(std::mem::take(value), to.clone(), false);
+        *operand = own_cast(std::mem::take(value), to.clone(), false, Offset::Dropped);
     }
 }
 

@@ -2,100 +2,127 @@
 //!
 //! SQL drops the offset. But a stream or a text file moves a record's time to UTC, so the very text of a record would not
 //! find it, and a range would be wrong by some hours. Beside such times the text is moved too. It is refused if the times
-//! are of both kinds, or if it may not be meant as a time.
+//! are of both kinds.
+//!
+//! Invariant: the casts that a query writes are settled first. Any cast of text that remains was added by coercion,
+//! because the text meets a time, so no list of the places where that happens is needed.
 
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::compute::kernels::cast_utils::string_to_datetime;
-use arrow::datatypes::{DataType, TimeUnit};
-use chrono::{DateTime, Utc};
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, Result, plan_err};
-use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Between, BinaryExpr, Expr, ExprSchemable, LogicalPlan, cast, lit};
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
+use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan};
 use firstlight_model::stream::TIMING_COLUMN;
 use firstlight_storage::tables::Format;
 
-use super::WINDOWED;
-use super::build::{columns_of, project};
 use super::casts::item_of;
-use super::conversion::local_time;
+use super::conversion::{self, Offset, own_cast};
 use super::correlation::has_subquery;
+use super::{WINDOWED, nanoseconds};
 use crate::semantics::CatalogTable;
 use crate::semantics::rewrite::rewrite_expressions;
 
-/// The functions whose arguments are compared, or are alternatives for one result.
-const UNIFYING_FUNCTIONS: [&str; 6] = ["coalesce", "nvl", "nvl2", "greatest", "least", "nullif"];
-
-pub(super) fn read_like_records(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let mut moves_times = false;
-    plan.apply_with_subqueries(|node| {
-        moves_times |= CatalogTable::of(node).is_some_and(is_read_from_text);
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    if !moves_times {
+/// Makes the written casts of text drop their offsets. This must run before any coercion.
+pub(super) fn settle_written_casts(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if !has_moved_times(&plan)? {
         return Ok(plan);
     }
-    let read = plan.clone().transform_up_with_subqueries(|node| {
+    let settle = |expr, schema: &DFSchema| match reads_text_as_time(&expr, schema) {
+        true => conversion::correct(expr, schema),
+        false => Ok(expr),
+    };
+    Ok(plan.transform_up_with_subqueries(|node| rewrite_expressions(node, settle).map(Transformed::yes))?.data)
+}
+
+/// Makes each cast of text that coercion has added treat an offset as the times beside it did.
+pub(super) fn read_like_records(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if !has_moved_times(&plan)? {
+        return Ok(plan);
+    }
+    let read = plan.clone().transform_up_with_subqueries(|mut node| {
         let scope = node.clone();
-        let rewrite = |mut expr: Expr, schema: &DFSchema| {
-            if let Expr::InSubquery(test) = &mut expr
-                && let Some((_, time)) = shifted(&test.expr)
-            {
-                let member = Expr::ScalarSubquery(test.subquery.clone());
-                match Origins::of([&member], schema, &scope, &plan)?.are_all_moved() {
-                    true => *test.expr = lit(time.to_rfc3339()),
-                    false => refuse_ambiguous(&member.eq(*test.expr.clone()), schema, &scope, &plan)?,
-                }
+        let read_peers = |peers: Vec<&mut Expr>, schema: &DFSchema| {
+            let peers = Vec::from_iter(peers.into_iter().map(operand_of));
+            if !peers.iter().any(|peer| reads_text_as_time(peer, schema)) {
+                return Ok(());
             }
-            if let Expr::InSubquery(test) = &mut expr
-                && let members = &mut test.subquery.subquery
-                && let [member] = &columns_of(members.schema())[..]
-                && is_computed_text(member, members.schema())
-                && Origins::of([&*test.expr], schema, &scope, &plan)?.are_all_moved()
-            {
-                *members = Arc::new(project(members.clone(), [in_utc(member.clone())])?);
-            }
-            // Anywhere else, text that is not a literal is refused beside a time.
-            let compares = matches!(expr, Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_));
-            let is_compared_text = |peer: &Expr| compares && is_computed_text(peer, schema);
-            for peers in peers_in(&mut expr) {
-                if peers.iter().any(|peer| shifted(peer).is_some() || is_compared_text(peer))
-                    && Origins::of(peers.iter().map(|peer| &**peer), schema, &scope, &plan)?.are_all_moved()
-                {
-                    for peer in peers {
-                        if let Some((_, time)) = shifted(peer) {
-                            *peer = lit(time.to_rfc3339());
-                        } else if is_compared_text(peer) {
-                            *peer = in_utc(peer.clone());
-                        }
+            let origins = Origins::of(peers.iter().map(|peer| &**peer), schema, &scope, &plan)?;
+            peers.into_iter().try_for_each(|peer| origins.read(peer, schema))
+        };
+        match &mut node {
+            LogicalPlan::Union(union) => {
+                for place in 0..union.schema.fields().len() {
+                    let mut origins = Origins::new(&plan);
+                    if has_local_times(union.schema.field(place).data_type()) {
+                        origins.trace_output(&scope, place)?;
+                        union.inputs.iter_mut().try_for_each(|branch| origins.read_column(branch, place))?;
                     }
                 }
             }
-            refuse_ambiguous(&expr, schema, &scope, &plan).map(|()| expr)
+            LogicalPlan::Join(join) => {
+                let schema = merge_schema(&scope.inputs());
+                join.on.iter_mut().try_for_each(|(left, right)| read_peers(vec![left, right], &schema))?;
+            }
+            _ => {}
+        }
+        let rewrite = |mut expr: Expr, schema: &DFSchema| {
+            if let Expr::InSubquery(test) = &mut expr {
+                let members = Expr::ScalarSubquery(test.subquery.clone());
+                let origins = Origins::of([&*test.expr, &members], schema, &scope, &plan)?;
+                origins.read(&mut test.expr, schema)?;
+                origins.read_column(&mut test.subquery.subquery, 0)?;
+            }
+            peers_in(&mut expr).into_iter().try_for_each(|peers| read_peers(peers, schema))?;
+            Ok(expr)
         };
         rewrite_expressions(node, rewrite).map(Transformed::yes)
     });
     Ok(read?.data)
 }
 
-fn is_computed_text(expr: &Expr, schema: &DFSchema) -> bool {
-    expr.as_literal().is_none() && expr.get_type(schema).is_ok_and(|found| found.is_string())
+fn has_moved_times(plan: &LogicalPlan) -> Result<bool> {
+    let mut is_found = false;
+    plan.apply_with_subqueries(|node| {
+        is_found |= CatalogTable::of(node).is_some_and(is_read_from_text);
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(is_found)
 }
 
-/// `text` as a `TIMESTAMP` to which its offset has been applied.
-fn in_utc(text: Expr) -> Expr {
-    let instant = cast(text, DataType::Timestamp(TimeUnit::Microsecond, Some("UTC".into())));
-    cast(instant, DataType::Timestamp(TimeUnit::Microsecond, None))
+/// Whether `expr` casts text to a `TIMESTAMP`, at any depth of lists and structs.
+fn reads_text_as_time(expr: &Expr, schema: &DFSchema) -> bool {
+    fn reads(from: &DataType, to: &DataType) -> bool {
+        match (from, to) {
+            _ if let (Some(from), Some(to)) = (item_of(from), item_of(to)) => reads(from, to),
+            (DataType::Struct(from), DataType::Struct(to)) => from
+                .iter()
+                .any(|from| to.find(from.name()).is_some_and(|(_, to)| reads(from.data_type(), to.data_type()))),
+            _ => from.is_string() && matches!(to, DataType::Timestamp(_, None)),
+        }
+    }
+    matches!(expr, Expr::Cast(cast) if cast.expr.get_type(schema).is_ok_and(|from| reads(&from, cast.field.data_type())))
 }
 
-/// The sets of an expression's operands that are brought to one type.
+/// An operand without what a comparison wraps it in. `ANY` and `ALL` of a list compare with its extremes.
+fn operand_of(expr: &mut Expr) -> &mut Expr {
+    let is_wrapper = |name| [nanoseconds::COUNTED, "array_max", "array_min"].contains(&name);
+    if !matches!(&*expr, Expr::ScalarFunction(call) if is_wrapper(call.name())) {
+        return expr;
+    }
+    match expr {
+        Expr::ScalarFunction(call) => &mut call.args[0],
+        other => other,
+    }
+}
+
+/// The sets of an expression's operands that may be brought to one type.
 fn peers_in(expr: &mut Expr) -> Vec<Vec<&mut Expr>> {
     match expr {
-        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => {
-            vec![vec![left, right]]
-        }
+        Expr::BinaryExpr(BinaryExpr { left, right, .. }) => vec![vec![left, right]],
         Expr::Between(Between { expr, low, high, .. }) => vec![vec![expr, low, high]],
         Expr::InList(list) => vec![list.list.iter_mut().chain([&mut *list.expr]).collect()],
         Expr::Case(case) => {
@@ -105,36 +132,10 @@ fn peers_in(expr: &mut Expr) -> Vec<Vec<&mut Expr>> {
             thens.extend(case.else_expr.as_deref_mut());
             vec![whens, thens]
         }
-        Expr::ScalarFunction(call) if UNIFYING_FUNCTIONS.contains(&call.name()) => vec![call.args.iter_mut().collect()],
+        Expr::ScalarFunction(call) => vec![call.args.iter_mut().collect()],
+        Expr::WindowFunction(call) => vec![call.params.args.iter_mut().collect()],
         _ => Vec::new(),
     }
-}
-
-fn refuse_ambiguous(expr: &Expr, schema: &DFSchema, node: &LogicalPlan, whole: &LogicalPlan) -> Result<()> {
-    let mut operands = Vec::new();
-    expr.apply_children(|operand| {
-        operands.push(operand);
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    match operands.iter().find_map(|operand| shifted(operand)) {
-        Some((text, _)) if Origins::of(operands, schema, node, whole)?.moved => plan_err!(
-            "'{text}' has an offset, but meets a TIMESTAMP, which has none. Write TIMESTAMPTZ '{text}' to move it to \
-             UTC, as the times of records are, or leave the offset out"
-        ),
-        _ => Ok(()),
-    }
-}
-
-/// The text of a literal that is a time with an offset other than zero, and that time.
-fn shifted(expr: &Expr) -> Option<(&str, DateTime<Utc>)> {
-    let text = expr.as_literal()?.try_as_str()??;
-    shifted_time(text).map(|time| (text, time))
-}
-
-/// The time that `text` gives, if it has an offset other than zero.
-pub(super) fn shifted_time(text: &str) -> Option<DateTime<Utc>> {
-    let read = |text: &str| string_to_datetime(&Utc, text).ok();
-    read(text.trim()).filter(|time| read(&local_time(text)) != Some(*time))
 }
 
 /// Which kinds of tables' `TIMESTAMP` columns some values are computed from.
@@ -149,24 +150,58 @@ struct Origins<'a> {
 }
 
 impl<'a> Origins<'a> {
-    /// Traces those of `node`'s `operands` that are a `TIMESTAMP`. `schema` is that of its inputs.
+    fn new(whole: &'a LogicalPlan) -> Origins<'a> {
+        Origins { whole, moved: false, stored: false, seen: HashSet::new() }
+    }
+
+    /// Traces those of `node`'s `operands` that hold a `TIMESTAMP`. `schema` is that of its inputs.
     fn of<'b>(
         operands: impl IntoIterator<Item = &'b Expr>,
         schema: &DFSchema,
         node: &LogicalPlan,
         whole: &'a LogicalPlan,
     ) -> Result<Origins<'a>> {
-        let mut origins = Origins { whole, moved: false, stored: false, seen: HashSet::new() };
+        let mut origins = Origins::new(whole);
         for operand in operands {
-            if matches!(operand.get_type(schema), Ok(DataType::Timestamp(_, None))) {
+            if operand.get_type(schema).is_ok_and(|found| has_local_times(&found))
+                && !reads_text_as_time(operand, schema)
+            {
                 origins.trace(operand, node)?;
             }
         }
         Ok(origins)
     }
 
-    fn are_all_moved(&self) -> bool {
-        self.moved && !self.stored
+    /// If `expr` casts text to a time, makes it treat the offset as these origins did.
+    fn read(&self, expr: &mut Expr, schema: &DFSchema) -> Result<()> {
+        let offset = if self.stored { Offset::Refused } else { Offset::Applied };
+        match expr {
+            Expr::Alias(alias) => self.read(&mut alias.expr, schema)?,
+            _ if !self.moved || !reads_text_as_time(expr, schema) => {}
+            Expr::Cast(Cast { expr: text, field }) => {
+                let written = text.as_literal().and_then(|literal| literal.try_as_str().flatten());
+                let has_zone = |text| offset.read(text).ok() != Offset::Dropped.read(text).ok();
+                // A literal keeps its cast if it can, so that a malformed one is reported when the query is planned.
+                if written.is_none_or(has_zone) {
+                    written.map(|text| offset.read(text)).transpose()?;
+                    *expr = own_cast(std::mem::take(text), field.data_type().clone(), false, offset);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Does so for a column of a union's branch or of a subquery, which coercion casts in a projection at the top.
+    fn read_column(&self, plan: &mut Arc<LogicalPlan>, place: usize) -> Result<()> {
+        let names = NamePreserver::new(plan);
+        if let LogicalPlan::Projection(projection) = Arc::make_mut(plan) {
+            let column = &mut projection.expr[place];
+            let name = names.save(column);
+            self.read(column, projection.input.schema())?;
+            *column = name.restore(std::mem::take(column));
+        }
+        Ok(())
     }
 
     fn trace(&mut self, expr: &Expr, node: &LogicalPlan) -> Result<()> {

@@ -78,7 +78,22 @@ impl Addend {
             return sums.map(|(group, &sum)| to_float(sum) / (unit * divisor(group))).collect();
         }
         let sums = binary_rows(&[column]).into_iter().enumerate();
-        sums.map(|(group, sum)| ExactNumber(sum).round().divide(unit * divisor(group)).to_f64()).collect()
+        let to_float = |(group, sum)| match self.without_padding(sum) {
+            Some((digits, unit)) => digits / (unit * divisor(group)),
+            None => ExactNumber(sum).round().divide(unit * divisor(group)).to_f64(),
+        };
+        sums.map(to_float).collect()
+    }
+
+    /// A sum of 256-bit decimals without its trailing zeros, and the power of ten that is then its unit. No float holds
+    /// a unit such as 1e40, and the mean of 1 and 2 would be 1.4999999999999998.
+    fn without_padding(&self, sum: &[u8]) -> Option<(f64, f64)> {
+        let &Addend::Wide(DataType::Decimal256(_, mut scale)) = self else { return None };
+        let (mut digits, ten) = (ExactNumber(sum).to_integer()?, i256::from(10));
+        while scale > 0 && digits % ten == i256::ZERO {
+            (digits, scale) = (digits / ten, scale - 1);
+        }
+        Some((digits.to_i128()? as f64, libm::pow(10.0, scale.into())))
     }
 
     /// One group's unscaled sum of integers or decimals, if it fits in 256 bits.

@@ -9,10 +9,12 @@ mod operators;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array, Float64Array, ListArray};
+use arrow::array::{Array, ArrayRef, AsArray, Decimal256Array, Float64Array, ListArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Float64Type};
+use arrow::datatypes::{
+    DECIMAL128_MAX_PRECISION, DECIMAL256_MAX_PRECISION, DataType, Decimal256Type, DecimalType, Float64Type, i256,
+};
 use datafusion::common::{Result, exec_err, plan_err};
 use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 use datafusion::sql::sqlparser::ast::{
@@ -28,8 +30,10 @@ use super::{macros, text_limits};
 
 /// The least scale. A product of two such decimals still has 14 digits before the point.
 const SCALE: i8 = 12;
-/// The scale for floats and text. It holds all 15 digits of any float from 0.000001 up.
-const WIDE_SCALE: i8 = 20;
+/// The scale for floats and text. It holds all 15 digits of any float from 1e-24 up, and so the residues of arithmetic.
+const WIDE_SCALE: i8 = 38;
+/// Their scale in a product, which holds them from 0.000001 up.
+const FACTOR_SCALE: i8 = 20;
 
 // The functions that stand for the cast. A query cannot name them, since its names are in lower case.
 const ALONE: &str = "NUMERIC";
@@ -124,7 +128,10 @@ impl ToNumeric {
             _ if let Some(item) = item_of(operand) => return Ok(DataType::new_list(self.result_for(item)?, true)),
             DataType::Decimal256(..) => return Ok(operand.clone()),
             DataType::Decimal32(_, scale) | DataType::Decimal64(_, scale) | DataType::Decimal128(_, scale) => *scale,
-            _ if is_spelled_out(operand) && self.0 == ALONE => WIDE_SCALE,
+            _ if is_spelled_out(operand) && self.0 != ROUNDED => {
+                let scale = if self.0 == MULTIPLIED { FACTOR_SCALE } else { WIDE_SCALE };
+                return Ok(DataType::Decimal256(DECIMAL256_MAX_PRECISION, scale));
+            }
             _ if is_spelled_out(operand) || operand.is_integer() || operand.is_null() => SCALE,
             _ => return plan_err!("Cannot use {} as a numeric", sql_type_name(operand)),
         };
@@ -148,29 +155,31 @@ impl ToNumeric {
                 let floats: Float64Array = cast(to)?.as_primitive::<Float64Type>().unary(shorten);
                 Ok(Arc::new(floats))
             }
-            (from, &DataType::Decimal128(_, scale)) if is_spelled_out(from) => {
-                let read = |text: &str| self.read(text, scale);
-                let decimals: Result<Decimal128Array> = if from.is_floating() {
+            (from, &DataType::Decimal128(digits, scale) | &DataType::Decimal256(digits, scale))
+                if is_spelled_out(from) =>
+            {
+                let read = |text: &str| self.read(text, digits, scale);
+                let decimals: Result<Decimal256Array> = if from.is_floating() {
                     let floats = cast(&DataType::Float64)?;
                     let floats = floats.as_primitive::<Float64Type>().iter();
                     floats.map(|float| float.map(|float| read(&significant_digits(float, from))).transpose()).collect()
                 } else {
                     cast(&DataType::Utf8)?.as_string::<i32>().iter().map(|text| text.map(read).transpose()).collect()
                 };
-                Ok(Arc::new(decimals?.with_data_type(to.clone())))
+                Ok(arrow::compute::cast(&decimals?.with_precision_and_scale(digits, scale)?, to)?)
             }
             _ => Ok(cast(to)?),
         }
     }
 
-    fn read(&self, text: &str, scale: i8) -> Result<i128> {
-        match truncated(text.trim(), scale) {
+    fn read(&self, text: &str, digits: u8, scale: i8) -> Result<i256> {
+        match truncated(text.trim(), digits, scale) {
             Some((units, is_exact)) if is_exact || self.0 == ROUNDED => Ok(units),
             _ => exec_err!(
                 "Cannot cast '{}' to numeric, which here is a number with {} digits before the point and {scale} after \
                  it; write the precision and scale that you want, as in numeric(38,6)",
                 abridge(text.to_owned(), 100),
-                DECIMAL128_MAX_PRECISION as i8 - scale
+                digits as i8 - scale
             ),
         }
     }
@@ -207,8 +216,8 @@ fn significant_digits(float: f64, data_type: &DataType) -> String {
 }
 
 /// A number in units of its `scale`th decimal place, and whether it has only zeros after that place. `None` if `text`
-/// is not a number, or is too large.
-fn truncated(text: &str, scale: i8) -> Option<(i128, bool)> {
+/// is not a number, or needs more than `precision` digits.
+fn truncated(text: &str, precision: u8, scale: i8) -> Option<(i256, bool)> {
     let (number, power) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let unsigned = number.strip_prefix(['-', '+']).unwrap_or(number);
     let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
@@ -217,10 +226,11 @@ fn truncated(text: &str, scale: i8) -> Option<(i128, bool)> {
         return None;
     }
     let kept = whole.len().saturating_add_signed(isize::from(power.parse::<i16>().ok()?) + isize::from(scale));
-    let mut units = 0_i128;
+    let mut units = i256::ZERO;
     for _ in 0..kept {
-        units = units.checked_mul(10)?.checked_add((digits.next().unwrap_or(b'0') - b'0').into())?;
+        let digit = i256::from(i32::from(digits.next().unwrap_or(b'0') - b'0'));
+        units = units.checked_mul(i256::from(10))?.checked_add(digit)?;
     }
-    let sign = if number.starts_with('-') { -1 } else { 1 };
-    (units < 10_i128.pow(DECIMAL128_MAX_PRECISION.into())).then(|| (sign * units, digits.all(|digit| digit == b'0')))
+    let units = if number.starts_with('-') { -units } else { units };
+    Decimal256Type::is_valid_decimal_precision(units, precision).then(|| (units, digits.all(|digit| digit == b'0')))
 }

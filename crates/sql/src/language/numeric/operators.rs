@@ -8,9 +8,12 @@ use datafusion::logical_expr::{Expr, ExprSchemable};
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::{ALONE, DIVIDED, MULTIPLIED, function, is_spelled_out};
+use crate::language::common_type::widen_decimal;
 
 /// A product's scale is the sum of its factors'. Above this one, too few digits are left before the point.
 const PRODUCT_SCALE_MAX: i8 = 28;
+/// The same for a decimal of 76 digits.
+const WIDE_PRODUCT_SCALE_MAX: i8 = 50;
 
 #[derive(Debug)]
 pub(in crate::language) struct Operators;
@@ -21,6 +24,10 @@ impl ExprPlanner for Operators {
         let mut sides = [left, right];
         let is_too_fine = |sides: &[Expr; 2]| match sides.each_ref().map(|side| side.get_type(schema)) {
             [Ok(DataType::Decimal128(_, left)), Ok(DataType::Decimal128(_, right))] => left + right > PRODUCT_SCALE_MAX,
+            [
+                Ok(DataType::Decimal128(_, left) | DataType::Decimal256(_, left)),
+                Ok(DataType::Decimal128(_, right) | DataType::Decimal256(_, right)),
+            ] => left.saturating_add(right) > WIDE_PRODUCT_SCALE_MAX,
             _ => false,
         };
         match op {
@@ -42,6 +49,8 @@ impl ExprPlanner for Operators {
             }
             _ => {}
         }
+        let types = sides.each_ref().map(|side| side.get_type(schema).unwrap_or(DataType::Null));
+        sides.iter_mut().zip(&types).for_each(|(side, own)| widen_decimal(side, own, &types));
         let [left, right] = sides;
         Ok(PlannerResult::Original(RawBinaryExpr { op, left, right }))
     }
