@@ -16,4 +16,5 @@ nanoseconds too. What remains is one result that must hold both, as in `UNION`, 
 different times equal, and DuckDB fails on the first two as well. `CAST(column AS TIMESTAMP)`, or `TIMESTAMP` in the table's
 `--schema`, chooses microseconds.
 
-**Cost.** No block is skipped by a comparison of nanoseconds with a coarser column or subquery, or with a far date. That was not measured.
+**Cost.** No block is skipped by a comparison of a column of nanoseconds with a coarser column or subquery, or with a far date. That was not measured.
+The first fix also stopped `time < now()` from skipping blocks, since `now()` has nanoseconds. A constant is now left alone.

@@ -32,9 +32,13 @@ pub(super) fn fit(peers: &mut [&mut Expr], schema: &DFSchema) {
     let Some(DataType::Timestamp(_, zone)) = peers.iter().map(type_of).find(has_nanoseconds) else { return };
     peers.iter_mut().for_each(|peer| read_written(peer, &zone));
     let types = Vec::from_iter(peers.iter().map(type_of));
-    let may_be_far =
-        |peer: &Expr| peer.any_column_refs() || peer.contains_outer() || has_subquery(peer) || is_far(peer);
-    if have_no_common_type(&types) && peers.iter().zip(&types).any(|(peer, own)| is_coarse(own) && may_be_far(peer)) {
+    let varies = |is_wanted: fn(&DataType) -> bool| {
+        let varies = |peer: &Expr| peer.any_column_refs() || peer.contains_outer() || has_subquery(peer);
+        peers.iter().zip(&types).any(|(peer, own)| is_wanted(own) && varies(peer))
+    };
+    // The optimiser gives a constant such as `now()` the unit of the column that it meets.
+    let may_be_far = varies(has_nanoseconds) && varies(is_coarse) || peers.iter().any(|peer| is_far(peer));
+    if have_no_common_type(&types) && may_be_far {
         peers.iter_mut().for_each(|peer| **peer = counted(std::mem::take(*peer)));
     }
 }
