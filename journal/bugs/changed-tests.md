@@ -59,5 +59,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_conversions.py::test_the_text_of_a_records_time_finds_it_or_is_refused`: it demanded a refusal of queries that 96875c7 answered rightly. It now demands that they find the record, and the refusal only for a union with a Parquet file. Second reader: stricter, as each answer is pinned, for both kinds of time.
 - `tests/sql/test_postgres_dialect.py::test_a_column_cast_to_numeric_keeps_its_digits`, and `test_subquery_sees_the_sign_of_an_outer_zero` and `test_subquery_is_answered_wherever_it_stands` in `tests/sql/test_subqueries.py`: these were expected to fail. Each keeps its case and gains others. The first no longer accepts an error, and the last two also run in stages. Second reader: all three are stricter, and none depends on timing.
 - `tests/faults/test_limits.py::test_a_single_reducer_with_large_state_is_moved_off_a_slow_node`: **weaker for now.** A reducer that is not moved is an expected failure, for [an open bug](jobs-reducer-stays-on-a-slow-node.md) that 96875c7 has too. Its workload, its timing and its checks of the answers are unchanged. It has had no second reader.
-- `tests/sql/test_conversions.py::test_the_text_of_a_records_time_is_that_time_outside_comparisons`: it no longer accepts a refusal. It, `test_coalesce_takes_text_for_a_time_in_a_select_list`, `test_using_column_of_a_subquery_without_an_alias_can_be_filtered`, `test_subquery_is_answered_through_an_alias`, `test_nanoseconds_are_joined_with_a_column_that_has_a_far_date` and `test_any_float_can_be_cast_to_numeric` lose their marks, keep their cases and gain others. It has had no second reader.
-- `tests/sql/test_postgres_dialect.py::test_a_cast_to_numeric_fails_rather_than_round`: its three values now fit, and have moved to `test_any_float_can_be_cast_to_numeric`, which demands every digit. Each is replaced by a value of the same kind beyond the new limits. It has had no second reader.
+- `tests/sql/test_conversions.py::test_the_text_of_a_records_time_is_that_time_outside_comparisons`: it no longer accepts a refusal. It, `test_coalesce_takes_text_for_a_time_in_a_select_list`, `test_using_column_of_a_subquery_without_an_alias_can_be_filtered`, `test_subquery_is_answered_through_an_alias`, `test_nanoseconds_are_joined_with_a_column_that_has_a_far_date` and `test_any_float_can_be_cast_to_numeric` lose their marks, keep their cases and gain others. Second reader: all are stricter, and none depends on timing.
+- `tests/sql/test_postgres_dialect.py::test_a_cast_to_numeric_fails_rather_than_round`: its three values now fit, and have moved to `test_any_float_can_be_cast_to_numeric`, which demands every digit. Each is replaced by a value of the same kind beyond the new limits. Second reader: as strict. The old values must now be exact, and the new ones must fail.

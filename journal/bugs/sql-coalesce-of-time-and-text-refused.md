@@ -15,4 +15,5 @@ serves `ifnull`, and booleans.
 
 **Cost.** None.
 
-**Attacked.** By its author only, against DuckDB: as a key, in and around aggregates, with a far date, and with each kind of time.
+**Attacked.** By its author, against DuckDB: as a key, in and around aggregates, with a far date, and with each kind of time.
+A second reader added joins, windows, subqueries and parameters, and found nothing.

@@ -14,5 +14,6 @@ literal had an offset.
 
 **Cost.** None.
 
-**Attacked.** By its author only, against DuckDB. The units `week`, `quarter` and `millisecond` got "Invalid function 'date_diff'", and
+**Attacked.** By its author, against DuckDB. The units `week`, `quarter` and `millisecond` got "Invalid function 'date_diff'", and
 are now answered. Other units, and two values of `TIME`, are still refused.
+A second reader held the new units against DuckDB on 1,600 pairs of times, on both sides of 1970, and found no difference.

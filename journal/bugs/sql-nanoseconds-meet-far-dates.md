@@ -18,3 +18,9 @@ different times equal, and DuckDB fails on the first two as well. `CAST(column A
 
 **Cost.** No block is skipped by a comparison of a column of nanoseconds with a coarser column or subquery, or with a far date. That was not measured.
 The first fix also stopped `time < now()` from skipping blocks, since `now()` has nanoseconds. A constant is now left alone.
+
+**Attacked.** 58 conditions on times of three types, for the blocks that they skip, beside the build before the fix. `now()` that came
+through a subquery's column still skipped none, and a `DATE` of 9999-12-31 could not be compared with it. `now()` is now planned in
+microseconds, which mends both (`tests/sql/test_conversions.py::test_a_far_date_is_compared_with_now`). Beside a column of nanoseconds,
+a constant that comes through a subquery's column still skips no block. The new casts in unions exposed
+[a wrong answer](sql-filter-on-union-reads-another-column.md), which is mended.

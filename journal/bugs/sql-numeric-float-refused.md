@@ -17,3 +17,7 @@ all 38 places, so it now leaves out trailing zeros. The rest needs a decimal who
 anywhere below a `round` could change its result.
 
 **Cost.** Such values take 32 bytes, and their arithmetic is slower, which was not measured. A cast of one to text shows 38 places, not 20.
+
+**Attacked.** About 115 queries on the port, against DuckDB and the build before the fix: aggregates, windows, rounding, keys, unions and
+parameters. Also JSON, Arrow, pandas and each format of `--output`, which show all 38 places. No value was wrong. A product of two such
+columns of a subquery has 76 places, and so fails from about 5 up. It used to be refused outright.

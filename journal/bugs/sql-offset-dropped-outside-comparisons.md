@@ -20,5 +20,6 @@ keeps its two times side by side until then (`language/untyped_text.rs`).
 timestamp is read in that timestamp's unit, and no longer in nanoseconds. The parameter and the `ts::DATE` above are SQL's own
 meaning, and are unchanged.
 
-**Attacked.** By its author only: about 55 forms, beside the build before the fix. Text in a struct still lost its offset, which
+**Attacked.** By its author: about 55 forms, beside the build before the fix. Text in a struct still lost its offset, which
 is mended.
+A second reader tried 35 more, with correlated subqueries, quantifiers and written casts. None was wrong.

@@ -17,4 +17,5 @@ its old name as an alias, and so no longer equalled the argument of `grouping()`
 
 **Cost.** One more attempt at planning for each such use of an alias.
 
-**Attacked.** By its author only: about 20 queries against DuckDB. A column still wins over an alias of the same name.
+**Attacked.** By its author: about 20 queries against DuckDB. A column still wins over an alias of the same name.
+A second reader tried 8 more, with `HAVING` and grouping sets, and found nothing.

@@ -15,3 +15,4 @@ total only afterwards, when its own scalar subquery became a join.
 **Cost.** None.
 
 **Attacked.** By the fuzzer, on that seed and 20 fresh ones.
+A second reader tried three more forms against DuckDB, and TPC-DS, and found nothing.

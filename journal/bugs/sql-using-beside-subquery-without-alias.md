@@ -15,4 +15,5 @@ subquery, which were refused.
 
 **Cost.** None.
 
-**Attacked.** By its author only, against DuckDB: full, natural, nested and correlated joins.
+**Attacked.** By its author, against DuckDB: full, natural, nested and correlated joins.
+A second reader tried 8 more. None was wrong, but a chain of two full joins with `USING` is still refused.

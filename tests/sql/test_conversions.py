@@ -266,3 +266,8 @@ def test_date_diff_reads_text_as_the_other_time_s_type(judge, sql):
 def test_a_far_date_is_united_and_matched_with_timestamps(judge):
     judge.check("SELECT ts FROM t UNION SELECT DATE '9999-12-31'")
     judge.check("SELECT id FROM t WHERE ts NOT IN (SELECT DATE '9999-12-31')")
+
+
+def test_a_far_date_is_compared_with_now(judge):
+    ends = "SELECT id, CASE WHEN id > 4 THEN DATE '9999-12-31' ELSE DATE '2000-01-01' END AS valid_to FROM t"
+    judge.check(f"SELECT id FROM ({ends}) WHERE valid_to > now()")

@@ -296,3 +296,15 @@ def test_control(judge, sql):
     """The same checks pass on the nearest queries that lack the trigger."""
     for _ in range(5):
         judge.check(sql, ordered="ORDER BY" in sql, reducers=3)
+
+
+@cases(
+    namesake="""SELECT * FROM (SELECT k FROM u UNION ALL
+        SELECT b.k FROM t a LEFT JOIN u b ON a.id = b.id + 1 AND a.k > 0 UNION ALL SELECT k FROM t) WHERE k > 1""",
+    time="""SELECT * FROM (SELECT dt FROM t UNION ALL SELECT ts FROM t UNION ALL SELECT ts FROM t)
+        WHERE dt = '2024-01-31'""",
+    text="""SELECT * FROM (SELECT dt FROM t UNION ALL SELECT ts FROM t UNION ALL SELECT ts FROM t)
+        WHERE dt::VARCHAR LIKE '%00:00:00'""",
+)
+def test_a_filter_on_a_union_of_three_reads_each_branch_s_own_column(judge, sql):
+    judge.check(sql)

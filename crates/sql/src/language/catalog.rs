@@ -14,7 +14,8 @@ use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_storage::tables::Table;
 
 use super::{
-    aggregates, arithmetic, formats, generators, match_count, numeric, plan_limits, times, unknown_names, untyped_text,
+    aggregates, arithmetic, formats, generators, match_count, nanoseconds, numeric, plan_limits, times, unknown_names,
+    untyped_text,
 };
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable};
@@ -61,6 +62,7 @@ impl Functions {
             Arc::new(numeric::Operators),
             Arc::new(arithmetic::Division),
             Arc::new(aggregates::NameCasts),
+            Arc::new(nanoseconds::CoarseNow),
             Arc::new(untyped_text::StandIns),
             Arc::new(unknown_names::Locator),
         ];

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, TimeUnit};
-use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::binary::comparison_coercion;
 use datafusion::logical_expr::{
     Cast, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, Subquery, Union, Values, cast,
@@ -176,7 +176,9 @@ pub(super) fn coerce_union(mut union: Union) -> Result<LogicalPlan> {
             let mut column = Expr::Column((table, field).into());
             let peers = Vec::from_iter(schemas.iter().map(|schema| schema.field(place).data_type().clone()));
             promote(&mut column, field.data_type(), &peers);
-            if matches!(column, Expr::Cast(_)) { column.alias_qualified(table.cloned(), field.name()) } else { column }
+            // A union's columns have no table. If a branch's had one, a filter could pass its projection unchanged.
+            let name = union.schema.field(place).name();
+            if column == Expr::Column(Column::new_unqualified(name)) { column } else { column.alias(name) }
         });
         *input = Arc::new(LogicalPlan::Projection(Projection::try_new(columns.collect(), input.clone())?));
     }

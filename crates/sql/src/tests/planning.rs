@@ -59,6 +59,12 @@ fn blocks_are_skipped_by_their_statistics_and_maps_stay_put() {
 }
 
 #[test]
+fn blocks_are_skipped_by_a_time_that_a_subquery_derives_from_now() {
+    let sql = "SELECT id FROM (SELECT *, now() - INTERVAL '9 days' AS cutoff FROM scans) WHERE time < cutoff";
+    assert_eq!(Warehouse::new().plan(sql, Options::default()).unwrap().scan.len(), 15);
+}
+
+#[test]
 fn reducers_follow_the_state_and_only_estimates_are_observed() {
     let warehouse = Warehouse::new();
     let plan = |sql, blocking| warehouse.plan(sql, Options { blocking, ..Options::default() }).unwrap();
