@@ -67,3 +67,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/protocol/src/sequencer/tests.rs`: its driver searches for an overdue batch's key, as the node's does. The decisions of the fixture in `crates/storage/src/streams/tests.rs` have a key each. No assertion changed. Second reader: as strict, and the driver's search is the node's.
 - `tests/sql/test_csv.py::test_the_first_line_of_a_lone_file_is_not_guessed_wrongly`: its header of three numbers is now refused, and has moved to `test_what_cannot_be_told_is_refused_with_the_option_that_settles_it`. A header of two, which is still misread, takes its place. Second reader: stricter for the file that moved. The reader narrowed the refusals and chose the new case, so that part has had no other.
 - `tests/audit/batch/statements.py`: the cancel of a hostile job is repeated until a node answers or the run's deadline passes, as every other cancel is. It gave up after ten tries in a second, so a job that was accepted just before all nodes were killed rightly ran on, and was then reported under P22, P30 and P65. No check has changed. Second reader: as strict. Only silence, 429 and 503 are retried, the run's deadline ends the loop, and each reply is still recorded and checked, so a job that outlives an accepted cancel is still reported. Read, and not run.
+- `tests/sql/test_conversions.py::test_the_text_of_a_records_time_is_that_time_outside_comparisons`: it no longer accepts a refusal. It, `test_coalesce_takes_text_for_a_time_in_a_select_list`, `test_using_column_of_a_subquery_without_an_alias_can_be_filtered`, `test_subquery_is_answered_through_an_alias`, `test_nanoseconds_are_joined_with_a_column_that_has_a_far_date` and `test_any_float_can_be_cast_to_numeric` lose their marks, keep their cases and gain others. Second reader: all are stricter, and none depends on timing.
+- `tests/sql/test_postgres_dialect.py::test_a_cast_to_numeric_fails_rather_than_round`: its three values now fit, and have moved to `test_any_float_can_be_cast_to_numeric`, which demands every digit. Each is replaced by a value of the same kind beyond the new limits. Second reader: as strict. The old values must now be exact, and the new ones must fail.
