@@ -254,8 +254,8 @@ impl CoordinatorDriver {
     /// least every few seconds.
     fn enforce_stop_timeout(&mut self) {
         let now = self.runner.clock.now();
-        let recomputed = self.coordinator.job_state().costs.values().map(|costs| costs.chunks_recomputed).sum();
-        if self.is_cancelled && self.stop_timer.get_or_insert(StopTimer::new(now)).has_expired(now, recomputed) {
+        let steps = self.coordinator.job_state().costs.values().map(|it| it.chunks_recomputed + it.fetches).sum();
+        if self.is_cancelled && self.stop_timer.get_or_insert(StopTimer::new(now)).has_expired(now, steps) {
             self.coordinator.stop_without_waiting();
         }
     }
