@@ -12,5 +12,7 @@ running job ends with "the index of a table's sample is lost; run the job again"
 
 **Tried.** A second copy, which covers [the loss of the sample alone](jobs-lost-sample-index.md). The plan is for such a
 job to start again without a sample, and to show nothing until it has passed the coverage that its clients have seen.
+That gives a running job a second plan, against the promise that a job has one, by which receipts and checkpoints are checked.
+It has not been attempted. The fault is the lasting loss of two stored objects, so no wait would mend it.
 
 **Cost.** None.

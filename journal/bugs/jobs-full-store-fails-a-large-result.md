@@ -11,7 +11,12 @@ space left on device". A temporary fault should fail no job, and all should resu
 **Cause.** A full store counts as a refusal and not as [an outage](jobs-store-outage-fails-jobs.md), so the write is given
 up after 20 s, or 45 s in an object store. That is deliberate, and 96875c7 documents it too.
 
-**Tried.** Nothing. Another promise is that a job that cannot succeed fails after bounded retries, and a job cannot tell
-whether a full store will have room again. A longer bound would hold a finished job's state for longer, and only move the limit.
+**Tried.** No change was made, because two promises ask opposite things of the same steps. This entry's test fills the store,
+submits a job, and demands that it still waits after 90 s. The fault test (`Run.ask_with_full_disks`) fills the store, submits
+a job, and demands that it fails with the cause within 120 s, since "a job that cannot succeed fails after bounded retries".
+A job cannot tell the two apart, and a bound between them would only move the limit. To wait without limit is a small change
+(take the signs of a full store out of `REFUSALS`), but alone it makes a worse bug: a result that is larger than the store
+would keep it full for ever, and with it every other large result, checkpoint and stream. A fix must give up that part of the
+second promise, tell the client why it waits, and still fail a job whose own spilled rows are what fills the store.
 
 **Cost.** None yet.
