@@ -20,7 +20,6 @@ import pytest
 from support.api import Api, lines_of
 from support.binary import WITH_PACKAGE, Firstlight
 from support.browser import Tab, running_chromium
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.etcd import running_etcd
 from support.processes import wait_until
@@ -71,14 +70,7 @@ def test_a_join_is_refreshed_in_time_while_its_coordinator_is_slow(tmp_path, pau
 
 @pytest.mark.parametrize(
     ("cut_off", "kind"),
-    [
-        (4, "command"),
-        (4, "python"),
-        (4, "page"),
-        (0, "command"),
-        pytest.param(4, "busy", marks=known_bug("jobs-busy-node-is-slow-to-see-a-partition")),
-        pytest.param(4, "http", marks=known_bug("jobs-plain-client-tries-cut-off-nodes")),
-    ],
+    [(4, "command"), (4, "python"), (4, "page"), (0, "command"), (4, "busy"), (4, "http")],
     ids=["command", "python", "page", "control", "busy", "http"],
 )
 def test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time(tmp_path, cut_off, kind):

@@ -181,7 +181,11 @@ impl World {
             world.serve_stream(stream);
             world.read_job_state(stream, move |world, job_state, _| {
                 world.clients[client].floor = Some(Floor::new(after, job_state.commit.seq));
-                world.open_feed(stream, job_state.epoch, job_state.coordinator, node);
+                let (now, health, members) =
+                    (world.clock(node), world.health(node), world.process(node).members.clone());
+                let (failover, relay) = Failover::attach(now, job_state, after > 0, node, &members, &health);
+                world.clients[client].failover = Some(failover);
+                world.open_feed(stream, job_state.epoch, job_state.coordinator, relay.unwrap_or(node));
             });
         });
     }
@@ -272,7 +276,11 @@ impl World {
         let (clock, health) = (self.clock(stream.node), self.health(stream.node));
         if self.clients[stream.client].failover.as_mut().is_some_and(|failover| failover.take_recheck(clock, &health)) {
             self.read_job_state(stream, move |world, job_state, _| {
+                let (clock, health) = (world.clock(stream.node), world.health(stream.node));
                 let SimClient { feed: open, failover, .. } = &mut world.clients[stream.client];
+                if failover.as_mut().is_some_and(|failover| failover.is_left_behind(clock, job_state, &health)) {
+                    return world.end_stream(stream);
+                }
                 let is_superseded = failover.is_some_and(|failover| failover.is_superseded(job_state));
                 if open.take_if(|open| open.epoch == feed.epoch && is_superseded).is_some() {
                     world.on_feed_lost(stream);

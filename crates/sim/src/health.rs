@@ -48,7 +48,8 @@ impl World {
 
     fn watchlist(&mut self, id: NodeId) -> Watchlist {
         let job = self.job();
-        let mut watchlist = Watchlist { nodes: self.followed_from(id).collect(), ..Watchlist::default() };
+        let mut watchlist = Watchlist { followed: self.followed_from(id).collect(), ..Watchlist::default() };
+        watchlist.nodes.extend(&watchlist.followed);
         let process = self.process(id);
         watchlist.nodes.extend(process.coordinator_driver.iter().flat_map(|driver| driver.watched()));
         if let Some(named) = process.hint {

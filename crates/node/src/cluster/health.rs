@@ -152,6 +152,7 @@ impl HealthMonitor {
             let watchlist = watch.lock();
             all.nodes.extend(&watchlist.nodes);
             all.coordinators.extend(&watchlist.coordinators);
+            all.followed.extend(&watchlist.followed);
         }
         all
     }

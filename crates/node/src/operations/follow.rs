@@ -8,12 +8,13 @@
 //!
 //! [`Failover`] decides when to doubt a coordinator, and where to subscribe next.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::{Failure, JobId, NodeId};
-use firstlight_protocol::{Ending, Failover, Floor, JobState, Published};
+use firstlight_protocol::{Ending, Failover, Floor, JobState, Published, Watchlist};
 use firstlight_storage::retry::retry_transient;
 use firstlight_transport::{Call, Exchange};
 use futures::TryStreamExt;
@@ -143,8 +144,18 @@ impl Follower {
                     Floor::new(if job_state.window_progress.is_some() { 0 } else { after }, job_state.commit.seq);
                 self.windows_sent = after;
                 self.send_started(job_state.coordinator).await?;
-                self.failover = Failover::new(self.node.clock.now(), job_state.epoch, job_state.coordinator);
-                (*job_state, None)
+                let Followers { clock, membership, health, .. } = &self.node;
+                let (members, health) = (membership.members(), health.current());
+                let (failover, relay) = Failover::attach(
+                    clock.now(),
+                    &job_state,
+                    after > 0,
+                    membership.id(),
+                    members.sorted_ids(),
+                    &health,
+                );
+                self.failover = failover;
+                (*job_state, relay)
             }
         };
         let watch = self.node.health.watch();
@@ -169,7 +180,8 @@ impl Follower {
                 Some(relay) => (relay, PeerRequest::FollowFor(job_state.coordinator)),
                 None => (job_state.coordinator, PeerRequest::Follow),
             };
-            watch.set_nodes([job_state.coordinator]);
+            let followed = BTreeSet::from([job_state.coordinator]);
+            watch.set(Watchlist { nodes: followed.clone(), followed, ..Watchlist::default() });
             let call = self.node.exchange.call(to, self.job.id, encode(&request));
             if let Some(last_event) = self.relay(Feed::Remote(call)).await? {
                 return Ok(last_event);
@@ -207,16 +219,20 @@ impl Follower {
     /// Relays the updates of one epoch. Returns the job's last event, or `None` when the job state must be read again.
     ///
     /// A node that has no updates and cannot read the job state may be cut off, with the job going on elsewhere. This
-    /// then fails, so that the client tries another node.
+    /// then fails, so that the client tries another node. So does a node that sees the job go on out of its reach.
     async fn relay(&mut self, mut feed: Feed) -> Result<Option<Delivery>, Failure> {
         let look_period = self.node.health.current().timeouts().suspect_recheck;
         loop {
             let Ok(update) = timeout(look_period, feed.next()).await else {
                 if self.failover.take_recheck(self.node.clock.now(), &self.node.health.current())
                     && let Some(stored) = self.node.records.job_state(self.job.id).await?
-                    && self.failover.is_superseded(&stored.value)
                 {
-                    return Ok(None);
+                    if self.failover.is_left_behind(self.node.clock.now(), &stored.value, &self.node.health.current()) {
+                        return Err(Failure::Transient("this node is cut off from most others".to_owned()));
+                    }
+                    if self.failover.is_superseded(&stored.value) {
+                        return Ok(None);
+                    }
                 }
                 continue;
             };

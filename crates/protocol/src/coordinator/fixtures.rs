@@ -24,7 +24,7 @@ pub(super) fn chunks(range: Range<u32>) -> Label {
 }
 
 /// One map of ten chunks, and two reducers.
-pub(super) fn batch_spec() -> JobSpec {
+pub(crate) fn batch_spec() -> JobSpec {
     let scan = Scan::new(1, 1, 0..10);
     JobSpec {
         scan,

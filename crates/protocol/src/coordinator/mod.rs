@@ -23,7 +23,7 @@ mod audience;
 mod cuts;
 mod failures;
 #[cfg(test)]
-mod fixtures;
+pub(crate) mod fixtures;
 mod handover;
 mod map_tasks;
 mod placement;

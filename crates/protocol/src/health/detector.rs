@@ -14,9 +14,10 @@ use std::time::Duration;
 use firstlight_model::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::isolation::Isolation;
 use super::vitals::Peaks;
 use super::witnesses::Inquiry;
-use super::{Health, Liveness, Reason, TICK, Timeouts, Vitals};
+use super::{Health, Liveness, Reason, STARVED_SLOWDOWN_MIN, TICK, Timeouts, Vitals};
 use crate::Time;
 
 /// A longer gap between two ticks is a pause of this node, during which it could hear nobody.
@@ -25,9 +26,7 @@ const GAP_MAX: Duration = TICK.saturating_mul(3);
 /// Witnesses are asked again after this much more quiet.
 const INQUIRY_PERIOD: Duration = TICK.saturating_mul(2);
 
-/// A node is starved of processor time if its slowdown is at least this,
-const STARVED_SLOWDOWN_MIN: u32 = 6;
-/// and at least this many times the median.
+/// A starved node's slowdown is at least this many times the median.
 const STARVED_TIMES_THE_MEDIAN: u32 = 4;
 
 /// On a busy machine even a node that is mostly stopped is not that far from the median. So a node whose own timers have
@@ -56,6 +55,8 @@ pub struct Watchlist {
     pub nodes: BTreeSet<NodeId>,
     /// Those of `nodes` whose jobs this node may have to take over, so that their silence needs witnesses.
     pub coordinators: BTreeSet<NodeId>,
+    /// Those of `nodes` that coordinate jobs which this node's clients follow.
+    pub followed: BTreeSet<NodeId>,
 }
 
 /// What a tick of the detector has produced.
@@ -76,6 +77,7 @@ pub struct Detector {
     peaks: Peaks,
     /// The watched peers, and this node itself, which is never quiet but may be starved.
     probes: BTreeMap<NodeId, Probe>,
+    isolation: Isolation,
     health: Arc<Health>,
 }
 
@@ -103,7 +105,8 @@ impl Detector {
     /// The detector of node `me`, which has just started.
     pub fn new(now: Time, me: NodeId, timeouts: Timeouts) -> Detector {
         let health = Arc::new(Health { timeouts, ..Health::default() });
-        Detector { me, last_tick: now, peaks: Peaks::default(), probes: BTreeMap::new(), health }
+        let (peaks, probes, isolation) = Default::default();
+        Detector { me, last_tick: now, peaks, probes, isolation, health }
     }
 
     /// The verdicts as of the last tick.
@@ -116,6 +119,7 @@ impl Detector {
         let probe = self.probes.entry(from).or_default();
         probe.silence = Silence::default();
         probe.vitals = vitals.or(probe.vitals);
+        self.isolation.on_heard(from);
     }
 
     /// A peer's machine has refused a connection.
@@ -202,6 +206,11 @@ impl Detector {
         }
         for &suspect in watched.coordinators.iter().filter(|&&node| is_member(node)) {
             self.ask_witnesses(suspect, members, &health, &mut findings);
+        }
+        for node in self.isolation.on_tick(now, gap.min(GAP_MAX), self.me, members, &watched.followed, &mut health) {
+            if !findings.messages.contains(&(node, HealthMessage::Ping)) {
+                findings.messages.push((node, HealthMessage::Ping));
+            }
         }
         self.publish(health, findings)
     }

@@ -20,12 +20,14 @@
 //! | `timeouts` | | how long everything here waits |
 //! | `verdict` | | the reasons, and their record in the job state |
 //! | `detector`, `witnesses` | a node | which peers are dead or starved |
+//! | `isolation` | a node | whether it is itself cut off from most peers |
 //! | `vitals` | a node | what it tells others of its own load |
 //! | `peers` | a job | which nodes are trusted with its tasks |
 //! | `map_rate`, `stragglers`, `budget` | a job | which nodes hold it up, and how many it may leave |
 
 mod budget;
 mod detector;
+mod isolation;
 pub(crate) mod map_rate;
 pub(crate) mod peers;
 pub(crate) mod stragglers;
@@ -44,12 +46,16 @@ pub use self::detector::{Detector, Findings, HealthMessage, Watchlist};
 pub use self::timeouts::{TICK, Timeouts};
 pub use self::verdict::{NodeVerdict, Reason, Remedy, VerdictLog};
 pub use self::vitals::{CpuShare, Vitals};
+use crate::Time;
 
 /// However busy a node is, its work is waited for no more than this many times as long as usual.
 const ALLOWANCE_MAX: u32 = 64;
 
 /// However late nodes are, a message is waited for no more than this many times as long as usual.
 const STRETCH_MAX: u32 = 8;
+
+/// No node is starved of processor time unless its slowdown is at least this.
+const STARVED_SLOWDOWN_MIN: u32 = 6;
 
 /// Network threads mostly sleep, and the kernel favours such threads, so they are slowed this much less than the rest.
 const SLOWDOWN_PER_STRETCH: u32 = 4;
@@ -76,6 +82,12 @@ pub struct Health {
     /// The suspected peers that a witness cannot reach either.
     confirmed: BTreeSet<NodeId>,
     starved: BTreeSet<NodeId>,
+    /// The peers whose reply to a ping on behalf of this node's clients is late, with no allowance for load.
+    unanswering: BTreeSet<NodeId>,
+    /// Whether most peers are among those.
+    is_isolated: bool,
+    /// When each peer that is pinged on their behalf was last heard, rounded up to a tick.
+    heard_at: BTreeMap<NodeId, Time>,
     own_vitals: Vitals,
     /// The latest that this node and the peers that it watches have said of themselves.
     vitals: BTreeMap<NodeId, Vitals>,
@@ -115,6 +127,21 @@ impl Health {
             Liveness::Dead(Reason::Exited) => Some(Reason::Exited),
             _ => self.confirmed.contains(&node).then_some(Reason::Silent),
         }
+    }
+
+    /// Whether `node` is suspected, or has been pinged for the sake of a client's stream and is late to reply.
+    pub(crate) fn is_unanswering(&self, node: NodeId) -> bool {
+        self.unanswering.contains(&node) || self.is_suspected(node)
+    }
+
+    /// Whether anything has come since `time` from `coordinator`, which one of this node's clients follows.
+    pub(crate) fn has_heard_since(&self, coordinator: NodeId, time: Time) -> bool {
+        self.heard_at.get(&coordinator).is_some_and(|&heard_at| heard_at >= time)
+    }
+
+    /// Whether this node hears neither `coordinator`, which one of its clients follows, nor most other nodes.
+    pub(crate) fn is_isolated_from(&self, coordinator: NodeId) -> bool {
+        self.is_isolated && self.unanswering.contains(&coordinator)
     }
 
     /// Whether `node` gets far less of the processor time that it asks for than most nodes do.

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use super::budget::MoveBudget;
 use super::*;
-use crate::Time;
+use crate::coordinator::fixtures::batch_spec;
+use crate::{Failover, JobState, Time};
 
 const PEERS: u32 = 4;
 
@@ -18,6 +19,7 @@ struct Observer {
     now: Time,
     members: Vec<NodeId>,
     vitals: BTreeMap<NodeId, Vitals>,
+    followed: BTreeSet<NodeId>,
     pings: usize,
     verdicts: Vec<(NodeId, Reason)>,
 }
@@ -29,6 +31,7 @@ impl Observer {
             now: Time::ZERO,
             members: (0..=PEERS).map(node).collect(),
             vitals: (1..=PEERS).map(|seat| (node(seat), Vitals { slowdown: 1, ..Vitals::default() })).collect(),
+            followed: BTreeSet::new(),
             pings: 0,
             verdicts: Vec::new(),
         }
@@ -36,7 +39,11 @@ impl Observer {
 
     /// Lets `millis` pass, in ticks that are `gap` apart.
     fn run(&mut self, millis: u64, gap: Duration) {
-        let watched = Watchlist { nodes: (1..=PEERS).map(node).collect(), ..Watchlist::default() };
+        let watched = Watchlist {
+            nodes: (1..=PEERS).map(node).collect(),
+            followed: self.followed.clone(),
+            ..Watchlist::default()
+        };
         let until = self.now + Duration::from_millis(millis);
         while self.now < until {
             self.now += gap;
@@ -112,4 +119,49 @@ fn a_job_may_leave_only_a_few_stragglers_in_a_period() {
     let (mut budget, period) = (MoveBudget::default(), Duration::from_secs(10));
     let mut spend_all = |now, nodes| (0..nodes).filter(|_| budget.try_spend(now, period, nodes)).count();
     assert_eq!([spend_all(Time::ZERO, 8), spend_all(period / 2, 8), spend_all(period, 400)], [2, 0, 50]);
+}
+
+/// Node 0 serves a stream of the job that node 1 coordinates, and hears only the peers from seat `first_heard` on. Ticks
+/// are `gap` apart. Returns the milliseconds after which the stream ends, if it does within ten seconds.
+fn stream_ends_after(first_heard: u32, gap: Duration, job_goes_on: bool, resumes: bool) -> Option<u128> {
+    let mut observer = Observer::new(Timeouts::default());
+    observer.vitals.retain(|peer, _| peer.seat >= first_heard);
+    observer.followed.insert(node(1));
+    let mut stored = JobState::blank(&batch_spec(), node(1));
+    let health = observer.detector.health();
+    let (mut failover, _) = Failover::attach(Time::ZERO, &stored, resumes, node(0), &observer.members, health);
+    while observer.now < Duration::from_secs(10) {
+        observer.run(1, gap);
+        stored.revision += u64::from(job_goes_on);
+        if failover.is_left_behind(observer.now, &stored, observer.detector.health()) {
+            return Some(observer.now.as_millis());
+        }
+    }
+    None
+}
+
+#[test]
+fn a_stream_ends_soon_on_a_node_that_is_cut_off_from_most_however_late_that_runs() {
+    assert!(stream_ends_after(4, TICK, true, false).is_some_and(|millis| millis <= 1500));
+    assert!(stream_ends_after(4, 5 * TICK, true, false).is_some_and(|millis| millis <= 4500));
+}
+
+#[test]
+fn a_stream_stays_while_half_the_peers_answer_or_all_may_be_frozen() {
+    assert_eq!(stream_ends_after(1, TICK, true, true), None);
+    assert_eq!(stream_ends_after(3, TICK, true, true), None);
+    assert_eq!(stream_ends_after(4, TICK, false, false), None);
+    assert!(stream_ends_after(4, TICK, false, true).is_some(), "a client that resumes can go elsewhere");
+}
+
+#[test]
+fn a_node_whose_peers_have_exited_is_not_cut_off() {
+    let mut observer = Observer::new(Timeouts::default());
+    observer.vitals.clear();
+    observer.followed.insert(node(1));
+    observer.run(2000, TICK);
+    assert!(observer.detector.health().is_isolated_from(node(1)));
+    (1..=2).for_each(|seat| observer.detector.on_refused(node(seat)));
+    observer.run(100, TICK);
+    assert!(!observer.detector.health().is_isolated_from(node(1)));
 }
