@@ -11,6 +11,10 @@ use firstlight_model::{NodeId, mix};
 pub use self::floor::Floor;
 use crate::{Health, JobState, Liveness, Reason, Time};
 
+/// A stream waits this many times longer for a coordinator whose node answers pings, or is this one. That has probably
+/// been handed the job and has yet to hear of it, so the client would do no better at another node.
+const IN_REACH_FACTOR: u32 = 4;
+
 /// The state of one stream's feed.
 #[derive(Clone, Copy, Debug)]
 pub struct Failover {
@@ -174,6 +178,8 @@ impl Failover {
         };
 
         let outage_max = health.timeouts().follower_outage * health.stretch(self.coordinator);
+        let is_in_reach = !was_silent && !health.is_unanswering(self.coordinator);
+        let outage_max = if is_in_reach { outage_max * IN_REACH_FACTOR } else { outage_max };
         Reconnect {
             ends_if_leased: is_retry && now - since > outage_max,
             announces_recovery,

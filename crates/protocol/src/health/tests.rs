@@ -165,3 +165,19 @@ fn a_node_whose_peers_have_exited_is_not_cut_off() {
     observer.run(100, TICK);
     assert!(!observer.detector.health().is_isolated_from(node(1)));
 }
+
+#[test]
+fn a_stream_waits_for_a_successor_that_is_in_reach_and_has_yet_to_start() {
+    let ends_after_s = |successor: u32| {
+        let mut observer = Observer::new(Timeouts::default());
+        observer.vitals.remove(&node(2));
+        let stored = JobState::blank(&batch_spec(), node(successor));
+        let mut failover = Failover::new(Time::ZERO, stored.epoch, node(PEERS));
+        (1..60).find(|_| {
+            observer.run(1000, TICK);
+            let Observer { now, members, detector, .. } = &observer;
+            failover.on_feed_lost(*now, &stored, node(0), members, detector.health()).ends_if_leased
+        })
+    };
+    assert_eq!([0, 1, 2].map(ends_after_s), [Some(16), Some(16), Some(5)]);
+}

@@ -1,0 +1,18 @@
+# A client's stream is ended while a starved coordinator is slow to hand its job over
+
+- **Status:** fixed
+- **Class:** 5
+- **Reported as:** new
+- **Tests:** `crates/protocol/src/health/tests.rs::a_stream_waits_for_a_successor_that_is_in_reach_and_has_yet_to_start`, `tests/faults/test_limits.py::test_a_job_is_not_left_with_a_slow_node_that_coordinates_and_reduces_it`
+
+**How it showed.** At a load of over 100, the second test failed once with "the job did not end". The client's node had logged
+that it could not reach a node, which was itself.
+
+**Cause.** The starved coordinator stored the name of its successor, and took 4.3 s more to tell it. The stream found no
+coordinator there for 3.5 s, and took that to mean that its node was cut off.
+
+**Fix.** A stream waits four times as long if the coordinator's node answers pings, or is its own.
+
+**Cost.** If pings get through but no subscription does, even by a relay, a client is sent elsewhere after 14 s instead of 3.5 s.
+
+**Attacked.** Not yet.
