@@ -1,17 +1,30 @@
 # On a fast, quiet machine, a short job's only reducer is left on a slow node
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
-- **Tests:** `tests/faults/test_limits.py::test_a_single_reducer_with_large_state_is_moved_off_a_slow_node`
+- **Tests:** `tests/faults/test_limits.py::test_a_single_reducer_with_large_state_is_moved_off_a_slow_node`, `crates/protocol/src/health/vitals.rs::other_threads_do_not_hide_that_the_work_stands_still`
 
 **How it showed.** That test failed once in `make test` with "the reducer was not moved". Run apart from the suite, it failed
 11 times of 12, and 6 of 6 with 96875c7. It passed in three runs on a busy machine. The job ends rightly, in about 10 s.
 
-**Cause.** Not traced. A reducer is moved only once an answer is later than its state would take to rebuild, and here no answer
-may ever be that late. If so, the test demands a move that the design does not.
+**Cause.** There were two.
 
-**Tried.** Nothing yet. The failure depends on the machine's load, so it is expected but, unlike the others, not strictly.
-Until this is settled, the test cannot catch a regression in such moves.
+- A node's slowdown set the time that its compute threads wanted against the processor time of the whole process. Whenever
+  a mostly stopped node does run, its network and timer threads catch up, and with cores to spare they do so all at once. Running
+  a twentieth of the time at real-time priority, it reported 3 to 7, and `starved` begins at 6. At a fifteenth, two jobs of
+  three were not moved for over 9 s, and took 10.6 s instead of 3.5. On busy cores it reported 7 to 12, and moved after 2 s.
+- The test raced the machine. A reducer stays until an answer is later than its state would take to rebuild, and this one's
+  state grows to some 500 MB within seconds. So a fast machine may rightly finish without a move.
 
-**Cost.** None yet.
+**Fix.** A node also measures for how much of their busy time its compute threads were running or waiting for a core
+(`scheduler/usage.rs`). If that is under a sixth, the slowdown is taken from it, but is at most three times what it would have
+been. The node that ran a fifteenth of the time now reports 9 to 11, and is left after about 2 s. Threads that only wait for a
+core read as before, so load alone changes nothing. The test's query is [now costly to evaluate](changed-tests.md), and it
+demands the move again.
+
+**Cost.** A node that has work reads one file in `/proc` for each compute thread, ten times a second. One whose compute threads
+are nearly always blocked, as on a slow disk, is found starved sooner. A kernel with no `schedstat` gets the old reading.
+
+**Attacked.** By its author only: a rush on 16 nodes that share one core still moves nothing. Real-time priority stood in for
+a quiet machine, on which the fix has not been run.

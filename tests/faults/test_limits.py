@@ -168,14 +168,16 @@ def test_jobs_finish_while_a_node_that_maps_and_reduces_is_frozen_or_slow(start,
 
 
 def test_a_single_reducer_with_large_state_is_moved_off_a_slow_node(start, oracle):
-    cluster, sql = start(nodes=4, memory="256MiB"), many_groups(200)
+    """A reducer moves only if it holds an answer up for longer than its state would take to rebuild, here about 5 s.
+    Hashing every group takes the slow node over a minute, so that is so on a fast machine too."""
+    hashed = "md5(" * 4 + "name || CAST(grams AS VARCHAR)" + ")" * 4
+    sql = many_groups(200).replace("AS longest", f"AS longest, max(length({hashed})) AS digits")
+    cluster = start(nodes=4, memory="256MiB")
     job = cluster.api.submit(sql, reducers=1)
     with slowed([cluster.nodes[0]], 20):
         events = list(cluster.nodes[-1].api.watch(job))
     assert_promises_kept(events, sql, oracle)
-    # Not a strict `known_bug`, since on a busy machine the reducer is moved. A wrong answer still fails, above.
-    if final(events)["stats"]["partitions_rebuilt"] < 1:
-        pytest.xfail("the reducer was not moved: journal/bugs/jobs-reducer-stays-on-a-slow-node.md")
+    assert final(events)["stats"]["partitions_rebuilt"] >= 1, "the reducer was not moved"
 
 
 def test_a_job_is_not_left_with_a_slow_node_that_coordinates_and_reduces_it(start, oracle):

@@ -100,12 +100,20 @@ impl HealthMonitor {
     pub(crate) async fn run(self: Arc<Self>, pool: Pool, metrics: Arc<Metrics>) {
         let mut cpu_share = CpuShare::default();
         let (mut sampled_at, mut cpu_used) = (self.clock.now(), processor_time());
+        let (mut busy_time, mut runnable_time) = (pool.busy_time(), pool.runnable_time());
         loop {
             sleep(TICK).await;
             let now = self.clock.now();
             let elapsed = now - std::mem::replace(&mut sampled_at, now);
             if let (Some(before), Some(after)) = (std::mem::replace(&mut cpu_used, processor_time()), cpu_used) {
                 cpu_share.add(elapsed, pool.busy_threads() as u32, after.saturating_sub(before));
+            }
+            let last_busy_time = std::mem::replace(&mut busy_time, pool.busy_time());
+            if busy_time > last_busy_time
+                && let Some(before) = std::mem::replace(&mut runnable_time, pool.runnable_time())
+                && let Some(after) = runnable_time
+            {
+                cpu_share.add_work(elapsed, busy_time - last_busy_time, after.saturating_sub(before));
             }
             let members = self.membership.members();
             for (node, reason) in self.tick(members.sorted_ids(), cpu_share.slowdown()) {

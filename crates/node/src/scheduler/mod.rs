@@ -10,6 +10,7 @@ mod preemption;
 mod run_queue;
 mod shuffle_thread;
 mod thread_role;
+mod usage;
 
 pub use self::pool::STACK_BYTES;
 pub(crate) use self::pool::{ChunkSource, Pool, failure_of_panic, yield_now};

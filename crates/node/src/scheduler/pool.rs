@@ -20,6 +20,7 @@ use tokio::runtime::Handle;
 
 use super::run_queue::{Demand, Priority, RunQueue, Share, Tenant, WorkItem};
 use super::thread_role::{self, THREAD_ROLE, ThreadRole};
+use super::usage::{BusyTime, RunnableTime};
 
 /// Long tasks that belong to no registered job, such as planning, are scheduled in the background as this job.
 pub(super) const UNREGISTERED: JobId = JobId(u64::MAX);
@@ -58,12 +59,15 @@ pub(super) struct PoolShared {
     pub(super) work_arrived: Condvar,
     /// Wakes the shuffle thread.
     pub(super) task_arrived: Condvar,
+    runnable_time: RunnableTime,
 }
 
 pub(super) struct PoolState {
     pub(super) queue: RunQueue<Runnable>,
     pub(super) chunk_sources: HashMap<JobId, Arc<dyn ChunkSource>>,
     pub(super) idle_threads: usize,
+    /// Brought up to date before each change of `idle_threads`.
+    busy_time: BusyTime,
     /// When a compute thread last looked for a work item. A long gap means that all of them are in long items.
     pub(super) last_dispatch: Instant,
     pub(super) wants_shuffle_thread: bool,
@@ -82,6 +86,7 @@ impl Pool {
             queue,
             chunk_sources: HashMap::new(),
             idle_threads: 0,
+            busy_time: BusyTime::new(),
             last_dispatch: Instant::now(),
             wants_shuffle_thread: false,
             stopped: false,
@@ -93,6 +98,7 @@ impl Pool {
             state: Mutex::new(state),
             work_arrived: Condvar::new(),
             task_arrived: Condvar::new(),
+            runnable_time: RunnableTime::default(),
         }));
         (0..threads).try_for_each(|_| pool.start_thread())?;
         Ok(pool)
@@ -103,7 +109,7 @@ impl Pool {
         let work = move || {
             // Tasks use the runtime's timers and files.
             let _entered = pool.0.runtime.enter();
-            vital::run("a compute thread", || pool.work());
+            vital::run("a compute thread", || pool.0.runnable_time.counting(|| pool.work()));
         };
         std::thread::Builder::new().name("compute".to_owned()).stack_size(STACK_BYTES).spawn(work).map(drop)
     }
@@ -114,6 +120,20 @@ impl Pool {
 
     pub(crate) fn busy_threads(&self) -> usize {
         self.0.threads - self.0.state.lock().idle_threads
+    }
+
+    /// The sum over the threads of the time for which they have had work.
+    pub(crate) fn busy_time(&self) -> Duration {
+        self.count_busy_time(&mut self.0.state.lock())
+    }
+
+    /// The sum over the threads of the time for which they have run or waited for a core, if the kernel tells.
+    pub(crate) fn runnable_time(&self) -> Option<Duration> {
+        self.0.runnable_time.total()
+    }
+
+    fn count_busy_time(&self, state: &mut PoolState) -> Duration {
+        state.busy_time.count(self.0.threads - state.idle_threads)
     }
 
     pub(crate) fn unwatched_jobs(&self) -> usize {
@@ -206,8 +226,10 @@ impl Pool {
             match state.queue.next() {
                 Some(item) => run_item(item, &mut state),
                 None => {
+                    self.count_busy_time(&mut state);
                     state.idle_threads += 1;
                     self.0.work_arrived.wait(&mut state);
+                    self.count_busy_time(&mut state);
                     state.idle_threads -= 1;
                 }
             }

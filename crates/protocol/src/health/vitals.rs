@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{STRETCH_MAX, TICK};
+use super::{STARVED_SLOWDOWN_MIN, STRETCH_MAX, TICK};
 
 /// Each time that a node's timer has lately been late by this much adds one to its stretch.
 const LATENESS_PER_STRETCH: Duration = Duration::from_millis(200);
@@ -18,6 +18,10 @@ const RECENT_WORK: Duration = Duration::from_secs(1);
 
 /// The kernel rounds processor time down, so this much is added, or a short sample would look like starvation.
 const ROUNDING: Duration = Duration::from_millis(20);
+
+/// Threads that stand still may be waiting for other threads that work for them. So they raise the slowdown by no more
+/// than this factor, which alone is too little to single a node out.
+const STANDSTILL_FACTOR_MAX: u32 = 3;
 
 /// A node's load, as it travels with the node's reports, pings and replies.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +63,14 @@ impl Peaks {
 /// its last reading, so that a node which is still at work can be compared with those that have finished.
 #[derive(Default)]
 pub struct CpuShare {
+    /// What the busy compute threads wanted, against what the whole process got.
+    process: RecentRatio,
+    /// For how long the compute threads had work, against how long they were running or ready to run.
+    standstill: RecentRatio,
+}
+
+#[derive(Default)]
+struct RecentRatio {
     wanted_s: f64,
     got_s: f64,
 }
@@ -68,6 +80,29 @@ impl CpuShare {
     pub fn add(&mut self, elapsed: Duration, busy_threads: u32, got: Duration) {
         // A sample that comes late shows that the whole process stood still, whether its threads were busy or not.
         let wanted = (elapsed * busy_threads).max(elapsed.saturating_sub(2 * TICK));
+        self.process.add(elapsed, wanted, got);
+    }
+
+    /// Adds the same sample's sums over the compute threads: they had work for `busy`, and ran or waited for a core for
+    /// `runnable`.
+    pub fn add_work(&mut self, elapsed: Duration, busy: Duration, runnable: Duration) {
+        self.standstill.add(elapsed, busy, runnable);
+    }
+
+    /// See [`Vitals::slowdown`].
+    pub fn slowdown(&self) -> u32 {
+        let (of_process, standstill) = (self.process.ratio(), self.standstill.ratio());
+        // Whenever a process that is mostly stopped does run, its other threads catch up, all at once if there are cores
+        // to spare. Their processor time hides how little the work gets.
+        if standstill >= STARVED_SLOWDOWN_MIN {
+            return standstill.clamp(of_process, of_process.saturating_mul(STANDSTILL_FACTOR_MAX));
+        }
+        of_process
+    }
+}
+
+impl RecentRatio {
+    fn add(&mut self, elapsed: Duration, wanted: Duration, got: Duration) {
         if !wanted.is_zero() {
             let decay = (-elapsed.div_duration_f64(RECENT_WORK)).exp();
             self.wanted_s = self.wanted_s * decay + wanted.as_secs_f64();
@@ -75,8 +110,7 @@ impl CpuShare {
         }
     }
 
-    /// See [`Vitals::slowdown`].
-    pub fn slowdown(&self) -> u32 {
+    fn ratio(&self) -> u32 {
         let ratio = (self.wanted_s / (self.got_s + ROUNDING.as_secs_f64())) as u32;
         ratio.max(u32::from(self.wanted_s > 0.0))
     }
@@ -103,5 +137,20 @@ mod tests {
         assert_eq!([slowdown_after(&[idle]), slowdown_after(&[healthy, idle])], [0, 1]);
         assert!(slowdown_after(&[healthy, stuttering]) >= 6);
         assert!(slowdown_after(&[healthy, stuttering, (10, 100, 4, 400)]) <= 2);
+    }
+
+    #[test]
+    fn other_threads_do_not_hide_that_the_work_stands_still() {
+        let after_a_second = |process_ms, runnable_ms| {
+            let mut cpu_share = CpuShare::default();
+            for _ in 0..10 {
+                cpu_share.add(TICK, 1, Duration::from_millis(process_ms));
+                cpu_share.add_work(TICK, TICK, Duration::from_millis(runnable_ms));
+            }
+            cpu_share.slowdown()
+        };
+        assert_eq!(after_a_second(20, 5), 12, "four threads run for a twentieth of the time");
+        assert_eq!(after_a_second(20, 100), 4, "the work waits for a core");
+        assert_eq!(after_a_second(95, 0), 3, "another thread does the work");
     }
 }
