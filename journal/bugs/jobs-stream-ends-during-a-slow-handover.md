@@ -11,8 +11,9 @@ that it could not reach a node, which was itself.
 **Cause.** The starved coordinator stored the name of its successor, and took 4.3 s more to tell it. The stream found no
 coordinator there for 3.5 s, and took that to mean that its node was cut off.
 
-**Fix.** A stream waits four times as long if the coordinator's node answers pings, or is its own.
+**Fix.** A stream waits four times as long for a successor that has yet to begin, if that answers pings or is its own node.
 
-**Cost.** If pings get through but no subscription does, even by a relay, a client is sent elsewhere after 14 s instead of 3.5 s.
+**Cost.** If such a successor never begins, a client is sent elsewhere after 14 s instead of 3.5 s.
 
-**Attacked.** Not yet.
+**Attacked.** The first version waited longer for any coordinator that was heard. The simulator's stories showed that a node
+which can hear but not send then kept its client for 16 s.

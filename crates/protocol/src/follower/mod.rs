@@ -11,9 +11,9 @@ use firstlight_model::{NodeId, mix};
 pub use self::floor::Floor;
 use crate::{Health, JobState, Liveness, Reason, Time};
 
-/// A stream waits this many times longer for a coordinator whose node answers pings, or is this one. That has probably
-/// been handed the job and has yet to hear of it, so the client would do no better at another node.
-const IN_REACH_FACTOR: u32 = 4;
+/// A stream waits this many times longer for a node that is in reach, and has been handed the job but has yet to hear of
+/// it. The client would do no better at another node.
+const HANDOVER_FACTOR: u32 = 4;
 
 /// The state of one stream's feed.
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +59,8 @@ struct Outage {
     since: Time,
     /// The epoch of the last coordinator whose feed was lost.
     epoch: u32,
+    /// Whether that coordinator has named a successor, which has yet to begin its own epoch.
+    is_handover: bool,
 }
 
 /// How to replace a feed that was lost.
@@ -169,7 +171,9 @@ impl Failover {
             && health.liveness(self.coordinator) != Liveness::Dead(Reason::Exited);
         let began = if was_silent { now.saturating_sub(health.timeouts().silence) } else { now };
         let since = self.outage.map_or(began, |outage| outage.since);
-        let outage = Some(Outage { since, epoch: self.epoch });
+        let is_handover = stored.epoch == self.epoch
+            && (stored.coordinator != self.coordinator || self.outage.is_some_and(|outage| outage.is_handover));
+        let outage = Some(Outage { since, epoch: self.epoch, is_handover });
         let relay = is_retry.then(|| choose_relay(now, stored.coordinator, me, members, health)).flatten();
         let unheard = self.unheard.filter(|_| stored.coordinator == self.coordinator);
         *self = Failover {
@@ -178,8 +182,8 @@ impl Failover {
         };
 
         let outage_max = health.timeouts().follower_outage * health.stretch(self.coordinator);
-        let is_in_reach = !was_silent && !health.is_unanswering(self.coordinator);
-        let outage_max = if is_in_reach { outage_max * IN_REACH_FACTOR } else { outage_max };
+        let awaits_successor = self.coordinator == me || is_handover && !health.is_unanswering(self.coordinator);
+        let outage_max = if awaits_successor { outage_max * HANDOVER_FACTOR } else { outage_max };
         Reconnect {
             ends_if_leased: is_retry && now - since > outage_max,
             announces_recovery,
