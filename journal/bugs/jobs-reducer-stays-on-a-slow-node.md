@@ -27,4 +27,6 @@ demands the move again.
 are nearly always blocked, as on a slow disk, is found starved sooner. A kernel with no `schedstat` gets the old reading.
 
 **Attacked.** By its author only: a rush on 16 nodes that share one core still moves nothing. Real-time priority stood in for
-a quiet machine, on which the fix has not been run.
+a quiet machine, on which the fix has not been run. At a load of 12 for each core, where the other nodes are slow too, one
+run did not move the reducer in the 150 s that it was given: the node was found starved only now and then, and the time allowed
+for a rebuild grows with the others' slowdown. Neither rule has changed.

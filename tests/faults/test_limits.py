@@ -167,6 +167,7 @@ def test_jobs_finish_while_a_node_that_maps_and_reduces_is_frozen_or_slow(start,
     wait_until_freed(cluster)
 
 
+@pytest.mark.measured
 def test_a_single_reducer_with_large_state_is_moved_off_a_slow_node(start, oracle):
     """A reducer moves only if it holds an answer up for longer than its state would take to rebuild, here about 5 s.
     Hashing every group takes the slow node over a minute, so that is so on a fast machine too."""
@@ -174,8 +175,11 @@ def test_a_single_reducer_with_large_state_is_moved_off_a_slow_node(start, oracl
     sql = many_groups(200).replace("AS longest", f"AS longest, max(length({hashed})) AS digits")
     cluster = start(nodes=4, memory="256MiB")
     job = cluster.api.submit(sql, reducers=1)
+    # A job cannot be watched until its first state is stored, which a slowed node may take over a second to do.
+    watching = cluster.nodes[-1].api.watch(job)
+    events = [next(watching)]
     with slowed([cluster.nodes[0]], 20):
-        events = list(cluster.nodes[-1].api.watch(job))
+        events += watching
     assert_promises_kept(events, sql, oracle)
     assert final(events)["stats"]["partitions_rebuilt"] >= 1, "the reducer was not moved"
 
