@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
-- **Tests:** `tests/faults/test_limits.py::test_a_single_reducer_with_large_state_is_moved_off_a_slow_node`, `crates/protocol/src/health/vitals.rs::other_threads_do_not_hide_that_the_work_stands_still`
+- **Tests:** `tests/faults/test_limits.py::test_a_single_reducer_with_large_state_is_moved_off_a_slow_node`, `crates/protocol/src/health/vitals.rs::other_threads_do_not_hide_that_the_work_stands_still`, `crates/node/src/cluster/health.rs::a_process_that_stands_still_for_a_tick_is_seen_to`
 
 **How it showed.** That test failed once in `make test` with "the reducer was not moved". Run apart from the suite, it failed
 11 times of 12, and 6 of 6 with 96875c7. It passed in three runs on a busy machine. The job ends rightly, in about 10 s.
@@ -19,12 +19,12 @@
 
 **Fix.** A node also measures for how much of their busy time its compute threads were running or waiting for a core
 (`scheduler/usage.rs`). If that is under a sixth, the slowdown is taken from it, but is at most three times what it would have
-been. The node that ran a fifteenth of the time now reports 9 to 11, and is left after about 2 s. Threads that only wait for a
-core read as before, so load alone changes nothing. The test's query is [now costly to evaluate](changed-tests.md), and it
+been. Time in which the rest of the process is seen to run does not count as a standstill, so threads that wait for a core, a
+stage, a program or a store read as before. The test's query is [now costly to evaluate](changed-tests.md), and it
 demands the move again.
 
-**Cost.** A node that has work reads one file in `/proc` for each compute thread, ten times a second. One whose compute threads
-are nearly always blocked, as on a slow disk, is found starved sooner. A kernel with no `schedstat` gets the old reading.
+**Cost.** A node that has work reads one file in `/proc` for each compute thread, ten times a second. While those threads
+mostly stand still, it wakes every 5 ms. A kernel with no `schedstat` gets the old reading.
 
 **Attacked.** By its author only: a rush on 16 nodes that share one core still moves nothing. Real-time priority stood in for
 a quiet machine, on which the fix has not been run. At a load of 12 for each core, where the other nodes are slow too, one

@@ -14,7 +14,7 @@ use firstlight_protocol::{
 use firstlight_transport::Exchange;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::clock::MonotonicClock;
 use crate::cluster::membership::Membership;
@@ -24,6 +24,9 @@ use crate::scheduler::Pool;
 
 /// The unit of the times in `/proc`.
 const CLOCK_TICK: Duration = Duration::from_millis(10);
+
+/// While its compute threads stand still, a node checks this often whether the rest of it runs.
+const WAKE_PERIOD: Duration = Duration::from_millis(5);
 
 /// This node's failure detector, and its latest verdicts.
 pub(crate) struct HealthMonitor {
@@ -101,8 +104,10 @@ impl HealthMonitor {
         let mut cpu_share = CpuShare::default();
         let (mut sampled_at, mut cpu_used) = (self.clock.now(), processor_time());
         let (mut busy_time, mut runnable_time) = (pool.busy_time(), pool.runnable_time());
+        let mut stands_still = false;
         loop {
-            sleep(TICK).await;
+            let naps = std::mem::take(&mut stands_still);
+            let awake_share = sleep_for_a_tick(if naps { WAKE_PERIOD } else { TICK }).await;
             let now = self.clock.now();
             let elapsed = now - std::mem::replace(&mut sampled_at, now);
             if let (Some(before), Some(after)) = (std::mem::replace(&mut cpu_used, processor_time()), cpu_used) {
@@ -113,7 +118,13 @@ impl HealthMonitor {
                 && let Some(before) = std::mem::replace(&mut runnable_time, pool.runnable_time())
                 && let Some(after) = runnable_time
             {
-                cpu_share.add_work(elapsed, busy_time - last_busy_time, after.saturating_sub(before));
+                let (busy, runnable) = (busy_time - last_busy_time, after.saturating_sub(before));
+                stands_still = runnable < busy / 2;
+                // If the process ran meanwhile, the threads were only waiting, as for a stage, a program or a store.
+                // Without naps there is no telling.
+                if naps || !stands_still {
+                    cpu_share.add_work(elapsed, busy, runnable.max(busy.mul_f64(awake_share)));
+                }
             }
             let members = self.membership.members();
             for (node, reason) in self.tick(members.sorted_ids(), cpu_share.slowdown()) {
@@ -170,6 +181,16 @@ impl HealthMonitor {
     }
 }
 
+/// Sleeps for a [`TICK`] in naps of `period`. Returns the share of that time for which they show the process to have run.
+async fn sleep_for_a_tick(period: Duration) -> f64 {
+    let (began, mut awake) = (Instant::now(), Duration::ZERO);
+    while let Some(left) = TICK.checked_sub(began.elapsed()).filter(|left| !left.is_zero()) {
+        sleep(left.min(period)).await;
+        awake += left.min(period);
+    }
+    awake.div_duration_f64(began.elapsed())
+}
+
 /// All the CPU time that this process has used, in user and kernel mode: the 12th and 13th fields after its name.
 fn processor_time() -> Option<Duration> {
     let stat = std::fs::read_to_string("/proc/self/stat").ok()?;
@@ -185,5 +206,12 @@ mod tests {
     fn work_uses_processor_time() {
         let before = processor_time().unwrap();
         while processor_time().unwrap() == before {}
+    }
+
+    #[tokio::test]
+    async fn a_process_that_stands_still_for_a_tick_is_seen_to() {
+        let stand_still = async { std::thread::sleep(TICK) };
+        let (awake_share, ()) = futures::future::join(sleep_for_a_tick(WAKE_PERIOD), stand_still).await;
+        assert!(awake_share <= 0.05, "{awake_share}");
     }
 }
