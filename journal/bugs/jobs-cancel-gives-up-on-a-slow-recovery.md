@@ -20,3 +20,4 @@ It stopped with its last estimate after a recovery of 37 s, after the successor 
 node was frozen for 36 s. But with etcd frozen for 125 s it stopped with no rows, since the outage used up the wait. That is
 fixed, and the same steps now give the rows. Reading showed that fetches did not count as progress; they now do. A single
 step of over 30 s, such as one evaluation, still looks like a computation that never ends, and the job stops without rows.
+A second reading found nothing more: a coordinator stores its state every 3 s, so ordinary gaps count in full.

@@ -19,4 +19,5 @@ at a load of about 150, the longest wait was 6.7 s.
 **Cost.** A client that resumes is also sent elsewhere if most of the cluster is only frozen. One that tries five or more
 cut-off nodes in a row can still wait over 10 s: it should go to the coordinator that `started` names, as our clients do.
 
-**Attacked.** By its author only.
+**Attacked.** Streams that resumed with `after` were among [those that stayed](jobs-busy-node-is-slow-to-see-a-partition.md) on
+busy, small and mostly dead clusters. Each was attached before the fault; one that attaches during it was tried only by the test.

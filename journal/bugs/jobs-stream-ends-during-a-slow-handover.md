@@ -17,3 +17,4 @@ coordinator there for 3.5 s, and took that to mean that its node was cut off.
 
 **Attacked.** The first version waited longer for any coordinator that was heard. The simulator's stories showed that a node
 which can hear but not send then kept its client for 16 s.
+The second test then passed 9 times of 9 with an optimised build on lightly loaded cores.
