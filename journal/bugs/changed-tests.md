@@ -58,5 +58,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_waits_around_faults.py::test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time`: gains two cases that are expected to fail. The other four take the same steps as before. Second reader: as strict.
 - `tests/sql/test_conversions.py::test_the_text_of_a_records_time_finds_it_or_is_refused`: it demanded a refusal of queries that 96875c7 answered rightly. It now demands that they find the record, and the refusal only for a union with a Parquet file. Second reader: stricter, as each answer is pinned, for both kinds of time.
 - `tests/sql/test_postgres_dialect.py::test_a_column_cast_to_numeric_keeps_its_digits`, and `test_subquery_sees_the_sign_of_an_outer_zero` and `test_subquery_is_answered_wherever_it_stands` in `tests/sql/test_subqueries.py`: these were expected to fail. Each keeps its case and gains others. The first no longer accepts an error, and the last two also run in stages. Second reader: all three are stricter, and none depends on timing.
-- `tests/faults/test_limits.py::test_a_single_reducer_with_large_state_is_moved_off_a_slow_node`: its query also hashes each group four times. The old one demanded a move that the design rightly omits on a machine so fast that no answer is later than the state would take to rebuild, about 5 s. Evaluating now takes the slow node over a minute, so a move is due on any machine. It is also `measured`, since a node counts as starved only at four times the others' slowdown, which an overloaded machine raises. The node is slowed once the client has its `started`, since attaching raced the job's first write and could get a 503. The slowdown of 20, the state, the checks of the answers and the demand for a move are those of 96875c7; for one commit that demand had been an expected failure. [The node's slowdown was misread too](jobs-reducer-stays-on-a-slow-node.md), and that is fixed. Second reader: the demand and the checks of the answers are as strict. The workload is heavier, so a move is easier to earn, and nothing now demands one for the old query, which a quiet machine rightly finished without it. It passed 9 times of 9 on quiet cores with an optimised build.
+- `tests/faults/test_limits.py::test_a_single_reducer_with_large_state_is_moved_off_a_slow_node`: its query also hashes each group four times. The old one demanded a move that the design rightly omits on a machine so fast that no answer is later than the state would take to rebuild, about 5 s. Evaluating now takes the slow node over a minute, so a move is due on any machine. It is also `measured`, since a node counts as starved only at four times the others' slowdown, which an overloaded machine raises. The node is slowed once the client has its `started`, since attaching raced the job's first write and could get a 503. The slowdown of 20, the state, the checks of the answers and the demand for a move are those of 96875c7; for one commit that demand had been an expected failure. [The node's slowdown was misread too](jobs-reducer-stays-on-a-slow-node.md), and that is fixed. Second reader: the demand and the checks of the answers are as strict. The workload is heavier, so a move is easier to earn, and nothing now demands one for the old query, which a quiet machine rightly finished without it. It passed 24 times of 24 on quiet cores with an optimised build.
 - `tests/faults/test_waits_around_faults.py::test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time`: the cases `busy` and `http` only lost their marks. Second reader: stricter, and both pass on quiet cores.

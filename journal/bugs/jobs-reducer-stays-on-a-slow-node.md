@@ -29,8 +29,8 @@ mostly stand still, it wakes every 5 ms. A kernel with no `schedstat` gets the o
 **Attacked.** The first version took a thread that lends its place to a stage for one that stands still: a healthy node that
 ran a join reported 3, which triples the waits for stragglers if most nodes do, and on busy cores once 6. Hence the check that
 the rest of the process runs, with which the same join reports 1; no test runs that join. Waits for a store, a disk, a lock or a
-program were only reasoned about, and on a node whose timers are some 25 ms late they can still count. The test passed 9 times
-of 9 on quiet cores with an optimised build. A rush on 16 nodes that share one core still moves nothing.
+program were only reasoned about, and on a node whose timers are some 25 ms late they can still count. The test passed 24 times
+of 24 on quiet cores with an optimised build. A rush on 16 nodes that share one core still moves nothing.
 At a load of 12 for each core, where the other nodes are slow too, one
 run did not move the reducer in the 150 s that it was given: the node was found starved only now and then, and the time allowed
 for a rebuild grows with the others' slowdown. Neither rule has changed.
