@@ -69,3 +69,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/audit/batch/statements.py`: the cancel of a hostile job is repeated until a node answers or the run's deadline passes, as every other cancel is. It gave up after ten tries in a second, so a job that was accepted just before all nodes were killed rightly ran on, and was then reported under P22, P30 and P65. No check has changed. Second reader: as strict. Only silence, 429 and 503 are retried, the run's deadline ends the loop, and each reply is still recorded and checked, so a job that outlives an accepted cancel is still reported. Read, and not run.
 - `tests/sql/test_conversions.py::test_the_text_of_a_records_time_is_that_time_outside_comparisons`: it no longer accepts a refusal. It, `test_coalesce_takes_text_for_a_time_in_a_select_list`, `test_using_column_of_a_subquery_without_an_alias_can_be_filtered`, `test_subquery_is_answered_through_an_alias`, `test_nanoseconds_are_joined_with_a_column_that_has_a_far_date` and `test_any_float_can_be_cast_to_numeric` lose their marks, keep their cases and gain others. Second reader: all are stricter, and none depends on timing.
 - `tests/sql/test_postgres_dialect.py::test_a_cast_to_numeric_fails_rather_than_round`: its three values now fit, and have moved to `test_any_float_can_be_cast_to_numeric`, which demands every digit. Each is replaced by a value of the same kind beyond the new limits. Second reader: as strict. The old values must now be exact, and the new ones must fail.
+- `tests/faults/test_limits.py::test_a_single_reducer_with_large_state_is_moved_off_a_slow_node`: its query also hashes each group four times. The old one demanded a move that the design rightly omits on a machine so fast that no answer is later than the state would take to rebuild, about 5 s. Evaluating now takes the slow node over a minute, so a move is due on any machine. It is also `measured`, since a node counts as starved only at four times the others' slowdown, which an overloaded machine raises. The node is slowed once the client has its `started`, since attaching raced the job's first write and could get a 503. The slowdown of 20, the state, the checks of the answers and the demand for a move are those of 96875c7; for one commit that demand had been an expected failure. [The node's slowdown was misread too](jobs-reducer-stays-on-a-slow-node.md), and that is fixed. Second reader: the demand and the checks of the answers are as strict. The workload is heavier, so a move is easier to earn, and nothing now demands one for the old query, which a quiet machine rightly finished without it. It passed 24 times of 24 on quiet cores with an optimised build.
+- `tests/faults/test_waits_around_faults.py::test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time`: the cases `busy` and `http` only lost their marks. Second reader: stricter, and both pass on quiet cores.
