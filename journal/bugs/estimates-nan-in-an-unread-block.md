@@ -1,25 +1,34 @@
 # Without a sample, a sum has a finite interval until the block with its NaN is read, if the table is large or remote and its files do not count NaNs
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** samples 10
-- **Tests:** `tests/sql/test_unseen_blocks.py::test_a_nan_in_a_table_with_too_many_floats_to_read_at_once_leaves_no_finite_interval`, `tests/sql/test_unseen_blocks.py::test_a_nan_in_an_unread_block_leaves_no_finite_interval`, `tests/sql/test_unseen_blocks.py::test_a_nan_among_nulls_withholds_only_its_own_columns_intervals`
+- **Tests:** `tests/sql/test_unseen_blocks.py::test_a_nan_in_a_table_with_too_many_floats_to_read_at_once_leaves_no_finite_interval`, `tests/sql/test_unseen_blocks.py::test_a_nan_in_an_unread_block_leaves_no_finite_interval`, `tests/sql/test_unseen_blocks.py::test_a_nan_among_nulls_withholds_only_its_own_columns_intervals`, `tests/sql/test_unseen_blocks.py::test_a_nan_leaves_no_interval_on_what_is_computed_from_it`, `tests/sql/test_unseen_blocks.py::test_floats_that_nothing_has_read_for_nans_get_no_interval`, `tests/sql/test_unseen_blocks.py::test_duckdbs_floats_get_intervals_without_being_read_for_nans`, `tests/sql/test_unseen_blocks.py::test_a_samples_build_tells_which_floats_have_no_nan`, `tests/external/test_remote_nans.py::test_a_nan_in_a_remote_table_withholds_only_its_own_columns_intervals`
 
 **How it showed.** One NaN in a million values, with `--sample off`: the job stopped at the sum of the numbers, where the
 exact answer is NaN.
 
-**Cause.** Parquet's bounds leave NaN out, and few writers count them.
+**Cause.** Parquet's bounds leave NaN out, and few writers count them. The estimator took a block to have none unless it
+was known to have one. Interval arithmetic also lost a NaN that was known: it bounded `1 / x`, `exp(-x)` and `sin(x)`.
 
-**Tried.** A block that is known to hold a NaN now has an infinite upper bound (`parquet/nans.rs`). That is known from the
-file's count of NaNs, which Firstlight's own writer gives. Otherwise indexing reads the floats, if the files are on a disk and the new
-ones have at most 2^25 of them, shared out by size. This mends the case that was reported, and leaves every other interval as it was.
+**Fix.** A block of floats has an upper bound only once something has shown that it holds no NaN (`Table::may_hold_nan`):
 
-The rest has no fix that keeps both early intervals and an early start. Take an uncompressed file of N blocks with no count of NaNs, and a
-copy in which the eight bytes of one value, within its block's bounds, are those of a NaN. Both are valid, and their sizes, footers and
-other pages are the same. One's sum is a number, and the other's is NaN. Whatever has read a share p of the column, in indexing or in the
-query, has seen the same bytes of both with a chance of 1 - p. So if it gives the first a finite interval, it gives the
-second one too with that chance, and 95% intervals need p of 95%. Either the column is read first, or no sum of such doubles has an interval.
-The sample's build is that first reading, and is the default. Making `table add` or `sql --table` wait for it would delay every
-query, counts included, by a scan of the table on one node.
+- the file's count of NaNs, which Firstlight's own writer gives;
+- having bounds at all, if DuckDB 1.3 or later wrote it, since that gives none beside a NaN;
+- indexing, which reads the other floats, now also in an object store, up to 4 GiB of them, shared out by the files' sizes;
+- the build of the table's sample, which reads every row. That also serves a query that rests on blocks.
 
-**Cost.** Indexing Parquet from other writers reads up to 256 MiB of doubles more.
+A float that is computed from one with no upper bound has none either.
+
+No fix can give intervals without such a reading. Take an uncompressed file with no count of NaNs, and a copy in which one
+value, within its block's bounds, is a NaN. Their sizes, footers and other pages are the same. Whatever has read a share p
+of the column has seen the same bytes of both with a chance of 1 - p, so 95% intervals need p of 95%.
+
+**Cost.** Indexing Parquet from writers such as pyarrow and Spark reads up to 4 GiB more, where it read 256 MiB on a disk and
+nothing in a store. It reads less of DuckDB's. If the new files have more floats than that, their sums and means have no
+interval until the sample covers them, and with no sample have none. The same holds for floats that an older build indexed
+and sampled, until the table is added again. `sin(x)` of unsampled text has no interval any more. A block that has no NaN
+now has sure bounds, so a filter on floats may skip it.
+
+**Attacked.** Single and double precision, NULLs, zeros of either sign, seven formulas, two writers and S3. In each, a
+column with no NaN beside the other keeps its intervals.

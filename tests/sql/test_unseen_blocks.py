@@ -4,15 +4,16 @@ The cases named `control` take the same steps on a table that is well mixed.
 """
 
 import math
+import os
 from pathlib import Path
 
+import duckdb
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster
 from support.seeded_jobs import DRAG, ROWS, SEEDS, JobsGate, add, early, exact, misses, write
 
@@ -171,7 +172,6 @@ def test_a_nan_among_nulls_withholds_only_its_own_columns_intervals(cluster, tmp
     assert {name for answer in answers for cells in answer["intervals"] for name in cells} == {"w"}
 
 
-@known_bug("estimates-nan-in-an-unread-block")
 def test_a_nan_in_a_table_with_too_many_floats_to_read_at_once_leaves_no_finite_interval(cluster, tmp_path):
     random = np.random.default_rng(4)
     values = np.where(np.arange(ROWS) == 123_456, math.nan, random.random(ROWS))
@@ -181,3 +181,73 @@ def test_a_nan_in_a_table_with_too_many_floats_to_read_at_once_leaves_no_finite_
     add(cluster, "t", folder, sample="off")
     for seed in SEEDS[:10]:
         assert cluster.api.run(sql, seed=seed, every="10ms", until_error="20%")[-1]["type"] == "final"
+
+
+def write_floats(path: Path, writer: str = "pyarrow", kind: str = "float64") -> Path:
+    """`v` has one NaN, and `w` has none. Both have zeros, whose sign a writer's bounds may hide."""
+    random, row = np.random.default_rng(4), np.arange(ROWS)
+    clean = np.where(row % 1000 == 0, 0, random.random(ROWS)).astype(kind)
+    columns = {"k": random.integers(0, 20, ROWS), "v": np.where(row == 123_456, math.nan, clean).astype(kind)}
+    folder = write(path, 2048, **columns, w=clean, part=row // 2048 % 8)
+    if writer == "duckdb":
+        with duckdb.connect(config={"threads": 1}) as db:
+            db.register("floats", pq.read_table(path))
+            db.sql(f"COPY floats TO '{path}' (ROW_GROUP_SIZE 2048)")
+    return folder
+
+
+def add_padding(folder: Path) -> None:
+    """Adds a file of no rows and a hole of 8 GiB, beside which indexing may read too little to find a NaN."""
+    path = folder / "padding.parquet"
+    pq.write_table(pq.read_table(folder).slice(0, 0), path)
+    content = path.read_bytes()
+    footer_bytes = int.from_bytes(content[-8:-4], "little") + 8
+    with path.open("wb") as file:
+        file.write(content[:-footer_bytes])
+        file.seek(8 << 30, os.SEEK_CUR)
+        file.write(content[-footer_bytes:])
+
+
+def columns_with_intervals(cluster: Cluster, columns: str, condition: str = "true", basis: str = "blocks") -> set[str]:
+    """Over as many seeds as it takes to see ten estimates from the middle of the scan."""
+    sql = f"SELECT count(*) AS n, {columns} FROM t WHERE {condition} AND {DRAG.replace('6', '40')}"
+    answers: list[dict] = []
+    for seed in range(200):
+        answers += early(cluster.api.run(sql, seed=seed, every="10ms"))
+        if sum(answer["coverage"] > 0.4 for answer in answers) >= 10:
+            break
+    assert {answer["basis"] for answer in answers} == {basis}
+    return {name for answer in answers for cells in answer["intervals"] for name in cells} - {"n"}
+
+
+@pytest.mark.parametrize("kind", ["float32", "float64"])
+@pytest.mark.parametrize("writer", ["pyarrow", "duckdb"])
+def test_a_nan_leaves_no_interval_on_what_is_computed_from_it(cluster, tmp_path, writer, kind):
+    add(cluster, "t", write_floats(tmp_path / "t" / "0.parquet", writer, kind), sample="off")
+    formulas = ["{}", "1 / ({} + 1)", "exp(-{})", "sin({})", "{} % 2", "greatest(-{}, -1)", "least({}, 1)"]
+    sums = [f"sum({formula.format(name)}) AS {name}{at}" for at, formula in enumerate(formulas) for name in "vw"]
+    found = columns_with_intervals(cluster, ", ".join(sums))
+    assert found - {"v6"} == {f"w{at}" for at in range(len(formulas))}
+
+
+def test_floats_that_nothing_has_read_for_nans_get_no_interval(cluster, tmp_path):
+    folder = write_floats(tmp_path / "t" / "0.parquet")
+    add_padding(folder)
+    add(cluster, "t", folder, sample="off")
+    assert columns_with_intervals(cluster, "sum(v) AS v, sum(k) AS k") == {"k"}
+
+
+def test_duckdbs_floats_get_intervals_without_being_read_for_nans(cluster, tmp_path):
+    folder = write_floats(tmp_path / "t" / "0.parquet", "duckdb")
+    add_padding(folder)
+    add(cluster, "t", folder, sample="off")
+    assert columns_with_intervals(cluster, "sum(v) AS v, sum(w) AS w") == {"w"}
+
+
+@pytest.mark.parametrize(("condition", "basis"), [("true", "rows"), ("part = 4", "blocks")])
+def test_a_samples_build_tells_which_floats_have_no_nan(cluster, tmp_path, condition, basis):
+    """Indexing reads none of them. The NaN is in part 4, which is smaller than the sample."""
+    folder = write_floats(tmp_path / "t" / "0.parquet")
+    add_padding(folder)
+    add(cluster, "t", folder, sample="1/4")
+    assert columns_with_intervals(cluster, "sum(v) AS v, sum(w) AS w", condition, basis) == {"w"}

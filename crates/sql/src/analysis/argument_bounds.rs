@@ -1,8 +1,8 @@
 //! Bounds on an aggregate's argument in each of the sampled table's blocks, by [interval arithmetic] on the index's bounds
 //! and on the values of joined tables.
 //!
-//! Invariant: every value that reaches the call from a block lies in that block's range. The one exception is a NaN,
-//! which Parquet's statistics leave out.
+//! Invariant: every value that reaches the call from a block lies in that block's range. SQL orders NaN above every
+//! number, so a range that may hold one has no upper end.
 //!
 //! [interval arithmetic]: super::interval_arithmetic
 
@@ -96,7 +96,11 @@ impl<'a> BoundsBuilder<'a> {
                 let Some(place) = schema.maybe_index_of_column(column) else { return Ok(constant(ValueRange::ANY)) };
                 narrowed(self.column(place, depth, guards)?, column, &data_type, guards)
             }
-            Expr::Negative(value) => mapped(self.expression(value, depth, guards)?, |it| monotonic(it, |it| -it)),
+            Expr::Negative(value) => {
+                let is_float = data_type.is_floating();
+                let negated = move |range| passing_on_nan(monotonic(range, |it| -it), [(range, is_float)]);
+                mapped(self.expression(value, depth, guards)?, negated)
+            }
             Expr::Cast(Cast { expr: value, .. }) | Expr::TryCast(TryCast { expr: value, .. }) => {
                 converted(self.expression(value, depth, guards)?, &type_of(value), &data_type)
             }
@@ -109,9 +113,14 @@ impl<'a> BoundsBuilder<'a> {
                 };
                 let (left_unit, right_unit) = (in_ticks(b, is_number(left)), in_ticks(a, is_number(right)));
                 let unit = in_ticks(a, data_type.is_numeric());
+                let are_floats = [left, right].map(|side| data_type.is_floating() && type_of(side).is_floating());
                 let left = scaled(self.expression(left, depth, guards)?, left_unit);
                 let right = scaled(self.expression(right, depth, guards)?, right_unit);
-                scaled(Arc::new(move |block| arithmetic::binary(left(block), op, right(block))), 1.0 / unit)
+                let result = move |block| {
+                    let (left, right) = (left(block), right(block));
+                    passing_on_nan(arithmetic::binary(left, op, right), [left, right].into_iter().zip(are_floats))
+                };
+                scaled(Arc::new(result), 1.0 / unit)
             }
             Expr::Case(case) => self.case(case, depth, guards)?,
             Expr::ScalarFunction(call) => self.function(call, depth, guards)?,
@@ -180,9 +189,14 @@ impl<'a> BoundsBuilder<'a> {
             _ => ValueRange::ANY,
         };
         let unit = call.args.first().and_then(|it| it.as_literal()?.try_as_str()?).map(str::to_owned);
+        // `least` and `nullif` return an argument that they have not computed with.
+        let computes_float =
+            !matches!(&*name, "least" | "nullif") && type_of(&Expr::ScalarFunction(call.clone())).is_floating();
+        let are_floats = Vec::from_iter(call.args.iter().map(|it| computes_float && type_of(it).is_floating()));
         Ok(Arc::new(move |block| {
             let ranges = Vec::from_iter(arguments.iter().map(|argument| argument(block)));
-            arithmetic::function(&name, unit.as_deref(), &ranges).within(limit)
+            let result = arithmetic::function(&name, unit.as_deref(), &ranges).within(limit);
+            passing_on_nan(result, ranges.into_iter().zip(are_floats.iter().copied()))
         }))
     }
 
@@ -244,13 +258,11 @@ impl<'a> BoundsBuilder<'a> {
         let tick = tick_seconds(table.schema().field(column).data_type()).unwrap_or(1.0);
         let census = self.sample.and_then(|sample| sample.range_where_unbounded(column));
         let otherwise = census.map_or(ValueRange::ANY, |[low, high]| ValueRange { low: low * tick, high: high * tick });
-        // A sample of keys has no extreme rows, so it may lack a NaN that the index hides, and that the census has met.
-        let is_of_keys = self.sample.is_some_and(|sample| sample.design().key.is_some());
-        if is_of_keys && census.is_some_and(|[_, high]| high == f64::INFINITY) {
-            return constant(ValueRange::ANY);
-        }
+        let may_hold_nan = table.may_hold_nan(column, self.sample.is_some());
         Arc::new(move |block| match block as usize {
-            at if min.is_valid(at) && max.is_valid(at) => ValueRange::of([min.value(at), max.value(at)]),
+            at if min.is_valid(at) && max.is_valid(at) => {
+                ValueRange::of([min.value(at), if may_hold_nan.value(at) { f64::INFINITY } else { max.value(at) }])
+            }
             at if nulls.is_valid(at) && rows.is_valid(at) && nulls.value(at) == rows.value(at) => ValueRange::EMPTY,
             _ => otherwise,
         })
@@ -294,6 +306,13 @@ fn constant(range: ValueRange) -> ArgumentBounds {
 
 fn mapped(bounds: ArgumentBounds, map: impl Fn(ValueRange) -> ValueRange + Send + Sync + 'static) -> ArgumentBounds {
     Arc::new(move |block| map(bounds(block)))
+}
+
+/// Leaves room for a NaN in a `result` if an operand may be one, as in `1 / x` or `sin(x)`. Each operand comes with
+/// whether it would pass a NaN on.
+fn passing_on_nan(result: ValueRange, operands: impl IntoIterator<Item = (ValueRange, bool)>) -> ValueRange {
+    let may_be_nan = operands.into_iter().any(|(operand, is_passed_on)| is_passed_on && operand.high == f64::INFINITY);
+    if may_be_nan && !result.is_empty() { at_least(result.low) } else { result }
 }
 
 fn scaled(bounds: ArgumentBounds, factor: f64) -> ArgumentBounds {

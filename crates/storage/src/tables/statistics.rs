@@ -14,7 +14,7 @@ use super::types::widen;
 pub struct ColumnStatistics {
     /// A lower bound on the block's values. It has the column's type, and need not be a value that occurs.
     pub min: ArrayRef,
-    /// An upper bound on the block's values. Floats have bounds only where the file says that it has no NaN.
+    /// An upper bound on the block's values. Floats have bounds only where they are known to have no NaN.
     pub max: ArrayRef,
     /// Exactly how many values are null.
     pub null_counts: UInt64Array,

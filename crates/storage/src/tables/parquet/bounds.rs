@@ -1,30 +1,32 @@
 //! Extracts block statistics from a footer, keeping only those that are true under SQL's comparisons.
 
-use std::collections::HashSet;
+use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, Float64Array};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Float64Array};
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{cast, nullif};
-use arrow::datatypes::Field;
+use arrow::datatypes::{DataType, Field, Float32Type, Float64Type};
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::basic::{ColumnOrder, SortOrder, Type};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
 use parquet::file::statistics::Statistics;
 
+use super::nans::Nans;
 use crate::tables::ColumnStatistics;
 
 /// Longer strings would swell the index, and are seldom what a query filters on.
 const LONGEST_BOUND_BYTES: usize = 128;
 
 /// The statistics of a flat column. Each of `blocks` is a row group and the number of its rows that are in the block.
-/// The chunks `with_nan`, by row group and leaf, get an infinite upper bound, since SQL orders NaN above every number.
+/// A chunk that holds a NaN gets an infinite upper bound, since SQL orders NaN above every number. Floats have sure bounds
+/// only where they are known to hold none.
 pub fn statistics(
     metadata: &ParquetMetaData,
     field: &Field,
     leaf: usize,
     blocks: &[(usize, u64)],
-    with_nan: &HashSet<(usize, usize)>,
+    nans: &Nans,
 ) -> Result<ColumnStatistics, ParquetError> {
     let file = metadata.file_metadata();
     let groups = || blocks.iter().map(|&(group, _)| metadata.row_group(group));
@@ -36,15 +38,17 @@ pub fn statistics(
     }
     let converter = StatisticsConverter::from_column_index(leaf, field, file.schema_descr())?;
     let trusted = |bounds: ArrayRef| nullif(&bounds, &untrusted);
-    let mut maxes = converter.row_group_maxes(groups())?;
-    let has_nan: BooleanArray = blocks.iter().map(|&(group, _)| Some(with_nan.contains(&(group, leaf)))).collect();
+    let mins = with_zero_as(converter.row_group_mins(groups())?, -0.0);
+    let mut maxes = with_zero_as(converter.row_group_maxes(groups())?, 0.0);
+    let by_block = || blocks.iter().map(|&(group, _)| nans.get(&(group, leaf)).copied());
+    let has_nan: BooleanArray = by_block().map(|has_nan| Some(has_nan == Some(true))).collect();
     if has_nan.true_count() > 0 {
         let infinities = cast(&Float64Array::from_value(f64::INFINITY, blocks.len()), maxes.data_type())?;
         maxes = zip(&has_nan, &infinities, &maxes)?;
     }
-    let loose_bounds = [trusted(converter.row_group_mins(groups())?)?, trusted(maxes)?];
-    let may_hide_values: BooleanArray =
-        groups().map(|group| Some(group.column(leaf).statistics().is_some_and(may_hide_floats))).collect();
+    let loose_bounds = [trusted(mins)?, trusted(maxes)?];
+    let is_float = matches!(file.schema_descr().column(leaf).physical_type(), Type::FLOAT | Type::DOUBLE);
+    let may_hide_values: BooleanArray = by_block().map(|has_nan| Some(is_float && has_nan != Some(false))).collect();
     Ok(ColumnStatistics::new(loose_bounds, &may_hide_values, null_counts)?)
 }
 
@@ -83,15 +87,22 @@ fn has_bounds(column: &ColumnChunkMetaData, field: &Field, order: ColumnOrder) -
     }
 }
 
-/// Whether float bounds may miss a value. Writers leave NaN out, though SQL orders it beyond every number, and a bound
-/// of zero may hide a zero of the other sign.
-fn may_hide_floats(statistics: &Statistics) -> bool {
-    let Some([min, max]) = float_bounds(statistics) else { return false };
-    let may_hide_a_zero = (min == 0.0 && min.is_sign_positive()) || (max == 0.0 && max.is_sign_negative());
-    statistics.nan_count_opt() != Some(0) || may_hide_a_zero
+/// Gives each bound of zero the sign of `zero`, since a writer's may hide a zero of the other sign.
+fn with_zero_as(bounds: ArrayRef, zero: f32) -> ArrayRef {
+    match bounds.data_type() {
+        DataType::Float32 => {
+            let signed = |bound| if bound == 0.0 { zero } else { bound };
+            Arc::new(bounds.as_primitive::<Float32Type>().unary::<_, Float32Type>(signed))
+        }
+        DataType::Float64 => {
+            let signed = |bound| if bound == 0.0 { f64::from(zero) } else { bound };
+            Arc::new(bounds.as_primitive::<Float64Type>().unary::<_, Float64Type>(signed))
+        }
+        _ => bounds,
+    }
 }
 
-fn float_bounds(statistics: &Statistics) -> Option<[f64; 2]> {
+pub(super) fn float_bounds(statistics: &Statistics) -> Option<[f64; 2]> {
     match statistics {
         Statistics::Float(floats) => Some([*floats.min_opt()?, *floats.max_opt()?].map(f64::from)),
         Statistics::Double(doubles) => Some([*doubles.min_opt()?, *doubles.max_opt()?]),

@@ -8,15 +8,17 @@ use arrow::compute::can_cast_types;
 use arrow::datatypes::{DataType, Field, Fields, Schema};
 use arrow::error::ArrowError;
 use firstlight_model::Failure;
+use parquet::arrow::arrow_reader::ArrowReaderMetadata;
 use parquet::basic::PageType;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 
-use super::{bounds, footer, guarded, nans, uuids};
+use super::nans::{self, Nans};
+use super::{bounds, footer, guarded, uuids};
 use crate::tables::ColumnStatistics;
 use crate::tables::column_names::{find_field, folded, same_name};
 use crate::tables::dialect::Dialects;
-use crate::tables::files::{FileEntry, OpenFile};
+use crate::tables::files::FileEntry;
 use crate::tables::inspection::{InspectedFile, InspectedTable, TableFiles, in_parallel};
 use crate::tables::types::{sql_type_name, widen};
 
@@ -42,9 +44,9 @@ pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
     let reused = in_parallel(listing.files, |entry| Ok(reuse(entry)))?;
     let new = Vec::from_iter(listing.files.iter().zip(&reused).filter(|(_, it)| it.is_none()).map(|(entry, _)| entry));
     let batch_files = (new.len() / rayon::current_num_threads() / 4).clamp(1, BATCH_FILES_MAX);
-    let floats_per_byte = nans::VALUES_MAX as f64 / new.iter().map(|entry| entry.size_bytes as f64).sum::<f64>();
+    let share_to_read = nans::BYTES_MAX as f64 / new.iter().map(|entry| entry.size_bytes as f64).sum::<f64>();
     let batches =
-        in_parallel(&Vec::from_iter(new.chunks(batch_files)), |batch| inspect_batch(listing, batch, floats_per_byte))?;
+        in_parallel(&Vec::from_iter(new.chunks(batch_files)), |batch| inspect_batch(listing, batch, share_to_read))?;
     let mut inspected = batches.into_iter().flatten();
     // Merge the reused and the newly inspected files back into listing order.
     let (schemas, files): (Vec<Fields>, Vec<InspectedFile>) =
@@ -96,10 +98,10 @@ fn previous_schemas(listing: &TableFiles) -> Result<HashMap<u32, FileWithSchema>
 fn inspect_batch(
     listing: &TableFiles,
     entries: &[&FileEntry],
-    floats_per_byte: f64,
+    share_to_read: f64,
 ) -> Result<Vec<FileWithSchema>, Failure> {
     let mut inspected =
-        entries.iter().map(|entry| inspect_entry(listing, entry, floats_per_byte)).collect::<Result<Vec<_>, _>>()?;
+        entries.iter().map(|entry| inspect_entry(listing, entry, share_to_read)).collect::<Result<Vec<_>, _>>()?;
     for alike in inspected.chunk_by_mut(|a, b| a.0 == b.0) {
         let schema = alike[0].0.clone();
         let joined = schema.iter().map(|field| {
@@ -120,23 +122,24 @@ fn inspect_batch(
     Ok(inspected)
 }
 
-/// For each of the file's bytes, up to `floats_per_byte` values may be read to look for NaNs.
-fn inspect_entry(listing: &TableFiles, entry: &FileEntry, floats_per_byte: f64) -> Result<FileWithSchema, Failure> {
-    let file = listing.folder.open(entry)?;
+/// Up to `share_to_read` of the file's bytes may be read to look for NaNs.
+fn inspect_entry(listing: &TableFiles, entry: &FileEntry, share_to_read: f64) -> Result<FileWithSchema, Failure> {
+    let (file, block_rows) = (listing.folder.open(entry)?, listing.sizes.parquet_rows);
     if file.size_bytes() == 0 {
         return Ok(FileWithSchema::default());
     }
-    guarded(&file, || {
-        inspect_file(&file, listing.sizes.parquet_rows, (floats_per_byte * entry.size_bytes as f64) as u64)
-    })
+    let footer = guarded(&file, || {
+        let footer = footer::for_indexing(&file, false)?;
+        // The page index is read only if some row group is large enough to split.
+        let may_split = footer.metadata().row_groups().iter().any(|group| wanted_parts(group, block_rows) >= 2);
+        if may_split { footer::for_indexing(&file, true) } else { Ok(footer) }
+    })?;
+    let bytes_max = (share_to_read * entry.size_bytes as f64) as u64;
+    let nans = guarded(&file, || Ok(nans::find(|| listing.folder.open(entry), footer.metadata(), bytes_max)))??;
+    guarded(&file, || inspect_file(&footer, block_rows, &nans))
 }
 
-fn inspect_file(file: &OpenFile, block_rows: u64, floats_max: u64) -> Result<FileWithSchema, ParquetError> {
-    let mut footer = footer::for_indexing(file, false)?;
-    // The page index is read only if some row group is large enough to split.
-    if footer.metadata().row_groups().iter().any(|group| wanted_parts(group, block_rows) >= 2) {
-        footer = footer::for_indexing(file, true)?;
-    }
+fn inspect_file(footer: &ArrowReaderMetadata, block_rows: u64, nans: &Nans) -> Result<FileWithSchema, ParquetError> {
     let metadata = footer.metadata();
     let (mut blocks, mut columns) = (Vec::new(), HashMap::new());
     let mut groups_of_blocks = Vec::new();
@@ -153,13 +156,12 @@ fn inspect_file(file: &OpenFile, block_rows: u64, floats_max: u64) -> Result<Fil
     if i64::try_from(first_row) != Ok(metadata.file_metadata().num_rows()) {
         return Err(ParquetError::General("its row groups do not add up to its rows".to_owned()));
     }
-    let with_nan = nans::chunks_with_nan(file, metadata, floats_max);
     let mut fields = Vec::new();
     let stored = footer.schema().fields().iter().zip(footer.parquet_schema().root_schema().get_fields());
     for ((field, column), leaf) in stored.zip(footer::flat_leaves(metadata)) {
         let data_type = if uuids::is_uuid(column) { &DataType::Utf8 } else { field.data_type() };
         let statistics = match leaf.filter(|_| data_type == field.data_type()) {
-            Some(leaf) => bounds::statistics(metadata, field, leaf, &groups_of_blocks, &with_nan)?,
+            Some(leaf) => bounds::statistics(metadata, field, leaf, &groups_of_blocks, nans)?,
             None => ColumnStatistics::unknown(data_type, blocks.len()),
         };
         fields.push(Field::new(field.name(), data_type.clone(), true));

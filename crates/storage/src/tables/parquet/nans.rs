@@ -1,8 +1,9 @@
-//! Finds the column chunks that hold a NaN. Parquet's bounds leave it out, though one NaN decides a sum.
+//! Finds out which column chunks hold a NaN. Parquet's bounds leave it out, though one NaN decides a sum.
 //!
-//! Few writers count NaNs, and then only the values tell. Invariant: one indexing reads at most [`VALUES_MAX`] of them.
+//! Few writers count NaNs, and then only the values tell. Invariant: a chunk is said to have none only if that is
+//! certain, and one indexing reads at most [`BYTES_MAX`] to be so.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use firstlight_model::Failure;
 use parquet::column::reader::{ColumnReaderImpl, get_column_reader, get_typed_column_reader};
@@ -13,36 +14,57 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::file::statistics::Statistics;
 use rayon::prelude::*;
 
-use super::{footer, guarded};
+use super::{bounds, footer, guarded};
 use crate::tables::decoder::BATCH_ROWS;
 use crate::tables::files::OpenFile;
 
-/// As doubles, these are as many bytes as the inference of text's types reads.
-pub const VALUES_MAX: u64 = 32 << 20;
+/// This takes seconds to read, and so leaves time for a first estimate.
+pub const BYTES_MAX: u64 = 4 << 30;
 
-/// The row group and the leaf of each flat column chunk that is known to hold a NaN. Those whose NaNs are not counted
-/// are read, if the file is on a disk and has at most `values_max` such values.
-pub fn chunks_with_nan(file: &OpenFile, metadata: &ParquetMetaData, values_max: u64) -> HashSet<(usize, usize)> {
+/// By row group and leaf, whether a flat column chunk of floats holds a NaN. One of which that is unknown has no entry.
+pub type Nans = HashMap<(usize, usize), bool>;
+
+/// What a file's footer says of its NaNs. The chunks of which it says nothing are read too, if they have at most
+/// `bytes_max` in all. Each thread calls `open`, since readers of one remote file would wait for each other.
+pub fn find(
+    open: impl Fn() -> Result<OpenFile, Failure> + Send + Sync,
+    metadata: &ParquetMetaData,
+    bytes_max: u64,
+) -> Result<Nans, Failure> {
     let chunk_at = |&(group, leaf): &(usize, usize)| metadata.row_group(group).column(leaf);
-    let (mut found, mut uncounted) = (HashSet::new(), Vec::new());
+    let bounds_rule_out_nan = gives_no_bounds_beside_nan(metadata.file_metadata().created_by().unwrap_or_default());
+    let (mut nans, mut uncounted) = (Nans::new(), Vec::new());
     for leaf in footer::flat_leaves(metadata).into_iter().flatten() {
         for place in (0..metadata.num_row_groups()).map(|group| (group, leaf)) {
-            let floats =
-                chunk_at(&place).statistics().filter(|it| matches!(it, Statistics::Float(_) | Statistics::Double(_)));
+            let floats = chunk_at(&place).statistics().filter(|it| bounds::float_bounds(it).is_some());
             match floats.map(Statistics::nan_count_opt) {
-                Some(Some(1..)) => _ = found.insert(place),
+                Some(Some(count)) => _ = nans.insert(place, count > 0),
+                Some(None) if bounds_rule_out_nan => _ = nans.insert(place, false),
                 Some(None) => uncounted.push(place),
-                _ => {}
+                None => {}
             }
         }
     }
-    let values = uncounted.iter().map(|place| chunk_at(place).num_values().unsigned_abs()).fold(0, u64::saturating_add);
-    if values <= values_max && file.remote().is_none() {
-        // A chunk that cannot be read fails the queries that need it, and no others.
-        let holds_nan = |place: &(usize, usize)| read_for_nan(file, chunk_at(place)).unwrap_or(false);
-        found.par_extend(uncounted.into_par_iter().filter(holds_nan));
+    let bytes = uncounted.iter().map(|place| chunk_at(place).compressed_size().unsigned_abs());
+    if bytes.fold(0, u64::saturating_add) <= bytes_max {
+        let read = uncounted.into_par_iter().map_init(open, |file, place| {
+            match read_for_nan(file.as_ref().map_err(Failure::clone)?, chunk_at(&place)) {
+                Ok(has_nan) => Ok(Some((place, has_nan))),
+                // A corrupt chunk fails the queries that need it, and no others.
+                Err(Failure::Permanent(_)) => Ok(None),
+                Err(failure) => Err(failure),
+            }
+        });
+        nans.extend(read.collect::<Result<Vec<_>, _>>()?.into_iter().flatten());
     }
-    found
+    Ok(nans)
+}
+
+/// Whether this writer leaves out the bounds of a chunk that holds a NaN, as DuckDB has done since 1.3.
+fn gives_no_bounds_beside_nan(created_by: &str) -> bool {
+    let version = created_by.strip_prefix("DuckDB version v").unwrap_or_default();
+    let mut numbers = version.split('.').map(|number| number.parse::<u32>().ok());
+    (numbers.next().flatten(), numbers.next().flatten()) >= (Some(1), Some(3))
 }
 
 fn read_for_nan(file: &OpenFile, chunk: &ColumnChunkMetaData) -> Result<bool, Failure> {

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap};
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type};
 use arrow::error::ArrowError;
@@ -84,7 +85,34 @@ impl Census {
     }
 }
 
+impl Table {
+    /// Marks the blocks in which a column may hold a NaN: those for which neither the index nor the build of the sample
+    /// rules it out. With `skips_extremes`, the sample's extreme rows do not count.
+    pub fn may_hold_nan(&self, column: usize, skips_extremes: bool) -> BooleanBuffer {
+        let (bounds, is_float) = (&self.statistics(column).min, self.schema().field(column).data_type().is_floating());
+        let met_none = |census: Census| census.ranges.get(&column).is_none_or(|&[_, high]| high < f64::INFINITY);
+        let sample = self.sample().filter(|sample| is_float && sample.census().is_some_and(met_none));
+        // The census leaves out the extreme rows, but the files that hold them count their NaNs.
+        let are_extremes_clear = skips_extremes
+            || sample.is_some_and(|sample| (0..sample.extreme_block_count()).all(|it| sample.lacks_nan(it, column)));
+        BooleanBuffer::collect_bool(bounds.len(), |at| {
+            let is_cleared_by = |sample: &Sample| {
+                let block = at as BlockId;
+                self.is_covered_by_sample(block) && (are_extremes_clear || sample.extreme_row_count(block) == 0)
+            };
+            is_float && bounds.is_null(at) && !sample.is_some_and(is_cleared_by)
+        })
+    }
+}
+
 impl Sample {
+    /// Whether the statistics of one of the sample's own blocks show that a column has no NaN in it.
+    fn lacks_nan(&self, block: BlockId, column: usize) -> bool {
+        let (statistics, at) = (self.files.statistics(column), block as usize);
+        let nulls = &statistics.null_counts;
+        statistics.min.is_valid(at) || (nulls.is_valid(at) && nulls.value(at) == self.files.weight(block))
+    }
+
     /// The least and the greatest value of a column in the covered blocks for which the index has no sure bounds, without the
     /// extreme rows. The first is the greater if there is no value. Use them to estimate, never to skip.
     pub fn range_where_unbounded(&self, column: usize) -> Option<[f64; 2]> {
