@@ -15,8 +15,8 @@ ordinary kills must fail none.
 That needs neither root nor namespaces. The plan had been a PID namespace, but commands of different jobs and nodes would
 then have the same process ids, and a script that names a file `/tmp/x.$$` could give a wrong answer.
 
-**Cost.** It needs Linux 6.12 with Landlock on. Elsewhere the node logs a warning, [the bug remains](security-old-kernels-let-commands-kill-nodes.md), and
-the test is skipped.
+**Cost.** It needs Linux 6.12 with Landlock on. Elsewhere [a seccomp filter](security-old-kernels-let-commands-kill-nodes.md) protects
+the nodes, and this test is skipped.
 Each command's start takes a short-lived thread. A command cannot signal a process that another started, and unless the
 nodes run as root, it gains nothing from a setuid program such as `sudo`. This is still no sandbox: a programmer can lower
 the node's resource limits, or damage its files.

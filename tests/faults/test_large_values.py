@@ -20,7 +20,6 @@ import pytest
 from support import data
 from support.api import Api, RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.guarded import CEILING_MIB, Postgres, cases, ending, family_mib, folder_mib, guarded, happens, resident_mib
 from support.processes import is_running
@@ -221,6 +220,25 @@ def test_an_early_answer_does_not_hold_the_text_of_the_rows_that_it_leaves_out(t
     assert answer.count("\n") == 1 + rows.num_rows
 
 
+# It sends the null signal, which is checked as any other is, so that no other process comes to harm if it gets through.
+ATTACK = """
+import ctypes, os, signal, sys
+
+def is_refused(call, *arguments):
+    try:
+        return call(*arguments) == -1
+    except OSError:
+        return True
+
+libc, seize, calls = ctypes.CDLL(None), 0x4206, [(os.kill, -1, 0)]
+for node in map(int, sys.argv[1:]):
+    calls += [(os.kill, node, 0), (os.killpg, os.getpgid(node), 0), (libc.tgkill, node, node, 0)]
+    calls += [(libc.sigqueue, node, 0, None), (libc.ptrace, seize, node, None, None)]
+    calls += [(signal.pidfd_send_signal, os.open(f"/proc/{node}", os.O_RDONLY), 0)]
+print([call for call in calls if not is_refused(*call)] or "refused")
+"""
+
+
 def hide_landlock() -> None:
     """Installs a seccomp filter, so that this thread and what it starts find no Landlock, as on an old kernel."""
     load_call, unless_landlock_skip = (0x20, 0, 0, 0), (0x15, 0, 1, 444)
@@ -234,17 +252,24 @@ def hide_landlock() -> None:
         pytest.skip("needs seccomp filters")
 
 
-@known_bug("security-old-kernels-let-commands-kill-nodes")
 def test_a_command_cannot_kill_its_node_on_a_kernel_without_landlock(tmp_path):
-    def survives() -> bool:
+    """Nor another node of the machine, by any call. It can still signal what it has started."""
+
+    def run_commands() -> None:
         hide_landlock()
-        with guarded(tmp_path) as cluster:
+        with guarded(tmp_path, nodes=2) as cluster:
             (tmp_path / "input.txt").write_text("a line\n")
-            steps = [{"mapper": GRANDPARENT, "reducer": "cat"}]
-            program = {"input": {"lines": str(tmp_path / "input.txt")}, "code": {"commands": {"steps": steps}}}
-            with suppress(OSError, HTTPException):
-                cluster.api.json("POST", "/v1/jobs", {"program": program})
-            return not happens(cluster.dead, 60)
+            (tmp_path / "attack.py").write_text(ATTACK)
+            attack = f"{sys.executable} {tmp_path / 'attack.py'} {' '.join(str(node.pid) for node in cluster.nodes)}"
+            own_signals = "sleep 60 & kill $!; wait $!; echo child $?; timeout 0.1 sleep 60; echo timeout $?"
+            said = []
+            for mapper in (f"{GRANDPARENT}; echo lived", attack, own_signals):
+                steps = [{"mapper": f"cat > /dev/null; {mapper}", "reducer": "cat"}]
+                program = {"input": {"lines": str(tmp_path / "input.txt")}, "code": {"commands": {"steps": steps}}}
+                job = cluster.api.json("POST", "/v1/jobs", {"program": program})["job"]
+                said += sorted(next(iter(row.values())) for row in list(cluster.api.watch(job))[-1]["rows"])
+            assert said == ["lived", "refused", "child 143", "timeout 124"]
+            assert not cluster.dead()
 
     with ThreadPoolExecutor(1) as thread:
-        assert thread.submit(survives).result()
+        thread.submit(run_commands).result()

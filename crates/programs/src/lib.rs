@@ -24,6 +24,7 @@ mod pairs;
 mod process;
 mod registry;
 mod shell;
+mod signal_filter;
 mod signal_scope;
 mod sorting;
 mod spool;

@@ -1,7 +1,8 @@
 //! Keeps a user's command from signalling or tracing any process that it did not start, and so from killing a node.
 //!
 //! This uses Landlock, which needs neither privileges nor namespaces, but scopes signals only since Linux 6.12. A PID
-//! namespace would give commands of different jobs and nodes the same process ids, by which scripts name their files.
+//! namespace would give commands of different jobs and nodes the same process ids, by which scripts name their files. On
+//! older kernels [a filter](super::signal_filter) protects just the nodes.
 //!
 //! Invariant: only a thread that ends at once is restricted, and the command inherits from it. Restricting the child
 //! itself would need a `fork`, which copies the page tables of the node's whole heap.
@@ -12,6 +13,8 @@ use std::io;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::process::{Child, Command};
 use std::sync::Once;
+
+use super::signal_filter;
 
 /// The kernel's `landlock_ruleset_attr`.
 #[repr(C)]
@@ -28,9 +31,9 @@ static WARNING: Once = Once::new();
 /// Starts `command`, with its signals scoped if this kernel can do that.
 pub(super) fn spawn(command: &mut Command) -> io::Result<Child> {
     let restrict_and_spawn = || {
-        if let Err(error) = restrict_this_thread() {
+        if let Err(error) = restrict_this_thread().or_else(|_| signal_filter::restrict_this_thread()) {
             WARNING.call_once(|| {
-                tracing::warn!(%error, "a user's commands can kill this node; use Linux 6.12 or later, with Landlock on");
+                tracing::warn!(%error, "a user's commands can kill this node; turn on Landlock or seccomp filters");
             });
         }
         command.spawn()
