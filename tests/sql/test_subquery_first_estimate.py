@@ -5,13 +5,34 @@ import pytest
 from support.binary import Firstlight
 from support.bugs import known_bug
 from support.events import estimates
+from support.oracle import Oracle
+from support.promises import check_job
 from support.slow_jobs import slow, write_table
+from support.tables import Table
 
 COUNT = f"SELECT count(*) AS n FROM t WHERE {slow(20)}"
-IN_SUBQUERY = pytest.param(f"SELECT ({COUNT}) AS n", marks=known_bug("jobs-scalar-subquery-has-no-early-answer"))
+BESIDE_ANOTHER = pytest.param(
+    f"SELECT ({COUNT}) AS n, ({COUNT} AND cents > 5) AS m", marks=known_bug("jobs-scalar-subquery-has-no-early-answer")
+)
 
 
-@pytest.mark.parametrize("sql", [IN_SUBQUERY, COUNT], ids=["subquery", "control"])
+@pytest.mark.parametrize("sql", [f"SELECT ({COUNT}) AS n", BESIDE_ANOTHER, COUNT], ids=["subquery", "two", "control"])
 def test_a_query_of_a_scalar_subquery_has_early_answers(tmp_path, sql):
     table = write_table(tmp_path / "t", 4)
     assert estimates(Firstlight().events("sql", sql, "--table", f"t={table}", every="10ms"))
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        f"SELECT 'all' AS depot, ({COUNT}) / 1000 AS thousands, ({COUNT}) > 300000 AS is_many",
+        f"SELECT n + 1 AS n FROM (SELECT (SELECT max(cents) - count(*) FROM t WHERE {slow(20)}) AS n)",
+        f"SELECT coalesce((SELECT sum(cents) FROM t WHERE {slow(20)} AND cents % 2 = 2), -1) AS n",
+    ],
+    ids=["expressions", "nested", "of_no_rows"],
+)
+def test_the_early_answers_of_a_scalar_subquery_have_true_receipts(tmp_path, sql):
+    table = write_table(tmp_path / "t", 4)
+    events = Firstlight().events("sql", sql, "--table", f"t={table}", every="10ms", receipt=True)
+    assert estimates(events)
+    assert not check_job(events, sql, Oracle({"t": Table(table)}), recompute_at_most=2).problems

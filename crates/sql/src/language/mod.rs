@@ -33,6 +33,7 @@ mod generators;
 mod group_by;
 mod intervals;
 mod kernel;
+mod lone_subquery;
 mod macros;
 mod match_count;
 mod nanoseconds;
@@ -161,7 +162,7 @@ impl Query {
             .with_query_execution_start_time(now.trunc_subsecs(6));
         let optimize = |plan| OPTIMIZER.optimize(plan, &context, |_, _| check_or_unwind());
         let plan = floats::guard_all(folding::limited(floats::guard_constants(plan)?, optimize)?)?;
-        let plan = plan.transform_up(count_distinct::split_in_two)?.data;
+        let plan = lone_subquery::into_input(plan)?.transform_up(count_distinct::split_in_two)?.data;
 
         let fields = plan.schema().fields();
         let names = fields.iter().map(|field| spellings.get(field.name()).unwrap_or(field.name()).clone());
