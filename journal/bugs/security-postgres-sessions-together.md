@@ -13,4 +13,4 @@
 free, so a short query is never refused. An input buffer that has grown is given back once it is empty.
 
 **Cost.** Beyond the limit a Parse or a Bind fails, and a long message ends its session. What suspended portals have read
-ahead is not counted.
+ahead has [its own limit](security-open-cursors-take-memory.md).

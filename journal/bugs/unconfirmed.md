@@ -13,7 +13,6 @@ These were found by reading, or seen once. None has a test yet.
 - The page's "Download CSV" does not neutralise a leading `=`, `+`, `-` or `@`. Doing so would change the exported values.
 - No quota limits the number of one user's ended jobs and of `names/` records in etcd.
 - `/readyz` reads the metadata store for each request, with no token. A flood of 1,800 connections locked nobody out.
-- What one user's suspended PostgreSQL portals have read ahead is not bounded over all of their sessions.
 - `--sample-by` on one huge `.gz` file holds 16 bytes for each of its rows, in every query (samples, by reading).
 - Two large builds whose store goes away after their jobs have begun keep other large builds waiting (samples, by reading).
 - The waits of over 10 s that [the guarantees](../../docs/guarantees.md#aims-that-are-met-only-in-part) still list, most of them for slow nodes and large state, have not been reproduced since the scheduler and the timer changed.

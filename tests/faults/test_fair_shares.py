@@ -12,6 +12,7 @@ from contextlib import ExitStack, closing, suppress
 from dataclasses import replace
 from http.client import HTTPException
 
+import psycopg
 import pytest
 
 from support import data, endless
@@ -24,6 +25,7 @@ from support.guarded import (
     guarded,
     happens,
     request_unread,
+    resident_mib,
 )
 
 pytestmark = pytest.mark.measured
@@ -287,3 +289,34 @@ def test_one_users_postgres_sessions_together_stay_within_memory(tmp_path, held)
         for user, sql in [(ana, "SELECT 1"), (bob, f"SELECT length('{'x' * 400_000}')")]:
             with closing(Postgres(cluster, user)) as session:
                 assert b"D" in session.query(sql)
+
+
+def test_one_users_open_cursors_stay_within_memory(tmp_path):
+    """Each has read megabytes ahead of the one row that was fetched."""
+    with guarded(tmp_path) as cluster, ExitStack() as sessions:
+        cluster.add_scans(1000)
+        ana = cluster.user("ana")
+        for _ in range(8):
+            session = sessions.enter_context(closing(Postgres(cluster, ana)))
+            session.query("BEGIN")
+            for number in range(25):
+                declare = f"DECLARE c{number} CURSOR FOR SELECT id, repeat(depot, 480) AS x FROM scans"
+                assert b"D" in session.query(f"{declare}; FETCH 1 FROM c{number}")
+        assert resident_mib(cluster.nodes[0].pid) < 512
+
+
+@cases(in_its_event=20_000, in_the_store=60_000)
+def test_cursors_that_had_no_room_to_read_ahead_give_each_row_once(tmp_path, case):
+    sql = "SELECT id, repeat(depot, 20) AS x FROM scans ORDER BY id"
+    with (
+        guarded(tmp_path, memory="256MiB") as cluster,
+        psycopg.connect(cluster.nodes[0].postgres, password=cluster.api.token) as connection,
+        ExitStack() as stack,
+    ):
+        cluster.add_scans(case)
+        cursors = [stack.enter_context(connection.cursor(f"c{number}")).execute(sql) for number in range(24)]
+        done = 0
+        for count in (1, 4999, 10_000, case):
+            for cursor in cursors:
+                assert [row[0] for row in cursor.fetchmany(count)] == list(range(done, min(done + count, case)))
+            done += count

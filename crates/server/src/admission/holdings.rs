@@ -1,4 +1,4 @@
-//! Bounds the memory that one user's PostgreSQL sessions hold together, in statements and in half-read messages.
+//! Bounds the memory that one user's PostgreSQL sessions hold together, in statements, half-read messages and unsent rows.
 //!
 //! Invariant: a user's total is the sum of their live [`Holding`]s, and grows only within the limit.
 

@@ -52,6 +52,8 @@ pub(crate) struct Quotas {
     submits: Places,
     pub(super) unread: Arc<UnreadReplies>,
     pub(crate) sessions: Holdings,
+    /// What suspended portals have read of jobs' answers. It is apart from `sessions`, so that it crowds out no statement.
+    pub(crate) read_ahead: Holdings,
     jobs_max: usize,
 }
 
@@ -80,6 +82,7 @@ impl Quotas {
             submits: Places::new(SUBMITS_AT_ONCE, SUBMITS_AT_ONCE / 2),
             unread: Arc::new(UnreadReplies::new(memory_bytes as usize / 4)),
             sessions: Holdings::new((memory_bytes as usize / 8).max(SESSION_BYTES_MAX_AT_LEAST)),
+            read_ahead: Holdings::new((memory_bytes as usize / 8).max(SESSION_BYTES_MAX_AT_LEAST)),
             jobs_max,
         }
     }

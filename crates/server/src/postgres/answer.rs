@@ -26,6 +26,9 @@ use crate::admission::Quotas;
 const REFOLLOW_TIMEOUT: Duration = Duration::from_secs(60);
 const FOLLOW_PAUSE: Duration = Duration::from_millis(200);
 
+/// What the reader of a stored result holds in its buffers.
+const READER_BYTES: usize = 2 << 20;
+
 /// The next thing to send to the client.
 pub(super) enum AnswerItem {
     Row(Vec<Value>),
@@ -131,6 +134,17 @@ impl JobAnswer {
         }
     }
 
+    /// About how much memory is held by the rows that have been read and not yet given.
+    pub(super) fn read_ahead_bytes(&self) -> usize {
+        self.rows.bytes() + if self.more_rows.is_some() { READER_BYTES } else { 0 }
+    }
+
+    /// Frees that memory. The rows are read again from the job's stored result, if they are asked for.
+    pub(super) fn drop_read_ahead(&mut self) {
+        self.rows_taken -= std::mem::take(&mut self.rows).count() as u64;
+        (self.more_rows, self.lost_at) = (None, None);
+    }
+
     /// Queues the result's next rows, except those that the client already got from an earlier read.
     fn take_rows(&mut self, rows: &ArrowRows) -> Result<()> {
         let batch = rows.decode()?;
@@ -160,7 +174,7 @@ impl JobAnswer {
                 return Err(Error::new(code::QUERY_CANCELED, message));
             }
             Event::Stopped(answer) => {
-                self.notices.push_back(about_estimate(&answer));
+                self.notices.extend(self.row_count.is_none().then(|| about_estimate(&answer)));
                 answer
             }
             Event::Window(_) | Event::Provisional(_) | Event::Status { .. } => return Ok(()),
@@ -182,11 +196,13 @@ impl JobAnswer {
 
     /// Reattaches to the job after its events broke off.
     async fn follow_again(&mut self) -> Result<()> {
+        if self.lost_at.is_some() || self.row_count.is_none() {
+            sleep(FOLLOW_PAUSE).await;
+        }
         if self.lost_at.get_or_insert_with(Instant::now).elapsed() > REFOLLOW_TIMEOUT {
             let (node, job) = (&self.runner.node_name, self.job.id());
             return Err(Failure::Transient(format!("{node} is cut off from job {job}; connect to another node")).into());
         }
-        sleep(FOLLOW_PAUSE).await;
         if let Ok(events) = self.job.follow_after(0).await {
             self.events = events;
         }

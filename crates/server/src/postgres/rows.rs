@@ -2,6 +2,7 @@
 //!
 //! Invariant: no digit is lost, except below the microsecond, which is PostgreSQL's resolution.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, StringArray};
@@ -26,17 +27,20 @@ const DAY_MICROS: i64 = 86_400_000_000;
 pub(crate) struct PendingRows {
     unconverted: Option<RecordBatch>,
     converted: std::vec::IntoIter<Vec<Value>>,
+    /// The memory that each of those held when it was new.
+    unconverted_bytes: usize,
+    converted_bytes: usize,
 }
 
 impl From<RecordBatch> for PendingRows {
     fn from(batch: RecordBatch) -> PendingRows {
-        PendingRows { unconverted: Some(batch), ..PendingRows::default() }
+        PendingRows { unconverted_bytes: bytes_of_batch(&batch), unconverted: Some(batch), ..PendingRows::default() }
     }
 }
 
 impl From<Vec<Vec<Value>>> for PendingRows {
     fn from(rows: Vec<Vec<Value>>) -> PendingRows {
-        PendingRows { unconverted: None, converted: rows.into_iter() }
+        PendingRows { converted_bytes: bytes_of_rows(&rows), converted: rows.into_iter(), ..PendingRows::default() }
     }
 }
 
@@ -49,11 +53,53 @@ impl PendingRows {
             // A [`Value`] is many times larger than its Arrow form, so only a slice is converted at a time.
             let Some(slice) = json::slices(batch.clone()).next().transpose()? else { return Ok(None) };
             let count = slice.num_rows();
-            self.converted = rows_of(&slice)?.into_iter();
+            let rows = rows_of(&slice)?;
+            (self.converted_bytes, self.converted) = (bytes_of_rows(&rows), rows.into_iter());
             self.unconverted = (count < batch.num_rows()).then(|| batch.slice(count, batch.num_rows() - count));
         }
-        Ok(self.converted.next())
+        let row = self.converted.next();
+        if self.count() == 0 {
+            *self = PendingRows::default();
+        }
+        Ok(row)
     }
+
+    /// How many rows are left.
+    pub(crate) fn count(&self) -> usize {
+        self.converted.len() + self.unconverted.as_ref().map_or(0, RecordBatch::num_rows)
+    }
+
+    /// About how much memory they hold.
+    pub(crate) fn bytes(&self) -> usize {
+        self.converted_bytes + if self.unconverted.is_some() { self.unconverted_bytes } else { 0 }
+    }
+}
+
+/// Counts each allocation once, since the columns of a decoded batch may all be slices of one.
+fn bytes_of_batch(batch: &RecordBatch) -> usize {
+    let (mut arrays, mut allocations) = (Vec::from_iter(batch.columns().iter().map(Array::to_data)), HashMap::new());
+    while let Some(array) = arrays.pop() {
+        for buffer in array.buffers().iter().chain(array.nulls().map(|nulls| nulls.buffer())) {
+            let bytes: &mut usize = allocations.entry(buffer.data_ptr()).or_default();
+            *bytes = buffer.capacity().max(buffer.ptr_offset() + buffer.len()).max(*bytes);
+        }
+        arrays.extend_from_slice(array.child_data());
+    }
+    allocations.values().sum()
+}
+
+fn bytes_of_rows(rows: &[Vec<Value>]) -> usize {
+    size_of_val(rows) + rows.iter().map(|row| bytes_of_values(row)).sum::<usize>()
+}
+
+fn bytes_of_values(values: &[Value]) -> usize {
+    let on_heap = |value: &Value| match value {
+        Value::Text(text) => text.len(),
+        Value::Bytes(bytes) => bytes.len(),
+        Value::List(items) => bytes_of_values(items),
+        _ => 0,
+    };
+    size_of_val(values) + values.iter().map(on_heap).sum::<usize>()
 }
 
 fn rows_of(batch: &RecordBatch) -> Result<Vec<Vec<Value>>> {

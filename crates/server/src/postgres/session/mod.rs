@@ -150,12 +150,12 @@ impl<'a> Session<'a> {
             Request::Describe(describe) => {
                 let (name, mut portal) = self.take_portal(describe.name)?;
                 self.put_description(&mut portal).await?;
-                self.portals.insert(name, portal);
+                self.suspend(name, portal)?;
             }
             Request::Execute(execute) => {
                 let (name, mut portal) = self.take_portal(execute.name)?;
                 self.execute(&mut portal, u64::try_from(execute.max_rows).ok().filter(|&rows| rows > 0)).await?;
-                self.portals.insert(name, portal);
+                self.suspend(name, portal)?;
             }
             Request::Close(close) => {
                 match (close.target_type, close.name.unwrap_or_default()) {
@@ -266,8 +266,7 @@ impl<'a> Session<'a> {
         let portals = self.portals.iter().chain([(&name, &portal)]);
         check_capacity("portals", portals.map(|(name, portal)| name.len() + portal.bytes()))?;
         self.charge_with(name.len() + portal.bytes())?;
-        self.portals.insert(name, portal);
-        Ok(())
+        self.suspend(name, portal)
     }
 
     /// Charges the user for this session's statements and portals, and for `more_bytes`. A few short ones are free.

@@ -11,6 +11,7 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 use tokio::time::{Instant, sleep_until};
 
 use super::Session;
+use crate::admission::holdings::Holding;
 use crate::postgres::answer::{AnswerItem, JobAnswer, check_types};
 use crate::postgres::catalog;
 use crate::postgres::command::Command;
@@ -19,6 +20,7 @@ use crate::postgres::rows::PendingRows;
 use crate::postgres::statement::{Bound, Statement, StatementKind};
 use crate::postgres::types::{Field, Type, WireFormat};
 use crate::postgres::values::{Value, put_value};
+use crate::postgres::wire::{EXEMPT_BYTES, too_much_held};
 
 pub(super) struct Portal {
     kind: StatementKind,
@@ -28,6 +30,8 @@ pub(super) struct Portal {
     pub(super) fields: Option<Vec<Field>>,
     /// Where the rows come from, once the portal has begun to produce them.
     source: Option<RowSource>,
+    /// The part of its user's quota that those rows take, while the portal waits for its client.
+    holding: Option<Holding>,
 }
 
 enum RowSource {
@@ -103,6 +107,7 @@ impl Session<'_> {
                     formats: Vec::new(),
                     fields: None,
                     source: None,
+                    holding: None,
                 };
                 self.fields_of(&mut cursor).await?;
                 self.keep_portal(name, cursor)?;
@@ -114,7 +119,7 @@ impl Session<'_> {
                 check_types(cursor.fields.iter().flatten().map(|field| field.pg_type), &described_types)?;
                 cursor.formats = portal.formats.clone();
                 let count = self.put_rows(&mut cursor, rows_max).await?;
-                self.portals.insert(name, cursor);
+                self.suspend(name, cursor)?;
                 format!("FETCH {count}")
             }
             StatementKind::Command(command) => {
@@ -134,6 +139,34 @@ impl Session<'_> {
             }
         };
         self.wire.put(CommandComplete::new(tag));
+        Ok(())
+    }
+
+    /// Puts a portal back to wait for its client, and charges its user for the rows that it holds. A job's rows that do not
+    /// fit are dropped, since they can be read again: those of the session's other portals first.
+    pub(super) fn suspend(&mut self, name: String, mut portal: Portal) -> Result<()> {
+        let (quotas, user) = (&self.backend.runner.quotas, &self.caller.user);
+        match &portal.source {
+            Some(RowSource::Job(answer)) => {
+                let holding = portal.holding.get_or_insert_with(|| quotas.read_ahead.open(user));
+                let mut others = self.portals.values_mut();
+                while !holding.resize(answer.read_ahead_bytes()) {
+                    let Some(other) = others.next() else {
+                        portal.drop_read_ahead();
+                        break;
+                    };
+                    other.drop_read_ahead();
+                }
+            }
+            Some(RowSource::Ready(rows)) => {
+                let holding = portal.holding.get_or_insert_with(|| quotas.sessions.open(user));
+                // The unnamed portal is one to a session, so a few rows are free there, as a few statements are.
+                let exempt_bytes = if name.is_empty() { EXEMPT_BYTES } else { 0 };
+                holding.resize(rows.bytes().saturating_sub(exempt_bytes)).then_some(()).ok_or_else(too_much_held)?;
+            }
+            None => {}
+        }
+        self.portals.insert(name, portal);
         Ok(())
     }
 
@@ -235,6 +268,13 @@ impl Session<'_> {
 }
 
 impl Portal {
+    fn drop_read_ahead(&mut self) {
+        if let Some(RowSource::Job(answer)) = &mut self.source {
+            answer.drop_read_ahead();
+            self.holding = None;
+        }
+    }
+
     /// What the portal holds of its client's messages.
     pub(super) fn bytes(&self) -> usize {
         self.bound.sql.len() + size_of_val(&self.formats[..])
@@ -247,6 +287,7 @@ impl Portal {
             formats,
             fields: None,
             source: None,
+            holding: None,
         })
     }
 }
