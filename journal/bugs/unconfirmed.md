@@ -11,7 +11,6 @@ These were found by reading, or seen once. None has a test yet.
 - With 740 million rows, one fault delayed a refresh by 11.4 s. The timer now leaves 4 s for a fault, but `make bench NAME=limits ARGS=loss` has not been run again.
 - From the journal and the guides: one `seq` may have two versions (54); slow senders may fill their user's ingest buffer (69); early answers shuffle over 1.25 times what `--blocking` does on small tables (16); 200 nodes on 8 cores lost their leases.
 - The page's "Download CSV" does not neutralise a leading `=`, `+`, `-` or `@`. Doing so would change the exported values.
-- No quota limits the number of one user's ended jobs and of `names/` records in etcd.
 - `/readyz` reads the metadata store for each request, with no token. A flood of 1,800 connections locked nobody out.
 - `--sample-by` on one huge `.gz` file holds 16 bytes for each of its rows, in every query (samples, by reading).
 - Two large builds whose store goes away after their jobs have begun keep other large builds waiting (samples, by reading).

@@ -7,6 +7,7 @@ import os
 import socket
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from dataclasses import replace
@@ -320,3 +321,51 @@ def test_cursors_that_had_no_room_to_read_ahead_give_each_row_once(tmp_path, cas
             for cursor in cursors:
                 assert [row[0] for row in cursor.fetchmany(count)] == list(range(done, min(done + count, case)))
             done += count
+
+
+def test_one_users_small_answers_do_not_fill_etcd(tmp_path, monkeypatch):
+    """An answer of up to 64 KiB was always kept in etcd. Both its quota and the user's are scaled down."""
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
+    sql = "SELECT md5(id::VARCHAR) AS x FROM scans"
+    with guarded(tmp_path, etcd=True, node_options=("--kept-records", "4MiB")) as cluster:
+        cluster.add_scans(1600)
+        ana = cluster.user("ana")
+        for _ in range(160):
+            assert len(ana.run(sql)[-1]["rows"]) == 1600
+        assert ending(cluster.user("bob"), "SELECT 1") == "final"
+
+
+def jobs_until_refused(submit: Callable[[int], object], most: int) -> int:
+    for number in range(most):
+        try:
+            submit(number)
+        except RefusedError as refusal:
+            assert "--kept-records" in str(refusal)
+            return number
+    return most
+
+
+def test_a_user_whose_jobs_have_used_up_the_metadata_store_is_refused_alone(tmp_path):
+    with guarded(tmp_path, nodes=2, node_options=("--kept-records", "512KiB")) as cluster:
+        ana, comment = cluster.user("ana"), f"-- {'x' * 7000}"
+        first = ana.submit("SELECT 1", idempotency_key="first")
+        assert 25 < jobs_until_refused(lambda number: ana.run(f"SELECT {number} {comment}"), 60) < 60
+        elsewhere = replace(ana, url=cluster.nodes[1].api.url)
+        assert jobs_until_refused(lambda number: elsewhere.run(f"SELECT {number} {comment}"), 30) < 30
+        assert ana.submit("SELECT 1", idempotency_key="first") == first
+        assert ending(cluster.user("bob"), "SELECT 1") == "final"
+
+
+def test_new_names_count_against_a_users_records(tmp_path):
+    sql = "SELECT window_start, count(*) AS n FROM TUMBLE(s, t, INTERVAL '1 minute') GROUP BY window_start"
+    with guarded(tmp_path, node_options=("--kept-records", "1MiB")) as cluster:
+        cluster.add_stream("d VARCHAR")
+        ana = cluster.user("ana")
+        assert jobs_until_refused(lambda _: ana.cancel(ana.submit(sql, name="same")), 8) == 8
+        assert jobs_until_refused(lambda number: ana.cancel(ana.submit(sql, name=f"q{number}")), 8) == 3
+
+
+def test_a_users_room_for_jobs_comes_back_after_the_retention(tmp_path):
+    with guarded(tmp_path, retention="3s", node_options=("--kept-records", "1KiB")) as cluster:
+        assert [ending(cluster.api, "SELECT 1"), ending(cluster.api, "SELECT 2")] == ["final", "refused"]
+        assert happens(lambda: ending(cluster.api, "SELECT 3") == "final", 60)

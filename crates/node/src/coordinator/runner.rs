@@ -28,8 +28,9 @@ use crate::cluster::membership::Membership;
 use crate::cluster::records::{AnswerQuota, JobRecords};
 use crate::cluster::rollback::RollbackDetector;
 use crate::cluster::versions::BUILD;
+use crate::cluster::wire::encode;
 use crate::jobs::event::EncodedEvent;
-use crate::jobs::job::{Job, coverage_of, state_of};
+use crate::jobs::job::{Job, coverage_of, short_summary, state_of};
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::{output, result};
 use crate::metrics::Metrics;
@@ -128,7 +129,11 @@ impl CoordinatorRunner {
         let mut inline_result = None;
         if let (Some(Ending::Finished | Ending::Stopped), Some(event)) = (&job_state.ending, &last_event) {
             let saving = self.save_result(&job, job_state.epoch, event, spilled.as_deref());
-            if spilled.is_none() && event.size() as u64 <= self.inline_result_bytes {
+            let bytes = event.size() as u64;
+            if spilled.is_none()
+                && bytes <= self.inline_result_bytes
+                && self.records.quota.may_inline(&job.plan.user, bytes)
+            {
                 inline_result = Some(event.to_bytes());
             } else if let Err(ending) = self.save_unless_cancelled(&job, saving).await {
                 let is_stopped = ending == Ending::Stopped;
@@ -138,11 +143,13 @@ impl CoordinatorRunner {
             }
         }
         self.metrics.job_state_writes.inc();
-        let began = self.clock.now();
+        let (began, inline_bytes) = (self.clock.now(), inline_result.as_ref().map_or(0, Bytes::len));
         let stored = self.records.replace_job_state(job.id, previous, &job_state, inline_result).await?;
         let Some(version) = stored else { return Ok(None) };
         self.metrics.job_state_write_seconds.observe((self.clock.now() - began).as_secs_f64());
         if let Some(ending) = &job_state.ending {
+            let summary = short_summary(job.id, &job.plan, &job_state, &self.membership.members());
+            self.records.quota.note(&job.plan, (encode(&(&job_state, summary)).len() + inline_bytes) as u64);
             let why = if let Ending::Failed(why) = ending { Some(why) } else { None };
             tracing::info!(job = %job.id, user = job.plan.user, state = state_of(&job_state), why, "a job has ended");
             self.metrics.jobs_ended.get_or_create(&[("state", state_of(&job_state))]).inc();

@@ -39,7 +39,7 @@ use crate::cluster::clock::{ClusterClock, MonotonicClock};
 use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::{self, Member, Membership};
-use crate::cluster::records::{AnswerQuota, JobRecords};
+use crate::cluster::records::{AnswerQuota, JobRecords, RecordQuota};
 use crate::cluster::rollback::RollbackDetector;
 use crate::cluster::secret;
 use crate::cluster::versions::{self, BUILD};
@@ -150,7 +150,8 @@ impl Node {
         limit_cached_footers(index_bytes / 2);
         let catalog =
             Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), decoded_bytes, index_bytes, cache));
-        let records = Arc::new(JobRecords::open(meta, store.clone(), membership.id()).await?);
+        let record_quota = RecordQuota::new(settings.kept_records.as_u64(), settings.retention);
+        let records = Arc::new(JobRecords::open(meta, store.clone(), membership.id(), record_quota).await?);
         let pool = Pool::start(limits.threads, budget.clone()).context("cannot start the compute threads")?;
         if settings.has_room_for_a_shuffle_thread() {
             pool.start_shuffle_thread().context("cannot start the compute threads")?;

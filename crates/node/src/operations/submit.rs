@@ -121,7 +121,9 @@ impl Submitter {
         let request = request_digest(user, &submission);
         let planning = async {
             // Boxed, or the future nests deeper than the compiler allows in a user's Rust program that embeds a node.
-            let planned = abandoned.run_until_cancelled(Box::pin(self.planner.plan(id, user, submission))).await;
+            let planned = abandoned.run_until_cancelled(Box::pin(self.planner.plan(id, user, submission)));
+            let (planned, room) = join(planned, Box::pin(self.records.check_room(user))).await;
+            room?;
             let planned = planned.ok_or_else(|| Failure::Transient("the submit was abandoned".to_owned()))??;
             self.outputs.prepare(id, &planned.plan).await.map(|()| planned)
         };

@@ -1,35 +1,19 @@
 //! Limits the bytes of answers that the shared store keeps for one user.
 //!
-//! Each user has one record, `kept/DIGEST`, which lists how much was stored and when. A charge lapses after
-//! `--retention`, as its answer does, so garbage collection need not refund it.
-//!
-//! Invariant: a record changes only by compare-and-swap, so jobs that end together cannot all take the last room.
+//! Each user has one record of [charges], `kept/DIGEST`.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use chrono::{DateTime, Utc};
 use firstlight_model::Failure;
-use firstlight_storage::meta::Put;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
+use super::charges;
 use super::jobs::JobRecords;
-use crate::cluster::wire::encode;
 
 /// A node adds up a user's smaller answers to this size before it charges them, so most cost no trip to the store.
 const BATCH_BYTES: u64 = 2 << 20;
-
-/// Charges that are close in time are merged, so that a record has about this many.
-const CHARGES_MAX: u32 = 96;
-
-/// The bytes of the answers that were stored at about one time.
-#[derive(Serialize, Deserialize)]
-struct Charge {
-    at: DateTime<Utc>,
-    bytes: u64,
-}
 
 /// One node's part in the quota.
 pub(crate) struct AnswerQuota {
@@ -68,25 +52,11 @@ impl AnswerQuota {
 
     async fn store_charge(&self, records: &JobRecords, user: &str, bytes: u64, bytes_max: u64) -> Result<(), Failure> {
         let key = format!("kept/{}", blake3::hash(user.as_bytes()));
-        loop {
-            let stored = records.get::<Vec<Charge>>(&key).await?;
-            let (version, now) = (stored.as_ref().map(|it| it.version), Utc::now());
-            let mut charges = stored.map(|it| it.value).unwrap_or_default();
-            // A charge that a wrong clock has dated far ahead must not last until then.
-            let age = |charge: &Charge| (now - charge.at).abs().to_std().unwrap_or_default();
-            charges.retain(|charge| age(charge) < self.retention);
-            let kept_bytes: u64 = charges.iter().map(|charge| charge.bytes).sum();
-            if kept_bytes > bytes_max / 2 && kept_bytes + bytes > bytes_max {
-                return Err(self.refusal(user, kept_bytes));
-            }
-            match charges.iter_mut().find(|charge| age(charge) < self.retention / CHARGES_MAX) {
-                Some(recent) => recent.bytes += bytes,
-                None => charges.push(Charge { at: now, bytes }),
-            }
-            if records.meta.put_if(&key, version, encode(&charges)).await? != Put::Conflict {
-                return Ok(());
-            }
-        }
+        let check = |kept_bytes| match kept_bytes > bytes_max / 2 && kept_bytes + bytes > bytes_max {
+            true => Err(self.refusal(user, kept_bytes)),
+            false => Ok(()),
+        };
+        charges::add(&records.meta, &key, self.retention, bytes, check).await.map(drop)
     }
 
     fn refusal(&self, user: &str, kept_bytes: u64) -> Failure {

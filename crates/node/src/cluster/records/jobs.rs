@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::halts::CRASHES_PREFIX;
 use super::hints::{RunningCount, referrals_prefix};
+use super::record_quota::RecordQuota;
 use crate::cluster::blobs;
 use crate::cluster::versions::BUILD;
 use crate::cluster::wire::{decode, decode_with_rest, encode};
@@ -113,6 +114,7 @@ pub(crate) struct JobRecords {
     pub(super) meta: MetaStore,
     pub(super) store: SharedStore,
     pub(super) me: NodeId,
+    pub(crate) quota: RecordQuota,
     /// The jobs whose hints may name this node.
     pub(super) own_jobs: Mutex<BTreeSet<JobId>>,
     pub(super) running: RunningCount,
@@ -122,7 +124,12 @@ pub(crate) struct JobRecords {
 
 impl JobRecords {
     /// Starts watching node `me`'s referrals and the halts after crashes, and returns once both have been read.
-    pub(crate) async fn open(meta: MetaStore, store: SharedStore, me: NodeId) -> Result<JobRecords, Failure> {
+    pub(crate) async fn open(
+        meta: MetaStore,
+        store: SharedStore,
+        me: NodeId,
+        quota: RecordQuota,
+    ) -> Result<JobRecords, Failure> {
         let crashes = retry_transient(|| meta.watch(CRASHES_PREFIX)).await?;
         let prefix = referrals_prefix(me);
         let referrals = retry_transient(|| meta.watch(&prefix)).await?;
@@ -130,6 +137,7 @@ impl JobRecords {
             meta,
             store,
             me,
+            quota,
             own_jobs: Mutex::default(),
             running: RunningCount::default(),
             referrals,
@@ -141,6 +149,11 @@ impl JobRecords {
         &self.store
     }
 
+    /// Fails permanently if `user`'s jobs keep all that they may in the metadata store.
+    pub(crate) async fn check_room(&self, user: &str) -> Result<(), Failure> {
+        self.quota.admit(&self.meta, user).await
+    }
+
     /// Stores a plan unless the id is taken, and says whether this call created the job. The schema of the job's answer
     /// follows the plan, in the same value. It is empty if it is not known.
     pub(crate) async fn create_plan(
@@ -150,17 +163,22 @@ impl JobRecords {
         request: RequestDigest,
         answer_schema: &[u8],
     ) -> Result<bool, Failure> {
-        let (build, mut plan) = (BUILD.to_owned(), Box::new(plan.clone()));
-        let record = match &mut plan.work {
+        let (build, mut stored) = (BUILD.to_owned(), Box::new(plan.clone()));
+        let record = match &mut stored.work {
             Work::Sql(sql) if sql.len() > INLINE_TEXT_BYTES_MAX => {
                 let text = format!("{TEXTS}/{}", blake3::hash(sql.as_bytes()));
                 Box::pin(blobs::put(&self.store, &text, std::mem::take(sql).into())).await?;
-                PlanRecord::WithoutText { build, plan, request, text }
+                PlanRecord::WithoutText { build, plan: stored, request, text }
             }
-            _ => PlanRecord::Planned { build, plan, request },
+            _ => PlanRecord::Planned { build, plan: stored, request },
         };
         let value = [&[PLAN_LAYOUT][..], &encode(&record), answer_schema].concat();
-        Ok(self.meta.put_if(&format!("plans/{job}"), None, value.into()).await? != Put::Conflict)
+        let bytes = value.len() as u64 + RecordQuota::JOB_BYTES;
+        let is_created = self.meta.put_if(&format!("plans/{job}"), None, value.into()).await? != Put::Conflict;
+        if is_created {
+            self.quota.note(plan, bytes);
+        }
+        Ok(is_created)
     }
 
     /// The encoded schema that was stored with a job's plan, if one was.

@@ -13,6 +13,7 @@
 //! | `halts/…` | a [reason to stop](halts), such as a cancel | by any node |
 //! | `outputs/RANDOM` | a plan that intends to write an output | before its hidden folder is made |
 //! | `kept/DIGEST` | how many bytes of [answers](answer_quota) a user has stored, and when | before a large result |
+//! | `recorded/DIGEST` | how many bytes of [records](record_quota) a user's jobs have stored, and when | at some submits |
 //! | `names/NAME` | which continuous job has that name | before its plan, unless a running job has the name |
 //!
 //! | Key in the shared store | Holds | Written |
@@ -24,10 +25,12 @@
 //! `NONCE` is the plan's, so what an earlier plan with the same job id left behind is never read.
 
 mod answer_quota;
+mod charges;
 mod deletion;
 mod halts;
 mod hints;
 mod jobs;
+mod record_quota;
 
 pub(crate) use self::answer_quota::AnswerQuota;
 pub(crate) use self::deletion::EndedJob;
@@ -37,3 +40,4 @@ pub(crate) use self::jobs::{
     JobRecords, NameRecord, PlanRecord, RequestDigest, Stored, TEXTS, checkpoints_prefix, log_prefix, result_prefix,
     rows_prefix, sound_inputs_prefix,
 };
+pub(crate) use self::record_quota::RecordQuota;

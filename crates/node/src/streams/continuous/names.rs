@@ -8,7 +8,7 @@ use firstlight_model::{Failure, JobId, Plan};
 
 use super::ContinuousPlanner;
 use crate::cluster::catalog::is_plain;
-use crate::cluster::records::{JobRecords, NameRecord};
+use crate::cluster::records::{JobRecords, NameRecord, RecordQuota};
 
 /// A name is claimed just before its job's plan is stored. A claim that has had no plan for this long is abandoned.
 const CLAIM_TIMEOUT: TimeDelta = TimeDelta::seconds(5);
@@ -84,7 +84,10 @@ impl ContinuousPlanner {
             continuous.windows_before = windows_before;
         }
         let holder = NameRecord { job: Some(job), since: Utc::now(), windows_before, previous };
-        let is_claimed = records.replace_name(&name, stored.map(|stored| stored.version), &holder).await?;
+        let is_claimed = records.replace_name(&name, stored.as_ref().map(|stored| stored.version), &holder).await?;
+        if is_claimed && stored.is_none() {
+            records.quota.note(plan, RecordQuota::NAME_BYTES);
+        }
         if is_claimed { Ok(None) } else { Err(busy()) }
     }
 }

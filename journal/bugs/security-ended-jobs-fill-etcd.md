@@ -1,0 +1,25 @@
+# One analyst's many small jobs fill etcd
+
+- **Status:** fixed
+- **Class:** 4
+- **Reported as:** security 13, by reading
+- **Tests:** `tests/faults/test_fair_shares.py::test_one_users_small_answers_do_not_fill_etcd`, `tests/faults/test_fair_shares.py::test_a_user_whose_jobs_have_used_up_the_metadata_store_is_refused_alone`, `tests/faults/test_fair_shares.py::test_new_names_count_against_a_users_records`, `tests/faults/test_fair_shares.py::test_a_users_room_for_jobs_comes_back_after_the_retention`
+
+**How it showed.** Under 160 answers of 60 KB filled an etcd of 8 MiB, and then no job could end. At that rate, 35,000 would fill
+one of 2 GiB.
+
+**Cause.** A job's plan, its last state and a result of up to 64 KiB stay in etcd for `--retention`, and a continuous query's
+name stays for good. Nothing counted them.
+
+**Fix.** Each user has a quota, `--kept-records`, of 2 GiB: a quarter of the etcd that [the guide](../../docs/operations.md) asks
+for, and room for the whole firm's 40,000 jobs a day at 50 KB each. Once a sixteenth is used, results of over 2 KiB go to the
+shared store. Once all is used, that user's submits are refused until the oldest charges lapse.
+
+A name's record must stay, so that its windows' numbers never start again. So a new name counts for 256 KiB, and a user
+can add only about 8,000 in each `--retention`, which take about 1 MB.
+
+**Cost.** A new record for each user, `recorded/DIGEST`, which a node updates while it plans, once for each 256 KiB. So each node
+may let about that much more through. A heavy user's results of 2 to 64 KiB need the shared store.
+
+**Attacked.** A second node refuses the same user. Another user is served, and so is the repeat of an accepted submit. A name
+that is used again costs nothing more.
