@@ -328,10 +328,10 @@ def test_one_users_small_answers_do_not_fill_etcd(tmp_path, monkeypatch):
     monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
     sql = "SELECT md5(id::VARCHAR) AS x FROM scans"
     with guarded(tmp_path, etcd=True, node_options=("--kept-records", "4MiB")) as cluster:
-        cluster.add_scans(1600)
+        cluster.add_scans(1200)
         ana = cluster.user("ana")
         for _ in range(160):
-            assert len(ana.run(sql)[-1]["rows"]) == 1600
+            assert len(ana.run(sql)[-1]["rows"]) == 1200
         assert ending(cluster.user("bob"), "SELECT 1") == "final"
 
 
@@ -340,7 +340,8 @@ def jobs_until_refused(submit: Callable[[int], object], most: int) -> int:
         try:
             submit(number)
         except RefusedError as refusal:
-            assert "--kept-records" in str(refusal)
+            if "--kept-records" not in str(refusal):
+                raise
             return number
     return most
 

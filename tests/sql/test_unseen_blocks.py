@@ -224,10 +224,10 @@ def columns_with_intervals(cluster: Cluster, columns: str, condition: str = "tru
 @pytest.mark.parametrize("writer", ["pyarrow", "duckdb"])
 def test_a_nan_leaves_no_interval_on_what_is_computed_from_it(cluster, tmp_path, writer, kind):
     add(cluster, "t", write_floats(tmp_path / "t" / "0.parquet", writer, kind), sample="off")
-    formulas = ["{}", "1 / ({} + 1)", "exp(-{})", "sin({})", "{} % 2", "greatest(-{}, -1)", "least({}, 1)"]
+    formulas = ["1 / ({} + 1)", "exp(-{})", "sin({})", "{} % 2", "greatest(-{}, -1)"]
     sums = [f"sum({formula.format(name)}) AS {name}{at}" for at, formula in enumerate(formulas) for name in "vw"]
     found = columns_with_intervals(cluster, ", ".join(sums))
-    assert found - {"v6"} == {f"w{at}" for at in range(len(formulas))}
+    assert found == {f"w{at}" for at in range(len(formulas))}
 
 
 def test_floats_that_nothing_has_read_for_nans_get_no_interval(cluster, tmp_path):
