@@ -27,7 +27,9 @@ of the column has seen the same bytes of both with a chance of 1 - p, so 95% int
 **Cost.** Indexing Parquet from writers such as pyarrow and Spark reads up to 4 GiB more, where it read 256 MiB on a disk and
 nothing in a store. It reads less of DuckDB's. If the new files have more floats than that, their sums and means have no
 interval until the sample covers them, and with no sample have none. The same holds for floats that an older build indexed
-and sampled, until the table is added again. `sin(x)` of unsampled text has no interval any more. A block that has no NaN
+and sampled, until the table is added again. In a stream's table, which cannot be, it holds while a query needs an older
+build's block whose least value is zero, since that build's index does not tell such a block from one with a NaN.
+`sin(x)` of unsampled text has no interval any more. A block that has no NaN
 now has sure bounds, so a filter on floats may skip it.
 
 **Attacked.** Single and double precision, NULLs, zeros of either sign, seven formulas, two writers and S3. In each, a
