@@ -13,7 +13,7 @@ use parquet::basic::PageType;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 
-use super::nans::{self, Nans};
+use super::nans::{self, Nans, ReadBudget};
 use super::{bounds, footer, guarded, uuids};
 use crate::tables::ColumnStatistics;
 use crate::tables::column_names::{find_field, folded, same_name};
@@ -44,9 +44,9 @@ pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
     let reused = in_parallel(listing.files, |entry| Ok(reuse(entry)))?;
     let new = Vec::from_iter(listing.files.iter().zip(&reused).filter(|(_, it)| it.is_none()).map(|(entry, _)| entry));
     let batch_files = (new.len() / rayon::current_num_threads() / 4).clamp(1, BATCH_FILES_MAX);
-    let share_to_read = nans::BYTES_MAX as f64 / new.iter().map(|entry| entry.size_bytes as f64).sum::<f64>();
+    let budget = ReadBudget::new(new.iter().map(|entry| entry.size_bytes).sum());
     let batches =
-        in_parallel(&Vec::from_iter(new.chunks(batch_files)), |batch| inspect_batch(listing, batch, share_to_read))?;
+        in_parallel(&Vec::from_iter(new.chunks(batch_files)), |batch| inspect_batch(listing, batch, &budget))?;
     let mut inspected = batches.into_iter().flatten();
     // Merge the reused and the newly inspected files back into listing order.
     let (schemas, files): (Vec<Fields>, Vec<InspectedFile>) =
@@ -81,7 +81,7 @@ fn previous_schemas(listing: &TableFiles) -> Result<HashMap<u32, FileWithSchema>
     let examples: BTreeMap<u32, _> =
         listing.files.iter().filter_map(|entry| Some((schema_id_of(entry)?, entry))).collect();
     let reused = in_parallel(&Vec::from_iter(examples), |&(schema_id, entry)| {
-        let (schema, _) = inspect_entry(listing, entry, 0.0)?;
+        let (schema, _) = inspect_entry(listing, entry, &ReadBudget::none())?;
         let held = previous
             .schema
             .fields()
@@ -98,10 +98,10 @@ fn previous_schemas(listing: &TableFiles) -> Result<HashMap<u32, FileWithSchema>
 fn inspect_batch(
     listing: &TableFiles,
     entries: &[&FileEntry],
-    share_to_read: f64,
+    budget: &ReadBudget,
 ) -> Result<Vec<FileWithSchema>, Failure> {
     let mut inspected =
-        entries.iter().map(|entry| inspect_entry(listing, entry, share_to_read)).collect::<Result<Vec<_>, _>>()?;
+        entries.iter().map(|entry| inspect_entry(listing, entry, budget)).collect::<Result<Vec<_>, _>>()?;
     for alike in inspected.chunk_by_mut(|a, b| a.0 == b.0) {
         let schema = alike[0].0.clone();
         let joined = schema.iter().map(|field| {
@@ -122,8 +122,7 @@ fn inspect_batch(
     Ok(inspected)
 }
 
-/// Up to `share_to_read` of the file's bytes may be read to look for NaNs.
-fn inspect_entry(listing: &TableFiles, entry: &FileEntry, share_to_read: f64) -> Result<FileWithSchema, Failure> {
+fn inspect_entry(listing: &TableFiles, entry: &FileEntry, budget: &ReadBudget) -> Result<FileWithSchema, Failure> {
     let (file, block_rows) = (listing.folder.open(entry)?, listing.sizes.parquet_rows);
     if file.size_bytes() == 0 {
         return Ok(FileWithSchema::default());
@@ -134,8 +133,7 @@ fn inspect_entry(listing: &TableFiles, entry: &FileEntry, share_to_read: f64) ->
         let may_split = footer.metadata().row_groups().iter().any(|group| wanted_parts(group, block_rows) >= 2);
         if may_split { footer::for_indexing(&file, true) } else { Ok(footer) }
     })?;
-    let bytes_max = (share_to_read * entry.size_bytes as f64) as u64;
-    let nans = guarded(&file, || Ok(nans::find(|| listing.folder.open(entry), footer.metadata(), bytes_max)))??;
+    let nans = guarded(&file, || Ok(nans::find(&file, || listing.folder.open(entry), footer.metadata(), budget)))?;
     guarded(&file, || inspect_file(&footer, block_rows, &nans))
 }
 
