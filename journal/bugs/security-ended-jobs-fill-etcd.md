@@ -11,15 +11,20 @@ one of 2 GiB.
 **Cause.** A job's plan, its last state and a result of up to 64 KiB stay in etcd for `--retention`, and a continuous query's
 name stays for good. Nothing counted them.
 
-**Fix.** Each user has a quota, `--kept-records`, of 2 GiB: a quarter of the etcd that [the guide](../../docs/operations.md) asks
-for, and room for the whole firm's 40,000 jobs a day at 50 KB each. Once a sixteenth is used, results of over 2 KiB go to the
+**Fix.** Each user has a quota, `--kept-records`, of 4 GiB: half of the etcd that [the guide](../../docs/operations.md) asks
+for, and room for a job every second, all day, at 49 KB each. Once a sixteenth is used, results of over 2 KiB go to the
 shared store. Once all is used, that user's submits are refused until the oldest charges lapse.
 
 A name's record must stay, so that its windows' numbers never start again. So a new name counts for 256 KiB, and a user
-can add only about 8,000 in each `--retention`, which take about 1 MB.
+can add only about 16,000 in each `--retention`, which take about 2 MB.
 
-**Cost.** A new record for each user, `recorded/DIGEST`, which a node updates while it plans, once for each 256 KiB. So each node
-may let about that much more through. A heavy user's results of 2 to 64 KiB need the shared store.
+**Cost.** A new record for each user, `recorded/DIGEST`, which a node updates in the background, once for each 256 KiB. So each node
+may let about that much more through. A heavy user's results of 2 to 64 KiB need the shared store. A longer
+`--retention` needs a larger quota, as it needs a larger etcd.
 
 **Attacked.** A second node refuses the same user. Another user is served, and so is the repeat of an accepted submit. A name
 that is used again costs nothing more.
+
+A second reader found two faults by reading. The first quota, 2 GiB, would have refused a dashboard that asks every second, at
+the guide's 30 KB a job. And a submit waited for its user's charge, which failed and was repeated at every submit while etcd
+was away. Now only a user who seems to have no room waits, and a charge that fails is dropped.

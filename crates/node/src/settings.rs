@@ -105,7 +105,7 @@ pub struct Settings {
     #[arg(long, value_name = "SIZE")]
     pub kept_answers: Option<ByteSize>,
 
-    /// How much of the metadata store one user's jobs may take. Keep it to about a quarter of etcd's quota.
+    /// How much of the metadata store one user's jobs may take. Keep it to about half of etcd's quota.
     #[arg(long, value_name = "SIZE", default_value_t = DEFAULT_KEPT_RECORDS)]
     pub kept_records: ByteSize,
 
@@ -126,7 +126,7 @@ const DEFAULT_RETENTION: &str = "1day";
 const DEFAULT_DISK: ByteSize = ByteSize::gib(64);
 const DEFAULT_KEPT_ANSWERS: ByteSize = ByteSize::gib(256);
 const DEFAULT_KEPT_ANSWERS_MIN: ByteSize = ByteSize::mib(32);
-const DEFAULT_KEPT_RECORDS: ByteSize = ByteSize::gib(2);
+const DEFAULT_KEPT_RECORDS: ByteSize = ByteSize::gib(4);
 const DEFAULT_CACHE: ByteSize = ByteSize::gib(32);
 
 /// What the process needs before it holds any state: 70 MiB of its own code, tables' indexes and network buffers.

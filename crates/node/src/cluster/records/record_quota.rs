@@ -4,6 +4,7 @@
 //! submit. Invariant: the quota refuses only submits, and never fails a job that has begun.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -22,10 +23,11 @@ const INLINE_SHARE: u64 = 16;
 const TINY_RESULT_BYTES: u64 = 2 << 10;
 
 /// One node's part in the quota.
+#[derive(Clone)]
 pub(crate) struct RecordQuota {
     bytes_max: u64,
     retention: Duration,
-    by_user: Mutex<HashMap<String, Usage>>,
+    by_user: Arc<Mutex<HashMap<String, Usage>>>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -42,7 +44,7 @@ impl RecordQuota {
     pub(crate) const NAME_BYTES: u64 = 256 << 10;
 
     pub(crate) fn new(bytes_max: u64, retention: Duration) -> RecordQuota {
-        RecordQuota { bytes_max, retention, by_user: Mutex::default() }
+        RecordQuota { bytes_max, retention, by_user: Arc::default() }
     }
 
     /// Notes that so many bytes have been stored for the job of `plan`. The cluster's own jobs have no quota.
@@ -60,26 +62,29 @@ impl RecordQuota {
         bytes <= TINY_RESULT_BYTES || self.update(user, |usage| usage.known_bytes) < self.bytes_max / INLINE_SHARE
     }
 
-    /// Fails permanently if `user` has no room for another job.
+    /// Fails permanently if `user` has no room for another job. Only a user who seems to have none waits for the store.
     pub(super) async fn admit(&self, meta: &MetaStore, user: &str) -> Result<(), Failure> {
+        let is_full = |usage: &mut Usage| usage.known_bytes >= self.bytes_max;
         let take_due = |usage: &mut Usage| {
-            let is_due = usage.uncharged_bytes >= BATCH_BYTES || usage.known_bytes >= self.bytes_max;
+            let is_due = usage.uncharged_bytes >= BATCH_BYTES || is_full(usage);
             is_due.then(|| std::mem::take(&mut usage.uncharged_bytes))
         };
         let Some(bytes) = self.update(user, take_due) else { return Ok(()) };
+        let must_wait = self.update(user, is_full);
+        let charging = tokio::spawn(self.clone().charge(meta.clone(), user.to_owned(), bytes));
+        // If the store is away, storing the plan is what fails.
+        if must_wait && matches!(charging.await, Ok(Ok(()))) && self.update(user, is_full) {
+            return Err(self.refusal(user));
+        }
+        Ok(())
+    }
+
+    /// A charge that fails is not repeated, since it may have been stored after all.
+    async fn charge(self, meta: MetaStore, user: String, bytes: u64) -> Result<(), Failure> {
         let key = format!("recorded/{}", blake3::hash(user.as_bytes()));
-        let charged = charges::add(meta, &key, self.retention, bytes, |_| Ok(())).await;
-        self.update(user, |usage| match charged {
-            Ok(kept_bytes) => {
-                usage.known_bytes = kept_bytes + usage.uncharged_bytes;
-                if usage.known_bytes < self.bytes_max { Ok(()) } else { Err(self.refusal(user)) }
-            }
-            // Storing the plan is what decides whether the store is away.
-            Err(_) => {
-                usage.uncharged_bytes += bytes;
-                Ok(())
-            }
-        })
+        let kept_bytes = charges::add(&meta, &key, self.retention, bytes, |_| Ok(())).await?;
+        self.update(&user, |usage| usage.known_bytes = kept_bytes + usage.uncharged_bytes);
+        Ok(())
     }
 
     fn update<T>(&self, user: &str, change: impl FnOnce(&mut Usage) -> T) -> T {
