@@ -18,3 +18,7 @@ With two subqueries, the second would still be read whole first, since a job's s
 with an estimate must then be marked as values so far.
 
 **Cost.** None.
+
+**Attacked.** 53 queries gave the same columns, rows and errors as without the change: empty tables, NULL, `HAVING`, `LIMIT 0`,
+clashing names, nested and repeated subqueries, and failing casts in a branch that is not taken. Estimates of
+`max` and `count(DISTINCT)` are marked as values so far, and those of text and of comparisons have no interval.

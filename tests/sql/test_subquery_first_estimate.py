@@ -27,9 +27,9 @@ def test_a_query_of_a_scalar_subquery_has_early_answers(tmp_path, sql):
     [
         f"SELECT 'all' AS depot, ({COUNT}) / 1000 AS thousands, ({COUNT}) > 300000 AS is_many",
         f"SELECT n + 1 AS n FROM (SELECT (SELECT max(cents) - count(*) FROM t WHERE {slow(20)}) AS n)",
-        f"SELECT coalesce((SELECT sum(cents) FROM t WHERE {slow(20)} AND cents % 2 = 2), -1) AS n",
+        f"SELECT coalesce((SELECT sum(CASE WHEN cents % 2 = 2 THEN cents END) FROM t WHERE {slow(20)}), -1) AS n",
     ],
-    ids=["expressions", "nested", "of_no_rows"],
+    ids=["expressions", "nested", "of_nulls"],
 )
 def test_the_early_answers_of_a_scalar_subquery_have_true_receipts(tmp_path, sql):
     table = write_table(tmp_path / "t", 4)
