@@ -59,6 +59,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_conversions.py::test_the_text_of_a_records_time_finds_it_or_is_refused`: it demanded a refusal of queries that 96875c7 answered rightly. It now demands that they find the record, and the refusal only for a union with a Parquet file. Second reader: stricter, as each answer is pinned, for both kinds of time.
 - `tests/sql/test_postgres_dialect.py::test_a_column_cast_to_numeric_keeps_its_digits`, and `test_subquery_sees_the_sign_of_an_outer_zero` and `test_subquery_is_answered_wherever_it_stands` in `tests/sql/test_subqueries.py`: these were expected to fail. Each keeps its case and gains others. The first no longer accepts an error, and the last two also run in stages. Second reader: all three are stricter, and none depends on timing.
 - `tests/faults/test_limits.py::test_a_single_reducer_with_large_state_is_moved_off_a_slow_node`: **weaker for now.** A reducer that is not moved is an expected failure, for [an open bug](jobs-reducer-stays-on-a-slow-node.md) that 96875c7 has too. Its workload, its timing and its checks of the answers are unchanged. It has had no second reader.
-- `tests/sql/test_unseen_blocks.py::test_a_nan_in_a_table_with_too_many_floats_to_read_at_once_leaves_no_finite_interval`: it was an expected failure, and must now pass. Nothing else changed.
-- `tests/faults/test_large_values.py::test_a_command_cannot_kill_its_node_on_a_kernel_without_landlock`: it was an expected failure, which watched one node for 60 s. It now waits for the same mapper's job to finish, on two nodes, and adds six other calls and a control.
-- `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: its case `subquery` was an expected failure, and must now pass. The new case `two` is expected to fail.
+- `tests/sql/test_unseen_blocks.py::test_a_nan_in_a_table_with_too_many_floats_to_read_at_once_leaves_no_finite_interval`: it was an expected failure, and must now pass. Nothing else changed. Second reader: as strict.
+- `tests/faults/test_large_values.py::test_a_command_cannot_kill_its_node_on_a_kernel_without_landlock`: it was an expected failure, which watched one node for 60 s. It now waits for the same mapper's job to finish, on two nodes, and adds six other calls. Second reader: stricter, but it left out the ids of threads, for which there is now an expected failure.
+- `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: its case `subquery` was an expected failure, and must now pass. The new case `two` is expected to fail. Second reader: stricter.

@@ -17,3 +17,4 @@ and read again from the stored result when the client asks for them, so nothing 
 **Cost.** A fetch from a portal whose rows were dropped reads the result again from its start.
 
 **Attacked.** 24 cursors that do not fit together were read in turn, in pieces of four sizes, and each gave every row once.
+A second reader did the same on two nodes, in pieces of eight sizes, with answers that have no `ORDER BY` and with wide rows.

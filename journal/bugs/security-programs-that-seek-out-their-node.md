@@ -16,7 +16,7 @@ That needs neither root nor namespaces. The plan had been a PID namespace, but c
 then have the same process ids, and a script that names a file `/tmp/x.$$` could give a wrong answer.
 
 **Cost.** It needs Linux 6.12 with Landlock on. Elsewhere [a seccomp filter](security-old-kernels-let-commands-kill-nodes.md) protects
-the nodes, and this test is skipped.
+the nodes only in part, and this test is skipped.
 Each command's start takes a short-lived thread. A command cannot signal a process that another started, and unless the
 nodes run as root, it gains nothing from a setuid program such as `sudo`. This is still no sandbox: a programmer can lower
 the node's resource limits, or damage its files.

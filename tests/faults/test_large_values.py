@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from http.client import HTTPException
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -20,6 +21,7 @@ import pytest
 from support import data
 from support.api import Api, RefusedError
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.guarded import CEILING_MIB, Postgres, cases, ending, family_mib, folder_mib, guarded, happens, resident_mib
 from support.processes import is_running
@@ -238,6 +240,17 @@ for node in map(int, sys.argv[1:]):
 print([call for call in calls if not is_refused(*call)] or "refused")
 """
 
+CHILDREN = """
+import multiprocessing, os, signal, subprocess
+
+child, leader = subprocess.Popen(["sleep", "60"]), subprocess.Popen(["sleep", "60"], start_new_session=True)
+child.kill()
+os.killpg(leader.pid, signal.SIGKILL)
+with multiprocessing.get_context("fork").Pool(2) as pool:
+    total = sum(pool.map(abs, [-1, -2]))
+print("python", child.wait(), leader.wait(), total)
+"""
+
 
 def hide_landlock() -> None:
     """Installs a seccomp filter, so that this thread and what it starts find no Landlock, as on an old kernel."""
@@ -252,24 +265,47 @@ def hide_landlock() -> None:
         pytest.skip("needs seccomp filters")
 
 
-def test_a_command_cannot_kill_its_node_on_a_kernel_without_landlock(tmp_path):
-    """Nor another node of the machine, by any call. It can still signal what it has started."""
+def said_without_landlock(tmp_path: Path, *mappers: str) -> list[str]:
+    """What each mapper prints, on two nodes that find no Landlock. `NODES` in a mapper stands for their process ids."""
 
-    def run_commands() -> None:
+    def run_commands() -> list[str]:
         hide_landlock()
         with guarded(tmp_path, nodes=2) as cluster:
             (tmp_path / "input.txt").write_text("a line\n")
-            (tmp_path / "attack.py").write_text(ATTACK)
-            attack = f"{sys.executable} {tmp_path / 'attack.py'} {' '.join(str(node.pid) for node in cluster.nodes)}"
-            own_signals = "sleep 60 & kill $!; wait $!; echo child $?; timeout 0.1 sleep 60; echo timeout $?"
-            said = []
-            for mapper in (f"{GRANDPARENT}; echo lived", attack, own_signals):
-                steps = [{"mapper": f"cat > /dev/null; {mapper}", "reducer": "cat"}]
+            said, nodes = [], " ".join(str(node.pid) for node in cluster.nodes)
+            for mapper in mappers:
+                steps = [{"mapper": f"cat > /dev/null; {mapper.replace('NODES', nodes)}", "reducer": "cat"}]
                 program = {"input": {"lines": str(tmp_path / "input.txt")}, "code": {"commands": {"steps": steps}}}
                 job = cluster.api.json("POST", "/v1/jobs", {"program": program})["job"]
                 said += sorted(next(iter(row.values())) for row in list(cluster.api.watch(job))[-1]["rows"])
-            assert said == ["lived", "refused", "child 143", "timeout 124"]
             assert not cluster.dead()
+            return said
 
     with ThreadPoolExecutor(1) as thread:
-        thread.submit(run_commands).result()
+        return thread.submit(run_commands).result()
+
+
+def test_a_command_cannot_kill_its_node_on_a_kernel_without_landlock(tmp_path):
+    """Nor another node of the machine, by any call that names its process."""
+    (tmp_path / "attack.py").write_text(ATTACK)
+    attack = f"{sys.executable} {tmp_path / 'attack.py'} NODES"
+    assert said_without_landlock(tmp_path, f"{GRANDPARENT}; echo lived", attack) == ["lived", "refused"]
+
+
+def test_a_command_can_signal_what_it_has_started_on_a_kernel_without_landlock(tmp_path):
+    (tmp_path / "children.py").write_text(CHILDREN)
+    mappers = [
+        "sleep 60 & kill -9 $!; wait $!; echo child $?",
+        "timeout 0.1 sleep 60; echo timeout $?",
+        "seq 8 | xargs -P 4 -n 1 true; echo xargs $?",
+        f"{sys.executable} {tmp_path / 'children.py'}",
+    ]
+    assert said_without_landlock(tmp_path, *mappers) == ["child 137", "timeout 124", "xargs 0", "python -9 -9 3"]
+
+
+@known_bug("security-old-kernels-let-commands-kill-nodes")
+def test_a_command_cannot_signal_a_nodes_thread_on_a_kernel_without_landlock(tmp_path):
+    """A fatal signal for any thread ends its process. This sends the null signal."""
+    threads = "$(for node in NODES; do ls /proc/$node/task; done)"
+    mapper = f"said=refused; for thread in {threads}; do kill -0 $thread && said=reached; done; echo $said"
+    assert said_without_landlock(tmp_path, mapper) == ["refused"]
