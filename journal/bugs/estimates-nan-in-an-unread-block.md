@@ -26,7 +26,7 @@ value, within its block's bounds, is a NaN. Their sizes, footers and other pages
 of the column has seen the same bytes of both with a chance of 1 - p, so 95% intervals need p of 95%.
 
 **Cost.** Indexing Parquet from writers such as pyarrow and Spark reads up to 4 GiB more, where it read 256 MiB on a disk and
-nothing in a store. It reads less of DuckDB's. It takes about 4 s more at most. If the new files have more
+nothing in a store. It reads less of DuckDB's. It takes at most 4 s more, and the time of the requests that are then under way. If the new files have more
 floats than can be read in that, their sums and means have no
 interval until the sample covers them, and with no sample have none. The same holds for floats that an older build indexed
 and sampled, until the table is added again. In a stream's table, which cannot be, it holds while a query needs an older
@@ -37,7 +37,8 @@ now has sure bounds, so a filter on floats may skip it.
 **Attacked.** Single and double precision, NULLs, zeros of either sign, seven formulas, two writers and S3. In each, a
 column with no NaN beside the other keeps its intervals.
 
-A second reader found no limit on the reading's time or memory: 128 threads read a store until they were done. It now has
+A second reader found no limit on the reading's time or memory: 128 threads read a store until they were done. At 40
+requests a second, a file of 2,048 row groups took 52 s to index, against 0.8 s before. It now takes 6 s: the reading has
 a deadline and 64 MiB in flight, and a read that fails leaves its chunk unknown. DuckDB 2.0 gave no bounds beside a NaN in 96
 files, and its writer's source has had that rule since before 1.3. Of 24 sums, means, ratios and rates over Parquet, CSV and
 JSON, with and without a sample, none lost its interval. No file of Spark's, or of DuckDB before 2.0, was tried.
