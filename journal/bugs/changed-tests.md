@@ -71,3 +71,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_postgres_dialect.py::test_a_cast_to_numeric_fails_rather_than_round`: its three values now fit, and have moved to `test_any_float_can_be_cast_to_numeric`, which demands every digit. Each is replaced by a value of the same kind beyond the new limits. Second reader: as strict. The old values must now be exact, and the new ones must fail.
 - `tests/faults/test_limits.py::test_a_single_reducer_with_large_state_is_moved_off_a_slow_node`: its query also hashes each group four times. The old one demanded a move that the design rightly omits on a machine so fast that no answer is later than the state would take to rebuild, about 5 s. Evaluating now takes the slow node over a minute, so a move is due on any machine. It is also `measured`, since a node counts as starved only at four times the others' slowdown, which an overloaded machine raises. The node is slowed once the client has its `started`, since attaching raced the job's first write and could get a 503. The slowdown of 20, the state, the checks of the answers and the demand for a move are those of 96875c7; for one commit that demand had been an expected failure. [The node's slowdown was misread too](jobs-reducer-stays-on-a-slow-node.md), and that is fixed. Second reader: the demand and the checks of the answers are as strict. The workload is heavier, so a move is easier to earn, and nothing now demands one for the old query, which a quiet machine rightly finished without it. It passed 24 times of 24 on quiet cores with an optimised build.
 - `tests/faults/test_waits_around_faults.py::test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time`: the cases `busy` and `http` only lost their marks. Second reader: stricter, and both pass on quiet cores.
+- `tests/sql/test_unseen_blocks.py::test_a_nan_in_a_table_with_too_many_floats_to_read_at_once_leaves_no_finite_interval`: it was an expected failure, and must now pass. Nothing else changed. Second reader: as strict.
+- `tests/faults/test_large_values.py::test_a_command_cannot_kill_its_node_on_a_kernel_without_landlock`: it was an expected failure, which watched one node for 60 s. It now waits for the same mapper's job to finish, on two nodes, and adds six other calls. Second reader: stricter, but it left out the ids of threads, for which there is now an expected failure.
+- `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: its case `subquery` was an expected failure, and must now pass. The new case `two` is expected to fail. Second reader: stricter.

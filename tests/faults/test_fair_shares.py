@@ -7,11 +7,13 @@ import os
 import socket
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from dataclasses import replace
 from http.client import HTTPException
 
+import psycopg
 import pytest
 
 from support import data, endless
@@ -24,6 +26,7 @@ from support.guarded import (
     guarded,
     happens,
     request_unread,
+    resident_mib,
 )
 
 pytestmark = pytest.mark.measured
@@ -287,3 +290,83 @@ def test_one_users_postgres_sessions_together_stay_within_memory(tmp_path, held)
         for user, sql in [(ana, "SELECT 1"), (bob, f"SELECT length('{'x' * 400_000}')")]:
             with closing(Postgres(cluster, user)) as session:
                 assert b"D" in session.query(sql)
+
+
+def test_one_users_open_cursors_stay_within_memory(tmp_path):
+    """Each has read megabytes ahead of the one row that was fetched."""
+    with guarded(tmp_path) as cluster, ExitStack() as sessions:
+        cluster.add_scans(1000)
+        ana = cluster.user("ana")
+        for _ in range(8):
+            session = sessions.enter_context(closing(Postgres(cluster, ana)))
+            session.query("BEGIN")
+            for number in range(25):
+                declare = f"DECLARE c{number} CURSOR FOR SELECT id, repeat(depot, 480) AS x FROM scans"
+                assert b"D" in session.query(f"{declare}; FETCH 1 FROM c{number}")
+        assert resident_mib(cluster.nodes[0].pid) < 512
+
+
+@cases(in_its_event=20_000, in_the_store=60_000)
+def test_cursors_that_had_no_room_to_read_ahead_give_each_row_once(tmp_path, case):
+    sql = "SELECT id, repeat(depot, 20) AS x FROM scans ORDER BY id"
+    with (
+        guarded(tmp_path, memory="256MiB") as cluster,
+        psycopg.connect(cluster.nodes[0].postgres, password=cluster.api.token) as connection,
+        ExitStack() as stack,
+    ):
+        cluster.add_scans(case)
+        cursors = [stack.enter_context(connection.cursor(f"c{number}")).execute(sql) for number in range(24)]
+        done = 0
+        for count in (1, 4999, 10_000, case):
+            for cursor in cursors:
+                assert [row[0] for row in cursor.fetchmany(count)] == list(range(done, min(done + count, case)))
+            done += count
+
+
+def test_one_users_small_answers_do_not_fill_etcd(tmp_path, monkeypatch):
+    """An answer of up to 64 KiB was always kept in etcd. Both its quota and the user's are scaled down."""
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(8 << 20))
+    sql = "SELECT md5(id::VARCHAR) AS x FROM scans"
+    with guarded(tmp_path, etcd=True, node_options=("--kept-records", "4MiB")) as cluster:
+        cluster.add_scans(1200)
+        ana = cluster.user("ana")
+        for _ in range(160):
+            assert len(ana.run(sql)[-1]["rows"]) == 1200
+        assert ending(cluster.user("bob"), "SELECT 1") == "final"
+
+
+def jobs_until_refused(submit: Callable[[int], object], most: int) -> int:
+    for number in range(most):
+        try:
+            submit(number)
+        except RefusedError as refusal:
+            if "--kept-records" not in str(refusal):
+                raise
+            return number
+    return most
+
+
+def test_a_user_whose_jobs_have_used_up_the_metadata_store_is_refused_alone(tmp_path):
+    with guarded(tmp_path, nodes=2, node_options=("--kept-records", "512KiB")) as cluster:
+        ana, comment = cluster.user("ana"), f"-- {'x' * 7000}"
+        first = ana.submit("SELECT 1", idempotency_key="first")
+        assert 25 < jobs_until_refused(lambda number: ana.run(f"SELECT {number} {comment}"), 200) < 200
+        elsewhere = replace(ana, url=cluster.nodes[1].api.url)
+        assert jobs_until_refused(lambda number: elsewhere.run(f"SELECT {number} {comment}"), 200) < 200
+        assert ana.submit("SELECT 1", idempotency_key="first") == first
+        assert ending(cluster.user("bob"), "SELECT 1") == "final"
+
+
+def test_new_names_count_against_a_users_records(tmp_path):
+    sql = "SELECT window_start, count(*) AS n FROM TUMBLE(s, t, INTERVAL '1 minute') GROUP BY window_start"
+    with guarded(tmp_path, node_options=("--kept-records", "1MiB")) as cluster:
+        cluster.add_stream("d VARCHAR")
+        ana = cluster.user("ana")
+        assert jobs_until_refused(lambda _: ana.cancel(ana.submit(sql, name="same")), 8) == 8
+        assert 3 <= jobs_until_refused(lambda number: ana.cancel(ana.submit(sql, name=f"q{number}")), 40) < 40
+
+
+def test_a_users_room_for_jobs_comes_back_after_the_retention(tmp_path):
+    with guarded(tmp_path, retention="3s", node_options=("--kept-records", "1KiB")) as cluster:
+        assert [ending(cluster.api, "SELECT 1"), ending(cluster.api, "SELECT 2")] == ["final", "refused"]
+        assert happens(lambda: ending(cluster.api, "SELECT 3") == "final", 60)

@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from http.client import HTTPException
+from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -221,6 +222,36 @@ def test_an_early_answer_does_not_hold_the_text_of_the_rows_that_it_leaves_out(t
     assert answer.count("\n") == 1 + rows.num_rows
 
 
+# It sends the null signal, which is checked as any other is, so that no other process comes to harm if it gets through.
+ATTACK = """
+import ctypes, os, signal, sys
+
+def is_refused(call, *arguments):
+    try:
+        return call(*arguments) == -1
+    except OSError:
+        return True
+
+libc, seize, calls = ctypes.CDLL(None), 0x4206, [(os.kill, -1, 0)]
+for node in map(int, sys.argv[1:]):
+    calls += [(os.kill, node, 0), (os.killpg, os.getpgid(node), 0), (libc.tgkill, node, node, 0)]
+    calls += [(libc.sigqueue, node, 0, None), (libc.ptrace, seize, node, None, None)]
+    calls += [(signal.pidfd_send_signal, os.open(f"/proc/{node}", os.O_RDONLY), 0)]
+print([call for call in calls if not is_refused(*call)] or "refused")
+"""
+
+CHILDREN = """
+import multiprocessing, os, signal, subprocess
+
+child, leader = subprocess.Popen(["sleep", "60"]), subprocess.Popen(["sleep", "60"], start_new_session=True)
+child.kill()
+os.killpg(leader.pid, signal.SIGKILL)
+with multiprocessing.get_context("fork").Pool(2) as pool:
+    total = sum(pool.map(abs, [-1, -2]))
+print("python", child.wait(), leader.wait(), total)
+"""
+
+
 def hide_landlock() -> None:
     """Installs a seccomp filter, so that this thread and what it starts find no Landlock, as on an old kernel."""
     load_call, unless_landlock_skip = (0x20, 0, 0, 0), (0x15, 0, 1, 444)
@@ -234,17 +265,47 @@ def hide_landlock() -> None:
         pytest.skip("needs seccomp filters")
 
 
-@known_bug("security-old-kernels-let-commands-kill-nodes")
-def test_a_command_cannot_kill_its_node_on_a_kernel_without_landlock(tmp_path):
-    def survives() -> bool:
+def said_without_landlock(tmp_path: Path, *mappers: str) -> list[str]:
+    """What each mapper prints, on two nodes that find no Landlock. `NODES` in a mapper stands for their process ids."""
+
+    def run_commands() -> list[str]:
         hide_landlock()
-        with guarded(tmp_path) as cluster:
+        with guarded(tmp_path, nodes=2) as cluster:
             (tmp_path / "input.txt").write_text("a line\n")
-            steps = [{"mapper": GRANDPARENT, "reducer": "cat"}]
-            program = {"input": {"lines": str(tmp_path / "input.txt")}, "code": {"commands": {"steps": steps}}}
-            with suppress(OSError, HTTPException):
-                cluster.api.json("POST", "/v1/jobs", {"program": program})
-            return not happens(cluster.dead, 60)
+            said, nodes = [], " ".join(str(node.pid) for node in cluster.nodes)
+            for mapper in mappers:
+                steps = [{"mapper": f"cat > /dev/null; {mapper.replace('NODES', nodes)}", "reducer": "cat"}]
+                program = {"input": {"lines": str(tmp_path / "input.txt")}, "code": {"commands": {"steps": steps}}}
+                job = cluster.api.json("POST", "/v1/jobs", {"program": program})["job"]
+                said += sorted(next(iter(row.values())) for row in list(cluster.api.watch(job))[-1]["rows"])
+            assert not cluster.dead()
+            return said
 
     with ThreadPoolExecutor(1) as thread:
-        assert thread.submit(survives).result()
+        return thread.submit(run_commands).result()
+
+
+def test_a_command_cannot_kill_its_node_on_a_kernel_without_landlock(tmp_path):
+    """Nor another node of the machine, by any call that names its process."""
+    (tmp_path / "attack.py").write_text(ATTACK)
+    attack = f"{sys.executable} {tmp_path / 'attack.py'} NODES"
+    assert said_without_landlock(tmp_path, f"{GRANDPARENT}; echo lived", attack) == ["lived", "refused"]
+
+
+def test_a_command_can_signal_what_it_has_started_on_a_kernel_without_landlock(tmp_path):
+    (tmp_path / "children.py").write_text(CHILDREN)
+    mappers = [
+        "sleep 60 & kill -9 $!; wait $!; echo child $?",
+        "timeout 0.1 sleep 60; echo timeout $?",
+        "seq 8 | xargs -P 4 -n 1 true; echo xargs $?",
+        f"{sys.executable} {tmp_path / 'children.py'}",
+    ]
+    assert said_without_landlock(tmp_path, *mappers) == ["child 137", "timeout 124", "xargs 0", "python -9 -9 3"]
+
+
+@known_bug("security-old-kernels-let-commands-kill-nodes")
+def test_a_command_cannot_signal_a_nodes_thread_on_a_kernel_without_landlock(tmp_path):
+    """A fatal signal for any thread ends its process. This sends the null signal."""
+    threads = "$(for node in NODES; do ls /proc/$node/task; done)"
+    mapper = f"said=refused; for thread in {threads}; do kill -0 $thread && said=reached; done; echo $said"
+    assert said_without_landlock(tmp_path, mapper) == ["refused"]
