@@ -3,18 +3,15 @@
 | Class | Fixed | Open |
 | --- | ---: | ---: |
 | Lost data | 16 | 0 |
-| Wrong answers | 79 | 4 |
+| Wrong answers | 85 | 1 |
 | Crashes and hangs | 37 | 0 |
-| Security | 12 | 1 |
-| Other broken promises | 54 | 13 |
-| **All** | 198 | 18 |
+| Security | 14 | 1 |
+| Other broken promises | 63 | 10 |
+| **All** | 215 | 12 |
 
 ## Open, and losing data or giving a wrong answer
 
-- Without a sample, a sum has a finite interval until the block with its NaN is read, if the table is large or remote and its files do not count NaNs. ([More](estimates-nan-in-an-unread-block.md))
-- In a `UNION`, or if it is computed for `date_diff`, bare text loses its offset beside a stream's or a text file's time. ([More](sql-offset-dropped-outside-comparisons.md))
 - Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
-- A backfill is late if its very first batch is mostly dated now, and a pause follows it. ([More](windows-lone-misdated-first-batch.md))
 
 ## Every bug
 
@@ -64,7 +61,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The page replaces a query with the one before it](clients-stale-query.md) | fixed | clients 18 |
 | [The table's blocks replaced one group's right interval with a narrow, wrong one](estimates-handover.md) | fixed | samples 1 |
 | [With `--sample-by`, a job stopped without a large group and said that none could be missing](estimates-large-key.md) | fixed | samples 9 |
-| [Without a sample, a sum has a finite interval until the block with its NaN is read, if the table is large or remote and its files do not count NaNs](estimates-nan-in-an-unread-block.md) | **open** | samples 10 |
+| [Without a sample, a sum has a finite interval until the block with its NaN is read, if the table is large or remote and its files do not count NaNs](estimates-nan-in-an-unread-block.md) | fixed | samples 10 |
 | [The bound on an unread row was too narrow for some expressions, and for a crowded compressed file](estimates-narrow-bounds.md) | fixed | new |
 | [A sum that is infinite or NaN had a narrow, finite interval from the sample](estimates-not-finite.md) | fixed | samples 10 |
 | [`--until-error` stopped with NULL in a cell that has a value](estimates-null-at-stop.md) | fixed | samples 3 |
@@ -82,15 +79,17 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A cast to `BOOLEAN`, or a `TRY_CAST`, in a filter selects the wrong rows](sql-casts-in-filters.md) | fixed | sql 17 |
 | [Some correlated subqueries lose a `HAVING`, a `DISTINCT` or the row of an empty total, or repeat outer rows](sql-correlated-forms.md) | fixed | sql 8 |
 | [A correlated subquery that has a join confuses columns of one name](sql-correlated-names.md) | fixed | sql 2 |
+| [`date_diff` of a `DATE` and a text literal keeps the literal's time of day](sql-date-diff-text-beside-a-date.md) | fixed | new |
 | [After a grouped subquery is joined and grouped again, a later `DISTINCT`, join, or key of `GROUP BY` or `ORDER BY` is dropped](sql-false-unique-keys.md) | fixed | new |
 | [A filter above a grand total leaves a row of zeros](sql-filter-below-total.md) | fixed | sql 3 |
+| [A filter on a `UNION ALL` of three branches may test another column than the one that a branch selects](sql-filter-on-union-reads-another-column.md) | fixed | new |
 | [Some functions give a wrong value, such as `extract(minute FROM a - b)`](sql-function-values.md) | fixed | sql 14 |
 | [Two correlated conditions inside a derived table can be tested on each other's columns](sql-lifted-conditions-swap.md) | fixed | new |
 | [A `WITH` query that has a `LIMIT` gives other rows at each use](sql-limit-differs-at-each-use.md) | fixed | sql 9 |
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
 | [`=` in a `WHERE` is true of two NULLs after a join whose NULLs match](sql-null-equals-null.md) | fixed | sql 4 |
 | [On the PostgreSQL port, a column or an expression that is cast to a bare `numeric` is rounded to 12 decimal places](sql-numeric-column-rounds.md) | fixed | new |
-| [In a `UNION`, or if it is computed for `date_diff`, bare text loses its offset beside a stream's or a text file's time](sql-offset-dropped-outside-comparisons.md) | **open** | new |
+| [In a `UNION`, or if it is computed for `date_diff`, bare text loses its offset beside a stream's or a text file's time](sql-offset-dropped-outside-comparisons.md) | fixed | new |
 | [Inside some correlated subqueries, an outer `-0.0` is read as `0.0`](sql-outer-negative-zero.md) | fixed | new |
 | [Arithmetic on constants, and a window's sum of wide decimals, wrap around](sql-overflow-wraps.md) | fixed | sql 16 |
 | [`ORDER BY` an expression of two columns that are not selected gives random rows on a cluster](sql-plans-differ-between-nodes.md) | fixed | sql 1 |
@@ -104,6 +103,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Zeros and NaNs inside lists compare by their bits, and -0.0 loses its sign](sql-zeros-and-nans.md) | fixed | sql 18 |
 | [On an existing topic, a deposed Kafka leader makes records late, or stops the stream for good](streams-deposed-kafka-leader.md) | fixed | streams 7 |
 | [A flipped bit in a stream's table, or in a table of windows, gives a wrong exact answer](streams-flipped-bit-in-table.md) | fixed | streams 6 |
+| [A batch counts twice if a node that had a copy of it freezes until the key has expired](streams-frozen-node-doubles-a-batch.md) | fixed | streams (by reading) |
 | [After a machine sleeps, good records are called `future` for up to 10 s](streams-future-after-suspend.md) | fixed | streams 13a |
 | [An embedded log whose disk has room for a probe, but not for a batch, makes the rest of a load of old records late](streams-nearly-full-log-taken-for-silence.md) | fixed | new |
 | [An outage of a few seconds during a load of old records makes all the rest late](streams-outage-taken-for-silence.md) | fixed | streams 3 |
@@ -127,7 +127,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Values and JSON keys that inference did not see are altered or dropped](tables-values-beyond-inference.md) | fixed | tables 7 |
 | [Once a stream has been live, a sender that falls behind or goes offline has its records called late, whatever `--idle` says](windows-clock-followed-without-silence.md) | fixed | windows 3 |
 | [A window whose records failed to map only once could be published without those records](windows-failure-known-to-one-partition.md) | fixed | new |
-| [A backfill is late if its very first batch is mostly dated now, and a pause follows it](windows-lone-misdated-first-batch.md) | **open** | new |
+| [A backfill is late if its very first batch is mostly dated now, and a pause follows it](windows-lone-misdated-first-batch.md) | fixed | new |
 | [In a stream of one partition, a misdated first batch makes the rest of a backfill late](windows-misdated-first-batch-of-one-partition.md) | fixed | new |
 | [A misdated record among a stream's first batches makes the rest of a backfill late](windows-misdated-first-record.md) | fixed | new |
 | [One misdated record makes the rest of a backfill late](windows-misdated-record-moves-watermark.md) | fixed | windows 3 |
@@ -179,11 +179,13 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 
 | Bug | Status | Reported as |
 | --- | --- | --- |
+| [One analyst's many small jobs fill etcd](security-ended-jobs-fill-etcd.md) | fixed | security 13, by reading |
 | [One user can take every place for a job by submitting to each node in turn](security-jobs-counted-per-node.md) | fixed | security 18 |
 | [An unread `SELECT` stores many times its table](security-large-results-fill-the-store.md) | fixed | security 17 |
 | [One analyst's long queries fill etcd, and break the list of jobs](security-long-queries-fill-etcd.md) | fixed | security 13, protocol 6 |
 | [One analyst's unread answers can fill the shared store](security-no-quota-on-stored-bytes.md) | fixed | security 17 |
 | [Before Linux 6.12, a command that looks for its node can kill it after every restart](security-old-kernels-let-commands-kill-nodes.md) | **open** | security 4 |
+| [One user's open PostgreSQL cursors can take all of a node's memory](security-open-cursors-take-memory.md) | fixed | new |
 | [An analyst can add rows to a table, by writing an output into its folder](security-output-into-a-table.md) | fixed | security, by reading |
 | [An output named `_SUCCESS` stops everybody's outputs for good](security-output-named-like-the-marker.md) | fixed | security 11 |
 | [One user's PostgreSQL sessions together can take all of a node's memory](security-postgres-sessions-together.md) | fixed | new |
@@ -205,12 +207,13 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Starting Ray again soon after losing its head puts a second node on a machine](clients-ray-second-node.md) | fixed | clients 6 |
 | [The terminal shows an estimate's maximum of text or time as if it were final](clients-text-so-far.md) | fixed | clients 17 |
 | [Appending a tiny file ended the intervals of every sum over a sampled text table](estimates-lost-census.md) | fixed | new |
+| [An estimate that is made again after a takeover can, very rarely, differ in a last digit from the one of the same `seq`](estimates-one-seq-two-versions.md) | **open** | suite 5 |
 | [Rows of a skipped block failed a query, if that block was wholly in the sample](estimates-skipped-block-in-sample.md) | fixed | samples 13 |
 | [Coverage was off for a small text table with a sample](estimates-text-coverage.md) | fixed | suite 3 |
 | [The coverage of a `UNION ALL` left out the branches that were read whole](estimates-union-coverage.md) | fixed | samples 11, batch 6 |
 | [A running job fails if the store loses both the index of its table's sample and the jobs' copy of it](jobs-both-indexes-are-lost.md) | **open** | batch 2 |
 | [A sample's build can take a minute beside queries that refresh often](jobs-builds-starve-beside-deadlines.md) | fixed | new |
-| [A client of a busy node that is cut off from its job can wait 40 s for a refresh](jobs-busy-node-is-slow-to-see-a-partition.md) | **open** | new |
+| [A client of a busy node that is cut off from its job can wait 40 s for a refresh](jobs-busy-node-is-slow-to-see-a-partition.md) | fixed | new |
 | [A cancel takes 30 s and fails the job, if its coordinator has died and its cut has no answer](jobs-cancel-fails-the-job.md) | fixed | protocol 10 |
 | [A cancelled job gives up its last estimate while that is still being recomputed](jobs-cancel-gives-up-on-a-slow-recovery.md) | fixed | new |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
@@ -218,14 +221,18 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [One very large block is begun again by each speculative run that overtakes its neighbours](jobs-huge-block-restarts.md) | fixed | new |
 | [A client hears nothing while an answer takes over 10 s, or while cuts have no answer](jobs-late-answer-is-not-announced.md) | fixed | protocol (by reading) |
 | [With the embedded store, a node that is paused can take away a healthy node's lease](jobs-live-node-loses-its-lease.md) | fixed | suite 2 |
-| [A plain HTTP client waits 4 s for each node that it tries on the smaller side of a partition](jobs-plain-client-tries-cut-off-nodes.md) | **open** | new |
+| [A plain HTTP client waits 4 s for each node that it tries on the smaller side of a partition](jobs-plain-client-tries-cut-off-nodes.md) | fixed | new |
 | [A query is refused, or not, by whether its planning sample runs out of memory before it runs out of time](jobs-planning-sample-runs-out-of-memory.md) | fixed | new |
-| [On a fast, quiet machine, a short job's only reducer is left on a slow node](jobs-reducer-stays-on-a-slow-node.md) | **open** | new |
+| [A program's reducer that is being rebuilt on a busy node waits for a starved node, so a refresh can take over 10 s](jobs-program-waits-for-a-starved-node.md) | **open** | new |
+| [A query's reducer that has left a starved node waits for that node's retained runs, and the refresh is late](jobs-rebuild-waits-for-a-starved-node.md) | fixed | new |
+| [On a fast, quiet machine, a short job's only reducer is left on a slow node](jobs-reducer-stays-on-a-slow-node.md) | fixed | new |
 | [The timer of refreshes lets over 10 s pass by its own choice, and after an outage is silent for as long again](jobs-refresh-timer-passes-10-s.md) | fixed | protocol 8, batch 8 |
-| [A query whose only large table is in a scalar subquery has no early answers](jobs-scalar-subquery-has-no-early-answer.md) | **open** | batch, by reading |
+| [A query whose large tables are all in scalar subqueries has no early answers, if it has several of them or a `FROM`](jobs-scalar-subquery-has-no-early-answer.md) | **open** | batch, by reading |
 | [A coordinator whose node is slow, but not dead, holds refreshes for 10 to 21 s](jobs-slow-coordinator.md) | fixed | batch 10 |
+| [A node that is stopped for most of each second is found starved only after 5 s, so a refresh can take over 10 s](jobs-starved-node-is-found-late.md) | **open** | new |
 | [A cancelled job can stop with no rows, though its last cut has an answer](jobs-stop-without-rows.md) | fixed | new |
 | [A temporary fault of the store fails a job](jobs-store-outage-fails-jobs.md) | fixed | protocol 7, batch 11 |
+| [A client's stream is ended while a starved coordinator is slow to hand its job over](jobs-stream-ends-during-a-slow-handover.md) | fixed | new |
 | [A `UNION ALL` had no estimate until its other branches had been read whole, and a small one had none](jobs-union-has-no-early-estimate.md) | fixed | batch 5 |
 | [A branch of a `UNION ALL` that needs an aggregate or a shuffle of its own is read whole before the first estimate](jobs-union-of-unlike-branches.md) | **open** | batch 5 |
 | [A job with a combiner gives another result once its table's sample is built](programs-combiner-depends-on-sample.md) | fixed | tables 28 |
@@ -234,19 +241,20 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A reducer's output loses each CR before an LF](programs-reducer-output-altered.md) | fixed | tables 23 |
 | [A distinct count over a cross join can take a node to 1.5 times its `--memory`](security-cross-join-passes-the-budget.md) | fixed | new |
 | [A query that fits fails as out of memory, because another user's state is not spilled for it](security-spill-before-failing.md) | fixed | security 7 |
-| [`coalesce` of a time or a date with bare text is refused in a select list](sql-coalesce-of-time-and-text-refused.md) | **open** | new |
+| [`coalesce` of a time or a date with bare text is refused in a select list](sql-coalesce-of-time-and-text-refused.md) | fixed | new |
 | [A list that is nested over 60 deep fails its job as damaged data](sql-list-too-deep-to-send.md) | fixed | new |
-| [A query fails if it joins or combines a column of nanoseconds with times before 1678 or after 2261](sql-nanoseconds-meet-far-dates.md) | **open** | new |
-| [On the PostgreSQL port, a cast to a bare `numeric` fails for a float below 0.000001 or above 1e18, and in a product of two floats](sql-numeric-float-refused.md) | **open** | new |
+| [A query fails if a `UNION` or `coalesce` combines a column of nanoseconds with times before 1678 or after 2261](sql-nanoseconds-meet-far-dates.md) | **open** | new |
+| [On the PostgreSQL port, a cast to a bare `numeric` fails for a float below 1e-24 or above 1e38, or below 0.000001 in a product of two floats](sql-numeric-float-refused.md) | **open** | new |
 | [A time with an offset, written as bare text, cannot be compared with a stream's or a text file's](sql-offset-text-refused.md) | fixed | new |
 | [A sort key that computes with a qualified column is refused if an alias has that column's name](sql-qualified-sort-key-refused.md) | fixed | new |
 | [A `SET` stays in force though a later statement of the same message fails](sql-setting-outlives-failed-message.md) | fixed | new |
-| [A subquery in `ORDER BY` is refused if it negates an alias, and `grouping()` of a subquery is refused](sql-sort-subquery-alias-refused.md) | **open** | new |
+| [A subquery in `ORDER BY` is refused if it negates an alias, and `grouping()` of a subquery is refused](sql-sort-subquery-alias-refused.md) | fixed | new |
 | [Some valid subqueries are refused, such as a correlated one in `ORDER BY` or `GROUP BY`](sql-subqueries-refused.md) | fixed | new |
 | [A query is refused as ambiguous if a subquery with no alias shares a column's name with a table](sql-subquery-without-alias.md) | fixed | new |
 | [A sorted query of wide rows runs out of memory for its early answer, though its exact answer fits](sql-top-k-pins-text.md) | fixed | suite 4 |
+| [`NOT IN` is refused if its subquery has a correlated subquery that is built on a total](sql-total-within-not-in-refused.md) | fixed | new |
 | [A column that nothing reads fails the query, if its subquery has a `LIMIT` and is used twice](sql-unread-column-fails.md) | fixed | new |
-| [A `USING` column of a subquery that has no alias is refused as ambiguous in `WHERE`](sql-using-beside-subquery-without-alias.md) | **open** | new |
+| [A `USING` column of a subquery that has no alias is refused as ambiguous in `WHERE`](sql-using-beside-subquery-without-alias.md) | fixed | new |
 | [A continuous query is refused if a correlated subquery has a `HAVING` on its total, or a further subquery in its value or its correlation](sql-window-subqueries-refused.md) | fixed | new |
 | [A small node that takes in records at full speed goes over its memory budget](streams-ingest-passes-small-budget.md) | fixed | windows 6 |
 | [A node that spells --store otherwise silently founds an empty cluster of its own](streams-other-spelling-of-store.md) | fixed | streams (by hand) |
