@@ -27,6 +27,8 @@ LONGEST = (
     "/test_kafka.py",
     "/test_ray.py",
     "/test_ray_control.py",
+    "_with_ten_times_the_state[",
+    "test_on_the_reference_data[top_customers]",
 )
 """Parts of the ids of the longest tests, in the order in which they start."""
 MEASURED_CORES = 4

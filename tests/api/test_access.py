@@ -15,6 +15,7 @@ from support.api import Api, RefusedError
 from support.cluster import STORES, Cluster, running_cluster
 from support.endless import next_estimate
 from support.events import final
+from support.folders import found_below
 from support.processes import raise_open_file_limit, wait_until
 
 ROLES = ["ingest", "analyst", "programmer", "administrator"]
@@ -113,7 +114,7 @@ def test_a_revocation_reaches_every_node_ends_open_streams_and_outlives_a_restar
 def test_no_token_is_stored_logged_or_given_to_a_node(cluster):
     user = new_user(cluster)
     final(user.run("SELECT count(*) FROM endless"))
-    files = [path for path in cluster.folder.parent.rglob("*") if path.is_file() and path.name != "cluster.json"]
+    files = [path for path in found_below(cluster.folder.parent, "*") if path.is_file() and path.name != "cluster.json"]
     processes = [f"/proc/{node.pid}/{part}" for node in cluster.nodes for part in ("cmdline", "environ")]
     for path in files + processes:
         try:

@@ -12,6 +12,7 @@ import pytest
 
 from support.binary import Firstlight
 from support.cluster import running_cluster
+from support.folders import found_below
 from support.processes import kill
 
 BY_DEPOT = "SELECT depot, count(*) AS n, sum(cents) AS cents FROM t GROUP BY depot ORDER BY depot"
@@ -52,7 +53,9 @@ def test_a_finished_answer_outlives_the_tables_sample(tmp_path, damage):
     """A sample is derived data. Losing it after a job has ended must not turn its exact answer into an error."""
     table = write_table(tmp_path / "t", 4)
     with running_cluster(Firstlight(), tmp_path, nodes=2, threads=2, memory="768MiB") as cluster:
-        sample = add_with_sample(cluster, table, lambda: [p for p in cluster.store_folder.rglob("*") if p.is_file()])
+        sample = add_with_sample(
+            cluster, table, lambda: [p for p in found_below(cluster.store_folder, "*") if p.is_file()]
+        )
         finals = [cluster.sql(BY_DEPOT, receipt=receipt)[-1] for receipt in (False, True)]
         for path in sample if damage != "control" else []:
             path.unlink() if damage == "deleted" else os.truncate(path, path.stat().st_size // 2)

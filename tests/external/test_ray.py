@@ -14,6 +14,7 @@ import pytest
 from support import endless
 from support.cluster import Cluster, Node, running_cluster
 from support.events import final, parse_event
+from support.folders import found_below
 from support.processes import is_running, kill, wait_until
 from support.promises import assert_promises_kept
 from support.ray import Ray, running_ray
@@ -55,7 +56,7 @@ def listened_ports(pid: int) -> set[int]:
 def assert_ray_has_no_secret(ray: Ray, cluster: Cluster) -> None:
     token = json.loads((cluster.folder / "cluster.json").read_text())["token"]
     key = (cluster.folder / "secrets" / "ca.key").read_text().splitlines()[1]
-    logs = [path for path in ray.folder.rglob("*") if path.is_file()]
+    logs = [path for path in found_below(ray.folder, "*") if path.is_file()]
     assert logs
     for path in [*logs, *Path("/proc").glob("[0-9]*/cmdline")]:
         with suppress(OSError):

@@ -9,6 +9,7 @@ import pytest
 from support import data, streams
 from support.cluster import Cluster, running_cluster
 from support.events import final
+from support.folders import found_below
 from support.hdfs import Hdfs, running_hdfs
 from support.oracle import Oracle
 from support.processes import wait_until
@@ -87,7 +88,7 @@ def test_a_lost_sample_is_rebuilt_and_a_stream_has_one(binary, remote, tmp_path)
         ungrouped = "SELECT count(*) AS n, sum(id) AS ids FROM t"
         assert_promises_kept(cluster.api.run(ungrouped, every="10ms"), ungrouped, Oracle({"t": table}, threads=2))
         # The nodes hold the low levels, and so may not miss them until their caches have been emptied.
-        for cached in tmp_path.glob("**/cache/*/*"):
+        for cached in found_below(tmp_path, "cache/*/*"):
             cached.unlink(missing_ok=True)
         for sql in (ungrouped, SQL):
             assert_promises_kept(cluster.api.run(sql, every="10ms"), sql, Oracle({"t": table}, threads=2))

@@ -17,6 +17,7 @@ from support.binary import Firstlight
 from support.cluster import Cluster
 from support.events import final
 from support.flaky_proxy import FlakyProxy, running_flaky_proxy
+from support.folders import found_below
 from support.hdfs import running_hdfs
 from support.oracle import Oracle
 from support.processes import kill, wait_until
@@ -252,7 +253,7 @@ def test_the_cache_outlives_a_restart_and_a_refresh_and_its_damage_is_harmless(
         # Others may map a straggler's blocks speculatively. If all were reassigned, two thirds would be refetched.
         assert bytes_fetched_by_main_job() < cold_bytes / 2
 
-        for number, cached in enumerate((tmp_path / "cluster").glob("**/cache/*/*")):
+        for number, cached in enumerate(found_below(tmp_path / "cluster", "cache/*/*")):
             content = cached.read_bytes()
             cached.write_bytes([content[:-9], bytes([content[0] ^ 1]) + content[1:], b""][number % 3])
         assert bytes_fetched_by_main_job() > cold_bytes / 2

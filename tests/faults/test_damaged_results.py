@@ -7,6 +7,7 @@ import pytest
 
 from support.cluster import running_cluster
 from support.files import FIRSTLIGHT, SMALL, folder_of, parquet
+from support.folders import found_below
 
 ROWS = 1 << 20
 
@@ -18,7 +19,7 @@ def flip_a_bit(file: Path, share: float) -> None:
 
 
 def largest_below(folder: Path, *prefixes: str) -> Path:
-    files = (it for prefix in prefixes for it in folder.rglob(f"{prefix}/*/*") if it.is_file())
+    files = (it for prefix in prefixes for it in found_below(folder, f"{prefix}/*/*") if it.is_file())
     return max(files, key=lambda it: it.stat().st_size)
 
 

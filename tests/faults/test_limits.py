@@ -133,7 +133,9 @@ def test_state_that_cannot_fit_fails_with_the_cause_and_harms_no_other_job(start
     assert "does not fit" in error["message"]
     assert "--disk" in error["message"]
     wait_until_freed(cluster)
-    assert final(cluster.api.run(endless.QUICK_SQL))["row_count"] == len(endless.LANES)
+    # Its state has a record of each block, and for the whole table that would itself barely fit.
+    fitting = endless.PLAIN_SQL.format("WHERE id < 1000000")
+    assert final(cluster.api.run(fitting))["row_count"] == len(endless.LANES)
 
 
 def test_a_cancel_frees_state_and_spills(start):

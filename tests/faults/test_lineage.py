@@ -11,6 +11,7 @@ from support import streams
 from support.cluster import Cluster, running_cluster
 from support.etcd import Etcd, running_etcd
 from support.events import final
+from support.folders import found_below
 from support.processes import is_running, kill, wait_until
 
 TOTAL = "SELECT sum(n)::BIGINT AS n FROM t"
@@ -53,7 +54,7 @@ def test_two_clusters_on_one_store_neither_read_nor_collect_each_others_objects(
         add_number(bystander, tmp_path, 1)
         job = bystander.api.submit(TOTAL, idempotency_key="nightly")
         assert total_of(bystander, job) == 1
-        kept = [*tmp_path.glob("store/**/results/*/*"), *tmp_path.glob("store/**/indexes/*/*")]
+        kept = [*found_below(tmp_path / "store", "results/*/*"), *found_below(tmp_path / "store", "indexes/*/*")]
         assert len(kept) == 2
 
         add_number(collector, tmp_path, 2)
@@ -61,7 +62,7 @@ def test_two_clusters_on_one_store_neither_read_nor_collect_each_others_objects(
         assert (total_of(collector, job), total_of(bystander, job)) == (2, 1)
 
         add_number(collector, tmp_path, 3)
-        wait_until(lambda: len(list(tmp_path.glob("store/**/indexes/*/*"))) <= 2, "the replaced index is collected")
+        wait_until(lambda: len(found_below(tmp_path / "store", "indexes/*/*")) <= 2, "the replaced index is collected")
         assert all(file.exists() for file in kept)
         assert total_of(bystander, job) == 1
 
@@ -132,4 +133,4 @@ def test_running_nodes_exit_when_etcd_is_restored_under_them(on_etcd, etcd, tmp_
         os.kill(node.pid, signal.SIGCONT)
     wait_until(lambda: not any(is_running(node.pid) for node in on_etcd.nodes), "every node has exited")
     for node in on_etcd.nodes:
-        assert "gone back in time" in next(on_etcd.folder.rglob(f"{node.id}.log")).read_text()
+        assert "gone back in time" in found_below(on_etcd.folder, f"{node.id}.log")[0].read_text()

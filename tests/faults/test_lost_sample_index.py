@@ -16,6 +16,7 @@ import pytest
 from support.binary import Firstlight
 from support.bugs import known_bug
 from support.cluster import running_cluster
+from support.folders import found_below
 from support.processes import kill, wait_until
 from support.slow_jobs import BY_DEPOT, SMALL, slow, write_query, write_table
 from support.timed_clients import CommandClient
@@ -56,7 +57,9 @@ def test_a_running_job_outlives_the_tables_sample(tmp_path, store):
             sample = add_with_sample(cluster, table, lambda: [f"store/{path}" for path in server.list("store")])
         else:
             cluster = it
-            sample = add_with_sample(cluster, table, lambda: [p for p in it.store_folder.rglob("*") if p.is_file()])
+            sample = add_with_sample(
+                cluster, table, lambda: [p for p in found_below(it.store_folder, "*") if p.is_file()]
+            )
         exact = cluster.sql(BY_DEPOT.format("t"))[-1]["rows"]
         with CommandClient(
             cluster.firstlight, "sql", BY_DEPOT.format(f"t WHERE {slow(40)}"), cluster=cluster.urls

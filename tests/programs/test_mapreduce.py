@@ -10,6 +10,7 @@ import pytest
 from support import words
 from support.cluster import running_cluster
 from support.events import estimates, final, parse_event, parse_events
+from support.folders import found_below
 from support.processes import peak_memory_bytes, wait_until
 from support.words import AWK, AWK_FILES
 
@@ -18,7 +19,7 @@ from support.words import AWK, AWK_FILES
 def cluster(programs_cluster):
     yield programs_cluster
     wait_until(lambda: not words.processes_in(programs_cluster.folder), "no process is left")
-    wait_until(lambda: not list(programs_cluster.folder.rglob("task-*")), "no scratch folder is left")
+    wait_until(lambda: not found_below(programs_cluster.folder, "task-*"), "no scratch folder is left")
 
 
 @pytest.fixture

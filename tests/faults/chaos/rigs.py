@@ -19,6 +19,7 @@ from support import processes
 from support.api import Api, RefusedError
 from support.binary import Firstlight
 from support.cluster import Cluster, cluster_folder_in
+from support.folders import found_below
 from support.kafka import Kafka, running_kafka
 
 NODES = 5
@@ -123,7 +124,7 @@ class EmbeddedRig(Rig):
             node.pid = started.pid
 
     def _log_of(self, name: str) -> Path:
-        return next(self.cluster.folder.rglob(f"{name}.log"))
+        return found_below(self.cluster.folder, f"{name}.log")[0]
 
 
 class NetworkedRig(Rig):

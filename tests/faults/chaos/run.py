@@ -19,6 +19,7 @@ from faults.chaos.nemesis import Nemesis
 from faults.chaos.record import Flow, Query, Record, now
 from faults.chaos.rigs import EmbeddedRig, NetworkedRig, Rig
 from support.binary import Firstlight
+from support.folders import found_below
 from support.processes import wait_until
 from support.words import processes_in
 
@@ -157,7 +158,7 @@ class Run:
         for node in self.rig.nodes:
             held += [f"{node.name} has the process {pid}" for pid in processes_in(node.dir / "programs")]
             held += [f"{node.name} has {name} {n}" for name, n in node.api.metrics().items() if n and HELD.match(name)]
-            held += [f"{node.name} has {spill.name}" for spill in node.dir.rglob("*.spill")]
+            held += [f"{node.name} has {spill.name}" for spill in found_below(node.dir, "*.spill")]
         return held
 
 
