@@ -58,7 +58,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_waits_around_faults.py::test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time`: gains two cases that are expected to fail. The other four take the same steps as before. Second reader: as strict.
 - `tests/sql/test_conversions.py::test_the_text_of_a_records_time_finds_it_or_is_refused`: it demanded a refusal of queries that 96875c7 answered rightly. It now demands that they find the record, and the refusal only for a union with a Parquet file. Second reader: stricter, as each answer is pinned, for both kinds of time.
 - `tests/sql/test_postgres_dialect.py::test_a_column_cast_to_numeric_keeps_its_digits`, and `test_subquery_sees_the_sign_of_an_outer_zero` and `test_subquery_is_answered_wherever_it_stands` in `tests/sql/test_subqueries.py`: these were expected to fail. Each keeps its case and gains others. The first no longer accepts an error, and the last two also run in stages. Second reader: all three are stricter, and none depends on timing.
-- `tests/faults/test_limits.py::test_a_single_reducer_with_large_state_is_moved_off_a_slow_node`: **weaker for now.** A reducer that is not moved is an expected failure, for [an open bug](jobs-reducer-stays-on-a-slow-node.md) that 96875c7 has too. Its workload, its timing and its checks of the answers are unchanged. It has had no second reader.
 - `tests/faults/test_faults.py` (`chaos/nemesis.py`): a run must show that a job changed its coordinator, but no fault of the brokers is sure to cause that. One restarts every node, and a job's next coordinator can then have the name of its last, so `[brokers]` once failed with every promise kept. A run that lacks such a mark now gets up to three more faults that are aimed at it, as a fault that missed already did. Every earlier fault, limit, seed and check is the same, and a run that still lacks the mark still fails. Second reader: every check of a promise is as strict. A run of `pause_sequencer` alone got one more fault, and with it the mark.
 - `tests/faults/test_faults.py`: now `measured`, so each run has four cores of its own, where `make chaos` gives it two or four. Its faults, load, seed and limits are unchanged. A run gives every job 120 s to end, and beside all the other tests what it measured was their load: see [the job that was traced](unconfirmed.md). Second reader: the checks are the same, but the conditions are gentler, and the change follows a failure. Accepted, since that load was never part of the test's workload. The job of 135 s is not thereby fixed.
 - `tests/streams/test_watermarks.py::test_a_misdated_first_batch_that_a_pause_follows_makes_no_backfill_late`: it was an expected failure, and paused until there was a watermark, which now never comes. It pauses for 8 s, demands that none comes, and also runs on one partition. Second reader: stricter. The pause outlasts both old waits, and a slow machine cannot fail it.
