@@ -73,6 +73,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_unseen_blocks.py::test_a_nan_in_a_table_with_too_many_floats_to_read_at_once_leaves_no_finite_interval`: it was an expected failure, and must now pass. Nothing else changed. Second reader: as strict.
 - `tests/faults/test_large_values.py::test_a_command_cannot_kill_its_node_on_a_kernel_without_landlock`: it was an expected failure, which watched one node for 60 s. It now waits for the same mapper's job to finish, on two nodes, and adds six other calls. Second reader: stricter, but it left out the ids of threads, for which there is now an expected failure.
 - `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: its case `subquery` was an expected failure, and must now pass. The new case `two` is expected to fail. Second reader: stricter.
-- `tests/faults/test_limits.py::test_state_that_cannot_fit_fails_with_the_cause_and_harms_no_other_job`: the job that must succeed afterwards now reads half of the table. Its state has a record of each block, as at 96875c7, which for all 8,000 is 0.95 MB, and about twice that in a merge. With no disk the nodes have about 2 MB for state, so it once failed with 1.95 MB of its own, 90 s after all of the first job's state had been freed. The first job, the budgets and the demand that every byte is freed are unchanged.
-- `tests/sql/test_union_coverage.py::test_a_unions_coverage_is_the_share_of_its_input`: its filter costs ten times as much. The job in stages had time for only one estimate, and on a busy machine it once gave none, which it may do if its exact answer is ready. No assertion changed.
-- Eleven files of tests walk a running node's folders with `found_below`, in place of `rglob`, which once failed because a temporary folder was deleted meanwhile. The patterns and the assertions are the same.
+- `tests/faults/test_limits.py::test_state_that_cannot_fit_fails_with_the_cause_and_harms_no_other_job`: the job that must succeed afterwards now reads half of the table. Its state has a record of each block, as at 96875c7, which for all 8,000 is 0.95 MB, and about twice that in a merge. With no disk the nodes have about 2 MB for state, so it once failed with 1.95 MB of its own, 90 s after all of the first job's state had been freed. The first job, the budgets and the demand that every byte is freed are unchanged. Second reader, by reading: the test was wrong, narrowly. It is as strict about leaks, but its second job is easier, so a loss of under half of the room that `state_bytes` does not count would now pass.
+- `tests/sql/test_union_coverage.py::test_a_unions_coverage_is_the_share_of_its_input`: its filter costs ten times as much. The job in stages had time for only one estimate, and on a busy machine it once gave none, which it may do if its exact answer is ready. No assertion changed. Second reader: as strict. It is a tenfold margin, and not a wait for a condition.
+- Eleven files of tests walk a running node's folders with `found_below`, in place of `rglob`, which once failed because a temporary folder was deleted meanwhile. The patterns and the assertions are the same. Second reader: as strict; only whole walks are returned.
