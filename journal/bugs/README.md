@@ -6,8 +6,8 @@
 | Wrong answers | 85 | 1 |
 | Crashes and hangs | 37 | 0 |
 | Security | 14 | 1 |
-| Other broken promises | 63 | 10 |
-| **All** | 215 | 12 |
+| Other broken promises | 63 | 11 |
+| **All** | 215 | 13 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -219,6 +219,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
 | [A job with a large result fails if the shared store stays full for 20 s](jobs-full-store-fails-a-large-result.md) | **open** | new |
 | [One very large block is begun again by each speculative run that overtakes its neighbours](jobs-huge-block-restarts.md) | fixed | new |
+| [A job can crawl for minutes on a node that other jobs keep busy, with late refreshes, while the other nodes are idle](jobs-last-maps-wait-for-a-busy-node.md) | **open** | new |
 | [A client hears nothing while an answer takes over 10 s, or while cuts have no answer](jobs-late-answer-is-not-announced.md) | fixed | protocol (by reading) |
 | [With the embedded store, a node that is paused can take away a healthy node's lease](jobs-live-node-loses-its-lease.md) | fixed | suite 2 |
 | [A plain HTTP client waits 4 s for each node that it tries on the smaller side of a partition](jobs-plain-client-tries-cut-off-nodes.md) | fixed | new |
