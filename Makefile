@@ -6,8 +6,8 @@ FIRSTLIGHT := target/release/firstlight
 PYTHON := .venv/bin/python
 # Each worker of the test suite runs a cluster of its own, so it is given two cores.
 WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 4 ? 2 : cores > 32 ? 16 : cores / 2)))
-# A test that measures waits or memory is given four, which nothing else uses, and as many again are left idle: a virtual
-# machine whose cores are all busy may be denied a fifth of its time. A run of the fault test may use all eight.
+# A test that measures waits or memory is given four, which nothing else uses. As many again are left idle, since a
+# virtual machine whose cores are all busy may be denied a fifth of its time.
 MEASURED_WORKERS ?= $(shell cores=$$(nproc); echo $$((cores < 16 ? 1 : cores > 32 ? 4 : cores / 8)))
 CLUSTERS ?= $(shell cores=$$(nproc); echo $$((cores < 4 ? 1 : cores > 8 ? 4 : cores / 2)))
 QUICK_TESTS := tests/sql/test_sql_files.py tests/sql/test_sql.py tests/api/test_api.py tests/streams/test_streams.py \
@@ -19,7 +19,7 @@ DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 .DEFAULT_GOAL := help
 .NOTPARALLEL:
 .PHONY: help build demo check test prepare lint format web test-rust break-rules test-binary test-measured chaos
-.PHONY: test-faults audit fuzz fuzz-abuse bench rust-tools python-tools web-tools test-tools
+.PHONY: audit fuzz fuzz-abuse bench rust-tools python-tools web-tools test-tools
 
 help: ## List these targets
 	@awk -F ':.*## ' '/^[a-z-]+:.*## / { printf "  make %-14s %s\n", $$1, $$2 }' Makefile
@@ -35,7 +35,7 @@ check: lint build ## Run formatting, lints and the quicker tests that need no se
 	$(PYTHON) -m pytest --quiet --numprocesses $(WORKERS) -k "not etcd" -m "not measured" $(QUICK_TESTS); python=$$?; \
 	wait $$rust && exit $$python
 
-test: prepare lint test-rust break-rules test-binary test-measured test-faults ## Run formatting, lints and every test
+test: prepare lint test-rust break-rules test-binary test-measured ## Run formatting, lints and every test
 
 prepare: rust-tools ## Build, and meanwhile install all that the tests need
 	@scripts/install-test-tools "cargo build --release --locked" scripts/install-web
@@ -64,13 +64,10 @@ break-rules: rust-tools ## Break each of the six rules in turn, and show which c
 	scripts/break-rules
 
 test-binary: build python-tools test-tools ## Test the binary from outside, against DuckDB (ARGS="-k text" picks tests)
-	$(PYTHON) -m pytest --numprocesses $(WORKERS) -m "not measured and not chaos" $(ARGS)
+	$(PYTHON) -m pytest --numprocesses $(WORKERS) -m "not measured" $(ARGS)
 
 test-measured: build python-tools test-tools ## The same, for the tests that measure waits or memory
 	$(PYTHON) -m pytest --numprocesses $(MEASURED_WORKERS) -m measured $(ARGS)
-
-test-faults: build python-tools test-tools ## The same, for the short form of the fault test
-	$(PYTHON) -m pytest --numprocesses $(MEASURED_WORKERS) -m chaos $(ARGS)
 
 chaos: build python-tools test-tools ## Strike real clusters with 950 faults under load, samples and streams too, and check every promise (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m faults.chaos --faults 500 --clusters $(CLUSTERS) $(ARGS)

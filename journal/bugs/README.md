@@ -6,8 +6,8 @@
 | Wrong answers | 85 | 1 |
 | Crashes and hangs | 37 | 0 |
 | Security | 14 | 1 |
-| Other broken promises | 63 | 11 |
-| **All** | 215 | 13 |
+| Other broken promises | 63 | 12 |
+| **All** | 215 | 14 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -227,6 +227,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A program's reducer that is being rebuilt on a busy node waits for a starved node, so a refresh can take over 10 s](jobs-program-waits-for-a-starved-node.md) | **open** | new |
 | [A query's reducer that has left a starved node waits for that node's retained runs, and the refresh is late](jobs-rebuild-waits-for-a-starved-node.md) | fixed | new |
 | [On a fast, quiet machine, a short job's only reducer is left on a slow node](jobs-reducer-stays-on-a-slow-node.md) | fixed | new |
+| [Under the load of 80 analysts, a refresh can be late on a virtual machine that is denied part of its time](jobs-refresh-is-late-when-time-is-stolen.md) | **open** | new |
 | [The timer of refreshes lets over 10 s pass by its own choice, and after an outage is silent for as long again](jobs-refresh-timer-passes-10-s.md) | fixed | protocol 8, batch 8 |
 | [A query whose large tables are all in scalar subqueries has no early answers, if it has several of them or a `FROM`](jobs-scalar-subquery-has-no-early-answer.md) | **open** | batch, by reading |
 | [A coordinator whose node is slow, but not dead, holds refreshes for 10 to 21 s](jobs-slow-coordinator.md) | fixed | batch 10 |

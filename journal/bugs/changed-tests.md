@@ -59,7 +59,8 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_conversions.py::test_the_text_of_a_records_time_finds_it_or_is_refused`: it demanded a refusal of queries that 96875c7 answered rightly. It now demands that they find the record, and the refusal only for a union with a Parquet file. Second reader: stricter, as each answer is pinned, for both kinds of time.
 - `tests/sql/test_postgres_dialect.py::test_a_column_cast_to_numeric_keeps_its_digits`, and `test_subquery_sees_the_sign_of_an_outer_zero` and `test_subquery_is_answered_wherever_it_stands` in `tests/sql/test_subqueries.py`: these were expected to fail. Each keeps its case and gains others. The first no longer accepts an error, and the last two also run in stages. Second reader: all three are stricter, and none depends on timing.
 - `tests/faults/test_faults.py` (`chaos/nemesis.py`): a run must show that a job changed its coordinator, but no fault of the brokers is sure to cause that. One restarts every node, and a job's next coordinator can then have the name of its last, so `[brokers]` once failed with every promise kept. A run that lacks such a mark now gets up to three more faults that are aimed at it, as a fault that missed already did. Every earlier fault, limit, seed and check is the same, and a run that still lacks the mark still fails. Second reader: every check of a promise is as strict. A run of `pause_sequencer` alone got one more fault, and with it the mark.
-- `tests/faults/test_faults.py`: now run apart from the other tests, with eight cores for each run. Its faults, load, seed, limits and checks are unchanged, but **its conditions are gentler, and the change follows failures**. A run gives a job 120 s, and when processor time is short [an open bug](jobs-last-maps-wait-for-a-busy-node.md) makes jobs take longer. That bug has a test of its own. Four cores for each were tried first, and a second reader accepted that, since other tests' load was never part of the workload. Three of ten runs then failed, on a virtual machine that was being denied 10 to 20% of its time.
+- `tests/faults/test_faults.py`: now `measured`, so each run has four cores of its own, where `make chaos` gives it two or four. Its faults, load, seed, limits and checks are unchanged. A run gives a job 120 s, and beside all the other tests one failed for [an open bug](jobs-last-maps-wait-for-a-busy-node.md), as it still can. Second reader: the conditions are gentler, and the change follows a failure. Accepted, since that load was never part of the test's workload. Giving each run more cores was tried too. Another reader found that less strict, and it was undone.
+- `make test-measured` runs half as many tests at once, each on its four cores as before. With all 32 cores in use, a virtual machine was denied 10 to 33% of its time, and three runs of the fault test and [the test of 80 analysts](jobs-refresh-is-late-when-time-is-stolen.md) failed. With half of them idle it was denied 3 to 4%. The stage will take up to twice as long. Second reader: accepted, since each test keeps its own cores.
 - `tests/streams/test_watermarks.py::test_a_misdated_first_batch_that_a_pause_follows_makes_no_backfill_late`: it was an expected failure, and paused until there was a watermark, which now never comes. It pauses for 8 s, demands that none comes, and also runs on one partition. Second reader: stricter. The pause outlasts both old waits, and a slow machine cannot fail it.
 - `tests/streams/test_watermarks.py::test_a_lone_first_batch_is_believed_if_too_few_contradict_it`: its stream has the default `--idle`, and not an hour. With an hour it demanded [the bug](windows-lone-misdated-first-batch.md) for a backfill that pauses after its first batch. The assertion is the same. Second reader: as strict for the default, and the verdict is the same however long the sender takes. What happens with an hour changed on purpose, and the sequencer's test holds that.
 - `crates/protocol/src/sequencer/tests.rs::a_first_record_moves_no_watermark_until_the_other_partitions_have_shown_theirs`: it demanded that a first record be believed once the other partitions were seen to be empty, which was the same bug. It now demands no watermark there, and the old one beside a partition that agrees. Second reader: as strict; each case pins the front.

@@ -19,4 +19,6 @@ turn is.
 could not be shown to help, and was left out. The other plan is a speculative run once the other nodes have been idle for as
 long as the job had run. That must be reconciled with "load alone moves nothing".
 
-**Cost.** None. The fault test [now has more cores](changed-tests.md), which avoids the bug and does not fix it.
+The test shows only the lack of a speculative run, and not the node's shares or the late refreshes.
+
+**Cost.** None. The bug can still fail the fault test on a machine that is short of processor time.

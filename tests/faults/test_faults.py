@@ -9,8 +9,8 @@ import pytest
 
 from support.cluster import STORES
 
-# Each run keeps several cores busy, and limits how long its jobs may take, so no other test runs beside these.
-pytestmark = [pytest.mark.usefixtures("firstlight"), pytest.mark.chaos]
+# Each run keeps several cores busy, and limits how long its jobs may take, so it needs cores that no other test uses.
+pytestmark = [pytest.mark.usefixtures("firstlight"), pytest.mark.measured]
 
 # A subset of the faults that target a stream, in groups that run concurrently. `make chaos` runs them all.
 ROLES = ["ingest_node", "sequencer", "window_reducer", "window_publisher"]
