@@ -370,3 +370,52 @@ Every other check held too.
 - The kinds of fault that these seeds did not reach, among them `cut_pair` and `minority_with_etcd`, which were behind the
   fourth audit's waits.
 - All that the first audit lists after its first item, except for hostile statements on etcd.
+
+## 7. The build of 90131a2
+
+**No record was lost or doubled, and no answer or window was wrong. Two promises were broken, once each: P2, the refresh
+within 10 s, and P20, one plan through any node.** A seventh auditor, who wrote neither the engine nor the recorders, ran
+each seed once and left nothing out. All six runs went side by side on 32 cores, beside a fault test. The load was 64 to 111
+during the faults.
+
+| Run | Recorder and options | Seed | Faults | Took | Broken |
+| --- | --- | --- | --- | --- | --- |
+| b14 | `batch --seconds 240` | 16801 | 14 | 434 s | P20: 1 of 2,860 |
+| b15 | `batch --embedded --seconds 240` | 16802 | 15 | 395 s | P2: 1 of 952 |
+| k8 | `streams --setup kafka --seconds 220` | 16803 | 13 | 435 s | none |
+| t6 | `streams --setup topic --seconds 200 --fault-seconds 8` | 16804 | 15 | 433 s | none |
+| e17 | `streams --setup embedded --seconds 110 --fault-seconds 4 --faults missing_mount,fill_log_disk,lone_fast_clock,lone_slow_clock` | 16805 | 5 | 217 s | none |
+| e18 | `streams --setup embedded --seconds 150 --wrong-clock 3600` | 16806 | 6 | 277 s | none |
+
+### Broken
+
+**P20.** A job with a receipt ran from 196.4 to 197.6 s of b14, and its `started` had a `plan`. Read again at 296 s, its
+`started` had none. Its exact answer was the same, and right. `started_event` leaves the plan out on purpose if an index
+cannot be read, and says nothing. The table was added at 191.3 s, while `delete_sample_indexes` was deleting, so that is
+probably how its index went. This is inferred: the record does not name the deleted files. It is near to [the loss of both
+indexes](../bugs/jobs-both-indexes-are-lost.md), but that entry is about a running job that fails. The contract says that with
+`--receipt`, `started` has the plan.
+
+**P2.** In b15 a union in stages had no refresh for 13.3 s, at a load of 86. Its last answer came at 30.5 s. By 39.7 s it
+had told its client that the next was late. A node with its reducers and maps was killed at about 39.5 s, and the work was
+moved at 39.7 s. The next answer came at 43.8 s. So 9 s had gone before the kill, and recovery took 4.1 s. Why the first part
+was slow was not traced; another node had come back with an empty disk at 33.7 s.
+
+### Held
+
+| Promise | Checks in b14 and b15 | | Promise | Checks in the four streams runs |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 226 | | P7 the same window for every reader | 37,928 |
+| P4 exact answers of the main load | 344 | | P8 no acknowledged record is lost | 463,407 |
+| P4 sort keys, subqueries, everyday SQL | 1,030 | | P43 none that came in time is late | 400,820 |
+| P5 receipts recompute | 2,004 | | P44 a window equals DuckDB's | 8,125 |
+| P6 never backward | 2,552 | | P51 just the topic's committed messages | 152,391 |
+| P38 memory within 1.25 budgets | 47 | | P62 just the impossible windows fail | 208 |
+
+Every other check held too, among them P30 and P65 on etcd, about which b12 said nothing.
+
+### Not exercised
+
+- A quiet machine, `--plant` and `--corrupt`. Neither broken case was run again.
+- The kinds of fault that these seeds did not reach. The batch runs had no outage of the store.
+- All that the first audit lists after its first item, except for hostile statements on etcd.

@@ -6,8 +6,8 @@
 | Wrong answers | 85 | 1 |
 | Crashes and hangs | 37 | 0 |
 | Security | 14 | 1 |
-| Other broken promises | 63 | 12 |
-| **All** | 215 | 14 |
+| Other broken promises | 63 | 13 |
+| **All** | 215 | 15 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -217,6 +217,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A cancel takes 30 s and fails the job, if its coordinator has died and its cut has no answer](jobs-cancel-fails-the-job.md) | fixed | protocol 10 |
 | [A cancelled job gives up its last estimate while that is still being recomputed](jobs-cancel-gives-up-on-a-slow-recovery.md) | fixed | new |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
+| [If the store loses a table's index, an ended job's `started` silently lacks the plan of its receipt](jobs-ended-job-loses-its-plan.md) | **open** | new |
 | [A job with a large result fails if the shared store stays full for 20 s](jobs-full-store-fails-a-large-result.md) | **open** | new |
 | [One very large block is begun again by each speculative run that overtakes its neighbours](jobs-huge-block-restarts.md) | fixed | new |
 | [A job can crawl for minutes on a node that other jobs keep busy, with late refreshes, while the other nodes are idle](jobs-last-maps-wait-for-a-busy-node.md) | **open** | new |

@@ -11,6 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.folders import found_below
 from support.processes import kill
@@ -63,3 +64,19 @@ def test_a_finished_answer_outlives_the_tables_sample(tmp_path, damage):
         for final in finals:
             *_, again = replace(cluster.api, silence_s=FIRST_ANSWER_S).watch(final["job"])
             assert (again["type"], again.get("rows")) == ("final", final["rows"]), again
+
+
+@pytest.mark.parametrize(
+    "is_lost", [pytest.param(True, marks=known_bug("jobs-ended-job-loses-its-plan")), False], ids=["lost", "control"]
+)
+def test_an_ended_jobs_receipt_outlives_the_index_of_its_table(tmp_path, is_lost):
+    with running_cluster(Firstlight(), tmp_path, nodes=1, threads=2, memory="768MiB") as cluster:
+        cluster.add_table("t", write_table(tmp_path / "t", 1), sample="off")
+        started = cluster.sql(BY_DEPOT, receipt=True)[0]
+        kill(cluster.nodes[0].pid)
+        for index in found_below(cluster.store_folder, "*indexes/*/*") if is_lost else []:
+            index.unlink()
+        shutil.rmtree(cluster.nodes[0].dir)
+        cluster.up()
+        again, *_ = cluster.api.watch(started["job"])
+        assert again.get("plan") == started["plan"]
