@@ -6,8 +6,8 @@
 | Wrong answers | 85 | 1 |
 | Crashes and hangs | 37 | 0 |
 | Security | 14 | 1 |
-| Other broken promises | 63 | 13 |
-| **All** | 215 | 15 |
+| Other broken promises | 63 | 15 |
+| **All** | 215 | 17 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -218,6 +218,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A cancelled job gives up its last estimate while that is still being recomputed](jobs-cancel-gives-up-on-a-slow-recovery.md) | fixed | new |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
 | [If the store loses a table's index, an ended job's `started` silently lacks the plan of its receipt](jobs-ended-job-loses-its-plan.md) | **open** | new |
+| [A query that fits a node's memory alone can fail with "ran out of memory" beside other large queries](jobs-fits-alone-fails-beside-others.md) | **open** | new |
 | [A job with a large result fails if the shared store stays full for 20 s](jobs-full-store-fails-a-large-result.md) | **open** | new |
 | [One very large block is begun again by each speculative run that overtakes its neighbours](jobs-huge-block-restarts.md) | fixed | new |
 | [A job can crawl for minutes on a node that other jobs keep busy, with late refreshes, while the other nodes are idle](jobs-last-maps-wait-for-a-busy-node.md) | **open** | new |
@@ -232,6 +233,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The timer of refreshes lets over 10 s pass by its own choice, and after an outage is silent for as long again](jobs-refresh-timer-passes-10-s.md) | fixed | protocol 8, batch 8 |
 | [A query whose large tables are all in scalar subqueries has no early answers, if it has several of them or a `FROM`](jobs-scalar-subquery-has-no-early-answer.md) | **open** | batch, by reading |
 | [A coordinator whose node is slow, but not dead, holds refreshes for 10 to 21 s](jobs-slow-coordinator.md) | fixed | batch 10 |
+| [On a table of a few million rows, early answers can shuffle over twice what `--blocking` does](jobs-small-table-shuffles-more.md) | **open** | suite 9 |
 | [A node that is stopped for most of each second is found starved only after 5 s, so a refresh can take over 10 s](jobs-starved-node-is-found-late.md) | **open** | new |
 | [A cancelled job can stop with no rows, though its last cut has an answer](jobs-stop-without-rows.md) | fixed | new |
 | [A temporary fault of the store fails a job](jobs-store-outage-fails-jobs.md) | fixed | protocol 7, batch 11 |

@@ -8,7 +8,7 @@ These were found by reading, or seen once. None has a test yet.
 - When a partition healed, a job was once taken from its healthy coordinator, perhaps on a stale suspicion.
 - A submit whose hint alone is not written is started by garbage collection an hour after its 503.
 - With 740 million rows, one fault delayed a refresh by 11.4 s. The timer now leaves 4 s for a fault, but `make bench NAME=limits ARGS=loss` has not been run again.
-- From the journal and the guides: early answers shuffle over 1.25 times what `--blocking` does on small tables (16); 200 nodes on 8 cores lost their leases.
+- From the guides: 200 nodes on 8 cores lost their leases.
 - The page's "Download CSV" does not neutralise a leading `=`, `+`, `-` or `@`. Doing so would change the exported values.
 - `/readyz` reads the metadata store for each request, with no token. A flood of 1,800 connections locked nobody out.
 - `--sample-by` on one huge `.gz` file holds 16 bytes for each of its rows, in every query (samples, by reading).

@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from support import data, endless
+from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.events import estimates, final
 from support.oracle import Oracle
@@ -257,6 +258,31 @@ def test_early_answers_shuffle_little_more_than_a_blocking_run(start, made_once)
     assert coverages == sorted(set(coverages))
     assert final(early)["rows"] == final(blocking)["rows"]
     assert final(early)["stats"]["shuffle_bytes"] <= 1.25 * final(blocking)["stats"]["shuffle_bytes"]
+
+
+@known_bug("jobs-small-table-shuffles-more")
+def test_early_answers_shuffle_little_more_than_a_blocking_run_on_a_small_table(start, firstlight, tmp_path):
+    cluster = start(nodes=4, memory="512MiB")
+    cluster.add_tables(data.write_reference(firstlight, tmp_path / "small", 1_000_000, block_rows=122_880))
+    blocking, early = (final(cluster.api.run(TOP_CUSTOMERS.sql, blocking=it)) for it in (True, False))
+    assert early["stats"]["shuffle_bytes"] <= 1.25 * blocking["stats"]["shuffle_bytes"]
+
+
+@known_bug("jobs-fits-alone-fails-beside-others")
+def test_a_query_that_fits_a_node_alone_does_not_fail_beside_others(start):
+    def large_join(letter: str, condition: str) -> str:
+        names = f"SELECT id, rpad(id::VARCHAR, 200, '{letter}') AS name FROM endless WHERE id < 200000 LIMIT 200000"
+        return f"""SELECT lane, count(*) FILTER (WHERE name > lane) AS n
+            FROM endless AS e JOIN ({names}) AS b ON e.id % 200000 = b.id WHERE {condition} GROUP BY lane"""
+
+    cluster = start(nodes=1, memory="256MiB")
+    final(cluster.api.run(large_join("a", "e.id < 2000")))
+    costly = "levenshtein(repeat(e.id::VARCHAR, 60), repeat(lane, 60)) >= 0"
+    jobs = [cluster.api.submit(large_join(letter, costly)) for letter in "bcdefghi"]
+    # Each may wait for the memory of those before it, so these are cancelled in turn.
+    for job in jobs:
+        endless.next_estimate(cluster.api.watch(job))
+        cluster.api.cancel(job)
 
 
 LARGE_ANSWERS = {
