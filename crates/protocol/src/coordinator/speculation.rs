@@ -2,6 +2,9 @@
 //!
 //! The straggler keeps its task. From outside, a slow node looks the same as one very large block, and taking that
 //! block away from node after node would never finish it.
+//!
+//! Time in a node's queue does not make a task a straggler, since the other nodes are usually as busy. That has a limit:
+//! once most nodes have long finished their parts of a scan, the tasks that are left are judged by the wall clock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -24,6 +27,15 @@ const SEPARATE_MAPS_MAX: usize = 64;
 #[derive(Default)]
 pub(super) struct Speculation {
     lagging_since: BTreeMap<MapTaskId, Time>,
+    /// The tasks that were unfinished when most nodes had none.
+    last_tasks: BTreeMap<MapTaskId, Backlog>,
+}
+
+/// How many chunks a task's node had yet to map at some time, up to the end of that task.
+#[derive(Clone, Copy)]
+struct Backlog {
+    at: Time,
+    chunks: u32,
 }
 
 impl Speculation {
@@ -53,7 +65,15 @@ impl Speculation {
         if idle.is_empty() {
             return;
         }
-        let lagging = unfinished.iter().filter(|task| is_worth_speculating(now, task, peers, idle.len(), per_chunk));
+        let is_scan_ending = spec.continuous.is_none() && state.horizon.is_none() && idle.len() > busy.len();
+        let as_last_task = |task: &&MapTask| {
+            let new = || backlog(now, task, peers).filter(|_| is_scan_ending);
+            Some((task.id, self.last_tasks.get(&task.id).copied().or_else(new)?))
+        };
+        self.last_tasks = unfinished.iter().filter_map(as_last_task).collect();
+        let lagging = unfinished.iter().filter(|task| {
+            is_worth_speculating(now, task, self.last_tasks.get(&task.id).copied(), peers, idle.len(), per_chunk)
+        });
         let since = |id| self.lagging_since.get(&id).copied().unwrap_or(now);
         self.lagging_since = lagging.map(|task| (task.id, since(task.id))).collect();
         let lag_min = peers.health().timeouts().lag;
@@ -89,18 +109,37 @@ fn speculate(spec: &JobSpec, writer: &mut StateWriter, id: MapTaskId, idle: &[No
     }
 }
 
+/// The node's older map tasks are taken to be queued ahead of this one.
+fn backlog(now: Time, task: &MapTask, peers: &Peers) -> Option<Backlog> {
+    let report = peers.map_task_report(task).and(peers.report(task.node))?;
+    let chunks = report.map_tasks.iter().take_while(|other| other.id <= task.id).map(|other| other.unmapped).sum();
+    Some(Backlog { at: now, chunks })
+}
+
 /// Whether `idle` nodes, starting afresh, would finish in well under the time that the task's own node still needs.
-fn is_worth_speculating(now: Time, task: &MapTask, peers: &Peers, idle: usize, per_chunk: Duration) -> bool {
+/// `earlier` is the task's backlog when it became one of the scan's last.
+fn is_worth_speculating(
+    now: Time,
+    task: &MapTask,
+    earlier: Option<Backlog>,
+    peers: &Peers,
+    idle: usize,
+    per_chunk: Duration,
+) -> bool {
     let MapPurpose::Advance { attempt, speculated: false } = task.purpose else { return false };
-    let Some(report) = peers.map_task_report(task).and(peers.report(task.node)) else { return false };
+    let Some((report, left)) = peers.report(task.node).zip(backlog(now, task, peers)) else { return false };
     // A map is never split between nodes, so there is no use for more nodes than maps.
     let nodes = idle.min(task.todo.spans().len());
     let slowdown = if report.reads_remotely { COLD_CACHE_SLOWDOWN } else { 1 };
     let afresh = per_chunk * slowdown * task.todo.len().div_ceil(nodes as u64) as u32;
 
-    // The node's older map tasks are taken to be queued ahead of this one.
-    let unmapped = report.map_tasks.iter().take_while(|other| other.id <= task.id).map(|other| other.unmapped).sum();
-    peers.lags(now, task.node, unmapped, afresh, per_chunk, attempt)
+    let timeouts = peers.health().timeouts();
+    let is_stuck_in_queue = earlier.is_some_and(|earlier| {
+        let (waited, mapped) = (now - earlier.at, earlier.chunks.saturating_sub(left.chunks));
+        waited > timeouts.for_last_maps(per_chunk, attempt)
+            && waited * left.chunks > (2 * afresh + timeouts.straggler) * mapped
+    });
+    is_stuck_in_queue || peers.lags(now, task.node, left.chunks, afresh, per_chunk, attempt)
 }
 
 #[cfg(test)]

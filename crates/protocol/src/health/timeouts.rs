@@ -36,6 +36,8 @@ pub struct Timeouts {
     pub stage: Duration,
     /// One stall can spoil a node's map rate for a report or two, so a map task must lag for this long.
     pub lag: Duration,
+    /// Once most nodes have finished their parts of a scan, the rest may wait this long for nodes that are only busy.
+    pub last_maps: Duration,
     /// How long a node that failed or straggled is given no work in that job. It doubles with each exclusion.
     pub exclusion: Duration,
     /// The period in which a job may leave only a few nodes for slowness.
@@ -68,6 +70,7 @@ impl Timeouts {
             straggler: millis(3000),
             stage: millis(2000),
             lag: millis(1200),
+            last_maps: millis(30_000),
             exclusion: millis(30_000),
             move_budget: millis(10_000),
             recheck: millis(1500),
@@ -83,6 +86,11 @@ impl Timeouts {
     /// Each step of `backoff_exponent`, such as having been as slow elsewhere, multiplies the timeout by four.
     pub(crate) fn for_straggler(&self, usual: Duration, backoff_exponent: u32) -> Duration {
         self.straggler.max(usual * 5) * backoff(backoff_exponent)
+    }
+
+    /// How long a scan's last map tasks may wait in a busy node's queue, when a chunk takes `usual` elsewhere.
+    pub(crate) fn for_last_maps(&self, usual: Duration, backoff_exponent: u32) -> Duration {
+        self.last_maps.max(usual * 5) * backoff(backoff_exponent)
     }
 
     /// How long a run of a stage may stall, when half of the runs with as much to read took only `usual`.

@@ -33,9 +33,7 @@ fn a_job_stays_on_a_busy_node_and_leaves_one_that_is_as_slow_for_no_reason() {
     }
 }
 
-/// Expected to fail: `journal/bugs/jobs-last-maps-wait-for-a-busy-node.md`.
 #[test]
-#[should_panic(expected = "the job waited for the busy node")]
 fn a_jobs_last_maps_do_not_wait_a_minute_for_a_busy_node_while_the_others_are_idle() {
     let faults = vec![Fault { lasts: seconds(90), ..busy_for_a_while(Victim::Seats(7..8)) }];
     let outcomes = run_story(|calm| Scenario { faults: faults.clone(), ..calm });
