@@ -19,7 +19,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Handle;
 
 use super::run_queue::{Demand, Priority, RunQueue, Share, Tenant, WorkItem};
-use super::thread_role::{self, THREAD_ROLE, ThreadRole};
+use super::thread_role::{self, DEADLINE, INTERRUPTED, THREAD_ROLE, ThreadRole, is_preempted};
 use super::usage::{BusyTime, RunnableTime};
 
 /// Long tasks that belong to no registered job, such as planning, are scheduled in the background as this job.
@@ -32,8 +32,8 @@ pub(super) const UNREGISTERED_AT_FIRST: JobId = JobId(u64::MAX - 1);
 pub const STACK_BYTES: usize = 16 << 20;
 
 thread_local! {
-    /// Whether this thread is running background work, which should yield to anything more urgent.
-    static IN_BACKGROUND: Cell<bool> = const { Cell::new(false) };
+    /// The job whose background work this thread is running, if any. That should yield to anything more urgent.
+    static IN_BACKGROUND: Cell<Option<JobId>> = const { Cell::new(None) };
 
     /// The total time that this thread's background work has yielded to other work, for which it is not charged.
     static YIELDED_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
@@ -202,18 +202,25 @@ impl Pool {
 
     /// A yield point for long computations that cannot be split into steps. If the caller is background work, its
     /// thread first runs whatever is more urgent, so a large merge never keeps a new query waiting.
+    ///
+    /// A preempted thread runs only quick tasks. Other jobs' work would be charged to its permit, which would block one
+    /// of the pool's threads, and with it the background, for as long as that work kept coming.
     pub(crate) fn yield_to_foreground(&self) {
-        if !IN_BACKGROUND.get() {
-            return;
-        }
-        let began = Instant::now();
+        let Some(job) = IN_BACKGROUND.get() else { return };
+        let (began, deadline) = (Instant::now(), DEADLINE.get());
+        INTERRUPTED.set(Some(job));
         let mut state = self.0.state.lock();
-        while let Some(item) = state.queue.next_urgent() {
+        while let Some(item) = if is_preempted() { state.queue.next_quick() } else { state.queue.next_urgent() } {
             // The other work's memory must not be charged to the account that this thread is running under.
             budget::suspended(|| run_item(item, &mut state));
         }
-        YIELDED_TIME.set(YIELDED_TIME.get() + began.elapsed());
-        IN_BACKGROUND.set(true);
+        let yielded = began.elapsed();
+        YIELDED_TIME.set(YIELDED_TIME.get() + yielded);
+        INTERRUPTED.set(None);
+        IN_BACKGROUND.set(Some(job));
+        // The caller goes on with the rest of its own quantum. With a new one after each yield, it would never be
+        // preempted, and no other background job would run until it ended.
+        DEADLINE.set(if is_preempted() { deadline.min(DEADLINE.get()) } else { deadline.map(|it| it + yielded) });
     }
 
     /// The loop of a compute thread.
@@ -221,7 +228,7 @@ impl Pool {
         THREAD_ROLE.set(ThreadRole::Pooled);
         let mut state = self.0.state.lock();
         // A thread that was preempted has been replaced, so it exits once its item has ended.
-        while !state.stopped && !thread_role::is_preempted() {
+        while !state.stopped && !is_preempted() {
             state.last_dispatch = Instant::now();
             match state.queue.next() {
                 Some(item) => run_item(item, &mut state),
@@ -242,8 +249,11 @@ impl Pool {
 
 /// Runs one work item with the pool's lock released, and charges its time to its job.
 pub(super) fn run_item(item: WorkItem<Runnable>, state: &mut MutexGuard<'_, PoolState>) {
-    IN_BACKGROUND.set(matches!(item, WorkItem::Job { share: Share::Background(_), .. }));
     let began = Instant::now();
+    IN_BACKGROUND.set(match item {
+        WorkItem::Job { job, share: Share::Background(_), .. } => Some(job),
+        _ => None,
+    });
     thread_role::begin_quantum(began);
     match item {
         WorkItem::Quick(step) => _ = MutexGuard::unlocked(state, || step.run()),
@@ -255,7 +265,7 @@ pub(super) fn run_item(item: WorkItem<Runnable>, state: &mut MutexGuard<'_, Pool
                 None => chunk_source.expect("only a registered job has chunks").run_chunk(share.is_by_deadline()),
             });
             // A preempted item's time is charged by the threads that were blocked for it.
-            if !thread_role::is_preempted() {
+            if !is_preempted() {
                 state.queue.charge(job, share, began.elapsed().saturating_sub(YIELDED_TIME.get() - yielded_before));
             }
         }
@@ -283,4 +293,93 @@ pub(crate) fn failure_of_panic(panic: &(dyn Any + Send)) -> Failure {
         text.unwrap_or("no reason given")
     ))
     .abridged()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::thread::{current, sleep};
+
+    use super::*;
+
+    const STEP: Duration = Duration::from_millis(5);
+
+    /// Runs `task` as background work, on a pool of one thread.
+    async fn in_background<T: Send + 'static>(task: impl FnOnce(&Pool) -> T + Send + 'static) -> T {
+        let pool = Pool::start(1, Budget::new(1 << 40)).unwrap();
+        let same_pool = pool.clone();
+        let outcome = pool.run_task(Priority::Of(UNREGISTERED), pool.account(), move || Ok(task(&same_pool))).await;
+        pool.stop();
+        outcome.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_preempted_task_does_not_run_other_jobs_on_its_permit() {
+        let (own_thread, other_task) = in_background(|pool| {
+            while !is_preempted() {
+                sleep(STEP);
+                budget::check().unwrap();
+            }
+            let other_task = pool.spawn(Priority::Of(UNREGISTERED_AT_FIRST), async { current().id() });
+            pool.yield_to_foreground();
+            // The pool must not be stopped before it has run the other task.
+            while !other_task.is_finished() {
+                budget::check().unwrap();
+            }
+            (current().id(), other_task)
+        })
+        .await;
+        assert_ne!(other_task.await, own_thread);
+    }
+
+    struct NoChunks;
+
+    impl ChunkSource for NoChunks {
+        fn run_chunk(self: Arc<Self>, _: bool) {}
+    }
+
+    #[tokio::test]
+    async fn a_task_that_is_preempted_on_top_of_another_inherits_its_priority() {
+        let pool = Pool::start(1, Budget::new(1 << 40)).unwrap();
+        let [answering, stalled] = [JobId(1), JobId(2)];
+        for job in [answering, stalled] {
+            let mut state = pool.0.state.lock();
+            state.queue.register(job, Tenant::Upkeep, DateTime::UNIX_EPOCH);
+            state.queue.set_demand(job, Demand { priority: MapPriority::Usable, ..Demand::NOTHING_YET });
+            state.chunk_sources.insert(job, Arc::new(NoChunks));
+        }
+        // The run queue now gives this job no permits, as it would in a long rush of new queries.
+        pool.0.state.lock().queue.set_waiting(stalled, true);
+        let (same_pool, account) = (pool.clone(), pool.account());
+        let pause = pool.pause(Priority::Of(stalled), Default::default());
+        let until_preempted = || {
+            while !is_preempted() {
+                sleep(STEP);
+                budget::check()?;
+            }
+            Ok(())
+        };
+        let answer = pool.run(Priority::Answer(answering), async move {
+            let on_top = same_pool.spawn(Priority::Quick, async move { account.run(pause, until_preempted) });
+            while !on_top.is_finished() {
+                same_pool.yield_to_foreground();
+            }
+            on_top.await
+        });
+        tokio::time::timeout(Duration::from_secs(30), answer).await.expect("the answer is held up").unwrap();
+        pool.stop();
+    }
+
+    #[tokio::test]
+    async fn a_task_that_keeps_yielding_is_still_preempted() {
+        let is_ever_preempted = in_background(|pool| {
+            (0..100).any(|_| {
+                sleep(STEP);
+                pool.spawn(Priority::Quick, async {}).detach();
+                pool.yield_to_foreground();
+                budget::check().unwrap();
+                is_preempted()
+            })
+        });
+        assert!(is_ever_preempted.await);
+    }
 }

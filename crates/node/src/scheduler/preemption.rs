@@ -16,13 +16,14 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::time::{Duration, Instant};
 
+use async_task::Task;
 use firstlight_compute::budget::{self, Account, Pause};
 use firstlight_model::{Failure, JobId};
 use tokio_util::sync::CancellationToken;
 
 use super::pool::{Pool, STACK_BYTES, UNREGISTERED, UNREGISTERED_AT_FIRST, failure_of_panic};
 use super::run_queue::Priority;
-use super::thread_role::{DEADLINE, PREEMPTIONS, THREAD_ROLE, ThreadRole, is_preempted};
+use super::thread_role::{DEADLINE, INTERRUPTED, PREEMPTIONS, THREAD_ROLE, ThreadRole, is_preempted};
 
 /// How long a preempted task runs on each permit.
 const QUANTUM: Duration = Duration::from_millis(20);
@@ -142,29 +143,37 @@ impl Pool {
             return;
         }
         PREEMPTIONS.set(PREEMPTIONS.get() + 1);
-        let priority = match priority.job().filter(|job| self.0.state.lock().chunk_sources.contains_key(job)) {
+        let is_registered = |job: &JobId| self.0.state.lock().chunk_sources.contains_key(job);
+        let priority = match priority.job().filter(is_registered) {
             Some(job) if priority == Priority::QuickOf(job) => Priority::Answer(job),
             Some(_) => priority,
             None if PREEMPTIONS.get() <= FOREGROUND_PERMITS => Priority::Of(UNREGISTERED_AT_FIRST),
             None => Priority::Of(UNREGISTERED),
         };
         let (lender, permit) = channel();
-        let lend = async move {
-            let (permit, released) = channel::<()>();
-            if lender.send(permit).is_ok() {
-                _ = released.recv();
-            }
+        let request = |priority| {
+            let lender = lender.clone();
+            self.spawn(priority, async move {
+                let (permit, released) = channel::<()>();
+                if lender.send(permit).is_ok() {
+                    _ = released.recv();
+                }
+            })
         };
+        // Priority inheritance: work that yielded to this task waits below it on the stack, perhaps with an answer that
+        // is due. So the task asks in that job's name too, and takes whichever permit comes first.
+        let inherited = INTERRUPTED.get().filter(is_registered).map(Priority::Answer);
         // The request is queued before a thread comes free, or that thread would start another of the same job's
         // chunks.
-        let queued = self.spawn(priority, lend);
+        let queued = Vec::from_iter([priority].into_iter().chain(inherited).map(request));
+        drop(lender);
         if is_pooled && self.start_thread().is_err() {
             return;
         }
         // The old permit must be released before the wait for the next, which may need the very thread that it blocks.
         THREAD_ROLE.set(ThreadRole::Preempted { permit: None });
         THREAD_ROLE.set(ThreadRole::Preempted { permit: self.wait_for_permit(permit) });
-        queued.detach();
+        queued.into_iter().for_each(Task::detach);
         DEADLINE.set(Some(Instant::now() + QUANTUM));
     }
 

@@ -5,6 +5,8 @@ use std::cell::{Cell, RefCell};
 use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
+use firstlight_model::JobId;
+
 /// How long a work item runs before it is first preempted. This is far longer than an ordinary chunk, since a preempted
 /// task keeps its memory while others start.
 const FIRST_QUANTUM: Duration = Duration::from_millis(250);
@@ -32,6 +34,9 @@ thread_local! {
 
     /// How often this thread has been preempted. It exits with its work item, so that is the item's count too.
     pub(super) static PREEMPTIONS: Cell<u32> = const { Cell::new(0) };
+
+    /// The job whose work has yielded this thread, and so cannot go on until the current work item ends.
+    pub(super) static INTERRUPTED: Cell<Option<JobId>> = const { Cell::new(None) };
 
     /// When this thread's quantum ends.
     pub(super) static DEADLINE: Cell<Option<Instant>> = const { Cell::new(None) };

@@ -27,6 +27,10 @@ const SHORT_TRIAL: Duration = Duration::from_millis(50);
 /// of long stages leave the other jobs' refreshes alone.
 const CHEAP_ANSWER_MAX: Duration = Duration::from_secs(1);
 
+/// That is multiplied by the node's slowdown, up to this. Otherwise a node that is short of processor time would take
+/// an ordinary answer for a costly one, which then waits for as long as cheaper ones keep coming.
+const SLOWDOWN_MAX: u32 = 4;
+
 /// An answer that has had this much cannot be on time. Until its job's next cut, it gets only its user's fair share.
 const ANSWER_ALLOWANCE: Duration = Duration::from_secs(8);
 
@@ -65,6 +69,8 @@ pub(crate) struct Refresh {
     pub(crate) awaits_running_chunks: bool,
     /// Whether it waits for a chunk that has not started, or for a stage.
     pub(crate) awaits_next_chunk: bool,
+    /// How many times longer than its processor time the node's work now takes.
+    pub(crate) slowdown: u32,
 }
 
 impl Demand {
@@ -192,12 +198,14 @@ impl JobRecord {
 
     /// The job's place by deadline, if its next answer waits for something that could run now.
     fn due(&self, queued: Queued) -> Option<Due> {
-        let Refresh { deadline, is_pressing, awaits_running_chunks, awaits_next_chunk } = self.demand.refresh?;
+        let Refresh { deadline, is_pressing, awaits_running_chunks, awaits_next_chunk, slowdown } =
+            self.demand.refresh?;
         let has_work = queued.answer_tasks
             || queued.other_tasks && awaits_running_chunks
             || self.demand.has_chunk && awaits_next_chunk;
         let spent = self.service.by_deadline;
-        let due = Due { is_costly: spent > CHEAP_ANSWER_MAX, deadline, is_pressing };
+        let is_costly = spent > CHEAP_ANSWER_MAX * slowdown.clamp(1, SLOWDOWN_MAX);
+        let due = Due { is_costly, deadline, is_pressing };
         (has_work && spent < ANSWER_ALLOWANCE && !self.demand.is_unwatched).then_some(due)
     }
 

@@ -186,6 +186,10 @@ impl<E> RunQueue<E> {
         })
     }
 
+    pub(super) fn next_quick(&mut self) -> Option<WorkItem<E>> {
+        self.quick.pop_front().map(WorkItem::Quick)
+    }
+
     /// The next item that is not background work, or `None` if there is none or the background is due its share.
     pub(super) fn next_urgent(&mut self) -> Option<WorkItem<E>> {
         if let Some(task) = self.quick.pop_front() {

@@ -7,8 +7,13 @@ use super::*;
 const CHUNK: Duration = BACKGROUND_QUANTUM;
 
 /// An answer that is nearly late, and waits for a stage or for chunks that never end.
-const PRESSING: Refresh =
-    Refresh { deadline: Duration::ZERO, is_pressing: true, awaits_running_chunks: true, awaits_next_chunk: true };
+const PRESSING: Refresh = Refresh {
+    deadline: Duration::ZERO,
+    is_pressing: true,
+    awaits_running_chunks: true,
+    awaits_next_chunk: true,
+    slowdown: 1,
+};
 
 const IMPRECISE: Demand = Demand { has_chunk: true, chunks_left: 1_000_000, ..Demand::NOTHING_YET };
 const USABLE: Demand = Demand { priority: MapPriority::Usable, ..IMPRECISE };
@@ -128,6 +133,20 @@ fn an_answer_that_takes_minutes_yields_to_cheap_ones_and_then_gets_only_its_fair
     queue.set_demand(JobId(1), USABLE);
     run(&mut queue, 16_000);
     assert_shares(&mut queue, &[50, 50]);
+}
+
+#[test]
+fn an_answer_does_not_become_costly_because_its_node_is_short_of_processor_time() {
+    let due_at = |seconds| {
+        let refresh = Refresh { deadline: Duration::from_secs(seconds), slowdown: 5, ..PRESSING };
+        Demand { refresh: Some(refresh), ..USABLE }
+    };
+    let mut queue = busy_with(&[("ann", due_at(0)), ("bob", due_at(60))]);
+    run(&mut queue, 4000);
+    assert_shares(&mut queue, &[70, 10]);
+    // An answer that is costly on any node still gives way.
+    run(&mut queue, 4800);
+    assert_shares(&mut queue, &[10, 70]);
 }
 
 #[test]

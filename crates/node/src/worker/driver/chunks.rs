@@ -100,6 +100,7 @@ impl WorkerDriver {
             is_pressing: is_mapping_due || now + PRESSING_WITHIN > deadline,
             awaits_running_chunks: awaited != AwaitedMapping::Nothing,
             awaits_next_chunk: awaited == AwaitedMapping::Next || self.stage_runner.has_waiting(),
+            slowdown: self.services.health.current().own_vitals().slowdown,
         })
     }
 
