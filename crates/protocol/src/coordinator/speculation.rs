@@ -4,7 +4,7 @@
 //! block away from node after node would never finish it.
 //!
 //! Time in a node's queue does not make a task a straggler, since the other nodes are usually as busy. That has a limit:
-//! once most nodes have long finished their parts of a scan, the tasks that are left are judged by the wall clock.
+//! once all the others have long finished their parts of a scan, the last node's tasks are judged by the wall clock.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -27,7 +27,7 @@ const SEPARATE_MAPS_MAX: usize = 64;
 #[derive(Default)]
 pub(super) struct Speculation {
     lagging_since: BTreeMap<MapTaskId, Time>,
-    /// The tasks that were unfinished when most nodes had none.
+    /// The tasks that were unfinished when only their node had any.
     last_tasks: BTreeMap<MapTaskId, Backlog>,
 }
 
@@ -65,7 +65,7 @@ impl Speculation {
         if idle.is_empty() {
             return;
         }
-        let is_scan_ending = spec.continuous.is_none() && state.horizon.is_none() && idle.len() > busy.len();
+        let is_scan_ending = spec.continuous.is_none() && state.horizon.is_none() && busy.len() == 1;
         let as_last_task = |task: &&MapTask| {
             let new = || backlog(now, task, peers).filter(|_| is_scan_ending);
             Some((task.id, self.last_tasks.get(&task.id).copied().or_else(new)?))
@@ -136,7 +136,7 @@ fn is_worth_speculating(
     let timeouts = peers.health().timeouts();
     let is_stuck_in_queue = earlier.is_some_and(|earlier| {
         let (waited, mapped) = (now - earlier.at, earlier.chunks.saturating_sub(left.chunks));
-        waited > timeouts.for_last_maps(per_chunk, attempt)
+        waited > timeouts.for_last_maps(per_chunk, attempt) * peers.health().stretch(task.node)
             && waited * left.chunks > (2 * afresh + timeouts.straggler) * mapped
     });
     is_stuck_in_queue || peers.lags(now, task.node, left.chunks, afresh, per_chunk, attempt)

@@ -36,7 +36,7 @@ pub struct Timeouts {
     pub stage: Duration,
     /// One stall can spoil a node's map rate for a report or two, so a map task must lag for this long.
     pub lag: Duration,
-    /// Once most nodes have finished their parts of a scan, the rest may wait this long for nodes that are only busy.
+    /// Once the other nodes have finished their parts of a scan, the rest may wait this long for one that is only busy.
     pub last_maps: Duration,
     /// How long a node that failed or straggled is given no work in that job. It doubles with each exclusion.
     pub exclusion: Duration,
