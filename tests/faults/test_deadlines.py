@@ -196,7 +196,7 @@ def test_a_job_whose_stages_take_4_s_is_refreshed_every_10(folder, stage_s):
 
 
 @pytest.mark.parametrize("analysts", [80, 0], ids=["80 analysts", "control"])
-def test_every_job_is_refreshed_within_10_s_under_the_full_load(folder, analysts, request):
+def test_every_job_is_refreshed_within_10_s_under_the_full_load(folder, analysts):
     """Sixteen nodes share four cores, with no fault. An answer costs a heavy job 0.3 s, so there is time for all."""
     firstlight = Firstlight()
     firstlight.run("generate", rows=30_000_000, out=folder / "data", seed=1)
@@ -216,11 +216,7 @@ def test_every_job_is_refreshed_within_10_s_under_the_full_load(folder, analysts
         ]
         time.sleep(55)
         waits = [client.waits() for client in clients]
-    assert [each for each in waits if each[0] > FIRST_ESTIMATE_S] == []
-    if analysts:
-        # The bug shows in only some runs, so the mark cannot be strict.
-        request.applymarker(pytest.mark.xfail(reason="journal/bugs/jobs-refresh-is-late-when-time-is-stolen.md"))
-    assert [each for each in waits if max(each[1:], default=0) > REFRESH_S] == []
+    assert [each for each in waits if each[0] > FIRST_ESTIMATE_S or max(each[1:], default=0) > REFRESH_S] == []
 
 
 @pytest.mark.parametrize("seconds", [4, pytest.param(1, id="control")])
