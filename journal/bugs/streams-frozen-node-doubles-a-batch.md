@@ -21,8 +21,8 @@ is a resend, made 55 minutes after the batch first counted.
 
 **Cost.** Those 503s, and up to 2,048 reads of the shared store for each overdue batch, while its partition waits. That
 limit keeps a standby from replacing every sequencer that searches. It covers over three hours past the key's expiry, if `--history` keeps
-the decisions. A longer freeze could still double a batch, but only if it began between the stamp and the append.
+the decisions. A longer freeze could still double a batch, until [a later fix](streams-long-freeze-doubles-a-batch.md).
 
 **Attacked.** A second reader stopped a real node for 248 s with a batch in its socket, and sent that batch to another node. The woken node
 answered 503 to the waiting request and to resends 11 s and 22 s later, and 200 from 33 s on. The batch counted once. The search for an expired key
-has been run only on the embedded log. A machine that is suspended whole may not count that time, and then does not refuse the requests that it had already taken in.
+has been run only on the embedded log. A machine that is suspended whole may not count that time, and then did not refuse the requests that it had already taken in: the later fix covers that too.

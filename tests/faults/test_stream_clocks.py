@@ -1,9 +1,10 @@
 """Wrong clocks, and clocks that jump, beside a stream. A case named `control` leaves out the trigger."""
 
+import json
 import os
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
@@ -86,6 +87,62 @@ def test_a_copy_that_reaches_the_log_after_its_key_has_expired_counts_once(tmp_p
         set_offset(4200)
         wait_until(lambda: streams.watermark_s(api, "scans") > time.time() + 4100, "the key has expired")
         copy.rename(messages / "1")
+        deliver(api, [scan(1, time.time() + 4230)], "1")
+        wait_until(lambda: {"id": 1} in answer(api, "SELECT id FROM scans"), "the table has the last record")
+        assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": 0}, {"id": 1}]
+
+
+def test_a_copy_that_reaches_the_log_after_the_history_has_forgotten_its_key_counts_once(tmp_path):
+    """As above, but no search can find the first copy. The test also stands in for the collector, which would take
+    over a minute to delete the decisions that are older than `--history`."""
+    variables, set_offset = settable_clock(tmp_path / "clock")
+    with Nodes(tmp_path) as nodes:
+        api = nodes.start("a", variables)
+        create(api, partitions=1, idle="1s")
+        log, copy = next(tmp_path.glob("shared/log/*/0")), tmp_path / "copy"
+        deliver(api, [scan(0, time.time())], "0")
+        copy.write_bytes((log / "messages" / "0").read_bytes())
+        decisions = next(tmp_path.glob("shared/store/*/streams/*")) / "decisions" / "0"
+        first_page = [decisions / "000000000000", decisions / "000000000000.copy"]
+        while not all(it.exists() for it in first_page):
+            deliver(api, ["a line that makes a decision"], str(time.time()))
+            time.sleep(0.1)
+        set_offset(4200)
+        wait_until(lambda: streams.watermark_s(api, "scans") > time.time() + 4100, "the key has expired")
+        deliver(api, [scan(1, time.time() + 4200)], "1")
+        wait_until(lambda: {"id": 1} in answer(api, "SELECT id FROM scans"), "the table is past the first page")
+
+        nodes.stop("a")
+        for it in first_page:
+            it.unlink()
+        ends = [int(it.name) + 1 for it in log.glob("messages/*")] + [int(it.name) for it in log.glob("floors/*")]
+        copy.rename(log / "messages" / str(max(ends)))
+        api = nodes.start("a", variables)
+        deliver(api, [scan(2, time.time() + 4200)], "2")
+        wait_until(lambda: {"id": 2} in answer(api, "SELECT id FROM scans"), "the table has the last record")
+        assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": 0}, {"id": 1}, {"id": 2}]
+
+
+def test_a_copy_that_a_machine_was_reading_when_it_was_suspended_counts_once(tmp_path):
+    """The monotonic clock stands still in a suspend, so only the date shows that the request is 70 minutes old."""
+    variables, set_offset = settable_clock(tmp_path / "clock")
+    with Nodes(tmp_path) as nodes:
+        api = nodes.start("a", variables)
+        create(api, partitions=1, idle="1s")
+        first = scan(0, time.time())
+        body = json.dumps(first).encode()
+        headers = {"Authorization": f"Bearer {api.token}", "Idempotency-Key": "0", "Content-Length": str(len(body))}
+        with closing(api.connect()) as held:
+            held.request("POST", "/v1/streams/scans/records", body[:-1], headers)
+            wait_until(lambda: api.metrics()["firstlight_ingest_bytes"] > 0, "the node has begun to read the batch")
+            deliver(api, [first], "0")
+            wait_until(lambda: tabled(api) == 1, "the resend is in the table")
+            set_offset(4200)
+            wait_until(lambda: streams.watermark_s(api, "scans") > time.time() + 4100, "the key has expired")
+            # On a starved machine, the node may have given up on the body.
+            with suppress(OSError):
+                held.send(body[-1:])
+                held.getresponse()
         deliver(api, [scan(1, time.time() + 4230)], "1")
         wait_until(lambda: {"id": 1} in answer(api, "SELECT id FROM scans"), "the table has the last record")
         assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": 0}, {"id": 1}]

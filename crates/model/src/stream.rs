@@ -269,6 +269,30 @@ pub struct BatchId {
     pub body: u64,
 }
 
+impl BatchId {
+    /// The id of a batch that was sent with no key. Half of the key that it gets is its body's digest, which tells it
+    /// from a sender's.
+    pub fn without_key(body: u64, random: u64) -> BatchId {
+        BatchId { key: u128::from(body) << 64 | u128::from(random), body }
+    }
+
+    /// Whether the sender gave the key. Such a batch is acknowledged only once a sequencer has admitted it.
+    pub fn has_senders_key(self) -> bool {
+        self.key >> 64 != u128::from(self.body)
+    }
+}
+
+/// What a search of the stored decisions shows of an idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeySearch {
+    /// This batch had the key, and counted.
+    Found(BatchId),
+    /// No batch had the key in the period that matters.
+    Absent,
+    /// The decisions that could tell are gone, or too far back to read.
+    Inconclusive,
+}
+
 /// What a sequencer makes of a batch. It depends only on the batches before it in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
@@ -276,7 +300,8 @@ pub enum Admission {
     First,
     /// The same key and body came before. It is left out.
     Repeat,
-    /// The key came before with another body. It is left out, and its sender must be told.
+    /// The key came before with another body, or may have come too long ago to tell. It is left out, and its
+    /// sender must be told.
     Conflict,
 }
 
@@ -293,7 +318,7 @@ pub struct Decision {
     pub clock: Micros,
     /// The offsets of the messages that are left out, because their keys had been seen.
     pub duplicates: Vec<u64>,
-    /// Those of the `duplicates` whose keys had been seen with another body.
+    /// Those of the `duplicates` whose keys had been seen with another body, or could not be checked.
     pub conflicts: Vec<u64>,
     /// The batches whose idempotency keys were first seen in it.
     pub keys: Vec<BatchId>,

@@ -1,6 +1,7 @@
 //! Streams, as a server sees them. Their names are not case-sensitive.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use firstlight_model::Failure;
 use firstlight_model::api::Column;
@@ -68,7 +69,8 @@ impl StreamsApi {
     }
 
     /// Appends JSON lines under an idempotency `key`, and returns once they are durable. The caller's `reservation` of
-    /// memory is held for as long as the lines are, even if this future is dropped.
+    /// memory is held for as long as the lines are, even if this future is dropped. `received` is when the request
+    /// began, by this machine's clock.
     pub async fn append(
         &self,
         name: &str,
@@ -76,10 +78,11 @@ impl StreamsApi {
         lines: Vec<u8>,
         reservation: impl Send + 'static,
     ) -> Result<Appended, Failure> {
-        self.ingest.clone().append(name.to_lowercase(), key, lines, reservation).await
+        self.ingest.clone().append(name.to_lowercase(), key, lines, received, reservation).await
     }
 
     /// Counts, in the node's metrics, a batch that was refused for lack of memory.
+        received: SystemTime,
     pub fn count_overload(&self) {
         self.metrics.streams.overloads.inc();
     }

@@ -6,7 +6,7 @@
 //! Invariant: no batch that has waited out a long freeze is stamped as if it had just arrived.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
 
@@ -41,9 +41,10 @@ impl Freezes {
         }
     }
 
-    /// Whether a request that is being served now may have waited out a long freeze.
-    pub(crate) fn has_just_thawed(&self) -> bool {
-        self.0.lock().has_just_thawed(Instant::now())
+    /// Whether a request that this node began to read at `received` may have waited out a long freeze. Only the wall
+    /// clock shows that the whole machine was suspended.
+    pub(crate) fn may_have_held_up(&self, received: SystemTime) -> bool {
+        self.0.lock().has_just_thawed(Instant::now()) || received.elapsed().is_ok_and(|age| age > LONG_FREEZE)
     }
 }
 

@@ -4,6 +4,7 @@
 //! drops them by their idempotency key.
 
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use firstlight_model::Failure;
 use firstlight_model::stream::Ingested;
@@ -49,12 +50,15 @@ impl Ingest {
         name: String,
         key: Option<Vec<u8>>,
         lines: Vec<u8>,
+        received: SystemTime,
         reservation: impl Send + 'static,
     ) -> Result<Appended, Failure> {
-        // A batch without a key gets a random one. A client's resend then counts again, but a duplicate made by the
-        // log's own retries is still dropped.
-        let has_key = key.is_some();
-        let key = key.unwrap_or_else(|| rand::random::<[u8; 16]>().to_vec());
+        let (has_key, key) = (key.is_some(), key.unwrap_or_default());
+        let too_old = |node: &str| {
+            Failure::Transient(format!(
+                "{node} has just woken from a long freeze, and cannot tell how old the batch is; send it again, with the same key"
+            ))
+        };
         let task_failed = |error| Failure::Transient(format!("the batch was not logged: {error}"));
         // A separate task is not cancelled if the sender disconnects. So the reservation lasts as long as the memory is
         // in use, and a read of the metadata store that other batches are waiting for is completed.
@@ -66,11 +70,8 @@ impl Ingest {
             }
             let parser = self.parsers.acquire().await;
             let (arrival, parsed) = (self.cluster_clock.now().await?, stream.clone());
-            if has_key && self.freezes.has_just_thawed() {
-                return Err(Failure::Transient(format!(
-                    "{} has just woken from a long freeze, and cannot tell how old the batch is; send it again, with the same key",
-                    self.membership.name()
-                )));
+            if has_key && self.freezes.may_have_held_up(received) {
+                return Err(too_old(self.membership.name()));
             }
             let batch = tokio::task::spawn_blocking(move || parsed.parse(&key, arrival, &lines))
                 .await
@@ -82,8 +83,9 @@ impl Ingest {
             }
             let offset = stream.log(batch.partition).append(batch.message).await?;
             drop(reservation);
-            if has_key && is_conflict(&self.membership, &self.exchange, &stream, batch.partition, offset).await? {
-                return Ok(Appended::KeyReused);
+            let (partition, is_overdue) = (batch.partition, self.freezes.may_have_held_up(received));
+            if has_key && is_conflict(&self.membership, &self.exchange, &stream, partition, offset, is_overdue).await? {
+                return if is_overdue { Err(too_old(self.membership.name())) } else { Ok(Appended::KeyReused) };
             }
             self.metrics.streams.count_ingested(stream.name(), &batch.reply);
             Ok(Appended::Accepted(batch.reply))

@@ -23,12 +23,16 @@ const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const DEADLINE: Duration = Duration::from_secs(5);
 
 /// Whether the batch at `offset` is dropped because its key was first used with a different body.
+///
+/// Two sequencers may differ on a batch that `is_overdue`, since one may no longer find its key. So only the stored
+/// decision is believed.
 pub(crate) async fn is_conflict(
     membership: &Membership,
     exchange: &Exchange,
     stream: &Arc<Stream>,
     partition: u32,
     offset: u64,
+    is_overdue: bool,
 ) -> Result<bool, Failure> {
     let from_sequencer = async {
         let sequencers = stream.id().place(stream.partitions(), &membership.members().ids());
@@ -42,7 +46,7 @@ pub(crate) async fn is_conflict(
     };
     tokio::select! {
         // A failed call disables only this branch, which leaves the answer to the stored decisions.
-        Some(is_conflict) = from_sequencer => Ok(is_conflict),
+        Some(is_conflict) = from_sequencer, if !is_overdue => Ok(is_conflict),
         is_conflict = from_decisions => is_conflict,
         () = sleep(DEADLINE) => Err(Failure::Transient(format!(
             "partition {partition} of the stream {} has not yet checked the batch's key; send it again, with the same key",

@@ -138,6 +138,20 @@ impl Sequencer {
         admission
     }
 
+    /// Like [`Sequencer::admit`], after a search that could not tell whether the batch is a repeat.
+    ///
+    /// A batch with a sender's key is left out. That loses nothing: the node that appends so late acknowledges only what
+    /// a stored decision has admitted. Any other batch is no sender's repeat, and has been acknowledged already.
+    pub fn admit_unchecked(&mut self, offset: u64, batch: BatchId, arrival: Micros, clock: Micros) -> Admission {
+        // After the clock has been set back, a fresh batch seems overdue too.
+        if !batch.has_senders_key() || clock.saturating_sub(arrival) <= keys::APPEND_DELAY_MAX {
+            return self.admit(offset, batch, arrival);
+        }
+        self.duplicates.push(offset);
+        self.conflicts.push(offset);
+        Admission::Conflict
+    }
+
     /// Whether the chunk must end here, lest the head outgrow the metadata store.
     pub fn is_full(&self) -> bool {
         self.keys.undecided() + self.duplicates.len() >= keys::PER_DECISION_MAX

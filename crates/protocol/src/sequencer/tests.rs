@@ -363,6 +363,18 @@ fn a_copy_that_a_frozen_node_appends_after_its_key_has_expired_does_not_count_ag
     }
 }
 
+#[test]
+fn an_overdue_batch_that_cannot_be_checked_counts_only_if_it_has_no_key() {
+    let mut sequencer = Sequencer::resume(RULES, Head::start(ME, 0), [].iter());
+    let (keyed, now) = (BatchId { key: 1, body: 1 }, START + 24 * HOUR);
+    assert_eq!(sequencer.admit_unchecked(0, keyed, START, now), Admission::Conflict);
+    assert_eq!(sequencer.admit_unchecked(1, BatchId::without_key(1, 1), START, now), Admission::First);
+    // The key of the batch that was left out is still free, for the sender to send it again.
+    assert_eq!(sequencer.admit_unchecked(2, keyed, now, now), Admission::First);
+    let decision = sequencer.decide(3, sequencer.head().position, &EventTimes::default(), now).unwrap();
+    assert_eq!((decision.duplicates, decision.conflicts), (vec![0], vec![0]));
+}
+
 /// Gives a lone partition a first batch at `START`, and then a batch each second, with these times. Returns how many
 /// records were late, once the sender has paused.
 fn late_after_a_lone_first_batch(later: &[&[Micros]], is_taken_over: bool) -> u64 {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::time::Duration;
+use std::time::SystemTime;
 
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query, State};
@@ -161,13 +162,14 @@ pub(super) async fn ingest(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Ingested>, Refused> {
+    let received = SystemTime::now();
     let read = budget.read(&caller.user, body, BATCH_LIMITS).await;
     if matches!(read, Err(BodyError::NoRoom)) {
         streams.count_overload();
     }
     let (lines, reservation) = read?;
     let key = headers.get("Idempotency-Key").filter(|key| !key.is_empty()).map(|key| key.as_bytes().to_vec());
-    match streams.append(&name, key, lines, reservation).await? {
+    match streams.append(&name, key, lines, received, reservation).await? {
         Appended::Accepted(reply) => Ok(Json(reply)),
         Appended::NoSuchStream => Err(unknown(&name)),
         Appended::TooManyLines(lines_max) => Err(Refused::new(

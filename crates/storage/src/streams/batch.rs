@@ -54,6 +54,9 @@ impl Stream {
     }
 
     /// Parses JSON lines that arrived at `arrival` under the idempotency key `key`. Blank lines are not records.
+    ///
+    /// An empty `key` is none, and the batch gets a random one. A client's resend then counts again, but a duplicate
+    /// made by the log's own retries is still dropped.
     pub fn parse(&self, key: &[u8], arrival: Micros, lines: &[u8]) -> Result<Batch, Failure> {
         if let Some(topic) = &self.definition().topic {
             return Err(Failure::Permanent(format!(
@@ -74,10 +77,11 @@ impl Stream {
             }
         }
 
-        let (key, accepted) = (xxh3_128(key), columns.rows() as u64);
+        let (body, accepted) = (xxh3_64(lines), columns.rows() as u64);
+        let key = if key.is_empty() { BatchId::without_key(body, rand::random()).key } else { xxh3_128(key) };
         let mut message = vec![VERSION];
         message.put_u128_le(key);
-        message.put_u64_le(xxh3_64(lines));
+        message.put_u64_le(body);
         message.put_i64_le(arrival);
         message.put(encode(&rejected));
         let write = || {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
-use firstlight_model::stream::{BatchId, Decision, Head, Micros, PAGE_DECISIONS, Position, StreamId};
+use firstlight_model::stream::{Decision, Head, KeySearch, Micros, PAGE_DECISIONS, Position, StreamId};
 use firstlight_model::{Cut, Failure, vital};
 use futures::StreamExt;
 use futures::future::try_join_all;
@@ -130,31 +130,28 @@ impl Stream {
         Ok(wanted(&self.page(partition, seqs.start / PAGE_DECISIONS).await?))
     }
 
-    /// The latest batch that counted with this `key`, among the decisions before `end` that were made `since` then and
-    /// are still stored.
-    pub async fn find_key(
-        &self,
-        partition: u32,
-        key: u128,
-        since: Micros,
-        end: u64,
-    ) -> Result<Option<BatchId>, Failure> {
-        let pages = (0..end.div_ceil(PAGE_DECISIONS)).rev().take(SEARCHED_PAGES_MAX);
+    /// Looks for the latest batch that counted with this `key`, among the decisions before `end` that were made `since`
+    /// then.
+    pub async fn find_key(&self, partition: u32, key: u128, since: Micros, end: u64) -> Result<KeySearch, Failure> {
+        let stored_pages = end.div_ceil(PAGE_DECISIONS);
+        let pages = (0..stored_pages).rev().take(SEARCHED_PAGES_MAX);
         let read = |page| self.decisions(partition, page * PAGE_DECISIONS..end);
         let mut pages = futures::stream::iter(pages).map(read).buffered(SEARCHED_AT_ONCE);
         while let Some(page) = pages.next().await {
             let page = match page {
-                Err(Failure::Permanent(_past_the_history)) => break,
+                Err(Failure::Permanent(_past_the_history)) => return Ok(KeySearch::Inconclusive),
                 page => page?,
             };
             for decision in page.iter().rev() {
-                let found = decision.keys.iter().find(|batch| batch.key == key).filter(|_| decision.clock >= since);
-                if found.is_some() || decision.clock < since {
-                    return Ok(found.copied());
+                if decision.clock < since {
+                    return Ok(KeySearch::Absent);
+                }
+                if let Some(&first) = decision.keys.iter().find(|batch| batch.key == key) {
+                    return Ok(KeySearch::Found(first));
                 }
             }
         }
-        Ok(None)
+        Ok(if stored_pages > SEARCHED_PAGES_MAX as u64 { KeySearch::Inconclusive } else { KeySearch::Absent })
     }
 
     /// How many records the chunks of `cut` found late before their partitions' watermarks reached `time`. The count

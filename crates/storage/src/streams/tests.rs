@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use arrow::array::AsArray;
 use arrow::datatypes::Decimal128Type;
 use arrow::util::pretty::pretty_format_batches;
+use firstlight_model::stream::KeySearch::{Absent, Found, Inconclusive};
 use firstlight_model::stream::{BatchId, Decision, Head, Micros, PAGE_DECISIONS, Position};
 use firstlight_model::{JobId, NodeId};
 use tempfile::TempDir;
@@ -224,13 +225,27 @@ fn an_expired_key_is_found_in_the_stored_decisions() {
     (0..70).for_each(|_| drop(fixture.decide()));
     let find = |key, since| {
         let stream = fixture.elsewhere();
-        fixture.runtime.block_on(stream.find_key(0, key, since * SECOND, 68)).unwrap().map(|batch| batch.body)
+        fixture.runtime.block_on(stream.find_key(0, key, since * SECOND, 68)).unwrap()
     };
-    assert_eq!([5, 10, 40, 67, 68, 99].map(|key| find(key, 10)), [None, Some(10), Some(40), Some(67), None, None]);
+    let found = |body| Found(BatchId { key: u128::from(body), body });
+    let searches = [5, 10, 40, 67, 68, 99].map(|key| find(key, 10));
+    assert_eq!(searches, [Absent, found(10), found(40), found(67), Absent, Absent]);
+    assert_eq!(find(99, 0), Absent);
     for key in fixture.stream.page_keys(0, 0) {
         fixture.runtime.block_on(fixture.stream.stores.store.delete(&key)).unwrap();
     }
-    assert_eq!([10, 40].map(|key| find(key, 0)), [None, Some(40)]);
+    assert_eq!([10, 40].map(|key| find(key, 0)), [Inconclusive, found(40)]);
+}
+
+#[test]
+fn a_logged_batch_shows_whether_its_sender_gave_a_key() {
+    let fixture = StreamFixture::new();
+    let id = |key: &[u8]| {
+        let message = fixture.stream.parse(key, 0, b"{}").unwrap().message;
+        fixture.stream.key_of(&Message { offset: 0, stamp: None, payload: &message }).unwrap().0
+    };
+    assert!(id(b"key").has_senders_key() && !id(b"").has_senders_key());
+    assert!(id(b"key") == id(b"key") && id(b"") != id(b""));
 }
 
 #[test]

@@ -9,7 +9,7 @@
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
-use firstlight_model::stream::{Admission, BatchId, Head, Micros, PAGE_DECISIONS};
+use firstlight_model::stream::{Admission, BatchId, Head, KeySearch, Micros, PAGE_DECISIONS};
 use firstlight_protocol::{NextStep, Probe, Sequencer};
 use firstlight_storage::meta::Version;
 use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Reader};
@@ -100,11 +100,15 @@ fn admit(
     batch: BatchId,
     arrival: Micros,
 ) -> Result<Admission, Failure> {
-    if let Some(since) = sequencer.must_search_since(batch, arrival)
-        && let Some(first) =
-            owned.wait(owned.stream.find_key(owned.partition, batch.key, since, sequencer.head().keys_from))?
-    {
-        sequencer.on_key_found(first);
+    if let Some(since) = sequencer.must_search_since(batch, arrival) {
+        match owned.wait(owned.stream.find_key(owned.partition, batch.key, since, sequencer.head().keys_from))? {
+            KeySearch::Found(first) => sequencer.on_key_found(first),
+            KeySearch::Absent => {}
+            KeySearch::Inconclusive => {
+                let clock = owned.wait(owned.node.cluster_clock.now())?;
+                return Ok(sequencer.admit_unchecked(offset, batch, arrival, clock));
+            }
+        }
     }
     Ok(sequencer.admit(offset, batch, arrival))
 }

@@ -18,7 +18,7 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -101,13 +101,17 @@ impl FolderLog {
         Ok(last.map_or(0, |last| last + 1).max(self.floor()?))
     }
 
-    /// Appends a message, and returns its offset.
-    fn link(&self, message: &[u8]) -> io::Result<u64> {
+    /// Appends a message, and returns its offset. The append `began` at that time.
+    fn link(&self, message: &[u8], began: SystemTime) -> io::Result<u64> {
         let mut draft = tempfile::NamedTempFile::new_in(self.path.join("drafts"))?;
         draft.write_all(message)?;
         draft.write_all(&xxh3_64(message).to_le_bytes())?;
         draft.as_file().sync_all()?;
         loop {
+            // An earlier turn's link may have counted before it was trimmed, and its key is remembered only for a time.
+            if began.elapsed().is_ok_and(|age| age > TEMPORARY_FILE_TTL) {
+                return Err(io::Error::other("an append was held up for over ten minutes"));
+            }
             let mut offset = match self.taken.load(Relaxed) {
                 0 => self.end()?,
                 taken => taken.max(self.floor()?),
@@ -158,7 +162,8 @@ impl FolderLog {
 impl Log for FolderLog {
     async fn append(&self, message: Bytes) -> Result<u64, Failure> {
         // An empty file needs no room. If even that cannot be made, nor can a probe's.
-        self.run(move |folder| folder.link(&message).inspect_err(|_| _ = File::create(folder.path.join(REFUSED)))).await
+        let note_refusal = |folder: &FolderLog| _ = File::create(folder.path.join(REFUSED));
+        self.run(move |folder| folder.link(&message, SystemTime::now()).inspect_err(|_| note_refusal(folder))).await
     }
 
     fn wake_readers(&self, offset: u64) {
@@ -304,6 +309,15 @@ mod tests {
         other.trim(3).await.unwrap();
         sleeper.append("new".into()).await.unwrap();
         assert_eq!(read_all(&*other, 3).unwrap(), [b"new"]);
+    }
+
+    #[tokio::test]
+    async fn a_writer_that_slept_for_hours_links_nothing_more() {
+        let dir = tempfile::tempdir().unwrap();
+        let [log, _] = two_handles(dir.path()).await;
+        let sleeper = FolderLog { path: dir.path().join("t/0"), taken: Arc::default(), awaited: Arc::default() };
+        assert!(sleeper.link(b"old", SystemTime::now() - Duration::from_secs(4 * 3600)).is_err());
+        assert_eq!(log.bounds().await.unwrap(), (0, 0));
     }
 
     #[tokio::test]
