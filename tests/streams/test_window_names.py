@@ -6,7 +6,7 @@ from collections import Counter
 import pytest
 
 from support.api import RefusedError
-from support.live_stream import SECONDS, eventually, send_live, state, stream, windows
+from support.live_stream import SECONDS, eventually, record, send, send_live, state, stream, windows
 from support.streams import rows
 
 
@@ -30,6 +30,17 @@ def test_a_window_with_records_is_not_left_out_for_its_having(tmp_path, having):
         )
         send_live(cluster, 2)
         assert [it["rows"] for it in eventually(lambda: windows(cluster, job))][:1] == [[{"n": 0}]]
+
+
+def test_a_window_with_records_is_not_left_out_for_its_qualify(tmp_path):
+    with stream(tmp_path, lateness="1s", cluster_options={"nodes": 1}, idle="1s") as cluster:
+        firsts = (
+            f"SELECT id FROM {SECONDS} QUALIFY row_number() OVER (PARTITION BY code ORDER BY id) = 1 AND code = 'x'"
+        )
+        job = cluster.api.submit(f"SELECT count(*) AS n FROM ({firsts})", since="start")
+        send(cluster, record(1_700_000_000, code="y"), record(1_700_000_001, code="x"))
+        first = next(event for event in cluster.api.watch(job) if event["type"] == "window")
+        assert first["rows"] == [{"n": 0}]
 
 
 def test_a_name_is_never_unknown_while_it_is_used_again(tmp_path):

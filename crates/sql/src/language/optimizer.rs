@@ -50,11 +50,12 @@ fn filters_a_total(node: &LogicalPlan) -> bool {
     }
 }
 
-/// A `HAVING` on a key would become a `WHERE`, and a window whose groups all fail it would be left out as if empty.
+/// A `HAVING` or a `QUALIFY` on a key would become a `WHERE`, and a window whose groups all fail it would be left out as
+/// if empty.
 fn filters_groups_of_windows(node: &LogicalPlan) -> bool {
     let LogicalPlan::Filter(filter) = node else { return false };
     match &*filter.input {
-        aggregate @ LogicalPlan::Aggregate(_) => reads_windows(aggregate),
+        grouping @ (LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) => reads_windows(grouping),
         input => filters_groups_of_windows(input),
     }
 }
