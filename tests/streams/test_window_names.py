@@ -79,3 +79,18 @@ def test_no_table_or_stream_hides_the_windows_of_a_running_query(tmp_path):
         assert "running query" in cluster.fail("stream", "create", "q", schema="ts TIMESTAMP", time="ts", lateness="1s")
         cluster.api.cancel(job)
         cluster.add_table("q", path)
+
+
+def test_a_querys_name_always_gives_its_own_windows(tmp_path):
+    with stream(tmp_path, cluster_options={"nodes": 1}) as cluster:
+        sql = f"SELECT count(*) AS n FROM {SECONDS}"
+        job = cluster.api.submit(sql, name="windows_2027")
+        assert rows(cluster, "SELECT count(n) AS n FROM windows_2027") == [{"n": 0}]
+
+        for name in (f"windows_{job}", "a" * 16):
+            with pytest.raises(RefusedError, match="taken for a job"):
+                cluster.api.submit(sql, name=name)
+        (path := tmp_path / "q.csv").write_text("n\n1\n")
+        assert "running query" in cluster.fail("table", "add", f"windows_{job}", path)
+        cluster.api.submit(sql, name="q_rejected")
+        assert "running query" in cluster.fail("stream", "create", "q", schema="ts TIMESTAMP", time="ts", lateness="1s")

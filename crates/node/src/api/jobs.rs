@@ -29,9 +29,6 @@ use crate::operations::planning::Planner;
 use crate::operations::submit::{Accepted, SubmitError, Submitter};
 use crate::streams::continuous;
 
-/// The length of a job's id in hexadecimal. Anything else is a continuous job's name, even if it is all digits.
-const ID_DIGITS: usize = 16;
-
 /// The cluster's jobs.
 #[derive(Clone)]
 pub struct JobsApi {
@@ -87,9 +84,9 @@ impl JobsApi {
 
     /// The job with this id, or the latest continuous job of this name. `None` if there is none, or it has expired.
     pub async fn find(&self, id_or_name: &str) -> Result<Option<JobHandle>, Failure> {
-        let id = match id_or_name.parse::<JobId>() {
-            Ok(id) if id_or_name.len() == ID_DIGITS => Some(id),
-            _ => continuous::job_named(&self.records, id_or_name).await?,
+        let id = match continuous::as_job_id(id_or_name) {
+            Some(id) => Some(id),
+            None => continuous::job_named(&self.records, id_or_name).await?,
         };
         let Some(id) = id else { return Ok(None) };
         let plan = self.records.plan(id).await?;

@@ -9,7 +9,7 @@ use firstlight_model::stream::{StreamDefinition, StreamId, StreamStatus};
 use firstlight_storage::streams::Streams;
 use futures::future::try_join_all;
 
-use crate::cluster::catalog::Catalog;
+use crate::cluster::catalog::{Catalog, REJECTED_SUFFIX};
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
 use crate::metrics::Metrics;
@@ -31,7 +31,7 @@ pub struct StreamsApi {
 impl StreamsApi {
     /// Creates a stream, unless the same one exists.
     pub async fn create(&self, name: &str, definition: StreamDefinition) -> Result<StreamStatus, Failure> {
-        refuse_name_in_use(&self.records, name).await?;
+        self.refuse_names_in_use(name).await?;
         let stream = self.catalog.add_stream(name, definition).await?;
         status_of(&self.membership, &stream).await
     }
@@ -41,9 +41,15 @@ impl StreamsApi {
         let no_id =
             |_| Failure::Permanent(format!("{id:?} is no stream's id: give the name of its folder in streams/"));
         let id = StreamId(u64::from_str_radix(id, 16).map_err(no_id)?);
-        refuse_name_in_use(&self.records, name).await?;
+        self.refuse_names_in_use(name).await?;
         let stream = self.catalog.recover_stream(name, id).await?;
         status_of(&self.membership, &stream).await
+    }
+
+    /// Neither of a stream's tables may hide the windows of a running query.
+    async fn refuse_names_in_use(&self, name: &str) -> Result<(), Failure> {
+        refuse_name_in_use(&self.records, name).await?;
+        refuse_name_in_use(&self.records, &format!("{name}{REJECTED_SUFFIX}")).await
     }
 
     /// The status of every stream.
@@ -76,13 +82,13 @@ impl StreamsApi {
         name: &str,
         key: Option<Vec<u8>>,
         lines: Vec<u8>,
+        received: SystemTime,
         reservation: impl Send + 'static,
     ) -> Result<Appended, Failure> {
         self.ingest.clone().append(name.to_lowercase(), key, lines, received, reservation).await
     }
 
     /// Counts, in the node's metrics, a batch that was refused for lack of memory.
-        received: SystemTime,
     pub fn count_overload(&self) {
         self.metrics.streams.overloads.inc();
     }

@@ -40,7 +40,7 @@ use crate::cluster::wire::{decode, encode};
 const PREFIX: &str = "tables/";
 /// Where indexes are in the shared store.
 pub(crate) const INDEXES: &str = "indexes";
-const REJECTED_SUFFIX: &str = "_rejected";
+pub(crate) const REJECTED_SUFFIX: &str = "_rejected";
 const CACHED_INDEXES: usize = 256;
 const COPIED_SEGMENTS: usize = 512;
 /// How long records that were just acknowledged get to reach a stream's table. They usually take two or three seconds.

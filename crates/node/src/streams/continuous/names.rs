@@ -13,6 +13,27 @@ use crate::cluster::records::{JobRecords, NameRecord, RecordQuota};
 /// A name is claimed just before its job's plan is stored. A claim that has had no plan for this long is abandoned.
 const CLAIM_TIMEOUT: TimeDelta = TimeDelta::seconds(5);
 
+/// A job's id is written with this many hexadecimal digits. A shorter run of them is a name.
+const ID_DIGITS: usize = 16;
+
+/// The id that `text` spells out in full, if it does.
+pub(crate) fn as_job_id(text: &str) -> Option<JobId> {
+    text.parse().ok().filter(|_| text.len() == ID_DIGITS)
+}
+
+/// Parses the job's id out of a table name of the form `windows_JOB`.
+pub(super) fn job_in(table: &str) -> Option<JobId> {
+    as_job_id(table.strip_prefix("windows_")?)
+}
+
+/// The job whose windows a table of this name would hold.
+pub(super) async fn job_behind(records: &JobRecords, table: &str) -> Result<Option<JobId>, Failure> {
+    match job_in(table) {
+        Some(job) => Ok(Some(job)),
+        None => job_named(records, table).await,
+    }
+}
+
 /// The job that holds this name, or held it last. A job that has claimed the name counts once its plan is stored.
 pub(crate) async fn job_named(records: &JobRecords, name: &str) -> Result<Option<JobId>, Failure> {
     let holder = if is_plain(name) { records.name(&name.to_lowercase()).await? } else { None };
@@ -22,10 +43,10 @@ pub(crate) async fn job_named(records: &JobRecords, name: &str) -> Result<Option
 
 /// Refuses to give a table the name of a running query, whose windows the table would hide.
 pub(crate) async fn refuse_name_in_use(records: &JobRecords, name: &str) -> Result<(), Failure> {
-    let Some(job) = job_named(records, name).await? else { return Ok(()) };
+    let Some(job) = job_behind(records, &name.to_lowercase()).await? else { return Ok(()) };
     match records.job_state(job).await? {
         Some(job_state) if job_state.value.ending.is_none() => Err(Failure::Permanent(format!(
-            "{name} is the table of a running query's windows: choose another name, or run `firstlight cancel {name}`"
+            "{name} is the table of a running query's windows: choose another name, or run `firstlight cancel {job}`"
         ))),
         _ => Ok(()),
     }
@@ -39,6 +60,9 @@ impl ContinuousPlanner {
         if !is_plain(&name) || !self.catalog.latest(vec![name.clone()]).await?.is_empty() {
             let rule = "use letters, digits and underscores, and no table's name, since its windows become a table";
             return Err(Failure::Permanent(format!("{name:?} cannot name a query: {rule}")));
+        }
+        if as_job_id(&name).or(job_in(&name)).is_some() {
+            return Err(Failure::Permanent(format!("{name:?} cannot name a query: it would be taken for a job's id")));
         }
         let records = &self.records;
         // This submit repeats an idempotency key, perhaps with a different name, which must not be bound to the job.

@@ -12,8 +12,7 @@ use firstlight_sql::{Tables, WindowCall};
 use firstlight_storage::streams::Stream;
 
 use super::ContinuousPlanner;
-use super::names::job_named;
-use super::window_tables::job_behind;
+use super::names::{job_behind, job_named};
 use crate::cluster::catalog::is_plain;
 
 /// The most reducers that a job gets by default. Every cut sends a slice from each mapping node to each reducer, so

@@ -19,9 +19,8 @@ use firstlight_storage::tables::Table;
 use futures::{StreamExt, TryStreamExt};
 
 use super::ContinuousPlanner;
-use super::names::job_named;
+use super::names::{job_behind, job_in};
 use super::window_store::windows_after;
-use crate::cluster::records::JobRecords;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::Job;
 use crate::scheduler::Priority;
@@ -109,25 +108,12 @@ impl ContinuousPlanner {
     }
 }
 
-/// The job whose windows a table of this name would hold.
-pub(super) async fn job_behind(records: &JobRecords, table: &str) -> Result<Option<JobId>, Failure> {
-    match job_in(table) {
-        Some(job) => Ok(Some(job)),
-        None => job_named(records, table).await,
-    }
-}
-
 /// Whether `plan` may read the windows of the job in `summary`. A name that two jobs have held matches both.
 pub(crate) fn reads_windows_of(plan: &Plan, summary: &JobSummary) -> bool {
     plan.sampled.iter().chain(&plan.whole).any(|table| {
         job_in(&table.name).is_some_and(|job| job.to_string() == summary.job)
             || summary.name.as_ref().is_some_and(|name| name.eq_ignore_ascii_case(&table.name))
     })
-}
-
-/// Parses the job's id out of a table name of the form `windows_JOB`.
-fn job_in(table: &str) -> Option<JobId> {
-    table.strip_prefix("windows_")?.parse().ok()
 }
 
 /// Splits `count` windows into files. With no windows there is one empty file, which carries the schema.
