@@ -15,3 +15,6 @@ leaves out duplicates, and notes each lost offset in `NAME_rejected`. Windows st
 
 **Cost.** Salvaged records are not in the stream's four counts, and their `_timing` may be `on_time` where it would have
 been `late`.
+
+**Attacked.** By running: with one batch damaged, one offset missing and every batch repeated, the salvage was killed twice and taken over. The
+rejected lines of the whole batches and the two losses were each noted once. So was each whole record. A repeat of the damaged batch is left out, though it could replace it.

@@ -13,3 +13,6 @@
 keys a batch could count twice; what its log holds still reaches the table.
 
 **Cost.** One more small write for every 32 decisions.
+
+**Attacked.** By running: with one page emptied and another's copy deleted, a restarted node still knew the keys in both, and a query from
+the start counted every record.

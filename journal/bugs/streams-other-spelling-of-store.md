@@ -13,3 +13,6 @@
 under its own spelling, and if so refuses to start.
 
 **Cost.** A new cluster's first start lists the store's root.
+
+**Attacked.** By running, on etcd: a trailing slash finds the cluster. With a doubled slash, `file://`, a symbolic link, `..` or a relative
+path, the node does not start.

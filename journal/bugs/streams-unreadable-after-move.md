@@ -15,3 +15,6 @@ made again.
 by name, size and checksums. That also covers a repeated PUT that gets a new ETag.
 
 **Cost.** None.
+
+**Attacked.** By running: after `tar` and a rename, a stream of 400,000 records, its rejected lines and a running query's table gave the
+same answers, and the stream took more records and extended its sample.

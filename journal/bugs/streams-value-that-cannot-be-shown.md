@@ -12,3 +12,6 @@
 **Fix.** Such a value is rejected, as any other that does not fit its column.
 
 **Cost.** In a text table, too, it is now a bad record.
+
+**Attacked.** By running: about 25 edge values of `TIME`, `TIME_NS`, `DATE`, the three timestamps and the event time were each rejected or
+shown. A query that computes a time out of range fails only that window.

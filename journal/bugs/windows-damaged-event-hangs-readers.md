@@ -12,3 +12,6 @@
 **Fix.** The reader is told which window is damaged, and can read on after it.
 
 **Cost.** None.
+
+**Attacked.** By running: with one window's file emptied and another's deleted, each gave its own error, the others could be read, and a
+new coordinator went on publishing. A query of the table of windows fails, and names the window.

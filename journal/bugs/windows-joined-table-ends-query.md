@@ -15,3 +15,6 @@ failed it.
 cannot load it tries again, unless the stream has been dropped.
 
 **Cost.** A continuous query's submit waits for the copy, which takes room in the shared store.
+
+**Attacked.** By running: about 25 queries joined Parquet, CSV, gzipped CSV, JSON lines and partitioned folders, in joins and subqueries, some with
+pruned blocks or one table twice. The files were deleted and both nodes restarted before the first record. Every published window equalled DuckDB's.

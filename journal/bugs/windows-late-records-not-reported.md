@@ -14,3 +14,6 @@ and its own, by their watermarks. The counts are read from the stored decisions,
 ones. The command shows them, and Python has `Window.late_records`.
 
 **Cost.** One more field in the event. A new coordinator reads the last published window once.
+
+**Attacked.** By running: 29 late records on three partitions, while one of two nodes was killed. The windows of `TUMBLE`, of `HOP`, of a filter that
+left most out and of a query whose windows all failed each reported 29 in all, both live and with `--since start`.

@@ -15,3 +15,6 @@ Seen beside it: `max` of a joined column was refused, because the optimiser made
 semi-join. That rule now leaves continuous queries alone; `tests/streams/test_joined_tables.py` has the case.
 
 **Cost.** Such a query holds the groups that it will drop.
+
+**Attacked.** By running, with `TUMBLE` and `HOP`: `DISTINCT`, `ROLLUP`, an outer `WHERE`, a join and an `IN` above the aggregate all
+gave 0. [`QUALIFY` did not](windows-left-out-for-qualify.md). A `HAVING` that is always false is refused, with a message about unions.

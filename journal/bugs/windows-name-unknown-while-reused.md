@@ -14,3 +14,6 @@ submitting node died just then, that lasted a minute. A table could also take th
 fenced after 5 s. No table or stream may take a running query's name.
 
 **Cost.** A name's record gains a job id at its end.
+
+**Attacked.** By running: names in another case are refused too. A stream's `NAME_rejected` and the table `windows_JOB`
+[were not covered](windows-name-gives-another-table.md). The reuse of a name was only read.

@@ -12,3 +12,5 @@
 **Fix.** They are a table for the program's own user, and for everybody if the job has a name.
 
 **Cost.** None.
+
+**Attacked.** By running: a named and an unnamed program's tables could be read under their ids, also after their stream was dropped. Other users were not tried.

@@ -16,3 +16,6 @@ is left out if its index is lost. A job with no stored schema (a Rust program, o
 out, and falls back on its stored rows.
 
 **Cost.** A plan's record is longer by its schema, about 100 bytes a column.
+
+**Attacked.** By running: the stream was dropped and made again with other columns, the joined table dropped, and every index, sample and
+joined copy deleted. A new node then gave the same windows and tables of a join, of two programs and of a query whose windows had failed, and two finished answers.

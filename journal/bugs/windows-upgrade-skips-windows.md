@@ -15,3 +15,6 @@ windows again. If a named job does fail, the next of that name, over the same wi
 unpublished window.
 
 **Cost.** None.
+
+**Attacked.** By reading only: a new build that plans the query otherwise is not stopped by the plan's digest, and one that cannot load it fails the
+job, so that a new submit goes on from its first unpublished window.
