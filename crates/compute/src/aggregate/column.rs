@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Int32Array, Int64Array, NullBufferBuilder, make_array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
+use arrow::compute::take;
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
@@ -14,6 +15,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::arrays::binary_of_values;
 use super::dictionary::{DictionaryEncoded, look_up};
 use super::encoding::{Encoding, cast};
+use super::error::failure;
 use crate::error::Result;
 
 pub(super) struct Column {
@@ -43,7 +45,8 @@ impl Column {
     }
 
     fn of_rows(encoding: &Encoding, batches: &[ArrayRef]) -> Result<Column> {
-        let mut words = Vec::with_capacity(batches.iter().map(|batch| batch.len()).sum());
+        let rows = batches.iter().map(|batch| batch.len()).sum();
+        let mut words = Vec::with_capacity(rows);
         let mut strings = StringInterner::default();
         // The batches of a block usually share one dictionary, which is then translated once.
         let mut translated: Option<&ArrayRef> = None;
@@ -53,6 +56,12 @@ impl Column {
                 append(&encoding.encode(batch)?, &mut strings, &mut words);
                 continue;
             };
+            // A joined table's column has all of that table in its dictionary, however few rows the chunk has.
+            if dictionary.values().len() > rows {
+                let values = take(dictionary.values(), dictionary.keys(), None).map_err(failure)?;
+                append(&encoding.encode(&values)?, &mut strings, &mut words);
+                continue;
+            }
             if !translated.is_some_and(|last| last.to_data().ptr_eq(&dictionary.values().to_data())) {
                 translation.clear();
                 append(&encoding.encode(dictionary.values())?, &mut strings, &mut translation);

@@ -5,6 +5,8 @@ use arrow::compute::{cast, concat, sort_to_indices, take};
 use arrow::datatypes::{DataType, Int32Type, IntervalMonthDayNano, TimeUnit};
 
 use super::{apply, array, page};
+use crate::aggregate::column::Column;
+use crate::aggregate::encoding::Encoding;
 use crate::aggregate::{Aggregation, Function};
 
 /// For each type, a NULL and then two values in rising order.
@@ -79,4 +81,14 @@ fn hashes_never_change() {
     let samples = samples();
     let of_row = |row| hash(&samples.iter().map(|sample| sample.slice(row, 1)).collect::<Vec<_>>());
     assert_eq!([0, 1, 2].map(of_row), [1_098_717_484, 4_037_558_313, 553_694_753]);
+}
+
+#[test]
+fn a_chunk_of_few_rows_does_not_read_all_of_a_large_dictionary() {
+    let entries = StringArray::from_iter_values((0..100).map(|entry| entry.to_string()));
+    let batch = DictionaryArray::new(Int8Array::from(vec![Some(70), None, Some(7), Some(70)]), array(entries));
+    let column = Column::new(&Encoding::of(&DataType::Utf8).unwrap(), &[array(batch)]).unwrap();
+    assert_eq!(column.bounds(), (0, 1));
+    let expected = arrow::array::BinaryArray::from_iter([Some("70"), None, Some("7"), Some("70")]);
+    assert_eq!(&column.all().unwrap(), &array(expected));
 }
