@@ -12,3 +12,6 @@
 **Fix.** Every path outside the allowed places gets the same refusal.
 
 **Cost.** None.
+
+**Attacked.** By running. Files, folders, missing paths, dangling and looping links, and names that are too long all got one message. But
+a very long path [held a thread](security-long-output-paths.md).

@@ -64,3 +64,11 @@ def test_a_refused_output_does_not_say_which_files_exist(tmp_path):
             return refused.value.body.replace(f"/{name}/", "/")
 
         assert refusal("present") == refusal("missing")
+
+
+def test_an_output_with_a_very_long_path_is_refused_before_it_is_walked(tmp_path):
+    """Each folder above it was looked up, which took a thread for many minutes."""
+    with guarded(tmp_path, allow_output=tmp_path / "results") as cluster:
+        ana = cluster.user("ana")
+        with pytest.raises(RefusedError, match="may have 4096 bytes"):
+            ana.submit("SELECT 1", output="/a" * 1_000_000)

@@ -13,6 +13,9 @@ use super::SUCCESS;
 use crate::durable::create_folder;
 use crate::objects::Address;
 
+/// Linux opens no longer path. The checks visit every folder above a target, so their time grows faster than its length.
+const PATH_BYTES_MAX: usize = 4096;
+
 /// The folders that `--allow-output` names. Some may be URLs in object stores.
 #[derive(Clone, Debug)]
 pub struct AllowedOutputs(Vec<PathBuf>);
@@ -33,6 +36,11 @@ impl AllowedOutputs {
 
     /// The canonical path of `target`, if a job may create it. Blocks while it queries an object store.
     pub fn admit(&self, target: &str) -> Result<String, Failure> {
+        if target.len() > PATH_BYTES_MAX {
+            return Err(Failure::Permanent(format!(
+                "an output's path may have {PATH_BYTES_MAX} bytes: give a shorter one"
+            )));
+        }
         let refusal = |why: &str| Failure::Permanent(format!("cannot write to {target}: {why}"));
         let elsewhere = || {
             let places: Vec<_> = self.0.iter().map(|place| place.to_string_lossy()).collect();

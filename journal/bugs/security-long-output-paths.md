@@ -1,0 +1,15 @@
+# An output with a very long path holds a thread for many minutes
+
+- **Status:** fixed
+- **Class:** 4
+- **Reported as:** new
+- **Tests:** `tests/api/test_overreach.py::test_an_output_with_a_very_long_path_is_refused_before_it_is_walked`
+
+**How it showed.** An analyst's `output` of 100,000 folders took 5 s to refuse. One of 300,000 had no reply in 30 s, and a body has room
+for a million.
+
+**Cause.** [To refuse every outside path alike](security-refusals-show-files.md), each folder above the target is looked up by its whole path.
+
+**Fix.** A path of over 4,096 bytes, which Linux would not open, is refused first.
+
+**Cost.** None.
