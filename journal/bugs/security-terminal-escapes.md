@@ -13,3 +13,6 @@
 So do Python's errors and its printed answers.
 
 **Cost.** None.
+
+**Attacked.** By running, with escapes in values, names, paths and queries. `sql`, `watch`, `jobs`, `progress` and the lists passed none on.
+[`explain` did](security-explain-passes-escapes.md).

@@ -60,3 +60,13 @@ def test_an_error_does_not_pass_a_records_escapes_to_the_terminal(cluster, comma
         printed = f"{failure.value} {db.sql('SELECT note FROM s').exact()!r}"
     assert "\x1b]" not in printed
     assert "ZXZpbA" in printed
+
+
+def test_an_explanation_does_not_pass_a_columns_escapes_to_the_terminal(cluster, tmp_path):
+    (tmp_path / "t.jsonl").write_text('{"\\u001b]52;c;ZXZpbA==\\u0007": 1}\n')
+    cluster.add_table("t", tmp_path / "t.jsonl")
+    with started(cluster, "shell") as shell:
+        in_the_shell = shell.communicate(b"EXPLAIN SELECT * FROM t;")[0].decode()
+    for printed in (cluster.run("explain", "SELECT * FROM t"), in_the_shell):
+        assert "\x1b]" not in printed
+        assert "]52;c;" in printed

@@ -147,7 +147,7 @@ impl QueryArguments {
             let Some(explanation) = signals.unless_interrupted(client.explain(sql, self.options())).await else {
                 return Ok(INTERRUPTED.into());
             };
-            output::print([explanation?.text.trim_end()]).map(|()| ExitCode::SUCCESS)
+            output::print([output::escaped(explanation?.text.trim_end())]).map(|()| ExitCode::SUCCESS)
         };
         self.tables.with_client(&self.remote, explain).await
     }

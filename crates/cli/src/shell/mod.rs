@@ -176,7 +176,7 @@ impl ShellSession<'_> {
             && first.eq_ignore_ascii_case("explain")
         {
             let explanation = self.signals.unless_interrupted(self.client.explain(rest.to_owned(), options)).await;
-            return output::print(explanation.transpose()?.iter().map(|it| it.text.trim_end()));
+            return output::print(explanation.transpose()?.iter().map(|it| output::escaped(it.text.trim_end())));
         }
         let (events, mut view) = (self.client.submit(sql, options), self.format.view(STOP_HINT));
         follow(events, view.as_mut(), self.signals, OnInterrupt::Cancel(self.client)).await.map(drop)
