@@ -17,3 +17,6 @@ new build counted and summed them all, and peaked at 182 MiB.
 
 **Cost.** A sender must split a batch that gets 413. A stream of 100 decimals takes about 41,000 lines at a time. No
 format changes.
+
+**Attacked.** By running. A stream cannot have a list of structs, which would get round the count of lines. Rejected lines
+[could repeat a long name](security-rejections-repeat-a-long-name.md).

@@ -18,7 +18,8 @@ use crate::tables::types::{TIMESTAMP_NS, sql_type_name};
 /// Keeps a batch of long records well within the 2 GiB that Arrow's strings can address.
 const BATCH_BYTES: usize = 64 << 20;
 
-const SHOWN_CHARACTERS: usize = 60;
+/// How much of a name or a value is quoted in saying why a record is bad.
+pub(super) const SHOWN_CHARACTERS: usize = 60;
 
 pub const BAD_RECORD_ADVICE: &str =
     "Fix the record, or run `firstlight table add` again with other types in --schema, or with --skip-bad-records";

@@ -5,7 +5,7 @@ use arrow::datatypes::Schema;
 use arrow::error::ArrowError;
 
 use super::column::ColumnBuilder;
-use super::decode::{OtherKeys, push_json};
+use super::decode::{OtherKeys, SHOWN_CHARACTERS, push_json};
 
 /// Accumulates JSON records into columns.
 pub struct JsonColumns {
@@ -31,7 +31,7 @@ impl JsonColumns {
     pub fn push(&mut self, record: &[u8]) -> Result<(), String> {
         let pushed = push_json(record, &self.names, &mut self.columns, self.rows, OtherKeys::Ignored).and_then(|()| {
             let is_given = self.columns[self.required].as_ref().is_some_and(|column| column.is_valid(self.rows));
-            if is_given { Ok(()) } else { Err(format!("it has no {}", self.names[self.required])) }
+            if is_given { Ok(()) } else { Err(format!("it has no {:.SHOWN_CHARACTERS$}", self.names[self.required])) }
         });
         self.rows += usize::from(pushed.is_ok());
         // Roll back a bad record's values, and fill a good one's missing keys with nulls.
