@@ -15,3 +15,6 @@ backstop](security-runaway-threads.md).
 
 **Cost.** Cached footers keep their size statistics. A table gets the smaller blocks only for files that are indexed by
 this build.
+
+**Attacked.** By running. Long values in a compressed CSV file and in a flat dictionary of text were read within memory. Five other forms
+[got past the estimate](security-encodings-hide-long-values.md).

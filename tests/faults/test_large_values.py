@@ -14,6 +14,7 @@ from contextlib import closing, suppress
 from http.client import HTTPException
 from pathlib import Path
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -138,6 +139,53 @@ def test_reading_long_values_from_parquet_stays_within_memory(tmp_path, case):
         time.sleep(2)
         cluster.assert_unharmed()
         assert reader != "query" or ended == "final"
+
+
+def write_repeated_values(path: Path, form: str) -> None:
+    """Writes 8,200 equal values of 160 KB, which take almost nothing in the file even before it is compressed."""
+    text, options = pa.array(["x" * 160_000] * 100), {"write_statistics": False, "store_schema": False}
+    values = {
+        "list_of_numbers": pa.ListArray.from_arrays(range(0, 2_000_001, 20_000), pa.repeat(0.0, 2_000_000)),
+        "fixed_length": text.cast(pa.binary(160_000)),
+        "shared_prefixes": text,
+        "text_in_a_struct": pa.StructArray.from_arrays([text], ["a"]),
+    }[form]
+    table = pa.table({"s": pa.chunked_array([values] * 82)})
+    if form == "text_in_a_struct":
+        # DuckDB does not say how long the strings of a dictionary are.
+        duckdb.from_arrow(table).write_parquet(str(path))
+    elif form == "shared_prefixes":
+        pq.write_table(table, path, use_dictionary=False, column_encoding="DELTA_BYTE_ARRAY", **options)
+    else:
+        pq.write_table(table, path, **options)
+
+
+@pytest.mark.parametrize("form", ["list_of_numbers", "fixed_length", "shared_prefixes", "text_in_a_struct"])
+def test_long_values_that_an_encoding_hides_are_read_within_memory(tmp_path, form):
+    with guarded(tmp_path) as cluster:
+        write_repeated_values(tmp_path / "t.parquet", form)
+        cluster.add_table("t", tmp_path / "t.parquet")
+        assert cluster.api.run("SELECT sum((s IS NOT NULL)::INT) AS n FROM t")[-1].get("rows") == [{"n": 8200}]
+        assert not cluster.killed
+
+
+def test_the_nulls_of_a_wide_column_that_a_file_lacks_stay_within_memory(tmp_path):
+    with guarded(tmp_path) as cluster:
+        (tmp_path / "t").mkdir()
+        pq.write_table(pa.table({"s": pa.array([b"x" * 160_000], pa.binary(160_000))}), tmp_path / "t" / "a.parquet")
+        pq.write_table(pa.table({"k": range(8200)}), tmp_path / "t" / "b.parquet")
+        cluster.add_table("t", tmp_path / "t")
+        assert cluster.api.run("SELECT sum((s IS NULL)::INT) AS n FROM t")[-1].get("rows") == [{"n": 8200}]
+        assert not cluster.killed
+
+
+def test_rejected_lines_do_not_each_repeat_a_long_name(tmp_path):
+    name = "t" * 30_000
+    with guarded(tmp_path) as cluster:
+        cluster.api.json("PUT", "/v1/streams/s", {"schema": f"{name} TIMESTAMP", "time": name, "lateness": "1s"})
+        reply = cluster.api.json("POST", "/v1/streams/s/records", b"{}\n" * 90_000)
+        assert reply["rejected"][0] == {"line": 1, "why": f"it has no {name[:60]}"}
+        assert not cluster.killed
 
 
 @pytest.mark.parametrize("depth", [2000, pytest.param(3, id="control")])

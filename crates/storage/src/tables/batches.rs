@@ -114,8 +114,8 @@ impl BlockBatches {
                     batch_rows = DICTIONARY_BATCH_ROWS.min(block.weight as usize);
                 }
                 let wide = wanted.iter().filter(|(field, whole)| !is_narrow(field, whole.as_ref()));
-                let wide = Vec::from_iter(wide.map(|(field, _)| field));
-                let rows_max = parquet::batch_rows_max(&file, block, &wide)?;
+                let wide = Vec::from_iter(wide.map(|(field, _)| field.clone()));
+                let rows_max = parquet::batch_rows_max(&file, block, &wide, &lacking(&wanted))?;
                 if rows_max < batch_rows {
                     // The cache would collect all the batches of these long values.
                     batch_rows = rows_max;

@@ -1,7 +1,5 @@
 //! Decodes one Parquet block. It yields exactly the number of rows that the index counted, or fails.
 
-use std::collections::HashSet;
-
 use arrow::array::{ArrayRef, RecordBatchReader};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use firstlight_model::Failure;
@@ -29,22 +27,6 @@ pub fn read_dictionary(file: &OpenFile, block: Block, field: &Field) -> Result<O
         let (group, first_row) = footer::group_of(footer.metadata(), block)?;
         let chunk = footer.metadata().row_group(group).column(leaf);
         dictionary::read(file, chunk, field.data_type(), first_row..first_row + block.weight as usize)
-    })
-}
-
-/// How many rows of `fields` make a batch of bounded bytes, if they are as long as is usual in the block's row group.
-pub fn batch_rows_max(file: &OpenFile, block: Block, fields: &[&FieldRef]) -> Result<usize, Failure> {
-    const BATCH_BYTES: u64 = 16 << 20;
-    if fields.is_empty() {
-        return Ok(usize::MAX);
-    }
-    guarded(file, || {
-        let footer = footer::for_decoding(file, false)?;
-        let group = footer.metadata().row_group(footer::group_of(footer.metadata(), block)?.0);
-        let names: HashSet<&String> = fields.iter().map(|field| field.name()).collect();
-        let wanted = group.columns().iter().filter(|column| names.contains(&column.column_path().parts()[0]));
-        let bytes = wanted.map(footer::decoded_bytes).fold(0, u64::saturating_add);
-        Ok((BATCH_BYTES / (bytes / group.num_rows().max(1) as u64).max(1)).max(1) as usize)
     })
 }
 

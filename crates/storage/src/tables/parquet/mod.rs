@@ -11,6 +11,7 @@ mod nans;
 mod nesting;
 mod ranges;
 mod rle;
+mod row_bytes;
 mod uuids;
 
 use std::io::BufReader;
@@ -21,10 +22,11 @@ use firstlight_model::Failure;
 use parquet::errors::ParquetError;
 use parquet::file::reader::{ChunkReader, Length};
 
-pub use self::decode::{batch_rows_max, open, read_dictionary};
+pub use self::decode::{open, read_dictionary};
 pub use self::footer::limit_cached_footers;
 pub use self::inspect::inspect;
 pub use self::ranges::ranges;
+pub use self::row_bytes::batch_rows_max;
 use super::files::{FileStream, OpenFile};
 
 /// Enough for a page header, which is all that the `parquet` crate reads as a stream.
