@@ -16,3 +16,6 @@ And a column's threshold for extreme rows served as its bound, though a block of
 **Fix.** Each expression has its true range, or none. A threshold is chosen only where every row beyond it was offered.
 
 **Cost.** A column with a giant value that its block could not offer has no extreme rows, and so wide intervals.
+
+**Attacked.** By running 85 more aggregates over three rare rows in half a million: NULLs in `CASE` and `least`, `try_cast`, powers,
+remainders, rounding, parts of dates, outer joins, subqueries and unions. Three failed outright, and no interval was far off.

@@ -14,3 +14,6 @@ is.
 A sample of keys has no extreme rows, so a column in which its build has met a NaN has no bound.
 
 **Cost.** The build screens every block of a float column, unless its file says that it has no NaN.
+
+**Attacked.** By running. NaN, an infinity and a sum that overflows, bare and under `least`, `CASE` and `WHERE`, from rows, keys, blocks and
+CSV. No interval was far off.

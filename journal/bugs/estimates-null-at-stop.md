@@ -13,3 +13,7 @@
 
 **Cost.** A job runs to its exact answer, and may never be called usable, if a large group's cell really is NULL, infinite
 or NaN.
+
+**Attacked.** By running. A sparse column under `coalesce`, `CASE`, `median`, `stddev`, `HAVING` and `ORDER BY`, from rows, keys, blocks and
+CSV, stopped no job at a wrong number. One job stopped with `sum(refund) IS NULL` still true: a column that is not a number has no
+interval and holds no job up, as the guide says.

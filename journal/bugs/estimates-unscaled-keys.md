@@ -14,3 +14,6 @@ column.
 whole.
 
 **Cost.** None.
+
+**Attacked.** By running, with one seed. Groups by the key, by its text and by its remainder, and filters on one key or on NULL, gave no
+interval that was far off, and no stopped cell that was inexact and unmarked.

@@ -13,3 +13,6 @@
 refused.
 
 **Cost.** One more pass over a footer's bytes when it is not cached, and no more requests.
+
+**Attacked.** By running. Footers that claim two billion children or row groups, a `--schema` nested 50,000 deep, and text files of
+200,000 columns were refused, and JSON with 300,000 nested keys was read.

@@ -18,3 +18,6 @@ slices. A single row of over 256 MiB fails its job. Columns' names are cut to 1 
 **Cost.** A value of over about 64 MiB can be had only through `--output`. A name of over 1 KiB loses its middle. A line
 that is sent in pieces may have keepalive spaces between its rows, so two readers of such a window get the same JSON but
 perhaps not the same bytes.
+
+**Attacked.** By running. Field names of 100 KB in a list or cast to text, 200 MB of control characters and 20 million floats each gave an
+answer or an error, and the node peaked at its budget.

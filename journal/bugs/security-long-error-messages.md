@@ -14,3 +14,6 @@
 report, and before an ending is stored.
 
 **Cost.** None.
+
+**Attacked.** By running. A window's failed cast of 3 MB and a command's 20 MB line of standard error gave messages of at most 8 KiB.
+A job with 300,000 counters ended on etcd.

@@ -17,6 +17,15 @@ having this one's name.
 A PID namespace would give commands of different jobs the same process ids, so a script that names a file `/tmp/x.$$` could
 give a wrong answer. Asking the node about each signal would let `kill` be interrupted, which no shell expects.
 
+Three more ways were weighed, and none was built:
+
+- *Naming the node's threads too, or every id older than the command.* That would pass the test and mend nothing. One command
+  saw ten new threads of its node in 4 s, while a table was added and queried.
+- *Allowing only the command's own ids.* They come from the same counter as those threads', and a filter cannot be extended from outside.
+- *Counting a node's deaths against the jobs whose commands were running.* SIGKILL leaves no trace of its sender, and a continuous
+  program has a command running at almost every death. So any count would also fail such a job when its node is killed that often for
+  another reason.
+
 **Cost.** On those kernels, a node lists the machine's processes at most once a second while it starts commands. Unless the
 nodes run as root, a command gains nothing from a setuid program, and `pidfd_send_signal` seems not to exist. If a node
 ends while a command runs, and one of the command's children is later given its id, the command cannot signal that child.

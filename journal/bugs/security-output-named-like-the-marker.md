@@ -13,3 +13,5 @@
 only a file counts as a marker.
 
 **Cost.** None.
+
+**Attacked.** By running, on a disk only. Other spellings, with dots, slashes, escapes, a NUL and `file://`, closed the folder to nobody.
