@@ -12,3 +12,6 @@
 **Fix.** They apply to every leaf. The guard on intervals looks at the stored type, so a declared type cannot bypass it.
 
 **Cost.** None.
+
+**Attacked.** The other types that need a correction were run inside lists and structs. [UUIDs and some
+durations](tables-nested-uuid-and-enum.md) had the same fault.

@@ -162,6 +162,7 @@ pub fn widen(a: &DataType, b: &DataType) -> Option<DataType> {
         (Timestamp(a_unit, a_zone), Timestamp(b_unit, b_zone)) => {
             Some(Timestamp(*a_unit.max(b_unit), a_zone.clone().or(b_zone.clone())))
         }
+        (Duration(a_unit), Duration(b_unit)) => Some(Duration(*a_unit.max(b_unit))),
         (Date32, time @ Timestamp(..)) | (time @ Timestamp(..), Date32) => Some(time.clone()),
         (Time32(a_unit) | Time64(a_unit), Time32(b_unit) | Time64(b_unit)) => {
             Some(Time64(TimeUnit::Microsecond.max(*a_unit).max(*b_unit)))

@@ -11,8 +11,8 @@ use parquet::arrow::arrow_reader::{
 };
 use parquet::errors::ParquetError;
 
-use super::{dictionary, footer, guarded, uuids};
-use crate::tables::column_names::find_field;
+use super::{as_text, dictionary, footer, guarded};
+use crate::tables::column_names::{find_field, same_name};
 use crate::tables::decoder::Decoder;
 use crate::tables::files::OpenFile;
 use crate::tables::index::Block;
@@ -58,7 +58,7 @@ pub fn open(
     let mut decoder = ParquetDecoder {
         file: file.clone(),
         reader: None,
-        uuids: Vec::new(),
+        as_text: Vec::new(),
         rows_left: block.weight as usize,
         batch_rows,
     };
@@ -73,7 +73,16 @@ pub fn open(
                 file.path()
             )));
         }
-        decoder.uuids = (0..roots.len()).filter(|&position| uuids::is_uuid(&columns[roots[position]])).collect();
+        for (position, &root) in roots.iter().enumerate() {
+            let stored = footer.schema().field(root);
+            let exposed = as_text::exposed_type(stored.data_type(), &columns[root]);
+            // A table that an older build indexed may have the column as bytes.
+            let is_wanted_as_stored =
+                |field: &FieldRef| same_name(field.name(), stored.name()) && field.data_type() == stored.data_type();
+            if &exposed != stored.data_type() && !fields.iter().any(is_wanted_as_stored) {
+                decoder.as_text.push((position, exposed));
+            }
+        }
         if !roots.is_empty() {
             decoder.reader = Some(guarded(file, || reader(file, footer, block, roots, batch_rows))?);
         }
@@ -117,8 +126,8 @@ struct ParquetDecoder {
     file: OpenFile,
     /// `None` if no stored column is requested, so that only the row count is needed.
     reader: Option<ParquetRecordBatchReader>,
-    /// Which of the reader's columns are UUIDs.
-    uuids: Vec<usize>,
+    /// Which of the reader's columns hold UUIDs or enums, and the type to give each.
+    as_text: Vec<(usize, DataType)>,
     rows_left: usize,
     batch_rows: usize,
 }
@@ -142,8 +151,8 @@ impl Decoder for ParquetDecoder {
         if rows == 0 {
             return Ok(None);
         }
-        for &position in &self.uuids {
-            columns[position] = guarded(&self.file, || uuids::to_text(&columns[position]))?;
+        for (position, exposed) in &self.as_text {
+            columns[*position] = guarded(&self.file, || as_text::convert(&columns[*position], exposed))?;
         }
         Ok(Some((rows, columns)))
     }

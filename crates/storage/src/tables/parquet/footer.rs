@@ -146,9 +146,11 @@ fn with_durations(read: &FieldRef, written: &FieldRef) -> Field {
     use DataType::*;
     let data_type = match (read.data_type(), written.data_type()) {
         (Int64, Duration(unit)) => Duration(*unit),
-        (List(read), List(written) | LargeList(written) | FixedSizeList(written, _)) => {
-            List(with_durations(read, written).into())
-        }
+        (_, Dictionary(_, values)) => return with_durations(read, &Field::new("", (**values).clone(), true).into()),
+        (
+            List(read),
+            List(written) | LargeList(written) | FixedSizeList(written, _) | ListView(written) | LargeListView(written),
+        ) => List(with_durations(read, written).into()),
         (Map(read, is_sorted), Map(written, _)) => Map(with_durations(read, written).into(), *is_sorted),
         (Struct(read), Struct(written)) => {
             Struct(read.iter().zip(written).map(|(read, written)| with_durations(read, written)).collect())

@@ -2,6 +2,7 @@
 //!
 //! Every call into the `parquet` crate goes through [`guarded`], so a corrupt file can do no worse than fail its job.
 
+mod as_text;
 mod bounds;
 mod decode;
 mod dictionary;
@@ -11,7 +12,6 @@ mod nans;
 mod nesting;
 mod ranges;
 mod rle;
-mod uuids;
 
 use std::io::BufReader;
 use std::panic::{AssertUnwindSafe, catch_unwind};
