@@ -14,3 +14,7 @@ as INT was 1.
 file's name.
 
 **Cost.** None.
+
+**Attacked.** About 50 small tables were read under a schema. Decimals, keys in another case and headers in another
+order held. [Numbers read as times, overflow and the day of a text](tables-declared-type-invents-values.md) did not, nor
+did [headers that are matched by position](tables-declared-position-against-headers.md).

@@ -14,3 +14,7 @@ missing from `SELECT *`.
 so does a key that is no column. The error names the line, and `--schema`.
 
 **Cost.** One more test for each number, date and boolean of an inferred table. Not measured.
+
+**Attacked.** Small tables of codes, long numbers and odd times were run. [Long integers beside
+floats](tables-floats-merge-ids.md) were rounded, within the sample and beyond it. A number with a fraction and over 17
+digits still loses the last of them, as in DuckDB.

@@ -4,11 +4,12 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, DictionaryArray, Int32Array, RecordBatch, RecordBatchOptions, new_null_array};
-use arrow::compute::{CastOptions, cast_with_options, concat, take};
-use arrow::datatypes::{DataType, Field, FieldRef, Float64Type, Int32Type, Schema, UInt16Type};
+use arrow::compute::{concat, take};
+use arrow::datatypes::{DataType, Field, FieldRef, Int32Type, Schema, UInt16Type};
 use arrow::error::ArrowError;
 use firstlight_model::{BlockId, Failure};
 
+use super::conversion::{cast_strictly, check_integers_kept};
 use super::decoded::{ColumnKey, DecodedColumns, Lookup};
 use super::decoder::{BATCH_ROWS, Decoder};
 use super::files::OpenFile;
@@ -37,6 +38,8 @@ pub struct BlockBatches {
     /// The cache of decoded columns, and the columns to insert into it once the read has succeeded.
     cache_fills: Option<(Arc<DecodedColumns>, Vec<CacheFill>)>,
     form: Form,
+    /// Whether the user chose the columns' types.
+    is_declared: bool,
     rows_read: usize,
     has_ended: bool,
 }
@@ -139,7 +142,8 @@ impl BlockBatches {
         };
         let columns = wanted.into_iter().map(with_source).collect::<Result<_, Failure>>()?;
         let cache_fills = table.decoded.clone().map(|decoded| (decoded, fills));
-        Ok(BlockBatches { file, decoder, columns, cache_fills, form, rows_read: 0, has_ended: false })
+        let is_declared = layout.definition.schema.is_some();
+        Ok(BlockBatches { file, decoder, columns, cache_fills, form, is_declared, rows_read: 0, has_ended: false })
     }
 
     /// How many bad records have been left out so far.
@@ -205,7 +209,8 @@ impl BlockBatches {
         {
             return Ok(array.clone());
         }
-        cast_strictly(array, wanted).map_err(|error| {
+        let checked = if self.is_declared { Ok(()) } else { check_integers_kept(array, wanted) };
+        checked.and_then(|()| cast_strictly(array, wanted)).map_err(|error| {
             Failure::Permanent(format!(
                 "a value in {} does not fit the column {} ({error}): \
                  run `firstlight table add` again, and give the column another type with --schema",
@@ -227,21 +232,6 @@ impl Iterator for BlockBatches {
         self.has_ended = !matches!(next, Some(Ok(_)));
         next
     }
-}
-
-/// Like a cast that fails on overflow, but it also fails rather than drop the fraction of a number.
-fn cast_strictly(array: &ArrayRef, wanted: &DataType) -> Result<ArrayRef, ArrowError> {
-    let strictly = CastOptions { safe: false, ..CastOptions::default() };
-    let (cast, stored) = (cast_with_options(array, wanted, &strictly)?, array.data_type());
-    let has_fraction = match stored {
-        _ if !wanted.is_integer() => false,
-        _ if stored.is_floating() => {
-            let floats = cast_with_options(array, &DataType::Float64, &strictly)?;
-            floats.as_primitive::<Float64Type>().iter().flatten().any(|value| value.fract() != 0.0)
-        }
-        _ => stored.is_decimal() && &cast_with_options(&cast, stored, &strictly)? != array,
-    };
-    if has_fraction { Err(ArrowError::CastError("it is not a whole number".to_owned())) } else { Ok(cast) }
 }
 
 /// The requested columns that still have to be decoded.

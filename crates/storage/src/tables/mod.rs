@@ -13,6 +13,7 @@
 mod batches;
 mod build;
 mod column_names;
+mod conversion;
 mod decoded;
 mod decoder;
 mod dialect;

@@ -3,14 +3,15 @@
 //! If a file stores a column of the same name, the folder wins, as in Hive. A file with neither has nulls there.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, StringArray, new_null_array};
-use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field};
 use firstlight_model::Failure;
 use percent_encoding::percent_decode_str;
 
 use super::column_names::same_name;
+use super::conversion::cast_strictly;
 use super::files::FileEntry;
 use super::text::InferredColumns;
 use super::types::sql_type_name;
@@ -37,8 +38,8 @@ pub fn constant(path: &str, field: &Field) -> Result<ArrayRef, Failure> {
     if text.is_empty() && field.data_type() != &DataType::Utf8 {
         return Ok(new_null_array(field.data_type(), 1));
     }
-    let strictly = CastOptions { safe: false, ..CastOptions::default() };
-    cast_with_options(&StringArray::from(vec![text.as_ref()]), field.data_type(), &strictly).map_err(|_| {
+    let value: ArrayRef = Arc::new(StringArray::from(vec![text.as_ref()]));
+    cast_strictly(&value, field.data_type()).map_err(|_| {
         let (name, sql_type) = (field.name(), sql_type_name(field.data_type()));
         Failure::Permanent(format!(
             "{path} is in a folder that sets {name} to {text:?}, which is not a {sql_type}: \
@@ -57,7 +58,8 @@ fn assignments(path: &str) -> impl Iterator<Item = (Cow<'_, str>, Option<Cow<'_,
     let folders = path.rsplit_once('/').map_or("", |(folders, _)| folders).split('/');
     folders.filter_map(|folder| folder.split_once('=')).filter(|(name, _)| !name.is_empty()).map(|(name, value)| {
         let is_null = matches!(value, "__HIVE_DEFAULT_PARTITION__" | "NULL");
-        let decode = |text| percent_decode_str(text).decode_utf8_lossy();
+        // Bytes that are not UTF-8 stay encoded, since replacing them would make different values equal.
+        let decode = |text| percent_decode_str(text).decode_utf8().unwrap_or(Cow::Borrowed(text));
         (decode(name), (!is_null).then(|| decode(value)))
     })
 }

@@ -14,9 +14,10 @@ use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 
 use super::nans::{self, Nans, ReadBudget};
-use super::{bounds, footer, guarded, uuids};
+use super::{as_text, bounds, footer, guarded};
 use crate::tables::ColumnStatistics;
 use crate::tables::column_names::{find_field, folded, same_name};
+use crate::tables::conversion::needs_a_unit;
 use crate::tables::dialect::Dialects;
 use crate::tables::files::FileEntry;
 use crate::tables::inspection::{InspectedFile, InspectedTable, TableFiles, in_parallel};
@@ -157,7 +158,7 @@ fn inspect_file(footer: &ArrowReaderMetadata, block_rows: u64, nans: &Nans) -> R
     let mut fields = Vec::new();
     let stored = footer.schema().fields().iter().zip(footer.parquet_schema().root_schema().get_fields());
     for ((field, column), leaf) in stored.zip(footer::flat_leaves(metadata)) {
-        let data_type = if uuids::is_uuid(column) { &DataType::Utf8 } else { field.data_type() };
+        let data_type = &as_text::exposed_type(field.data_type(), column);
         let statistics = match leaf.filter(|_| data_type == field.data_type()) {
             Some(leaf) => bounds::statistics(metadata, field, leaf, &groups_of_blocks, nans)?,
             None => ColumnStatistics::unknown(data_type, blocks.len()),
@@ -259,7 +260,8 @@ fn check_declared(declared: &Schema, listing: &TableFiles, schemas: &[Fields]) -
                 )));
             }
             is_found = true;
-            if !can_cast_types(held.data_type(), field.data_type()) {
+            if !can_cast_types(held.data_type(), field.data_type()) || needs_a_unit(held.data_type(), field.data_type())
+            {
                 let (held, wanted) = (sql_type_name(held.data_type()), sql_type_name(field.data_type()));
                 return Err(Failure::Permanent(format!(
                     "the column {name} is {held} in {}, and cannot be read as {wanted}: change the schema",

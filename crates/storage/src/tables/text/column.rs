@@ -126,7 +126,8 @@ impl ColumnBuilder {
 /// Whether the text might parse as an inferred type, but only by losing something.
 fn would_alter(data_type: &DataType, text: &str) -> bool {
     match data_type {
-        DataType::Int64 | DataType::Float64 => is_code(text),
+        DataType::Int64 => is_code(text),
+        DataType::Float64 => is_code(text) || is_rounded_by_float(text),
         DataType::Date32 => text.len() != DATE_BYTES,
         DataType::Boolean => !text.eq_ignore_ascii_case("true") && !text.eq_ignore_ascii_case("false"),
         _ => has_more_digits_than(data_type, text),
@@ -149,6 +150,14 @@ pub fn is_code(text: &str) -> bool {
     let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
     let is_too_long = || digits.len() > 18 && digits.iter().all(u8::is_ascii_digit) && text.parse::<i64>().is_err();
     matches!(digits, [b'0', b'0'..=b'9', ..] | [b'+', ..]) || is_too_long()
+}
+
+/// Whether the text is an integer that a float would turn into another. JavaScript and Go write a large float as its
+/// shortest digits and then zeros, and that is no such integer.
+pub fn is_rounded_by_float(text: &str) -> bool {
+    const EXACT_DIGITS: usize = 15;
+    let is_rounded = |integer: i64| integer as f64 as i128 != integer.into() && (integer as f64).to_string() != text;
+    text.len() > EXACT_DIGITS && text.parse().is_ok_and(is_rounded)
 }
 
 /// Parses any type that Arrow holds as an integer. A timestamp with an offset is moved to UTC.
@@ -203,11 +212,13 @@ fn usual_timestamp(text: &[u8]) -> Option<i64> {
     Some(date.and_hms_micro_opt(field(11)?, field(14)?, field(17)?, micros)?.and_utc().timestamp_micros())
 }
 
-fn parse_float(data_type: &DataType, text: &str) -> Option<f64> {
-    match data_type {
+/// Parses a float. Digits that are too large for the type, such as the code `12e345`, are not infinity.
+pub fn parse_float(data_type: &DataType, text: &str) -> Option<f64> {
+    let float = match data_type {
         DataType::Float32 => text.parse::<f32>().ok().map(f64::from),
         _ => text.parse().ok(),
-    }
+    };
+    float.filter(|float| float.is_finite() || !text.bytes().any(|byte| byte.is_ascii_digit()))
 }
 
 #[cfg(test)]

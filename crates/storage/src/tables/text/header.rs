@@ -11,6 +11,7 @@ use firstlight_model::Failure;
 use firstlight_model::api::CsvHeader;
 
 use super::column::ColumnBuilder;
+use super::header_agreement::{Header, check_agreement, letters};
 use super::inference::InferredType;
 use super::syntax::{ColumnStart, FileStart, file_starts, has_consecutive, is_named_by_spark, is_value, is_year};
 use crate::tables::column_names::{folded, position_of, same_name};
@@ -97,6 +98,15 @@ pub fn csv_dialects(listing: &TableFiles) -> Result<Vec<Dialect>, Failure> {
         }
         let header_bytes = if has_header { file.start.first_end } else { 0 };
         dialects.push(Dialect { csv: Some(file.start.syntax), header_bytes, columns });
+    }
+    if let Some(declared) = listing.declared {
+        let headers = files.iter().zip(&dialects).filter(|(_, dialect)| dialect.header_bytes > 0);
+        let headers = headers.map(|(file, dialect)| Header {
+            path: file.path,
+            names: &file.start.first,
+            columns: &dialect.columns,
+        });
+        check_agreement(&Vec::from_iter(headers), declared)?;
     }
     let mut dialects = dialects.into_iter();
     let blank = |start: &FileStart| Dialect { csv: Some(start.syntax), ..Dialect::default() };
@@ -368,7 +378,6 @@ impl CsvFile<'_> {
             let is_word = text.starts_with(char::is_alphabetic) && !is_null_marker(text);
             is_word && !ColumnBuilder::new(field.data_type()).push(Some(text))
         });
-        let letters = |name: &str| folded(name).replace(|letter: char| !letter.is_alphanumeric(), "");
         let has_name = is_aligned && fields().any(|(field, text)| letters(field.name()) == letters(text));
         let evidence = match first.len() == by_position.len() && has_words {
             true if has_name => Evidence::Names,
@@ -390,8 +399,8 @@ fn is_null_marker(text: &str) -> bool {
 fn is_out_of_place(text: &str, below: &ColumnStart) -> bool {
     let mut both = below.inferred;
     both.observe(Some(text));
-    let are_numbers =
-        matches!(below.inferred, InferredType::Integer | InferredType::Float) && text.parse::<f64>().is_ok();
+    let are_numbers = matches!(below.inferred, InferredType::Integer | InferredType::LongInteger | InferredType::Float)
+        && text.parse::<f64>().is_ok();
     below.inferred.is_typed() && !both.is_typed() && !are_numbers && !is_null_marker(text)
 }
 

@@ -6,7 +6,7 @@ use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::{DataType, Field};
 
-use super::column::{DATE_BYTES, has_more_digits_than, is_code, parse_integer};
+use super::column::{DATE_BYTES, has_more_digits_than, is_code, is_rounded_by_float, parse_float, parse_integer};
 use super::json::JsonValue;
 use crate::tables::column_names::folded;
 use crate::tables::types::{TIMESTAMP, TIMESTAMP_NS};
@@ -18,6 +18,8 @@ pub enum InferredType {
     OnlyNulls,
     Boolean,
     Integer,
+    /// Integers of which a float would round some. Beside floats they are text.
+    LongInteger,
     Float,
     /// Only the strings that stand for floats in JSON. They are text unless the column also has numbers.
     NotFinite,
@@ -59,8 +61,8 @@ impl InferredType {
         if is_code(text) {
             InferredType::Text
         } else if text.parse::<i64>().is_ok() {
-            InferredType::Integer
-        } else if text.parse::<f64>().is_ok() {
+            if is_rounded_by_float(text) { InferredType::LongInteger } else { InferredType::Integer }
+        } else if parse_float(&DataType::Float64, text).is_some() {
             InferredType::Float
         } else if text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false") {
             InferredType::Boolean
@@ -100,6 +102,7 @@ impl InferredType {
         *self = match (*self, other) {
             (OnlyNulls, only) | (only, OnlyNulls) => only,
             (a, b) if a == b => a,
+            (Integer | LongInteger, Integer | LongInteger) => LongInteger,
             (Integer | Float | NotFinite, Integer | Float | NotFinite) => Float,
             (Date(a), Date(b)) => Date(a.and(b)),
             (Date(a) | Timestamp(a), Date(b) | Timestamp(b)) => Timestamp(a.and(b)),
@@ -110,7 +113,7 @@ impl InferredType {
     fn data_type(self) -> DataType {
         match self {
             InferredType::Boolean => DataType::Boolean,
-            InferredType::Integer => DataType::Int64,
+            InferredType::Integer | InferredType::LongInteger => DataType::Int64,
             InferredType::Float => DataType::Float64,
             InferredType::Date(_) => DataType::Date32,
             InferredType::Timestamp(units) if units.micros => TIMESTAMP,

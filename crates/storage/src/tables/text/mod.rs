@@ -13,6 +13,7 @@ mod csv;
 mod decode;
 mod flat_json;
 mod header;
+mod header_agreement;
 mod inference;
 mod inspect;
 mod json;
@@ -22,6 +23,7 @@ mod records;
 mod split;
 mod syntax;
 
+pub use self::column::parse_integer;
 pub use self::decode::open;
 pub use self::inference::InferredColumns;
 pub use self::inspect::inspect;

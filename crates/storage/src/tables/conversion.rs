@@ -1,0 +1,77 @@
+//! Converts a value of a Parquet file or a partition folder to its column's type.
+//!
+//! Invariant: a value that the type cannot hold is an error, and never becomes another value.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Date32Array};
+use arrow::compute::{CastOptions, cast, cast_with_options};
+use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
+use arrow::error::ArrowError;
+
+use super::text::parse_integer;
+
+/// Like a cast that fails on overflow, but it also fails rather than drop the fraction of a number or make it infinite.
+/// Text is read as a date in the way that it is in a text file.
+pub fn cast_strictly(array: &ArrayRef, wanted: &DataType) -> Result<ArrayRef, ArrowError> {
+    let stored = match array.data_type() {
+        DataType::Dictionary(_, values) => values,
+        stored => stored,
+    };
+    if (stored, wanted) == (&DataType::Utf8, &DataType::Date32) {
+        return written_days(&cast(array, stored)?);
+    }
+    let strictly = CastOptions { safe: false, ..CastOptions::default() };
+    let converted = cast_with_options(array, wanted, &strictly)?;
+    if matches!((stored, wanted), (DataType::Float64 | DataType::Utf8, DataType::Float32)) {
+        let (wide, narrow) = (cast(array, &DataType::Float64)?, converted.as_primitive::<Float32Type>());
+        let mut pairs = wide.as_primitive::<Float64Type>().iter().flatten().zip(narrow.iter().flatten());
+        if pairs.any(|(wide, narrow)| wide.is_finite() && narrow.is_infinite()) {
+            return Err(ArrowError::CastError("it is too large".to_owned()));
+        }
+    }
+    let has_fraction = match stored {
+        _ if !wanted.is_integer() => false,
+        _ if stored.is_floating() => {
+            let floats = cast_with_options(array, &DataType::Float64, &strictly)?;
+            floats.as_primitive::<Float64Type>().iter().flatten().any(|value| value.fract() != 0.0)
+        }
+        _ => stored.is_decimal() && &cast_with_options(&converted, stored, &strictly)? != array,
+    };
+    if has_fraction { Err(ArrowError::CastError("it is not a whole number".to_owned())) } else { Ok(converted) }
+}
+
+/// Arrow's cast would give the day in UTC of a time that has an offset.
+fn written_days(texts: &ArrayRef) -> Result<ArrayRef, ArrowError> {
+    let day = |text: &str| {
+        let day = parse_integer(&DataType::Date32, text.trim_ascii()).and_then(|day| i32::try_from(day).ok());
+        day.ok_or_else(|| ArrowError::CastError(format!("{text:?} is not a date")))
+    };
+    let days = texts.as_string::<i32>().iter().map(|text| text.map(day).transpose());
+    Ok(Arc::new(days.collect::<Result<Date32Array, _>>()?))
+}
+
+/// Fails if an integer would be rounded by becoming a float, as it does when another file has floats in its column.
+pub fn check_integers_kept(array: &ArrayRef, wanted: &DataType) -> Result<(), ArrowError> {
+    match (array.data_type(), wanted) {
+        (DataType::Int64 | DataType::UInt64, DataType::Float64) => {}
+        (DataType::List(_), DataType::List(item)) => {
+            return check_integers_kept(array.as_list::<i32>().values(), item.data_type());
+        }
+        (DataType::Struct(_), DataType::Struct(fields)) => {
+            let mut members = array.as_struct().columns().iter().zip(fields);
+            return members.try_for_each(|(member, field)| check_integers_kept(member, field.data_type()));
+        }
+        _ => return Ok(()),
+    }
+    let integers = cast(array, &DataType::Decimal128(20, 0))?;
+    match integers.as_primitive::<Decimal128Type>().iter().flatten().find(|&it| it as f64 as i128 != it) {
+        Some(integer) => Err(ArrowError::CastError(format!("other files have floats, which cannot hold {integer}"))),
+        None => Ok(()),
+    }
+}
+
+/// Whether one type is a number and the other a time. Arrow would convert between them by a unit that nobody chose.
+pub fn needs_a_unit(a: &DataType, b: &DataType) -> bool {
+    (a.is_numeric() && b.is_temporal()) || (a.is_temporal() && b.is_numeric())
+}

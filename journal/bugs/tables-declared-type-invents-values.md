@@ -1,0 +1,19 @@
+# A declared type turns a value into another: a number into a date, or a large float into infinity
+
+- **Status:** fixed
+- **Class:** 2
+- **Reported as:** new
+- **Tests:** `tests/sql/test_file_types.py::test_a_declared_type_refuses_a_value_that_it_would_turn_into_another`, `tests/sql/test_file_types.py::test_text_that_is_declared_a_date_keeps_the_day_that_is_written`
+
+**How it showed.** In Parquet, 20260105 as a `DATE` was in the year 57440, seconds since 1970 as a `TIMESTAMP` were in
+1970, and a timestamp as a `BIGINT` was in whatever unit its file had. 1e39 as a `REAL` was infinity. The text
+`2026-01-05T23:00:00-05:00` as a `DATE` was the 6th in Parquet and in a folder's name, but the 5th in CSV.
+
+**Cause.** Those are Arrow's casts.
+
+**Fix.** `tables/conversion.rs` converts the values of Parquet files and of folders. Overflow is an error, and a date is
+parsed as in a text file. A schema that reads a number as a time, or a time as a number, is refused, as such a cast is
+in SQL.
+
+**Cost.** A table whose integers really are days or microseconds since 1970 must convert them in its queries, once it is
+added again.

@@ -1,0 +1,14 @@
+# Partition values that are not UTF-8 are merged into one
+
+- **Status:** fixed
+- **Class:** 2
+- **Reported as:** new
+- **Tests:** `tests/sql/test_file_types.py::test_partition_values_that_are_not_utf8_stay_apart`
+
+**How it showed.** The folders `name=M%FCller` and `name=M%F6ller` were one group.
+
+**Cause.** Decoding replaced each such byte by the same character.
+
+**Fix.** Such a value stays as it is written in the folder's name.
+
+**Cost.** None.
