@@ -12,3 +12,6 @@
 **Fix.** They are written as in a sent answer: `"Infinity"`, `"NaN"` and `""`. A table of such files reads them back.
 
 **Cost.** A NULL in CSV of one column is now a blank line.
+
+**Attacked.** About 40 columns of edge values and 20 expressions were written in the three formats, and read back or
+inspected. None became NULL. [Timestamps in seconds](programs-output-seconds-as-integers.md) became integers in Parquet.

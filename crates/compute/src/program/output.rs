@@ -11,7 +11,10 @@ use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use arrow::buffer::ScalarBuffer;
-use arrow::datatypes::{ArrowNativeType, DataType, FieldRef, Float16Type, Float32Type, Float64Type, SchemaRef};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{
+    ArrowNativeType, DataType, FieldRef, Float16Type, Float32Type, Float64Type, Schema, SchemaRef, TimeUnit,
+};
 use arrow::error::ArrowError;
 use arrow::json;
 use arrow::json::writer::{EncoderFactory, EncoderOptions, NullableEncoder};
@@ -37,7 +40,8 @@ pub struct PartWriter {
 }
 
 enum Encoder {
-    Parquet(Box<ArrowWriter<PartFile>>),
+    /// With the schema that is written.
+    Parquet(Box<ArrowWriter<PartFile>>, SchemaRef),
     Csv(PartFile),
     JsonLines(Box<json::LineDelimitedWriter<PartFile>>),
 }
@@ -50,9 +54,11 @@ impl PartWriter {
                 let properties = WriterProperties::builder()
                     .set_compression(Compression::SNAPPY)
                     .set_max_row_group_row_count(Some(ROW_GROUP_ROWS));
+                let fields = Vec::from_iter(schema.fields().iter().map(in_parquet_units));
+                let stored = Arc::new(Schema::new_with_metadata(fields, schema.metadata().clone()));
                 let writer =
-                    ArrowWriter::try_new(output.create_part(".parquet")?, schema.clone(), Some(properties.build()));
-                Encoder::Parquet(Box::new(writer.map_err(|error| parquet_failure(output, error))?))
+                    ArrowWriter::try_new(output.create_part(".parquet")?, stored.clone(), Some(properties.build()));
+                Encoder::Parquet(Box::new(writer.map_err(|error| parquet_failure(output, error))?), stored)
             }
             OutputFormat::Csv => {
                 let (mut file, mut header) = (output.create_part(".csv")?, Vec::new());
@@ -75,7 +81,10 @@ impl PartWriter {
     pub fn write(&mut self, batch: &RecordBatch) -> Result<()> {
         let output = &self.output;
         match &mut self.encoder {
-            Encoder::Parquet(writer) => writer.write(batch).map_err(|error| parquet_failure(output, error)),
+            Encoder::Parquet(writer, stored) => {
+                let batch = in_stored_types(batch, stored).map_err(|error| arrow_failure(output, error))?;
+                writer.write(&batch).map_err(|error| parquet_failure(output, error))
+            }
             Encoder::Csv(file) => write_csv(file, batch).map_err(|error| arrow_failure(output, error)),
             // Arrow would write its error message in place of a date that is beyond the calendar.
             Encoder::JsonLines(writer) => batch
@@ -90,12 +99,43 @@ impl PartWriter {
     /// Makes the part durable.
     pub fn finish(self) -> Result<Part> {
         match self.encoder {
-            Encoder::Parquet(writer) => writer.into_inner().map_err(|error| parquet_failure(&self.output, error))?,
+            Encoder::Parquet(writer, _) => writer.into_inner().map_err(|error| parquet_failure(&self.output, error))?,
             Encoder::Csv(file) => file,
             Encoder::JsonLines(writer) => writer.into_inner(),
         }
         .finish()
     }
+}
+
+/// Parquet has no times in seconds and no dates in milliseconds, so every reader would take those for integers.
+fn in_parquet_units(field: &FieldRef) -> FieldRef {
+    use DataType::*;
+    let data_type = match field.data_type() {
+        Timestamp(TimeUnit::Second, zone) => Timestamp(TimeUnit::Millisecond, zone.clone()),
+        Time32(TimeUnit::Second) => Time32(TimeUnit::Millisecond),
+        Date64 => Date32,
+        Dictionary(_, values) if values.is_temporal() => {
+            return in_parquet_units(&field.as_ref().clone().with_data_type((**values).clone()).into());
+        }
+        List(item) => List(in_parquet_units(item)),
+        LargeList(item) => LargeList(in_parquet_units(item)),
+        FixedSizeList(item, length) => FixedSizeList(in_parquet_units(item), *length),
+        Map(entries, is_sorted) => Map(in_parquet_units(entries), *is_sorted),
+        Struct(members) => Struct(members.iter().map(in_parquet_units).collect()),
+        _ => return field.clone(),
+    };
+    field.as_ref().clone().with_data_type(data_type).into()
+}
+
+/// Casts just the columns that [`in_parquet_units`] changes.
+fn in_stored_types(batch: &RecordBatch, stored: &SchemaRef) -> Result<RecordBatch, ArrowError> {
+    if batch.schema_ref().fields().iter().all(|field| &in_parquet_units(field) == field) {
+        return Ok(batch.clone());
+    }
+    let strictly = CastOptions { safe: false, ..CastOptions::default() };
+    let columns = batch.columns().iter().zip(stored.fields());
+    let columns = columns.map(|(column, field)| cast_with_options(column, field.data_type(), &strictly));
+    RecordBatch::try_new(stored.clone(), columns.collect::<Result<_, _>>()?)
 }
 
 /// A writer of JSON lines that leaves out no NULL, and turns no other value into one.
