@@ -2,12 +2,13 @@
 //!
 //! Invariant: no value loses a digit. Decimals are strings, as are the floats that JSON has no number for.
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, OffsetSizeTrait, RecordBatch};
 use arrow::compute::{cast, max, min};
-use arrow::datatypes::{DataType, FieldRef, Float64Type, Int64Type, Schema, TimeUnit, UInt64Type};
+use arrow::datatypes::{DataType, FieldRef, Fields, Float64Type, Int64Type, Schema, TimeUnit, UInt64Type};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use firstlight_model::Failure;
@@ -17,6 +18,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::ArrowRows;
+use super::quoting::QuotedStrings;
 use crate::error::Result;
 
 /// Values are many times larger than their text, so only this many rows of them exist at a time.
@@ -171,13 +173,17 @@ impl Objects {
     }
 }
 
-/// Fails if [`values`] would, which it does only for a date or a time that is beyond the calendar.
+/// Fails if [`values`] would, which it does only for a date or a time that is beyond the calendar, or for a struct
+/// that repeats a name.
 pub(crate) fn check_writable(column: &ArrayRef) -> Result<(), ArrowError> {
     let integer = match column.data_type() {
         DataType::Date32 | DataType::Time32(_) => DataType::Int32,
         DataType::Date64 | DataType::Time64(_) | DataType::Timestamp(..) => DataType::Int64,
         // The cheap test below would also see items that a null or a slice hides, so all are written if it fails.
-        _ => {
+        other => {
+            if let DataType::Struct(fields) = other {
+                check_distinct_names(fields)?;
+            }
             let data = column.to_data();
             let mut children = data.child_data().iter().cloned().map(arrow::array::make_array);
             return children.try_for_each(|child| check_writable(&child)).or_else(|_| values(column).map(drop));
@@ -188,6 +194,15 @@ pub(crate) fn check_writable(column: &ArrayRef) -> Result<(), ArrowError> {
     let numbers = numbers.as_primitive::<Int64Type>();
     let extremes = cast(&Int64Array::from(vec![min(numbers), max(numbers)]), &integer)?;
     values(&cast(&extremes, column.data_type())?).map(drop)
+}
+
+/// An object would keep only the last of the fields that have one name.
+fn check_distinct_names(fields: &Fields) -> Result<(), ArrowError> {
+    let mut names = HashSet::new();
+    match fields.iter().find(|field| !names.insert(field.name())) {
+        Some(field) => Err(ArrowError::JsonError(format!("a struct has two fields called {}", field.name()))),
+        None => Ok(()),
+    }
 }
 
 fn unwritable(error: impl std::fmt::Display) -> Failure {
@@ -230,6 +245,7 @@ pub fn values(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
             values(&cast(column, &DataType::List(Arc::clone(item)))?)?
         }
         DataType::Struct(fields) => {
+            check_distinct_names(fields)?;
             let members = column.as_struct().columns().iter().map(values).collect::<Result<Vec<_>, _>>()?;
             let object = |row: usize| {
                 fields.iter().zip(&members).map(|(field, member)| (field.name(), member[row].clone())).collect()
@@ -238,6 +254,7 @@ pub fn values(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
         }
         _ => {
             let options = FormatOptions::new().with_timestamp_format(Some("%Y-%m-%dT%H:%M:%S%.fZ")).with_null("NULL");
+            let options = options.with_formatter_factory(column.data_type().is_nested().then_some(&QuotedStrings));
             let formatter = ArrayFormatter::try_new(column, &options)?;
             let text = |row| Ok(column.is_valid(row).then(|| formatter.value(row).try_to_string()).transpose()?.into());
             (0..column.len()).map(text).collect::<Result<_, ArrowError>>()?

@@ -4,6 +4,7 @@
 //! the API turns them into what a client asked for, and nothing in the engine reads that back.
 
 pub mod json;
+mod quoting;
 
 use std::sync::Arc;
 
