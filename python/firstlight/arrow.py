@@ -7,7 +7,7 @@ from __future__ import annotations
 
 import json
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 from contextlib import suppress
 from datetime import datetime, time
 from decimal import Decimal
@@ -51,8 +51,18 @@ def _in_usual_type(values: pa.ChunkedArray[Any], sql_type: str) -> pa.Array[Any]
         return _from_months_and_nanos(lengths)
     with suppress(pa.ArrowInvalid, pa.ArrowNotImplementedError):
         if (decode := _decoder(sql_type)) and not re.search(r"\b(MAP|UNION)\b", sql_type):
-            return values.cast(decode([]).type)
+            usual = decode([]).type
+            # A field's name may look like the end of one field and the start of the next. A cast would then lose it.
+            if _field_names(usual) == _field_names(values.type):
+                return values.cast(usual)
     return values
+
+
+def _field_names(type_: pa.DataType) -> list[str]:
+    """The names of the fields of every struct in a type."""
+    fields = [type_.field(place) for place in range(type_.num_fields)]
+    own = [field.name for field in fields] if pa.types.is_struct(type_) else []
+    return own + [name for field in fields for name in _field_names(field.type)]
 
 
 def with_intervals(table: pa.Table, answer: Answer, intervals: bool | None) -> pa.Table:
@@ -84,43 +94,100 @@ def holds_nested_integers(type_: pa.DataType) -> bool:
 
 
 def from_frame(frame: Frame) -> pa.Table:
+    pandas_frame: Any = frame
     if names := getattr(getattr(frame, "index", None), "names", None):
-        # A pandas index is data only if someone has named it.
-        table = pa.Table.from_pandas(frame, preserve_index=any(names))  # type: ignore[arg-type]
-        _refuse_narrowed(frame, table)
+        # A pandas index is data only if someone has named it. The name may be 0.
+        has_index = any(name is not None for name in names)
+        table = pa.Table.from_pandas(pandas_frame, preserve_index=has_index)
+        levels = map(pandas_frame.index.get_level_values, range(len(names) if has_index else 0))
+        for field, values in zip(table.schema, [*(it for _, it in pandas_frame.items()), *levels], strict=True):
+            if values.dtype == object:
+                _refuse_narrowed(field.name, field.type, values.dropna())
     else:
+        _refuse_polars_objects(frame)
         table = pa.RecordBatchReader.from_stream(frame).read_all()
-    return _with_periods_as_text(table)
+    return _with_pandas_types_as_text(table)
 
 
-def _refuse_narrowed(frame: Any, table: pa.Table) -> None:
+def _refuse_polars_objects(frame: Any) -> None:
+    """Polars exports a column of Python's objects as their addresses in memory."""
+    if type(frame).__module__.startswith("polars.dataframe"):
+        for name, dtype in frame.schema.items():
+            if str(dtype) == "Object":
+                raise TypeError(f"the column {name} holds Python's objects: convert them with .map_elements(str)")
+
+
+def _refuse_narrowed(name: str, type_: pa.DataType, values: Iterable[Any]) -> None:
     """Arrow infers a column of Python's objects from its first, and then drops what the others have beyond that."""
-    for field, (_, values) in zip(table.schema, frame.items(), strict=False):
-        if values.dtype != object:
-            continue
-        if pa.types.is_date(field.type) and any(isinstance(it, datetime) for it in values.dropna()):
-            raise TypeError(f"the column {field.name} mixes dates and datetimes: convert it with pd.to_datetime")
-        if pa.types.is_time(field.type) and any(getattr(it, "tzinfo", None) for it in values):
-            raise TypeError(f"the column {field.name} has times of day with a zone: give datetimes, or text")
+    # Whatever is not of its container's type is a missing value.
+    if isinstance(type_, pa.ListType):
+        items = (item for it in values if isinstance(it, Iterable) for item in it)
+        _refuse_narrowed(name, type_.value_type, items)
+    elif isinstance(type_, pa.StructType):
+        records = [it for it in values if isinstance(it, Mapping)]
+        for field in type_:
+            _refuse_narrowed(name, field.type, (it.get(field.name) for it in records))
+    elif pa.types.is_temporal(type_):
+        for value in values:
+            if loss := _loss(type_, value):
+                raise TypeError(f"the column {name} {loss}")
 
 
-def _with_periods_as_text(table: pa.Table) -> pa.Table:
-    """Arrow holds a pandas period as its ordinal, which means nothing without pandas. `2026-01` is kept as text."""
+def _loss(type_: pa.DataType, value: object) -> str | None:
+    """What is wrong with reading a Python object as a type of dates or times, if anything."""
+    if type(value) is int:
+        return "mixes times and numbers: convert it with pd.to_datetime or pd.to_timedelta"
+    if pa.types.is_date(type_) and isinstance(value, datetime):
+        return "mixes dates and datetimes: convert it with pd.to_datetime"
+    if pa.types.is_time(type_) and getattr(value, "tzinfo", None):
+        return "has times of day with a zone: give datetimes, or text"
+    # Those of NaT are NaN.
+    has_nanos = getattr(value, "nanosecond", 0) > 0 or getattr(value, "nanoseconds", 0) > 0
+    if has_nanos and getattr(type_, "unit", "ns") != "ns":
+        return "holds objects with nanoseconds: convert it with pd.to_datetime or pd.to_timedelta"
+    return None
+
+
+def _with_pandas_types_as_text(table: pa.Table) -> pa.Table:
+    """Arrow holds a pandas period as its ordinal, which means nothing without pandas, and Parquet cannot hold the bins
+    of `pd.cut`. They are kept as text, such as `2026-01` and `(0, 2]`."""
     for place, field in enumerate(table.schema):
-        if getattr(field.type, "extension_name", None) == "pandas.period":
-            periods = table.column(place).to_pandas()
-            text = pa.array(periods.astype(str).to_numpy(object), pa.string(), mask=periods.isna().to_numpy())
+        is_period = getattr(field.type, "extension_name", None) == "pandas.period"
+        categories = field.type.value_type if isinstance(field.type, pa.DictionaryType) else None
+        if is_period or getattr(categories, "extension_name", None) == "pandas.interval":
+            column = table.column(place)
+            text = pa.chunked_array([_as_text(chunk) for chunk in column.chunks], pa.string())
             table = table.set_column(place, field.name, text).replace_schema_metadata()
         elif "extension<pandas.period" in str(field.type):
             raise TypeError(f"the column {field.name} has periods inside it: convert them with .astype(str)")
     return table
 
 
+def _as_text(values: pa.Array[Any]) -> pa.Array[Any]:
+    if isinstance(values, pa.DictionaryArray):
+        return _as_text(values.dictionary).take(values.indices)
+    series = values.to_pandas()
+    return pa.array(series.astype(str).to_numpy(object), pa.string(), mask=series.isna().to_numpy())
+
+
 def write_parquet(frame: Frame, place: str) -> None:
     table = from_frame(frame)
-    table = pa.table([_without_views(column) for column in table.columns], table.column_names)
+    table = pa.table([_without_views(_without_calendar(column)) for column in table.columns], table.column_names)
     block_rows = min(max(len(table) // BLOCKS, BLOCK_ROWS_MIN), BLOCK_ROWS_MAX)
     pq.write_table(table, place, row_group_size=block_rows, compression="zstd")
+
+
+def _without_calendar(column: pa.ChunkedArray[Any]) -> pa.ChunkedArray[Any]:
+    """DuckDB exports its intervals in a type that pyarrow cannot write as Parquet. Most can be durations."""
+    if not pa.types.is_interval(column.type):
+        return column
+    lengths = column.to_pylist()
+    if any(it and it.months for it in lengths):
+        raise TypeError("a table cannot hold intervals of months, whose length varies: give the months as a number")
+    nanos = [None if it is None else it.days * _NANOS["day"] + it.nanoseconds for it in lengths]
+    if any(it and it % 1000 for it in nanos):
+        return pa.chunked_array([pa.array(nanos, pa.duration("ns"))])
+    return pa.chunked_array([pa.array([it and it // 1000 for it in nanos], pa.duration("us"))])
 
 
 def _without_views(column: pa.ChunkedArray[Any]) -> pa.ChunkedArray[Any]:
@@ -188,6 +255,10 @@ def _lists(items: Decoder, values: list[Any]) -> pa.Array[Any]:
 
 
 def _structs(fields: dict[str, Decoder], values: list[Any]) -> pa.Array[Any]:
+    if (first := next(filter(None, values), None)) and first.keys() != fields.keys():
+        # A name looked like two fields in the type's text, so the types must be inferred.
+        inferred: pa.Array[Any] = pa.array(values)
+        return inferred
     members = [decode([value[name] if value else None for value in values]) for name, decode in fields.items()]
     return pa.StructArray.from_arrays(members, list(fields), mask=_nulls(values))
 

@@ -1,10 +1,13 @@
 """Values pass through the Python package unchanged, on their way in and on their way out."""
 
 from contextlib import suppress
-from datetime import UTC, date, datetime
+from datetime import UTC, date, datetime, timedelta
 
+import duckdb
 import numpy as np
 import pandas as pd
+import polars as pl
+import pyarrow as pa
 import pytest
 
 import firstlight
@@ -111,3 +114,36 @@ def test_a_small_answer_keeps_the_nanoseconds_of_an_interval(db, tmp_path):
 def test_python_reads_a_struct_that_has_a_map_before_another_field(db):
     """The rows of such an answer can be read."""
     assert db.sql("SELECT {'tags': MAP {'k': 1}, 'n': 2} AS s").exact().rows[0]["s"]["n"] == 2
+
+
+@pytest.mark.filterwarnings("ignore:The DataFrame has non-str index name")
+def test_no_part_of_a_frame_is_dropped_or_narrowed(db, tmp_path):
+    def rows_of(frame) -> list[dict]:
+        db.add_table("t", frame, folder=tmp_path, sample="off")
+        return db.sql("SELECT * FROM t").exact().rows
+
+    assert rows_of(pd.DataFrame({0: [7], 1: [8]}).set_index(0)) == [{"1": 8, "0": 7}]
+    day, noon = date(2026, 1, 1), datetime(2026, 1, 1, 12)
+    gaps = [{"at": [noon, None]}, {"at": None}, None]
+    assert [row["x"] for row in rows_of(pd.DataFrame({"x": gaps}))] == gaps
+    narrowed = [[[day, noon]], [{"at": day}, {"at": noon}], [noon, 5], [pd.Timestamp(1)], [pd.Timedelta(1)]]
+    frames = [pd.DataFrame({"x": pd.Series(values, dtype=object)}) for values in narrowed]
+    in_index = pd.DataFrame({"n": [1, 2]}, index=pd.Index([day, noon], name="x", dtype=object))
+    for frame in [*frames, in_index, pl.DataFrame({"x": pl.Series([object()], dtype=pl.Object)})]:
+        with pytest.raises(TypeError, match="the column x"):
+            rows_of(frame)
+
+
+def test_a_frame_may_have_the_bins_of_pandas_or_the_intervals_of_duckdb(db, tmp_path):
+    db.add_table("t", pd.DataFrame({"x": pd.cut([1, 5, 99], [0, 2, 9])}), folder=tmp_path, sample="off")
+    assert [row["x"] for row in db.sql("SELECT x FROM t ORDER BY x").exact().rows] == ["(0, 2]", "(2, 9]", None]
+    db.add_table("t", duckdb.sql("SELECT INTERVAL '3 days 1 second' AS x"), folder=tmp_path, sample="off")
+    assert db.sql("SELECT x FROM t").exact().rows == [{"x": timedelta(days=3, seconds=1)}]
+
+
+@pytest.mark.parametrize("rows", [1, 500_000])
+def test_an_answer_keeps_a_field_whose_name_looks_like_two(db, tmp_path, rows):
+    value = {"ship DATE, local": 3}
+    frame = pa.table({"k": np.arange(rows), "x": pa.repeat(pa.scalar(value), rows)})
+    db.add_table("t", frame, folder=tmp_path, sample="off")
+    assert db.sql("SELECT * FROM t").to_arrow()["x"][0].as_py() == value
