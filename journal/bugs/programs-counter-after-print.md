@@ -12,3 +12,6 @@
 **Fix.** The worker ends the line first, and the log drops the blank line that this may make.
 
 **Cost.** None.
+
+**Attacked.** A command's last counter with no line break was counted. [A float amount, and a line break in a
+name](programs-counter-name-or-amount.md), lost the counter.

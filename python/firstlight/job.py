@@ -31,7 +31,9 @@ counters: Counter[tuple[str, str]] = Counter()
 
 def count(group: str, name: str, amount: int = 1) -> None:
     """Adds to a counter. However often a task is retried, what it counts is counted once."""
-    counters[group, name] += amount
+    if (whole := int(amount)) != amount:
+        raise TypeError(f"a counter holds whole numbers, and not {amount!r}")
+    counters[group, name] += whole
 
 
 def batches(function: Marked) -> Marked:

@@ -38,8 +38,9 @@ def main(step: str, role: str, kind: str) -> None:
         os.environ.update(json.loads(variables))
         write(stdout, apply(function, role, kind, iter(lambda: read_frame(stdin), b"")))
         for (group, name), amount in counters.items():
+            names = f"{group.replace(',', ' ')},{name}".replace("\n", " ")
             # The function may have printed part of a line.
-            print(f"\nreporter:counter:{group.replace(',', ' ')},{name},{amount}", file=sys.stderr)
+            print(f"\nreporter:counter:{names},{amount}", file=sys.stderr)
         counters.clear()
         sys.stderr.flush()
         stdout.write("\n")

@@ -39,6 +39,9 @@ def dots(line):
     firstlight.count("input", "lines")
     print(".", end="")
     yield "k", 1
+def odd_counts(line):
+    firstlight.count("input", "a\\nb", float(line))
+    yield "k", 1
 def mean(key, values):
     values = list(values)
     yield key, sum(values) / len(values)
@@ -99,6 +102,15 @@ def test_a_python_counter_survives_a_print_with_no_newline(tmp_path, monkeypatch
     lines = folder_of(tmp_path / "in", {"a.txt": "x\n" * 5})
     with firstlight.connect() as db:
         assert db.run(firstlight.Job(map=jobs.dots, reduce=jobs.total), lines).counters == {"input": {"lines": 5}}
+
+
+def test_a_python_counter_is_not_lost_for_its_name_or_the_type_of_its_amount(tmp_path, monkeypatch):
+    jobs = module_of(tmp_path, monkeypatch, JOBS)
+    job = firstlight.Job(map=jobs.odd_counts, reduce=jobs.total)
+    with firstlight.connect() as db:
+        assert db.run(job, folder_of(tmp_path / "whole", {"a.txt": "2\n3\n"})).counters == {"input": {"a b": 5}}
+        with pytest.raises(firstlight.FirstlightError, match="whole numbers"):
+            db.run(job, folder_of(tmp_path / "half", {"a.txt": "2.5\n"}))
 
 
 def test_a_python_job_over_a_table_gives_the_same_result_with_and_without_its_sample(tmp_path, monkeypatch):
