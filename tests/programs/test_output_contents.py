@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import subprocess
 import time
 
 import pytest
@@ -113,6 +114,24 @@ def test_a_command_with_no_cluster_leaves_no_hidden_folder_when_it_is_terminated
         job.terminate()
         job.communicate()
     assert os.listdir(place) == []
+
+
+@pytest.mark.parametrize("is_ignored", [False, True], ids=["heeded", "under_nohup"])
+def test_a_hang_up_is_cleaned_up_after_although_the_output_is_no_terminal(tmp_path, is_ignored):
+    lines, place = folder_of(tmp_path / "in", {"a.txt": "x\n"}), tmp_path / "place"
+    mapper = f"touch {tmp_path}/mapping; until [ -e {tmp_path}/go ]; do sleep 0.01; done"
+    command = FIRSTLIGHT.command("mapreduce", input=lines, mapper=mapper, reducer="cat", output=place / "out")
+    launcher = ["env", f"--{'ignore' if is_ignored else 'default'}-signal=HUP"]
+    with subprocess.Popen(launcher + command, env=FIRSTLIGHT.environment(), stdout=subprocess.DEVNULL) as job:
+        try:
+            wait_until((tmp_path / "mapping").exists, "it maps")
+            job.send_signal(signal.SIGHUP)
+            if is_ignored:
+                (tmp_path / "go").touch()
+            job.wait(60)
+        finally:
+            job.kill()
+    assert os.listdir(place) == (["out"] if is_ignored else [])
 
 
 def test_an_output_goes_into_a_tables_folder_only_if_that_folder_is_itself_allowed(tmp_path):
