@@ -23,6 +23,7 @@ from support.files import (
     parquet,
     refusal,
 )
+from support.processes import wait_until
 
 OLD, NEW = {"depot": ["A", "B"], "kg": [1, 2]}, {"Depot": ["A", "B"], "KG": [10, 20]}
 
@@ -255,3 +256,25 @@ def test_records_skipped_in_a_table_that_windows_join_are_reported(tmp_path):
         db.send("scans", [{"at": datetime.now(UTC), "k": k} for k in (0, 1)])
         window = next(event for event in cluster.api.watch(job) if event["type"] == "window")
         assert window.get("skipped_records") == 1
+
+
+def test_windows_that_are_printed_as_csv_mention_skipped_records(tmp_path):
+    depots = folder_of(tmp_path / "depots", {"a.csv": "k,name\n0,a\n1,b,EXTRA\n"})
+    with running_cluster(FIRSTLIGHT, tmp_path, nodes=1, **SMALL) as cluster:
+        cluster.add_table("depots", depots, skip_bad_records=True)
+        cluster.run("stream", "create", "scans", schema="at TIMESTAMP, k BIGINT", time="at", lateness="1s", idle="1s")
+        db = firstlight.connect(cluster.folder)
+
+        def send_and_look() -> bool:
+            db.send("scans", [{"at": datetime.now(UTC), "k": 0}])
+            return db.sql("SELECT 1 FROM scans WHERE _timing = 'on_time'").exact().row_count > 0
+
+        wait_until(send_and_look, "a record is on time")
+        sql = "SELECT name, count(*) FROM TUMBLE(scans, at, INTERVAL '1 second') JOIN depots USING (k) GROUP BY name"
+        query = db.sql(sql, since="start")
+        next(query.windows())
+        query.stop()
+        assert (
+            "1 bad record skipped"
+            in cluster.firstlight.attempt("watch", query.job, format="csv", cluster=cluster.urls).stderr
+        )

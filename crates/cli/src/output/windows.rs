@@ -68,19 +68,20 @@ impl WindowsView {
             let banner = style(format!("Window {}", window.seq)).red().bold();
             return print([format!("{banner} · {span} · FAILED"), error, String::new()]);
         };
+        let late =
+            (window.late_records > 0).then(|| format!("{} left out", counted(window.late_records, "late record")));
+        let skipped =
+            window.skipped_records.map(|it| format!("{} skipped in joined tables", counted(it, "bad record")));
+        let caveats = late.into_iter().chain(skipped);
         if self.is_csv {
+            caveats.for_each(|caveat| note(format!("window {}: {caveat}", window.seq)));
             let start = || self.adds_start().then(|| JsonValue::Text(rfc3339(window.start))).into_iter();
             let record = |row: &Box<_>| Ok(csv_record(start().chain(answer::values(row, &self.columns)?)));
             return print(window_rows.iter().map(record).collect::<Result<Vec<_>>>()?);
         }
         let (banner, rows) = (style(format!("Window {}", window.seq)).green().bold(), counted(window.row_count, "row"));
         let mut heading = format!("{banner} · {span} · {rows}");
-        if window.late_records > 0 {
-            heading += &format!(" · {} left out", counted(window.late_records, "late record"));
-        }
-        if let Some(skipped) = window.skipped_records {
-            heading += &format!(" · {} skipped in joined tables", counted(skipped, "bad record"));
-        }
+        caveats.for_each(|caveat| heading += &format!(" · {caveat}"));
         let table = self.table(window_rows)?;
         print([heading].into_iter().chain(table.lines().filter(|_| window.row_count > 0)).chain([String::new()]))
     }
