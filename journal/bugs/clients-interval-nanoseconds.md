@@ -12,3 +12,6 @@
 **Fix.** It writes nine digits where there are any. Python gives a large answer the same type as a small one.
 
 **Cost.** None.
+
+**Attacked.** Negative, very long and nested durations were the same in small answers, large ones and pandas. Polars
+refuses those that have nanoseconds.

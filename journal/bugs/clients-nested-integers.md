@@ -13,3 +13,6 @@ and forgot which.
 **Fix.** Such a column holds Python's lists and dicts. The page keeps nested integers as `bigint`.
 
 **Cost.** In pandas, a list of integers is a list, and no longer a NumPy array.
+
+**Attacked.** The largest `BIGINT` in a list of lists with NULLs kept its digits in rows, pandas, Polars and on the
+PostgreSQL port. The page was not run.

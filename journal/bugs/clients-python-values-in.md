@@ -15,3 +15,6 @@ column that Arrow would narrow, such as a mix of dates and datetimes, is refused
 
 **Cost.** A new route, `GET /v1/streams/NAME/columns`, since an ingest token may not read a stream's status. One more
 request for a call that needs it.
+
+**Attacked.** About 40 odd frames were added, and some odd records sent. [Several lost a column or part of a
+value](clients-frame-parts-lost.md).

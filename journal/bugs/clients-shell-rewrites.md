@@ -12,3 +12,6 @@
 **Fix.** The original text is cut at the semicolons.
 
 **Cost.** None.
+
+**Attacked.** A script with semicolons in strings, dollar quotes, quoted names and both kinds of comment ran as it was
+written.

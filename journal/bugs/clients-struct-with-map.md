@@ -12,3 +12,6 @@
 **Fix.** `MAP` and `UNION` are known types.
 
 **Cost.** None.
+
+**Attacked.** Nested structs, and names with spaces, commas and brackets, were run. [A name that contains a type and a
+comma](clients-nested-values-merged.md) broke it.

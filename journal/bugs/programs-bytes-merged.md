@@ -13,3 +13,6 @@
 and asks for `--output`.
 
 **Cost.** None.
+
+**Attacked.** A Python job kept lines with `\xff`, `\x85`, NUL and a lone CR apart. [Partition
+folders](tables-partition-bytes-merged.md) had the same fault.

@@ -13,3 +13,6 @@
 half-deleted one cannot be published.
 
 **Cost.** None.
+
+**Attacked.** SIGINT and SIGTERM during the reducer left nothing. [SIGHUP](clients-hang-up-unheard.md) left the folder.
+SIGQUIT and SIGKILL run no clean-up.

@@ -12,3 +12,5 @@
 **Fix.** Any file that has contents overrules it.
 
 **Cost.** None.
+
+**Attacked.** An empty `.parquet` and an empty `.jsonl.gz` among CSV files were left out.

@@ -13,3 +13,7 @@
 the table are refused.
 
 **Cost.** Listing a folder that has links resolves every path.
+
+**Attacked.** Run with a link to a file, a link to a link, a link into a hidden folder, a table that is named by a link,
+a loop, a dangling link, and a file outside that is reached by a folder's link and its own. No file counted twice, in
+SQL or in `mapreduce`.

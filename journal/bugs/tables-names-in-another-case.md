@@ -14,3 +14,7 @@ JSON keys and partition folders.
 spellings stay two columns only if one file or record has both. Parquet files that disagree about that are refused.
 
 **Cost.** A table that was added before must be added again to merge its columns.
+
+**Attacked.** Run with JSON keys in three cases and with accents, a folder and a stored column in different cases, and
+files that have two spellings or one. All were right or refused. The fields of a struct must be spelt alike in every
+file, or the table is refused.

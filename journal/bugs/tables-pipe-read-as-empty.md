@@ -12,3 +12,6 @@
 **Fix.** A pipe, socket or device is refused by name, also inside a folder.
 
 **Cost.** None.
+
+**Attacked.** A named pipe and a link to `/dev/null` in a folder, and `<(seq 5)`, were refused. `/dev/stdin` redirected
+from a file was read.

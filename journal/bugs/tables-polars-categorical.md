@@ -12,3 +12,6 @@
 **Fix.** Such dictionaries are cast first, at any depth.
 
 **Cost.** None.
+
+**Attacked.** Polars' `Enum`, times and durations were added. [Its objects, and some columns of pandas and
+DuckDB](clients-frame-parts-lost.md), were not. Its `Int128` is refused by pyarrow.

@@ -15,3 +15,5 @@ tables](tables-skipped-records-unreported.md).
 `skipped_records`. The command, Python and the page show it.
 
 **Cost.** None.
+
+**Attacked.** By reading the command and Python. [The command's CSV](clients-csv-windows-hide-omissions.md) did not show the count.
