@@ -10,6 +10,6 @@ same way, so it would [drop what it had read](clients-stream-send-stopped.md).
 
 **Cause.** SIGHUP was heard only if the output was a terminal, which stood for not running under `nohup`.
 
-**Fix.** It is heard unless the process was started with it ignored.
+**Fix.** It is heard with any other output too, unless the process was started with it ignored.
 
 **Cost.** None.

@@ -43,7 +43,7 @@ impl Signals {
     }
 
     fn listen_with_graceful(graceful: &'static [i32]) -> io::Result<Signals> {
-        let hang_up = (!is_hang_up_ignored()).then_some(SIGHUP);
+        let hang_up = (io::stdout().is_terminal() || !is_hang_up_ignored()).then_some(SIGHUP);
         let mut incoming = signal_hook::iterator::Signals::new([SIGINT, SIGTERM].into_iter().chain(hang_up))?;
         let signals = Signals { interrupted: Arc::default(), clean_ups: Arc::default() };
         let (interrupted, clean_ups) = (signals.interrupted.clone(), signals.clean_ups.clone());
@@ -109,12 +109,11 @@ impl Drop for Signals {
     }
 }
 
-/// Whether the command runs under `nohup`, so that a hang-up must stay ignored. Without `/proc`, the sign of that is an
-/// output that is no terminal.
+/// Whether the command runs under `nohup`, so that a hang-up must stay ignored. Without `/proc`, that is assumed.
 fn is_hang_up_ignored() -> bool {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     let ignored = status.lines().find_map(|line| u128::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
-    ignored.map_or_else(|| !io::stdout().is_terminal(), |mask| mask & (1 << (SIGHUP - 1)) != 0)
+    ignored.is_none_or(|mask| mask & (1 << (SIGHUP - 1)) != 0)
 }
 
 /// Removes a folder, with retries: another thread may still create a file in it, which makes a removal fail.
