@@ -2,6 +2,7 @@
 //!
 //! Every call into the `parquet` crate goes through [`guarded`], so a corrupt file can do no worse than fail its job.
 
+mod as_text;
 mod bounds;
 mod decode;
 mod dictionary;
@@ -12,7 +13,6 @@ mod nesting;
 mod ranges;
 mod rle;
 mod row_bytes;
-mod uuids;
 
 use std::io::BufReader;
 use std::panic::{AssertUnwindSafe, catch_unwind};
