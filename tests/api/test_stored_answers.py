@@ -10,11 +10,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from support import endless
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.folders import found_below
-from support.processes import kill
+from support.processes import kill, wait_until
 
 BY_DEPOT = "SELECT depot, count(*) AS n, sum(cents) AS cents FROM t GROUP BY depot ORDER BY depot"
 FIRST_ANSWER_S = 20
@@ -66,13 +66,17 @@ def test_a_finished_answer_outlives_the_tables_sample(tmp_path, damage):
             assert (again["type"], again.get("rows")) == ("final", final["rows"]), again
 
 
-@pytest.mark.parametrize(
-    "is_lost", [pytest.param(True, marks=known_bug("jobs-ended-job-loses-its-plan")), False], ids=["lost", "control"]
-)
+def await_copy_of_plan(cluster, job: str) -> None:
+    """A submit waits only a second for the copy, and a busy disk may take longer."""
+    wait_until(lambda: any(cluster.store_folder.glob(f"receipts/{job}/{'?' * 16}")), "the plan is stored")
+
+
+@pytest.mark.parametrize("is_lost", [True, False], ids=["lost", "control"])
 def test_an_ended_jobs_receipt_outlives_the_index_of_its_table(tmp_path, is_lost):
     with running_cluster(Firstlight(), tmp_path, nodes=1, threads=2, memory="768MiB") as cluster:
         cluster.add_table("t", write_table(tmp_path / "t", 1), sample="off")
         started = cluster.sql(BY_DEPOT, receipt=True)[0]
+        await_copy_of_plan(cluster, started["job"])
         kill(cluster.nodes[0].pid)
         for index in found_below(cluster.store_folder, "*indexes/*/*") if is_lost else []:
             index.unlink()
@@ -80,3 +84,27 @@ def test_an_ended_jobs_receipt_outlives_the_index_of_its_table(tmp_path, is_lost
         cluster.up()
         again, *_ = cluster.api.watch(started["job"])
         assert again.get("plan") == started["plan"]
+
+
+def test_a_plan_that_is_lost_with_its_copy_is_said_to_be(tmp_path):
+    with running_cluster(Firstlight(), tmp_path, nodes=1, threads=2, memory="768MiB") as cluster:
+        cluster.add_table("t", write_table(tmp_path / "t", 1), sample="off")
+        started, *_, answer = cluster.sql(BY_DEPOT, receipt=True)
+        assert "warnings" not in started
+        await_copy_of_plan(cluster, started["job"])
+        for place in ("indexes", "receipts"):
+            shutil.rmtree(cluster.store_folder / place)
+        restart_with_empty_folders(cluster)
+        again, *_, last = cluster.api.watch(started["job"])
+        assert "plan" not in again
+        assert "lost" in again["warnings"][0]
+        assert last["rows"] == answer["rows"]
+
+
+def test_the_copy_of_a_plan_is_deleted_with_its_job(tmp_path):
+    with running_cluster(Firstlight(), tmp_path, nodes=1, threads=1, retention="4s") as cluster:
+        cluster.add_tables(endless.write_tables(tmp_path / "t"))
+        job = cluster.api.submit(endless.SQL, receipt=True)
+        await_copy_of_plan(cluster, job)
+        cluster.api.cancel(job)
+        wait_until(lambda: not (cluster.store_folder / "receipts" / job).exists(), "the copy is gone")

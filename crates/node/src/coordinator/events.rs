@@ -3,16 +3,16 @@
 use std::fmt::Display;
 
 use firstlight_compute::{ArrowRows, Precision, ProgramAnswer};
+use firstlight_model::Failure;
 use firstlight_model::api::{self, Basis, Column, Event, Receipt, Started, Stats, StopReason};
-use firstlight_model::{Failure, PinnedTable};
 use firstlight_protocol::{Commit, Ending, JobState};
 use firstlight_sql as sql;
-use firstlight_storage::shared::is_damage;
 use firstlight_storage::tables::sql_type_name;
 
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage};
 use crate::jobs::loader::ProgramLoader;
+use crate::jobs::receipt::has_receipts;
 use crate::scheduler::Priority;
 
 /// An answer whose rows are still Arrow. They are converted only by the node that serves a client.
@@ -32,24 +32,15 @@ pub(crate) async fn started_event(
     let stream = job.plan.continuous.as_ref().map(|continuous| continuous.name.clone());
     let keys = schema.fields().iter().filter(|field| field.metadata().contains_key(sql::KEY_COLUMN));
     let keys = (stream.is_some() && !job.plan.work.is_user_code()).then(|| keys.map(|it| it.name().clone()).collect());
-    let mut started = Started { job: job.id.to_string(), coordinator, columns, stream, keys, plan: None };
-    let Some(sampled) = job.plan.sampled.as_ref().filter(|_| job.plan.options.receipt) else {
+    let mut started =
+        Started { job: job.id.to_string(), coordinator, columns, stream, keys, plan: None, warnings: Vec::new() };
+    if !has_receipts(&job.plan) {
         return Ok(EncodedEvent::new(Event::Started(started)));
-    };
-    let is_scanned = |pin: &&PinnedTable| job.plan.branches.iter().any(|branch| branch.table == pin.name);
-    let pins = [sampled].into_iter().chain(job.plan.whole.iter().filter(is_scanned)).cloned().collect();
-    let (plan, tables) = match loader.catalog.pinned(pins).await {
-        Ok(tables) => (job.plan.clone(), tables),
-        Err(failure @ Failure::Transient(_)) if !is_damage(&failure) => return Err(failure),
-        // An index is lost, and the receipt with it. The job's answer is not.
-        Err(_) => return Ok(EncodedEvent::new(Event::Started(started))),
-    };
-    // The receipt's size grows with the table, so it is built and encoded on the compute pool.
-    let task = async move {
-        started.plan = sql::plan_receipt(&plan, &tables);
-        Ok(EncodedEvent::new(Event::Started(started)))
-    };
-    loader.pool.run(Priority::Quick, task).await
+    }
+    started.plan = loader.plan_receipt(job).await?;
+    started.warnings.extend(started.plan.is_none().then(|| PLAN_LOST.to_owned()));
+    // The receipt's size grows with the table, so it is encoded on the compute pool.
+    loader.pool.run(Priority::Quick, async move { Ok(EncodedEvent::new(Event::Started(started))) }).await
 }
 
 /// Adds the job's id, coverage and receipt to what its program computed at `commit`. The caller fills in the stats.
@@ -120,6 +111,10 @@ pub(super) fn unchecked_event() -> EncodedEvent {
 /// The warning on an estimate that ends its job before the tables' files have been checked.
 pub(super) const UNCHECKED: &str = "The store has not confirmed that the tables' files are unchanged, so this estimate \
     may be of files that have since been replaced.";
+
+/// The warning on a `started` that lacks the plan that was asked for.
+const PLAN_LOST: &str = "The plan of this job's receipts is lost from the store, so they cannot be checked. Its answers \
+    are not affected. To get receipts, run the job again.";
 
 /// The warning on a `stopped` that has lost its rows.
 const ROWS_LOST: &str =

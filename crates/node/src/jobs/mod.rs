@@ -10,6 +10,7 @@
 //! | `sample_build` | the plan and the program of the job that builds a table's sample |
 //! | `sample_shuffle` | how a sample's rows travel from that job's mappers to its reducers |
 //! | `event` | what a job tells its clients, as nodes send and store it |
+//! | `receipt` | the plan of a job's receipts, and its stored copy |
 //! | `result` | a job's final result in the shared store |
 //! | `output` | commits the files that a job writes |
 
@@ -20,6 +21,7 @@ pub(crate) mod job;
 pub(crate) mod joined;
 pub(crate) mod loader;
 pub(crate) mod output;
+pub(crate) mod receipt;
 pub(crate) mod result;
 pub(crate) mod sample_build;
 mod sample_pieces;

@@ -168,6 +168,7 @@ impl Submitter {
         if let Some(schema) = answer_schema {
             let _known_already = job.answer_schema.set(schema);
         }
+        Box::pin(self.runner.loader.copy_plan_receipt(&job, &self.runner.answer_quota)).await;
         let updates = claim.and_then(|claim| {
             // Subscribing before the coordinator starts means that the client misses no event.
             let updates = self.coordinators.subscribe(id);

@@ -11,7 +11,8 @@ use firstlight_storage::meta::{Entry, Put, Version};
 use serde::{Deserialize, Serialize};
 
 use super::jobs::{
-    JobRecords, NameRecord, PlanRecord, Stored, by_job, log_prefix, result_prefix, rows_prefix, sound_inputs_prefix,
+    JobRecords, NameRecord, PlanRecord, Stored, by_job, log_prefix, receipt_prefix, result_prefix, rows_prefix,
+    sound_inputs_prefix,
 };
 use crate::cluster::wire::{decode, encode};
 
@@ -79,6 +80,7 @@ impl JobRecords {
     async fn delete_job_data(&self, job: JobId) -> Result<(), Failure> {
         self.store.delete_prefix(&result_prefix(job)).await?;
         self.store.delete_prefix(&rows_prefix(job)).await?;
+        self.store.delete_prefix(&receipt_prefix(job)).await?;
         // The windows go before the records of where each epoch starts. Without those, a reader could take a deposed
         // coordinator's copy of a window.
         self.store.delete_prefix(&format!("windows/{job}/events")).await?;

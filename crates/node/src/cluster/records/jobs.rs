@@ -357,6 +357,11 @@ pub(crate) fn rows_prefix(job: JobId) -> String {
     format!("rows/{job}")
 }
 
+/// Where the copy of the plan of a job's receipts is in the shared store.
+pub(crate) fn receipt_prefix(job: JobId) -> String {
+    format!("receipts/{job}")
+}
+
 /// Where the log of a user's program is in the shared store.
 pub(crate) fn log_prefix(job: JobId) -> String {
     format!("logs/{job}")

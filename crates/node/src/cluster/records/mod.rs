@@ -19,6 +19,7 @@
 //! | Key in the shared store | Holds | Written |
 //! | --- | --- | --- |
 //! | `results/JOB/EPOCH-NONCE` | a large result: the last event, then any more rows | before the job state that ends the job |
+//! | `receipts/JOB/NONCE` | a copy of the plan of the job's receipts | just after the job's plan |
 //! | `checkpoints/JOB/PARTITION-NONCE/SEQ` | a label and its state | by any reducer, unfenced: labels never go stale |
 //! | `checkpoints/JOB/result_spill/NONCE/NAME` | rows of a large exact answer | by its reducers and its coordinator |
 //!
@@ -37,7 +38,7 @@ pub(crate) use self::deletion::EndedJob;
 pub(crate) use self::halts::{Halt, QUARANTINE};
 pub(crate) use self::hints::{Hint, HintWatch};
 pub(crate) use self::jobs::{
-    JobRecords, NameRecord, PlanRecord, RequestDigest, Stored, TEXTS, checkpoints_prefix, log_prefix, result_prefix,
-    rows_prefix, sound_inputs_prefix,
+    JobRecords, NameRecord, PlanRecord, RequestDigest, Stored, TEXTS, checkpoints_prefix, log_prefix, receipt_prefix,
+    result_prefix, rows_prefix, sound_inputs_prefix,
 };
 pub(crate) use self::record_quota::RecordQuota;
