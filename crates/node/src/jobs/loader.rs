@@ -19,7 +19,7 @@ use tokio::runtime::Handle;
 
 use crate::cluster::catalog::Catalog;
 use crate::cluster::quarantine::Statement;
-use crate::cluster::records::{JobRecords, rows_prefix};
+use crate::cluster::records::{JobRecords, lacks_text, rows_prefix};
 use crate::jobs::hosting::Hosting;
 use crate::jobs::job::Job;
 use crate::jobs::joined;
@@ -104,7 +104,12 @@ impl ProgramLoader {
             .await
     }
 
+    /// The job's tables. Whatever needs them needs its query too, so this fails if that is lost.
     async fn pinned_tables(&self, job: &Job) -> Result<Tables, Failure> {
+        if lacks_text(&job.plan) {
+            let why = format!("the text of job {} is lost from the shared store; run the query again", job.id);
+            return Err(Failure::Permanent(why));
+        }
         self.catalog.pinned(job.plan.sampled.iter().chain(&job.plan.whole).cloned().collect()).await
     }
 

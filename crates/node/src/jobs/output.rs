@@ -94,7 +94,7 @@ async fn check_unfinished_outputs(records: &JobRecords, job: JobId, plan: &Plan)
         }
         // Of submits that race, the one with the least id goes first. Otherwise each could refuse the others.
         let deadline = Instant::now() + RACE_TIMEOUT;
-        while other < job && Instant::now() < deadline && records.plan(other).await?.is_none() {
+        while other < job && Instant::now() < deadline && records.plan_without_text(other).await?.is_none() {
             if records.is_collected(other).await? {
                 break;
             }

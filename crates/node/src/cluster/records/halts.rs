@@ -134,7 +134,7 @@ impl JobRecords {
                         (_, ending) => ending.is_some(),
                     },
                     // A job with a plan has yet to begin. One without has been garbage collected.
-                    None => self.plan(job).await?.is_none(),
+                    None => self.plan_without_text(job).await?.is_none(),
                 },
             };
             if is_obsolete {

@@ -114,7 +114,7 @@ impl JobRecords {
         let unknown = Vec::from_iter(hints.into_keys().filter(|job| !known.contains_key(job)));
         let read = |job| async move {
             let new = |plan: Plan| (job, KnownJob { user: plan.user, has_ended: false, due: Instant::now() });
-            Ok::<_, Failure>(self.plan(job).await?.map(new))
+            Ok::<_, Failure>(self.plan_without_text(job).await?.map(new))
         };
         let found: Vec<_> = futures::stream::iter(unknown).map(read).buffered(READS_AT_ONCE).try_collect().await?;
         known.extend(found.into_iter().flatten());
@@ -167,7 +167,7 @@ impl JobRecords {
     /// Deletes the hint of a submit whose plan was refused, unless an earlier one with its key has stored a plan.
     pub(crate) async fn remove_hint_unless_planned(&self, job: JobId) -> Result<(), Failure> {
         if let Some(hint) = self.hint_of(job).await?
-            && self.plan(job).await?.is_none()
+            && self.plan_without_text(job).await?.is_none()
         {
             self.meta.delete_if(&hint_key(job), hint.version).await?;
         }

@@ -9,7 +9,7 @@ use firstlight_model::{Failure, JobId, NodeId, Plan, Work};
 use firstlight_protocol::JobState;
 use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot, Version};
 use firstlight_storage::retry::retry_transient;
-use firstlight_storage::shared::SharedStore;
+use firstlight_storage::shared::{SharedStore, is_damage};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -30,6 +30,9 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Where the texts of long queries are in the shared store.
 pub(crate) const TEXTS: &str = "queries";
+
+/// Stands in for a long query's text that is not at hand. No submit can have it, since it is not SQL.
+const MISSING_TEXT: &str = "(the text of this query is missing from the shared store)";
 
 /// A plan is kept for `--retention`, and etcd holds 2 GiB in all, so it must not hold texts of any length.
 const INLINE_TEXT_BYTES_MAX: usize = 8 << 10;
@@ -207,13 +210,32 @@ impl JobRecords {
         })
     }
 
-    /// What is stored under a job's id, with a long query's text back in its plan.
+    /// A job's plan, with `MISSING_TEXT` for a long query's text. It needs no shared store, so it suits whatever looks
+    /// at every job, which one job's text must not hold up.
+    pub(crate) async fn plan_without_text(&self, job: JobId) -> Result<Option<Plan>, Failure> {
+        Ok(match self.stored_plan(job).await?.map(|stored| stored.value) {
+            Some(PlanRecord::Planned { plan, .. }) => Some(*plan),
+            Some(PlanRecord::WithoutText { plan, .. }) => Some(Plan { work: Work::Sql(MISSING_TEXT.into()), ..*plan }),
+            Some(PlanRecord::Tombstone(_)) | None => None,
+        })
+    }
+
+    /// What is stored under a job's id, with a long query's text back in its plan. If the text is lost, the job can still
+    /// be read, cancelled and collected, though not run.
     async fn plan_record(&self, job: JobId) -> Result<Option<PlanRecord>, Failure> {
         let record = self.stored_plan(job).await?.map(|stored| stored.value);
         let Some(PlanRecord::WithoutText { build, mut plan, request, text }) = record else { return Ok(record) };
-        let gone = || Failure::Transient(format!("the text of job {job} is gone from the shared store"));
-        let sql = Box::pin(blobs::get(&self.store, &text)).await?.ok_or_else(gone)?;
-        plan.work = Work::Sql(String::from_utf8_lossy(&sql).into_owned());
+        // A second read tells damage in the store from damage on the way here.
+        let read = || Box::pin(blobs::get(&self.store, &text));
+        let outcome = match read().await {
+            Err(failure) if is_damage(&failure) => read().await,
+            outcome => outcome,
+        };
+        let sql = match outcome {
+            Err(failure) if is_damage(&failure) => None,
+            outcome => outcome?,
+        };
+        plan.work = Work::Sql(sql.map_or(MISSING_TEXT.into(), |sql| String::from_utf8_lossy(&sql).into_owned()));
         Ok(Some(PlanRecord::Planned { build, plan, request }))
     }
 
@@ -265,7 +287,10 @@ impl JobRecords {
     /// The jobs that have a hint and a job state: those that are running, or have only just ended.
     pub(crate) async fn current_jobs(&self) -> Result<Vec<(JobId, Plan, JobState)>, Failure> {
         let read = async |job| {
-            let (plan, job_state) = tokio::try_join!(self.plan(job), self.job_state(job))?;
+            let (mut plan, job_state) = tokio::try_join!(self.plan_without_text(job), self.job_state(job))?;
+            if plan.as_ref().is_some_and(lacks_text) {
+                plan = Box::pin(self.store.unless_away(self.plan(job))).await.unwrap_or(plan);
+            }
             Ok::<_, Failure>(plan.zip(job_state).map(|(plan, job_state)| (job, plan, job_state.value)))
         };
         let jobs = self.hints().await?.into_keys();
@@ -273,10 +298,10 @@ impl JobRecords {
         Ok(found.into_iter().flatten().collect())
     }
 
-    /// The plans of the jobs that may be running.
+    /// The plans of the jobs that may be running, [without their long texts](Self::plan_without_text).
     pub(crate) async fn running_plans(&self) -> Result<Vec<Plan>, Failure> {
         let jobs = self.hints().await?;
-        let plans = futures::future::try_join_all(jobs.into_keys().map(|job| self.plan(job))).await?;
+        let plans = futures::future::try_join_all(jobs.into_keys().map(|job| self.plan_without_text(job))).await?;
         Ok(plans.into_iter().flatten().collect())
     }
 
@@ -335,6 +360,11 @@ impl JobRecords {
         let entry = self.meta.get(key).await?;
         entry.map(|entry| Ok(Stored { value: decode(&entry.value)?, version: entry.version })).transpose()
     }
+}
+
+/// Whether this plan has `MISSING_TEXT` in place of its query.
+pub(crate) fn lacks_text(plan: &Plan) -> bool {
+    matches!(&plan.work, Work::Sql(sql) if sql == MISSING_TEXT)
 }
 
 /// etcd has one limit on a request, and its gRPC server has another, a little higher.

@@ -38,7 +38,7 @@ pub(crate) use self::deletion::EndedJob;
 pub(crate) use self::halts::{Halt, QUARANTINE};
 pub(crate) use self::hints::{Hint, HintWatch};
 pub(crate) use self::jobs::{
-    JobRecords, NameRecord, PlanRecord, RequestDigest, Stored, TEXTS, checkpoints_prefix, log_prefix, receipt_prefix,
-    result_prefix, rows_prefix, sound_inputs_prefix,
+    JobRecords, NameRecord, PlanRecord, RequestDigest, Stored, TEXTS, checkpoints_prefix, lacks_text, log_prefix,
+    receipt_prefix, result_prefix, rows_prefix, sound_inputs_prefix,
 };
 pub(crate) use self::record_quota::RecordQuota;
