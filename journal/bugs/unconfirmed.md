@@ -6,13 +6,12 @@ These were found by reading, or seen once. None has a test yet.
 - A renewal of a lease in the embedded store is a write to a file, so a disk that stalls may still cost a live node its lease.
 - A background merge that lets urgent work run on its thread waits with that work, if it then waits for a store (by reading).
 - When a partition healed, a job was once taken from its healthy coordinator, perhaps on a stale suspicion.
-- A submit whose hint alone is not written is started by garbage collection an hour after its 503.
 - With 740 million rows, one fault delayed a refresh by 11.4 s. The timer now leaves 4 s for a fault, but `make bench NAME=limits ARGS=loss` has not been run again.
 - From the journal and the guides: early answers shuffle over 1.25 times what `--blocking` does on small tables (16); 200 nodes on 8 cores lost their leases.
 - The page's "Download CSV" does not neutralise a leading `=`, `+`, `-` or `@`. Doing so would change the exported values.
 - `/readyz` reads the metadata store for each request, with no token. A flood of 1,800 connections locked nobody out.
 - `--sample-by` on one huge `.gz` file holds 16 bytes for each of its rows, in every query (samples, by reading).
-- Two large builds whose store goes away after their jobs have begun keep other large builds waiting (samples, by reading).
+- Two large builds whose store goes away after their jobs have begun keep other large builds waiting (samples, by reading). `advance_builds` does so on purpose: each still holds its state, and a healthy one commits too seldom to be told from a stalled one.
 - The waits of over 10 s that [the guarantees](../../docs/guarantees.md#aims-that-are-met-only-in-part) still list, most of them for slow nodes and large state, have not been reproduced since the scheduler and the timer changed.
 - Around a fault on a starved machine (load 128 to 193 on 32 cores), 6 of 2,916 refreshes took 10.4 to 13.3 s: four of unions, one of a join in stages and one of a program. [The audit](../audit/runs.md) recorded them, but no test shows them every time.
 - A union in stages once had no refresh for 12.5 s, and none of its work was moved, for as long as one link was down between two nodes that were not its coordinator. A failing pull counts only after 4 s times the stretch, which may explain it ([the fourth audit](../audit/runs.md)).

@@ -124,3 +124,14 @@ def test_a_cancelled_job_stops_after_its_coordinator_has_died(folder, endless_pa
         assert ending["type"] == "stopped", ending
         same_seq = [it for _, it in client.events if it["type"] == "estimate" and it["seq"] == ending["seq"]]
         assert all(it["row_count"] == ending["row_count"] for it in same_seq), "one seq has two answers"
+
+
+def test_a_submit_whose_hint_alone_is_not_written_starts_once_the_store_takes_it(folder):
+    """Its plan is stored, so the job exists. It must not stay unseen for an hour, and then begin."""
+    with running_cluster(Firstlight(), folder, nodes=1, threads=1, memory="256MiB") as cluster:
+        hints = cluster.folder / "shared" / "metadata" / "keys" / "running%2F"
+        hints.symlink_to(folder / "nowhere")
+        with pytest.raises(RefusedError, match="503.*running/"):
+            cluster.api.submit("SELECT 1 AS n")
+        hints.unlink()
+        wait_until(lambda: [it["state"] for it in cluster.api.json("GET", "/v1/jobs")] == ["finished"], "it has run")

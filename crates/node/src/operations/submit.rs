@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use firstlight_model::api::Submission;
-use firstlight_model::{Failure, JobId, Plan};
+use firstlight_model::{Failure, JobId, NodeId, Plan};
 use firstlight_sql::Planned;
 use firstlight_transport::Exchange;
 use futures::future::join;
@@ -35,6 +35,8 @@ const CANCEL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A cancel polls the job state with exponential backoff between these two pauses.
 const CANCEL_POLL_MIN: Duration = Duration::from_millis(5);
 const CANCEL_POLL_MAX: Duration = Duration::from_millis(200);
+
+const HINT_RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// A job that is stored, and will run whatever happens to this node.
 pub(crate) struct Accepted {
@@ -230,7 +232,11 @@ impl Submitter {
             }
             created.and_then(|created| hinted.map(|()| created))
         };
-        retry_briefly(store).await
+        let outcome = retry_briefly(store).await;
+        if let Err(Failure::Transient(_)) = outcome {
+            self.runner.lifecycle.spawn(hint_if_planned(self.records.clone(), id, me));
+        }
+        outcome
     }
 
     /// The job that an earlier submit with the same key started, provided that it was the same request.
@@ -244,6 +250,18 @@ impl Submitter {
             return Err(SubmitError::KeyReused);
         }
         Ok(Accepted { job: self.jobs.share(id, Arc::new(plan)), updates: None })
+    }
+}
+
+/// Writes the hint of a failed submit whose plan was stored all the same, as soon as the store takes it. Without one, the
+/// job would be in no listing, and hold its output's place, until garbage collection started it an hour later.
+async fn hint_if_planned(records: Arc<JobRecords>, job: JobId, me: NodeId) {
+    let attempt = || async {
+        let is_waiting = records.plan_without_text(job).await?.is_some() && records.ended_job(job).await?.is_none();
+        if is_waiting { records.hint(job, None, me).await } else { Ok(()) }
+    };
+    while let Err(Failure::Transient(_)) = attempt().await {
+        sleep(HINT_RETRY_PAUSE).await;
     }
 }
 
