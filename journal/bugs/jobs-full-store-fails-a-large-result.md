@@ -20,3 +20,8 @@ would keep it full for ever, and with it every other large result, checkpoint an
 second promise, tell the client why it waits, and still fail a job whose own spilled rows are what fills the store.
 
 **Cost.** None yet.
+
+**Looked at again.** The hope was to wait only for a result that is whole in the coordinator's memory, which cannot fill the store,
+and to go on failing one that spills. But the fault test's job is of the first kind too: it has about one group in 2,000, and
+needs the store only because that test sets `--inline-results` to 4 KiB. Both jobs fail in the same call, `save_result`. Keeping a
+refused result in the metadata store does not help either, since `ends_as_it_should` rejects a job that succeeds there.

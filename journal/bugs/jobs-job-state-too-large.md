@@ -14,3 +14,5 @@ that etcd refused was retried without end, and a coordinator decides nothing dur
 state have 32,768 entries. If etcd finds a job state too large all the same, the job fails and says so.
 
 **Cost.** Format: a stored map task may refer to the one before it. Older job states are still read.
+
+**Attacked.** By running, on an etcd that takes 12 KB: a job of 4,000 maps failed at once with the cause.

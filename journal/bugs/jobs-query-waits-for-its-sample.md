@@ -15,3 +15,6 @@ for.
 Running ones draw its blocks from the table, and go back to the sample as soon as its store answers.
 
 **Cost.** Queries that begin in an outage have estimates from blocks, even if the sample is cached.
+
+**Attacked.** By running, with S3 stalled and empty caches: a union and a join of two sampled tables, a scalar subquery, and
+queries with receipts and `until_error` were all exact within 2 s.

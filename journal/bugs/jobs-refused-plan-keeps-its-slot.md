@@ -12,3 +12,6 @@
 **Fix.** A submit whose plan is refused deletes its hint.
 
 **Cost.** None.
+
+**Attacked.** By running: eight long queries whose texts the shared store refused, which leaves their hints, took no slots.
+Reading the same code led to [a lost text](jobs-lost-text-stops-the-list.md) and [a lost hint](jobs-refused-submit-starts-an-hour-later.md).

@@ -15,3 +15,6 @@ cut happened to be its last was treated as one that wanted the exact answer.
 are unconfirmed. Its coverage is 1.
 
 **Cost.** None.
+
+**Attacked.** By running, with the table in a stalled S3: a `max`, a `count(DISTINCT)`, a plain `SELECT`, a `GROUP BY` and a
+filter that rules out every block each stopped within 2 s, with the warning.
