@@ -131,7 +131,7 @@ def test_a_submit_whose_hint_alone_is_not_written_starts_once_the_store_takes_it
     with running_cluster(Firstlight(), folder, nodes=1, threads=1, memory="256MiB") as cluster:
         hints = cluster.folder / "shared" / "metadata" / "keys" / "running%2F"
         hints.symlink_to(folder / "nowhere")
-        with pytest.raises(RefusedError, match="503.*running/"):
+        with pytest.raises(RefusedError, match=r"503.*running/"):
             cluster.api.submit("SELECT 1 AS n")
         hints.unlink()
         wait_until(lambda: [it["state"] for it in cluster.api.json("GET", "/v1/jobs")] == ["finished"], "it has run")
