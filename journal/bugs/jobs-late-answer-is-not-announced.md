@@ -12,3 +12,5 @@
 **Fix.** A job that has shown no answer for 9 s, or 19 s at its start, sends a `waiting` status.
 
 **Cost.** None.
+
+**Attacked.** By running: jobs whose large results waited for a stalled S3 sent `waiting` 9 s after their last estimates.

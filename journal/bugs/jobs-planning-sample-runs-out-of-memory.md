@@ -13,3 +13,5 @@ memory.
 **Fix.** It is also given up once it holds 256 MiB.
 
 **Cost.** Such a query is planned without a sample.
+
+**Attacked.** By running, on a node of 256 MiB: two joins that multiply their rows, and a grouping by long texts, were all accepted.

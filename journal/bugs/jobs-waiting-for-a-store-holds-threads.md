@@ -17,3 +17,6 @@ programs' logs, tables' reads, and a continuous query's reads of etcd and Kafka.
 node has threads starts no more. A system call that hangs on a mounted folder still holds its thread.
 
 **Cost.** A wait of over 50 ms starts a new thread.
+
+**Attacked.** By running: with S3 stalled under six large sorts and three joins with outputs, on four threads in all, a warm
+query was exact in under a second. All nine finished once the store was back.
