@@ -17,3 +17,5 @@ that the names are equal. From reading its code, the filter's `k` then passed th
 **Cost.** None.
 
 **Attacked.** By its author only: about 80 unions and intersections against DuckDB, with repeated names and mixed types, the fuzzer, and TPC-DS.
+
+The fuzzer now makes such queries, with `--unions`.

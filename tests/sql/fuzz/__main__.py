@@ -17,6 +17,7 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=20, help="how many seeds")
     parser.add_argument("--queries", type=int, default=200, help="how many queries for each")
     parser.add_argument("--nested", action="store_true", help="try the planner, with subqueries and reused names")
+    parser.add_argument("--unions", action="store_true", help="try the planner, with unions of unlike branches")
     parser.add_argument("--show", nargs="+", default=["wrong"], choices=["wrong", "refused", "unjudged", "agreed"])
     parser.add_argument("--binary", type=Path, default=RELEASE_BUILD)
     parser.add_argument("--keep", type=Path, help="a new folder in which to leave each seed's tables")
@@ -29,7 +30,7 @@ def main() -> int:
     ):
         for seed in range(arguments.first, arguments.first + arguments.seeds):
             folder = Path(arguments.keep or scratch, str(seed))
-            for outcome in run_seed(cluster, folder, seed, arguments.queries, arguments.nested):
+            for outcome in run_seed(cluster, folder, seed, arguments.queries, arguments.nested, arguments.unions):
                 verdicts[outcome.verdict] += 1
                 if outcome.verdict in arguments.show:
                     print(f"seed {seed}, {outcome}", flush=True)

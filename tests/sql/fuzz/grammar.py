@@ -8,6 +8,7 @@ import re
 from random import Random
 
 from sql.fuzz.nesting import NESTING
+from sql.fuzz.unions import UNIONS
 
 DEEPEST = 3
 
@@ -215,7 +216,8 @@ QUERIES = {
 
 
 def _rules() -> dict[str, list[str]]:
-    rules = {name: forms(text) for name, text in (WORDS | AGGREGATES | QUERIES | NESTING | EXPRESSIONS).items()}
+    texts = WORDS | AGGREGATES | QUERIES | NESTING | UNIONS | EXPRESSIONS
+    rules = {name: forms(text) for name, text in texts.items()}
     for name, (columns, constants) in LEAVES.items():
         rules[f"{name} column"], rules[f"{name} constant"] = forms(columns), forms(constants)
         rules[name] += forms(OF_ANY_TYPE.replace("<T", f"<{name}"))

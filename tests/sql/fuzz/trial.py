@@ -55,8 +55,10 @@ class ValueOracle(Oracle):
         return Result(types, result.rows, ROUNDING_AT_ZERO)
 
 
-def run_seed(cluster: Cluster, folder: Path, seed: int, queries: int, nested: bool = False) -> Iterator[Outcome]:
-    """`nested` picks the queries that test the planner. Each of those is sent to two nodes, which plan it afresh."""
+def run_seed(
+    cluster: Cluster, folder: Path, seed: int, queries: int, nested: bool = False, unions: bool = False
+) -> Iterator[Outcome]:
+    """`nested` and `unions` pick queries that test the planner. Each is sent to two nodes, which plan it afresh."""
     tables = write_tables(folder, seed)
     # Tables this small need a dense sample for it to matter. One seed in four leaves them with none.
     cluster.add_sampled_tables(tables, SHARES[seed % len(SHARES)], seed)
@@ -66,8 +68,8 @@ def run_seed(cluster: Cluster, folder: Path, seed: int, queries: int, nested: bo
         options = {"seed": number, "maps": rng.choice([1, 3, 16]), "reducers": rng.choice([1, 2, 7])}
         # So that tables this small are joined, sorted and ranked in stages too.
         options["small_rows"] = rng.choice([None, None, 1, 20, 200])
-        if nested:
-            sql = expand(rng, "nested")
+        if nested or unions:
+            sql = expand(rng, "united" if unions else "nested")
             verdicts = [_judge(node.api, oracle, sql, options) for node in rng.sample(cluster.nodes, 2)]
             yield Outcome(sql=sql, options=options, **max(verdicts, key=lambda it: VERDICTS.index(it["verdict"])))
             continue
