@@ -31,7 +31,7 @@ use super::embedded::embed_expressions;
 use super::join_index::JoinIndex;
 use super::sizes::{decoded_bytes, widest};
 use super::sliding::without_subtraction;
-use super::{Expression, RowBatch, Sink, metered_window};
+use super::{Expression, RowBatch, Sink, exact_window, metered_window};
 use crate::error::Result;
 use crate::semantics::{CONFIG, window_counterpart};
 
@@ -210,14 +210,16 @@ fn leaf(schema: &DFSchema, rows: RowBatch) -> Result<LogicalPlan> {
     Ok(LogicalPlan::TableScan(scan))
 }
 
-/// Prepares a window function for DataFusion: swaps in its own form of an aggregate that we only declare, makes that
-/// safe for a sliding frame, and adds budget checks.
+/// Prepares a window function for DataFusion: swaps in an implementation of an aggregate that we only declare, makes
+/// that safe for a sliding frame, and adds budget checks.
 fn with_counterpart(function: &Expr, input: &DFSchema) -> FusionResult<Expr> {
     let Expr::WindowFunction(mut call) = function.clone().unalias_nested().data else { return Ok(function.clone()) };
     if let (WindowFunctionDefinition::AggregateUDF(ours), Some(argument)) = (&call.fun, call.params.args.first_mut())
-        && let Some((theirs, wanted)) = window_counterpart(ours.name(), argument.get_type(input)?)
+        && let given = argument.get_type(input)?
+        && let Some((theirs, wanted)) = exact_window::implementation(ours.name(), &given, call.params.distinct)
+            .or_else(|| window_counterpart(ours.name(), given.clone()))
     {
-        if wanted.is_decimal() && argument.get_type(input)?.is_temporal() {
+        if wanted.is_decimal() && given.is_temporal() {
             *argument = cast(argument.clone(), DataType::Int64);
         }
         *argument = cast(argument.clone(), wanted);

@@ -11,6 +11,7 @@ mod bounds_proof;
 mod broadcast_join;
 mod delegate;
 mod embedded;
+mod exact_window;
 mod expression;
 mod grouping;
 mod join_index;

@@ -1,0 +1,174 @@
+//! Means and percentiles over a window, with the values that `GROUP BY` would give for the frame's rows.
+//!
+//! DataFusion's percentiles cut the weight of the interpolation to six digits. A mean that is summed in floats makes
+//! `x > avg(x) OVER ()` true or false of equal decimals by chance.
+
+use std::collections::VecDeque;
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, AsArray};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, i256};
+use datafusion::common::{Result, ScalarValue, exec_datafusion_err, exec_err, internal_err};
+use datafusion::logical_expr::function::AccumulatorArgs;
+use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility};
+use firstlight_compute::aggregate::Percentile;
+
+/// Our implementation of the aggregate `name`, if it needs one, and the argument type that it takes.
+pub(super) fn implementation(name: &str, argument: &DataType, distinct: bool) -> Option<(Arc<AggregateUDF>, DataType)> {
+    const ANY_INTEGER: DataType = DataType::Decimal128(20, 0);
+    let (name, wanted) = match (name, argument) {
+        ("avg", DataType::Decimal128(..)) if !distinct => ("avg", argument.clone()),
+        ("avg", _) if argument.is_integer() && !distinct => ("avg", ANY_INTEGER),
+        ("median" | "percentile_cont", DataType::Decimal128(..)) => ("percentile_cont", argument.clone()),
+        ("median" | "percentile_cont", _) if argument.is_numeric() => ("percentile_cont", DataType::Float64),
+        _ => return None,
+    };
+    Some((Arc::new(Exact { name, signature: Signature::variadic_any(Volatility::Immutable) }.into()), wanted))
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Exact {
+    name: &'static str,
+    signature: Signature,
+}
+
+impl AggregateUDFImpl for Exact {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, arguments: &[DataType]) -> Result<DataType> {
+        Ok(if self.name == "avg" { DataType::Float64 } else { arguments[0].clone() })
+    }
+
+    fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        Ok(match (self.name, call.expr_fields[0].data_type()) {
+            ("avg", DataType::Decimal128(_, scale)) => {
+                Box::new(Mean { sum: i256::ZERO, count: 0, unit: 10_f64.powi((*scale).into()) })
+            }
+            (_, DataType::Decimal128(..)) => Box::new(Values::<Decimal128Type>::new(&call)),
+            _ => Box::new(Values::<Float64Type>::new(&call)),
+        })
+    }
+}
+
+/// The mean of decimals. No number of rows can overflow the sum.
+#[derive(Debug)]
+struct Mean {
+    sum: i256,
+    count: i64,
+    /// Ten to the power of the decimals' scale.
+    unit: f64,
+}
+
+impl Accumulator for Mean {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        for value in values[0].as_primitive::<Decimal128Type>().iter().flatten() {
+            (self.sum, self.count) = (self.sum + i256::from_i128(value), self.count + 1);
+        }
+        Ok(())
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        for value in values[0].as_primitive::<Decimal128Type>().iter().flatten() {
+            (self.sum, self.count) = (self.sum - i256::from_i128(value), self.count - 1);
+        }
+        Ok(())
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let (low, high) = self.sum.to_parts();
+        let sum = self.sum.to_i128().map_or_else(|| high as f64 * 2_f64.powi(128) + low as f64, |sum| sum as f64);
+        Ok(ScalarValue::Float64((self.count > 0).then(|| sum / (self.unit * self.count as f64))))
+    }
+
+    fn size(&self) -> usize {
+        size_of_val(self)
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        internal_err!("a frame is never sent elsewhere")
+    }
+
+    fn merge_batch(&mut self, _states: &[ArrayRef]) -> Result<()> {
+        internal_err!("frames are never merged")
+    }
+}
+
+/// A frame's values that are not NULL, oldest first, from which a percentile is picked.
+#[derive(Debug)]
+struct Values<T: ArrowPrimitiveType> {
+    values: VecDeque<T::Native>,
+    data_type: DataType,
+    distinct: bool,
+    /// The second argument, once a row has shown it. `median` has none.
+    fraction: Option<f64>,
+}
+
+impl<T: ArrowPrimitiveType> Values<T> {
+    fn new(call: &AccumulatorArgs) -> Values<T> {
+        let data_type = call.return_type().clone();
+        Values { values: VecDeque::new(), data_type, distinct: call.is_distinct, fraction: None }
+    }
+}
+
+impl<T: ArrowPrimitiveType + Debug> Accumulator for Values<T> {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        for fraction in values[1..].iter().flat_map(|fractions| fractions.as_primitive::<Float64Type>()) {
+            if fraction.is_none_or(|fraction| fraction != *self.fraction.get_or_insert(fraction)) {
+                return exec_err!("A percentile's fraction must be a constant from 0 to 1");
+            }
+        }
+        self.values.extend(values[0].as_primitive::<T>().iter().flatten());
+        Ok(())
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.values.drain(..values[0].len() - values[0].null_count());
+        Ok(())
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let failed = |failure| exec_datafusion_err!("{failure}");
+        let percentile = Percentile::new(self.fraction.unwrap_or(0.5), true, false).map_err(failed)?;
+        let mut values = Vec::from(self.values.clone());
+        if values.is_empty() {
+            return ScalarValue::try_from(&self.data_type);
+        }
+        if self.distinct {
+            values.sort_unstable_by(|a, b| a.compare(*b));
+            values.dedup_by(|a, b| a.is_eq(*b));
+        }
+        let (ranks, weight) = percentile.place(values.len() as i64, &self.data_type);
+        let [from, to] = ranks.map(|rank| {
+            let (_, value, _) = values.select_nth_unstable_by(rank as usize, |a, b| a.compare(*b));
+            ScalarValue::new_primitive::<T>(Some(*value), &self.data_type)?.to_array()
+        });
+        ScalarValue::try_from_array(&percentile.between(&from?, &to?, &[weight], &self.data_type).map_err(failed)?, 0)
+    }
+
+    fn size(&self) -> usize {
+        size_of_val(self) + self.values.capacity() * size_of::<T::Native>()
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        internal_err!("a frame is never sent elsewhere")
+    }
+
+    fn merge_batch(&mut self, _states: &[ArrayRef]) -> Result<()> {
+        internal_err!("frames are never merged")
+    }
+}
