@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{NullEquality, Result};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
 use super::WINDOWED;
@@ -22,8 +22,10 @@ pub(super) static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
     let rules =
         rules.map(|rule| if READERS.contains(&rule.name()) { Arc::new(WithoutDependencies(rule)) } else { rule });
     let guarded = rules.map(|rule| match rule.name() {
-        "push_down_filter" => Arc::new(Except { rule, at: |it| filters_a_total(it) || filters_groups_of_windows(it) })
-            as Arc<dyn OptimizerRule + Send + Sync>,
+        "push_down_filter" => Arc::new(Except {
+            rule,
+            at: |it| filters_a_total(it) || filters_groups_of_windows(it) || sees_a_key_s_sign(it),
+        }) as Arc<dyn OptimizerRule + Send + Sync>,
         // Under `max` of a joined column, the windows would become the inner side of a semi-join.
         "eliminate_join" => Arc::new(Except { rule, at: reads_windows }),
         "extract_equijoin_predicate" => Arc::new(Except { rule, at: matches_nulls }),
@@ -57,6 +59,30 @@ fn filters_groups_of_windows(node: &LogicalPlan) -> bool {
         aggregate @ LogicalPlan::Aggregate(_) => reads_windows(aggregate),
         input => filters_groups_of_windows(input),
     }
+}
+
+/// A condition on one side's key would be copied to the other side. But `0.0` matches `-0.0`, and a division, a cast or a
+/// function can tell them apart.
+fn sees_a_key_s_sign(mut node: &LogicalPlan) -> bool {
+    let mut conditions = Vec::new();
+    while let LogicalPlan::Filter(filter) = node {
+        conditions.push(&filter.predicate);
+        node = &filter.input;
+    }
+    let LogicalPlan::Join(join) = node else { return false };
+    let floats = join.on.iter().filter(|(left, _)| left.get_type(join.left.schema()).is_ok_and(|it| it.is_floating()));
+    let keys = Vec::from_iter(floats.flat_map(|(left, right)| [left, right]).filter_map(Expr::try_as_col));
+    let sees_sign = |part: &Expr| {
+        let may_see = matches!(
+            part,
+            Expr::BinaryExpr(BinaryExpr { op: Operator::Divide, .. })
+                | Expr::Cast(_)
+                | Expr::TryCast(_)
+                | Expr::ScalarFunction(_)
+        );
+        Ok(may_see && part.column_refs().iter().any(|column| keys.contains(column)))
+    };
+    !keys.is_empty() && conditions.into_iter().chain(&join.filter).any(|it| it.exists(sees_sign).unwrap_or(true))
 }
 
 pub(super) fn reads_windows(plan: &LogicalPlan) -> bool {
