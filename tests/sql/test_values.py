@@ -117,3 +117,20 @@ def test_control(judge, sql):
     """The same checks pass on the nearest queries that lack the trigger."""
     for _ in range(5):
         judge.check(sql, ordered="ORDER BY" in sql, reducers=3)
+
+
+@cases(
+    single_precision="SELECT id, sqrt(id::FLOAT), ln(id::FLOAT), exp((id * 20)::FLOAT), sin(id::FLOAT) FROM t",
+    truncated="SELECT id, trunc(9007199254740992 + id), trunc(9007199254740992 + id * 11, -1) FROM t",
+    lengths="SELECT id, array_length([k]) - array_length([k, x]) FROM t",
+)
+def test_a_function_computes_in_a_type_that_holds_its_result(judge, sql):
+    judge.check(sql)
+
+
+@cases(
+    where="SELECT a.id, b.id FROM zeros a JOIN zeros b ON a.f = b.f WHERE 1 / a.f < 0",
+    on="SELECT a.id, b.id FROM zeros a LEFT JOIN zeros b ON a.f = b.f AND a.f::VARCHAR = '0.0'",
+)
+def test_a_condition_on_the_sign_of_zero_stays_on_its_side_of_a_join(judge, sql):
+    judge.check(sql)

@@ -33,6 +33,12 @@ use crate::semantics::rewrite::rewrite_expressions;
 
 pub(super) const HUGEINT: DataType = DataType::Decimal128(38, 0);
 
+/// The functions that take only doubles. DataFusion would compute them for a `FLOAT` in single precision.
+const OF_DOUBLES: [&str; 24] = [
+    "power", "log", "ln", "log2", "log10", "exp", "sqrt", "cbrt", "degrees", "radians", "sin", "cos", "tan", "cot",
+    "asin", "acos", "atan", "atan2", "sinh", "cosh", "tanh", "asinh", "acosh", "atanh",
+];
+
 /// Plans `/`, which always returns a float, and `//`, which is integer division on integers.
 #[derive(Debug)]
 pub(super) struct Division;
@@ -230,7 +236,7 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
                 *default = coerce(cast(std::mem::take(default), value.get_type(schema)?), schema)?;
             }
         }
-        Expr::ScalarFunction(call) if matches!(call.name(), "power" | "log") => {
+        Expr::ScalarFunction(call) if OF_DOUBLES.contains(&call.name()) => {
             call.args.iter_mut().filter(|argument| is(argument, DataType::is_numeric)).for_each(to_float);
         }
         Expr::ScalarFunction(call) => unify(call.args.iter_mut().collect()),

@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
 };
 
 use super::kernel::kernel;
-use super::{nested, times};
+use super::{frames, nested, times};
 
 /// Rewrites one expression node to have DuckDB's meaning. Its children must have been rewritten already.
 pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -75,6 +75,18 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             let arguments = vec![cast(value.clone(), DataType::Float64), cast(digits.clone(), DataType::Int64)];
             cast(ROUND_FLOAT.call(arguments), type_of(value))
         }
+        // DataFusion's are unsigned, and so could not be subtracted from one another.
+        Expr::ScalarFunction(ref call)
+            if matches!(call.name(), "array_length" | "cardinality" | "array_position" | "array_ndims") =>
+        {
+            cast(expr, DataType::Int64)
+        }
+        // DataFusion would go by way of a float, which holds only 53 bits.
+        Expr::ScalarFunction(mut call) if call.name() == "trunc" && type_of(&call.args[0]).is_integer() => {
+            let integer = type_of(&call.args[0]);
+            call.args[0] = cast(std::mem::take(&mut call.args[0]), DataType::Decimal128(20, 0));
+            cast(Expr::ScalarFunction(call), integer)
+        }
         Expr::ScalarFunction(mut call) if call.name() == "regexp_replace" && call.args.len() > 2 => {
             call.args[2] = match std::mem::take(&mut call.args[2]) {
                 Expr::Literal(ScalarValue::Utf8(Some(text)), _) => lit(regex_template(&text)),
@@ -96,7 +108,7 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             Expr::ScalarFunction(call)
         }
         Expr::WindowFunction(mut call) => {
-            times::spell_out_offsets(&mut call.params, schema)?;
+            frames::fit_offsets(&mut call.params, schema)?;
             nested::sort_with_nulls_greatest(&mut call.params.order_by, schema);
             // DataFusion would take an offset of NULL for 0. The offset is a constant, so the test is folded away.
             if let ("lag" | "lead", [value, offset, default @ ..]) = (call.fun.name(), &mut call.params.args[..])

@@ -28,12 +28,14 @@ mod encoding;
 mod error_location;
 mod folding;
 mod formats;
+mod frames;
 mod functions;
 mod generators;
 mod group_by;
 mod intervals;
 mod kernel;
 mod lone_subquery;
+mod lookalikes;
 mod macros;
 mod match_count;
 mod nanoseconds;
@@ -52,6 +54,7 @@ mod set_operations;
 mod shadowing;
 mod subquery_names;
 mod syntax;
+mod table_names;
 mod text_limits;
 mod ties;
 mod times;
@@ -114,7 +117,17 @@ impl Query {
             let may_help = is_confused && scopes::name_all(&mut named.statement);
             if may_help { Query::of(named, tables, now).or(Err(error)) } else { Err(error) }
         };
-        Query::of(syntax.clone(), tables, now).or_else(with_aliases).map_err(|error| {
+        // In a subquery, it takes `depot.id` for a field of the column `depot`, and not for an outer table's column.
+        let with_other_names = |error: Error| {
+            if !matches!(&error, Error::Query(why) if why.to_string().contains("Cannot access field")) {
+                return Err(error);
+            }
+            let mut renamed = syntax.clone();
+            table_names::set_apart(&mut renamed.statement);
+            scopes::name_all(&mut renamed.statement);
+            Query::of(renamed, tables, now).or(Err(error))
+        };
+        Query::of(syntax.clone(), tables, now).or_else(with_aliases).or_else(with_other_names).map_err(|error| {
             let is_valid = |statement| Query::of(Syntax { statement, ..syntax.clone() }, tables, now).is_ok();
             error.or_at(|| error_location::locate(&syntax.statement, is_valid))
         })

@@ -20,7 +20,8 @@ const PROBE: &str = "PROBE";
 pub(super) fn add_probes(statement: &mut Statement) {
     let (mut probes, mut named, mut merges_columns) = (0.., 0, false);
     for_each_select(statement, |select, _| merges_columns |= using::merges_columns(select));
-    for_each_select(statement, |select, order| {
+    for_each_select(statement, |select, mut order| {
+        shadowing::name_distinct_keys(select, order.as_deref_mut());
         if merges_columns && using::has_star_over_join(select) || shadowing::may_apply(select, order.as_deref()) {
             let probe = format!("{PROBE}{}", probes.next().unwrap_or_default());
             select.from.iter_mut().for_each(|tables| name_subqueries(tables, "SUBQUERY", &mut named));

@@ -12,6 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
+use super::lookalikes::outline;
 use super::{aggregates, macros, syntax, using};
 
 /// The prefix of the columns that only hold a sort's keys. The query's own names are in lower case.
@@ -20,6 +21,21 @@ const SORT_KEY: &str = "SORT_KEY";
 /// Whether an expression in `ORDER BY` uses an alias at all.
 pub(super) fn may_apply(select: &Select, order: Option<&OrderBy>) -> bool {
     !changed_keys(select, order, &mut |_| Some(Expr::value(Value::Null))).is_empty()
+}
+
+/// Replaces each sort key of a `SELECT DISTINCT` that is a selected expression by its alias, since DataFusion would not
+/// match the two.
+pub(super) fn name_distinct_keys(select: &Select, order: Option<&mut OrderBy>) {
+    let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = order else { return };
+    for key in keys.iter_mut().filter(|key| select.distinct == Some(Distinct::Distinct) && is_computed(&key.expr)) {
+        let alias = select.projection.iter().find_map(|item| match item {
+            SelectItem::ExprWithAlias { expr, alias } if alike(expr, &key.expr) => Some(alias),
+            _ => None,
+        });
+        if let Some(alias) = alias {
+            key.expr = Expr::Identifier(alias.clone());
+        }
+    }
 }
 
 /// Qualifies the names that are to mean one of `columns`, which are those of the `FROM`. DataFusion cannot sort by a
@@ -86,11 +102,30 @@ fn changed_keys(
         let is_subquery =
             |part: &Expr| matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. });
         let must_move = is_qualified || uses.keys.is_none() && has_part(key, is_subquery) && has_part(key, is_alias);
+        let must_move =
+            must_move || !is_alias(bare(key)) && uses.keys.iter().any(|it| may_be_mistaken(key, select, it));
         if rewritten != *key || must_move && !is_distinct && !is_shown(key) {
             changed.push((place, rewritten));
         }
     }
     changed
+}
+
+/// Whether DataFusion could take part of a sort key for a selected key of `GROUP BY` that only looks like it, as it would
+/// `k` for `k::VARCHAR`. That needs a key that is computed from another key.
+fn may_be_mistaken(sort_key: &Expr, select: &Select, keys: &[Expr]) -> bool {
+    let is_key = |expr: &Expr| keys.iter().any(|key| alike(key, expr) || alike(expr, key));
+    select.projection.iter().any(|item| {
+        let SelectItem::ExprWithAlias { expr, alias } = item else { return false };
+        is_computed(expr)
+            && (is_key(expr) || is_key(&Expr::Identifier(alias.clone())))
+            && has_part(expr, |part| bare(part) != bare(expr) && is_key(part))
+            && outline(sort_key).contains(&outline(expr))
+    })
+}
+
+fn is_computed(expr: &Expr) -> bool {
+    !matches!(bare(expr), Expr::Identifier(_) | Expr::CompoundIdentifier(_) | Expr::Value(_))
 }
 
 fn aliases_of(select: &Select) -> impl Iterator<Item = &String> {

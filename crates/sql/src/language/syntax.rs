@@ -17,7 +17,8 @@ use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenize
 
 use super::allowed::ONLY_QUERIES;
 use super::{
-    WindowCall, allowed, conversion, group_by, macros, numeric, rows, subquery_names, text_limits, using, windows,
+    WindowCall, allowed, conversion, group_by, lookalikes, macros, numeric, rows, subquery_names, text_limits, using,
+    windows,
 };
 use crate::error::{Error, Result};
 use crate::semantics::distinct_names;
@@ -155,7 +156,8 @@ impl VisitorMut for Normalizer {
     }
 
     fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
-        group_by::spell_out(select).map_or_else(ControlFlow::Break, ControlFlow::Continue)
+        let spelled_out = group_by::spell_out(select).and_then(|()| lookalikes::number_unnests(select));
+        spelled_out.map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
@@ -231,6 +233,12 @@ impl VisitorMut for Normalizer {
                 let unit = leading_field.as_ref().map(ToString::to_string).unwrap_or_default();
                 let text = format!("{} {unit}", value.to_string().replace('\'', ""));
                 let text = text.trim_end();
+                // In a window's frame, DataFusion takes only a number in quotes.
+                if let Expr::Value(literal) = &mut **value
+                    && let Value::Number(digits, _) = &mut literal.value
+                {
+                    literal.value = Value::SingleQuotedString(std::mem::take(digits));
+                }
                 // Our own cast keeps the fractions that DataFusion's reading of the literal would drop.
                 let is_whole = conversion::dropped_fractions(text) == Default::default();
                 (!is_whole).then(|| macros::parse(&format!("CAST('{text}' AS INTERVAL)"))).transpose()

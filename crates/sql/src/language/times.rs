@@ -13,10 +13,8 @@ use arrow::error::ArrowError;
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY, SECONDS_IN_DAY};
 use chrono::{DateTime, Datelike, NaiveDate, NaiveTime, Offset, TimeZone};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, plan_err};
-use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
-    WindowFrameBound, cast,
+    ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, cast,
 };
 
 use super::casts::with_seconds;
@@ -90,25 +88,6 @@ pub(super) fn conform(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         _ => {}
     }
     Ok(expr)
-}
-
-/// Makes a bare number in a `RANGE` frame over dates count days, and refuses one over times. Arrow would count months.
-pub(super) fn spell_out_offsets(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<()> {
-    let Some(Ok(key)) = window.order_by.first().map(|key| key.expr.get_type(schema)) else { return Ok(()) };
-    for bound in [&mut window.window_frame.start_bound, &mut window.window_frame.end_bound] {
-        // Only the offsets of `RANGE` are still text.
-        if let WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) = bound
-            && let ScalarValue::Utf8(Some(offset)) = offset
-            && key.is_temporal()
-            && offset.trim().parse::<f64>().is_ok()
-        {
-            if key != DataType::Date32 || offset.parse::<u32>().is_err() {
-                return plan_err!("This frame's offset needs a unit, as in RANGE INTERVAL '{offset} days' PRECEDING");
-            }
-            offset.push_str(" days");
-        }
-    }
-    Ok(())
 }
 
 fn constant_text(expr: &Expr) -> Option<&str> {

@@ -1,0 +1,58 @@
+//! The offsets of `RANGE` frames, which DataFusion would convert to the sort key's type without regard to their meaning.
+
+use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
+use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::logical_expr::expr::WindowFunctionParams;
+use datafusion::logical_expr::{ExprSchemable, WindowFrameBound};
+
+/// Makes a bare number count days over dates, and refuses one over times, where Arrow would count months. Rounds an
+/// offset that is finer than the key towards the inside of the frame, which then has the same rows.
+pub(super) fn fit_offsets(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<()> {
+    let Some(Ok(key)) = window.order_by.first().map(|key| key.expr.get_type(schema)) else { return Ok(()) };
+    let frame = &mut window.window_frame;
+    for (bound, is_start) in [(&mut frame.start_bound, true), (&mut frame.end_bound, false)] {
+        // Only the offsets of `RANGE` are still text.
+        let (offset, round_up) = match bound {
+            WindowFrameBound::Preceding(ScalarValue::Utf8(Some(offset))) => (offset, !is_start),
+            WindowFrameBound::Following(ScalarValue::Utf8(Some(offset))) => (offset, is_start),
+            _ => continue,
+        };
+        if key.is_temporal() && offset.trim().parse::<f64>().is_ok() {
+            if key != DataType::Date32 || offset.parse::<u32>().is_err() {
+                return plan_err!("This frame's offset needs a unit, as in RANGE INTERVAL '{offset} days' PRECEDING");
+            }
+            offset.push_str(" days");
+        }
+        let rounded = match key {
+            DataType::Date32 => in_whole_days(offset, round_up),
+            DataType::Decimal128(_, scale @ 0..) => with_places(offset, scale as usize, round_up),
+            _ if key.is_integer() => with_places(offset, 0, round_up),
+            _ => None,
+        };
+        if let Some(rounded) = rounded {
+            *offset = rounded;
+        }
+    }
+    Ok(())
+}
+
+/// Rounds an interval, if it has a time of day.
+fn in_whole_days(interval: &str, round_up: bool) -> Option<String> {
+    let IntervalMonthDayNano { months, days, nanoseconds } = parse_interval_month_day_nano(interval).ok()?;
+    let has_rest = nanoseconds % NANOSECONDS_IN_DAY != 0;
+    let days = i64::from(days) + nanoseconds.div_euclid(NANOSECONDS_IN_DAY) + i64::from(round_up && has_rest);
+    (nanoseconds != 0).then(|| format!("{months} months {days} days"))
+}
+
+/// Rounds a number, if it has more than `places` digits after its point.
+fn with_places(number: &str, places: usize, round_up: bool) -> Option<String> {
+    let (whole, fraction) = number.split_once('.')?;
+    let (kept, rest) = fraction.split_at_checked(places)?;
+    let has_rest = rest.parse::<u128>().ok()? > 0;
+    let units = format!("0{whole}{kept}").parse::<u128>().ok()?.checked_add(u128::from(round_up && has_rest))?;
+    let digits = format!("{units:0width$}", width = places + 1);
+    let (whole, fraction) = digits.split_at(digits.len() - places);
+    Some(if places == 0 { digits } else { format!("{whole}.{fraction}") })
+}

@@ -1,0 +1,15 @@
+# `sqrt` of a `FLOAT` has seven digits, `trunc` of a `BIGINT` sixteen, and lengths of lists cannot be subtracted
+
+- **Status:** fixed
+- **Class:** 2
+- **Reported as:** new
+- **Tests:** `tests/sql/test_values.py::test_a_function_computes_in_a_type_that_holds_its_result`
+
+**How it showed.** `ln`, `exp`, `sin` and their like differed from DuckDB's in the eighth digit, and `exp` overflowed from 89 up.
+`trunc(9007199254740993)` was even. `array_length(a) - array_length(b)` failed if `b` was the longer.
+
+**Cause.** DataFusion computes them in single precision, in a double, and without a sign.
+
+**Fix.** The first take doubles, `trunc` of an integer keeps its type, and lengths and positions in lists are `BIGINT`.
+
+**Cost.** Those results have other types than before.
