@@ -15,3 +15,6 @@ were picked by position, and those that had been made one node further down, in 
 **Fix.** The newest copies are taken (`language/correlation/conditions.rs`).
 
 **Cost.** None.
+
+**Attacked.** By running: three conditions in one derived table, conditions in two nested ones, and under a window, all with crossed
+columns, and the nested fuzzer on fresh seeds. No answer was wrong.

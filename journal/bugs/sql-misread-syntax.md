@@ -14,3 +14,6 @@ for before aliases had been substituted.
 `count_if` casts to a boolean first. Constants are looked for again after each substitution.
 
 **Cost.** None.
+
+**Attacked.** By running: `GROUP BY ALL` with aliases of constants, keys and aggregates, and `count_if` of no rows and over a window. No answer
+was wrong. Maps were not tried.

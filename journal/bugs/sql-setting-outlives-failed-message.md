@@ -13,3 +13,6 @@ PostgreSQL rolls the setting back.
 **Fix.** The session keeps the settings as the last transaction left them, whether that was implicit or not.
 
 **Cost.** None.
+
+**Attacked.** By running 13 sequences: a `COMMIT`, `BEGIN`, `ROLLBACK` or `RESET` within the failing message, savepoints, syntax errors, a refused
+`SET`, and a pipeline. Each left the setting as PostgreSQL documents.

@@ -13,3 +13,6 @@ group's maximum with itself.
 **Fix.** The column of each scalar subquery in an `ORDER BY` is renamed (`language/subquery_names.rs`).
 
 **Cost.** None.
+
+**Attacked.** By running: subqueries of one name in `ORDER BY`, `HAVING`, `QUALIFY`, `FILTER`, a window's order and beside `DISTINCT`, which were right.
+The same matching by name [confused casts and brackets](sql-lookalike-expressions.md), which is mended.

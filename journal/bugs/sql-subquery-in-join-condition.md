@@ -16,3 +16,6 @@ and only then turns it into a join.
 (`language/correlation/places.rs`). One that reads both sides of an outer join is still refused, now by name.
 
 **Cost.** None.
+
+**Attacked.** By running 13 such conditions in inner, outer, semi and anti joins, with and without stages. None was wrong. Five were refused because
+[a table had a column's name](sql-outer-table-named-like-a-column.md), which is mended.

@@ -14,3 +14,6 @@ we embed in its operators had the same name.
 as in DuckDB.
 
 **Cost.** None.
+
+**Attacked.** By running: negative lengths in `rpad`, `repeat` and `left`, a full join on three pairs of functions, and the greatest offsets in `ROWS`,
+`GROUPS`, `lead`, `ntile` and `LIMIT`. All agreed with DuckDB.
