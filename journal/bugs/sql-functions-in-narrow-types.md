@@ -6,10 +6,11 @@
 - **Tests:** `tests/sql/test_values.py::test_a_function_computes_in_a_type_that_holds_its_result`
 
 **How it showed.** `ln`, `exp`, `sin` and their like differed from DuckDB's in the eighth digit, and `exp` overflowed from 89 up.
-`trunc(9007199254740993)` was even. `array_length(a) - array_length(b)` failed if `b` was the longer.
+`trunc(9007199254740993)` was even, and `trunc(1e308, 2)` infinite. `array_length(a) - array_length(b)` failed if `b` was the longer.
 
 **Cause.** DataFusion computes them in single precision, in a double, and without a sign.
 
-**Fix.** The first take doubles, `trunc` of an integer keeps its type, and lengths and positions in lists are `BIGINT`.
+**Fix.** The first take doubles, `trunc` of an integer keeps its type, that of a huge float
+leaves it alone, and lengths and positions in lists are `BIGINT`.
 
 **Cost.** Those results have other types than before.

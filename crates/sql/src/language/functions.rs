@@ -7,7 +7,7 @@ use arrow::compute::binary;
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, plan_err};
 use datafusion::functions::core::expr_fn::coalesce;
-use datafusion::functions::expr_fn::{character_length, replace, round};
+use datafusion::functions::expr_fn::{abs, character_length, replace, round};
 use datafusion::functions_nested::expr_fn::array_compact;
 use datafusion::logical_expr::{
     Between, BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ScalarUDF, TryCast, Volatility, cast,
@@ -86,6 +86,14 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             let integer = type_of(&call.args[0]);
             call.args[0] = cast(std::mem::take(&mut call.args[0]), DataType::Decimal128(20, 0));
             cast(Expr::ScalarFunction(call), integer)
+        }
+        // Scaling by the digits overflows only if there is nothing to cut off.
+        Expr::ScalarFunction(ref call)
+            if let ("trunc", [value, _]) = (call.name(), &call.args[..])
+                && type_of(value).is_floating() =>
+        {
+            let overflows = abs(cast(expr.clone(), DataType::Float64)).eq(lit(f64::INFINITY));
+            when(overflows, value.clone()).otherwise(expr.clone())?
         }
         Expr::ScalarFunction(mut call) if call.name() == "regexp_replace" && call.args.len() > 2 => {
             call.args[2] = match std::mem::take(&mut call.args[2]) {
