@@ -36,6 +36,6 @@ aggregate over a union. None was a wild miss.
 ## Not done
 
 - The first estimate waited until the other branches had been read whole. [Most are now sampled
-  too](bugs/jobs-union-has-no-early-estimate.md), but [not all](bugs/jobs-union-of-unlike-branches.md).
+  too](bugs/jobs-union-has-no-early-estimate.md), but [not all](bugs/jobs-union-branch-with-a-shuffle-is-read-whole.md).
 - An aggregate over a union of two tables is not its receipt divided by its coverage, since only a part of it is scaled. A checker that
   wants the two within a factor of two will reject a right estimate.

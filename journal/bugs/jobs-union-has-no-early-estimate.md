@@ -15,7 +15,7 @@ first answer. With no table of over 4 million rows, the coordinator computed the
 are unchanged: to them it is one table whose files differ, and each block has the bounds of its own branch. A union of like
 aggregates is rewritten as one aggregate, grouped first by the branch, which makes each branch a stratum. A receipt's plan
 lists the further `branches`, and the checks recompute each answer from the blocks of every one.
-[Some branches](jobs-union-of-unlike-branches.md) are still read whole.
+[Some branches](jobs-union-branch-with-a-shuffle-is-read-whole.md) are still read whole.
 
 **Cost.** A scan of several branches does without kept samples, so its estimates come sooner but tighten later, and a
 percentile has no interval. Only the first branch's blocks go to the nodes that cache them for other queries. An aggregate

@@ -11,9 +11,7 @@ from support.slow_jobs import slow, write_table
 from support.tables import Table
 
 COUNT = f"SELECT count(*) AS n FROM t WHERE {slow(20)}"
-BESIDE_ANOTHER = pytest.param(
-    f"SELECT ({COUNT}) AS n, ({COUNT} AND cents > 5) AS m", marks=known_bug("jobs-scalar-subquery-has-no-early-answer")
-)
+BESIDE_ANOTHER = f"SELECT ({COUNT}) AS n, ({COUNT} AND cents > 5) AS m"
 
 
 @pytest.mark.parametrize("sql", [f"SELECT ({COUNT}) AS n", BESIDE_ANOTHER, COUNT], ids=["subquery", "two", "control"])
@@ -36,3 +34,11 @@ def test_the_early_answers_of_a_scalar_subquery_have_true_receipts(tmp_path, sql
     events = Firstlight().events("sql", sql, "--table", f"t={table}", every="10ms", receipt=True)
     assert estimates(events)
     assert not check_job(events, sql, Oracle({"t": Table(table)}), recompute_at_most=2).problems
+
+
+@known_bug("jobs-scalar-subquery-beside-a-from-is-read-whole")
+def test_a_scalar_subquery_beside_a_from_is_sampled(tmp_path):
+    table = write_table(tmp_path / "t", 4)
+    sql = "SELECT goal, (SELECT sum(cents) FROM t) AS n FROM (VALUES (1), (2)) goals(goal)"
+    started = Firstlight().events("sql", sql, "--table", f"t={table}", receipt=True)[0]
+    assert (started.get("plan") or {}).get("table") == "t"

@@ -5,7 +5,6 @@ from pathlib import Path
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.slow_jobs import BY_DEPOT, slow, write_table
 from support.timed_clients import FIRST_ESTIMATE_S, CommandClient
@@ -33,10 +32,16 @@ def test_a_union_of_aggregates_has_a_first_estimate_in_time(tmp_path):
 
 
 @pytest.mark.measured
-@known_bug("jobs-union-of-unlike-branches")
 def test_a_union_of_unlike_aggregates_has_a_first_estimate_in_time(tmp_path):
     a, b = write_table(tmp_path / "a", 6, 700_000), write_table(tmp_path / "b", 6, 700_000)
     sql = f"SELECT count(*) AS n FROM a WHERE {slow(180)} UNION ALL SELECT sum(cents) FROM b WHERE {slow(180)}"
+    assert_first_estimate_in_time(tmp_path, sql, a, b)
+
+
+@pytest.mark.measured
+def test_a_ratio_of_subqueries_has_a_first_estimate_in_time(tmp_path):
+    a, b = write_table(tmp_path / "a", 6, 700_000), write_table(tmp_path / "b", 6, 700_000)
+    sql = f"SELECT (SELECT count(*) FROM a WHERE {slow(180)}) / (SELECT sum(cents) FROM b WHERE {slow(180)}) AS n"
     assert_first_estimate_in_time(tmp_path, sql, a, b)
 
 

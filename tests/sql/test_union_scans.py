@@ -7,6 +7,7 @@ import pytest
 
 from support import data
 from support.accuracy import GATE_RUNS, Gate, Truth, first_with_intervals
+from support.bugs import known_bug
 from support.cluster import Cluster
 from support.events import Event, estimates, final
 from support.oracle import Oracle
@@ -17,6 +18,7 @@ from support.workload import Query
 # Always true, and costly enough that a job gives estimates before it ends.
 DRAG = "levenshtein(repeat(id::VARCHAR, 4), repeat('x', 12)) >= 0"
 HEAVY_DRAG = DRAG.replace("12", "60")
+SLOW = DRAG.replace("12", "600")
 TOTALS = "count(*) AS parcels, sum(id) AS ids, sum(kg) AS kg"
 
 
@@ -128,6 +130,41 @@ CASES = {
         "b a",
         {},
     ),
+    "of unlike totals": (
+        f"SELECT 'a' AS part, count(*) AS v FROM {A} AND kg > 9 UNION ALL SELECT 'b', sum(kg) FROM {B}",
+        "a b",
+        {},
+    ),
+    "of unlike totals that would fail on each other's rows": (
+        f"""SELECT ln(count(*) + 1) AS v, 0 AS w FROM {A} UNION ALL SELECT ln(count(kg)), max(kg) FROM tiny
+            UNION ALL SELECT sum(kg), count(*) FROM {B} AND id % 2 = 2""",
+        "a b",
+        {},
+    ),
+    "of unlike groups, and a total": (
+        f"""SELECT depot::VARCHAR AS k, count(*) AS v FROM {A} GROUP BY depot HAVING sum(id) % 3 > 0
+            UNION ALL SELECT day::VARCHAR, sum(kg) FROM {B} GROUP BY day, kg % 2
+            UNION ALL SELECT 'all', count(*) FROM {A} AND kg > 5""",
+        "a b a",
+        {},
+    ),
+    "scalar subqueries": (
+        f"""SELECT (SELECT sum(kg) FROM {B}) AS kg, (SELECT count(*) FROM tiny) AS few,
+            (SELECT count(*) FROM {A} AND kg > 9) - (SELECT coalesce(sum(kg), -1) FROM {A} AND id % 2 = 2) AS v""",
+        "b a a",
+        {},
+    ),
+    "a total and a subquery": (f"SELECT count(*) / (SELECT sum(kg) + 1 FROM {A}) AS v FROM {A} AND kg > 9", "a a", {}),
+    "joined totals": (
+        f"SELECT x.v - y.v AS v, y.kg FROM (SELECT count(*) AS v FROM {A}) x, (SELECT sum(id) AS v, max(kg) AS kg FROM {B}) y",
+        "a b",
+        {},
+    ),
+    "the largest of several subqueries": (
+        f"SELECT (SELECT count(*) FROM tiny) AS few, (SELECT count(*) FROM {A}) / (SELECT max(code) FROM depots) AS v",
+        "a",
+        {},
+    ),
 }
 
 
@@ -148,6 +185,33 @@ def test_a_union_of_aggregates_keeps_the_order_of_its_branches(cluster, oracle):
     events = run(cluster, sql)
     assert "branches" in events[0]["plan"]
     assert [row["n"] for row in final(events)["rows"]] == [560_000, 3000, 700_000, 9]
+
+
+@pytest.mark.parametrize(
+    ("sql", "cells"),
+    [
+        (f"SELECT count(*) AS v, 0 AS w FROM {A} UNION ALL SELECT sum(kg), avg(kg) FROM {B}", [{"v"}, {"v", "w"}]),
+        (f"SELECT max(kg) AS v FROM {A} UNION ALL SELECT sum(kg) FROM {B}", [set(), {"v"}]),
+        (f"SELECT (SELECT count(*) FROM {A}) / (SELECT sum(kg) FROM {B}) AS v, (SELECT 1 FROM tiny LIMIT 1)", [{"v"}]),
+    ],
+    ids=["unlike totals", "beside a maximum", "scalar subqueries"],
+)
+def test_a_cell_has_an_interval_whatever_the_other_branches_compute(cluster, oracle, sql, cells):
+    job = cluster.api.submit(sql.replace(DRAG, SLOW), seed=1, every="10ms")
+    assert cells in ([set(row) for row in event.get("intervals") or []] for event in cluster.api.watch(job))
+    cluster.api.cancel(job)
+
+
+def test_a_union_of_aggregates_may_be_sorted_by_a_column_beside_a_subquery(cluster, oracle):
+    branch = "SELECT '{}' AS part, count(*) - (SELECT count(*) FROM tiny) AS v FROM {}"
+    events = run(cluster, f"{branch.format('a', A)} UNION ALL {branch.format('b', B)} ORDER BY part DESC")
+    assert final(events)["rows"] == [{"part": "b", "v": 557_000}, {"part": "a", "v": 697_000}]
+
+
+@known_bug("jobs-union-branch-with-a-shuffle-is-read-whole")
+def test_every_large_branch_is_sampled(cluster, oracle):
+    sql = f"SELECT count(DISTINCT kg) AS v FROM {A} UNION ALL SELECT sum(kg) FROM {B}"
+    assert "branches" in (run(cluster, sql)[0].get("plan") or {})
 
 
 def test_the_tables_kept_samples_are_left_alone(cluster, oracle, tables):

@@ -147,6 +147,7 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
     if let Some(united) = staged::with_united_aggregates(query, &request.options)? {
         return staged::plan(request, &united, tables);
     }
+    let query = &query.clone().with_largest_total_as_input()?;
     if !staged::is_needed(&query.plan, &request.options)? {
         return sizing::plan(request, query, tables);
     }
@@ -164,6 +165,7 @@ fn as_planned(query: Query, plan: &Plan) -> error::Result<Query> {
     if let Some(united) = staged::with_united_aggregates(&query, &plan.options)? {
         return Ok(united);
     }
+    let query = query.with_largest_total_as_input()?;
     let is_by_key = plan.has_long_lists && plan.stage_graph.is_empty();
     Ok(if is_by_key { grouped_by_key_first(&query)?.unwrap_or(query) } else { query })
 }

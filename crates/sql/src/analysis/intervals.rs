@@ -6,15 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Float64Array, UInt64Array};
-use arrow::datatypes::{Float64Type, UInt64Type};
-use datafusion::common::DFSchemaRef;
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, UInt32Array, UInt64Array};
+use arrow::compute::{cast, interleave, take_record_batch};
+use arrow::datatypes::{DataType, Float64Type, Int32Type, UInt64Type};
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
 use firstlight_compute::aggregate::Aggregation;
 use firstlight_compute::{Page, Precision};
 use firstlight_estimator::{CutSample, OutputColumn, Quantity, Reason, Selection};
 use firstlight_model::api::Column;
 
+use super::branches::in_branch;
 use super::proportions::quantity_of;
 use super::so_far::columns_so_far;
 use super::split::{PlanSplit, key_columns};
@@ -43,16 +44,38 @@ pub(crate) struct IntervalAnalysis {
     limited: bool,
     /// For each sort, whether its first key is a plain column of the aggregate, in descending order.
     sorts_descend: Vec<bool>,
+    /// Whether the aggregate stands for a [union](super::branches), whose branches compute a column in different ways.
+    is_by_branch: bool,
 }
 
-/// An answer column that is a function of one group: `formula`, over the aggregate's output schema `base`.
+/// An answer column that is a function of one group: `formula`, over the output of the aggregate `node`.
 struct EstimatedColumn {
     name: String,
     quantity: Quantity,
     calls: Vec<usize>,
     formula: Expr,
-    base: DFSchemaRef,
+    node: Aggregate,
 }
+
+impl EstimatedColumn {
+    fn new(name: String, formula: Expr, node: &Aggregate) -> EstimatedColumn {
+        let calls = columns_of(&formula, &node.schema).into_iter().filter_map(|it| it.checked_sub(key_columns(node)));
+        EstimatedColumn {
+            name,
+            quantity: quantity_of(&formula, node),
+            calls: calls.collect(),
+            formula,
+            node: node.clone(),
+        }
+    }
+
+    fn in_branch(&self, number: i32) -> Result<EstimatedColumn> {
+        Ok(EstimatedColumn::new(self.name.clone(), in_branch(&self.formula, number)?, &self.node))
+    }
+}
+
+/// The columns for rows to carry, and for each estimated column the reason why some of its cells have no interval.
+type Carried = (Vec<ArrayRef>, Vec<Option<Reason>>);
 
 impl IntervalAnalysis {
     pub(crate) fn new(split: &PlanSplit, columns: &[Column]) -> Result<IntervalAnalysis> {
@@ -121,17 +144,14 @@ impl IntervalAnalysis {
                     if above.iter().any(Operator::is_union) {
                         analysis.no_interval.insert(name.clone(), OTHER_BRANCHES.to_owned());
                     }
-                    analysis.estimated.push(EstimatedColumn {
-                        name,
-                        quantity: quantity_of(formula, node),
-                        calls,
-                        formula: formula.clone(),
-                        base: node.schema.clone(),
-                    });
+                    analysis.estimated.push(EstimatedColumn::new(name, formula.clone(), node));
                     continue;
                 }
             };
             analysis.no_interval.insert(name, why);
+        }
+        for column in &analysis.estimated {
+            analysis.is_by_branch |= in_branch(&column.formula, 0)? != column.formula;
         }
         Ok(analysis)
     }
@@ -162,15 +182,52 @@ impl IntervalAnalysis {
         aggregation: &Aggregation,
         page: &Page,
         selection: &Selection,
-    ) -> Result<(Vec<ArrayRef>, Vec<Option<Reason>>)> {
+    ) -> Result<Carried> {
         if self.estimated.is_empty() {
             return Ok(Default::default());
         }
-        let intervals = sample.intervals(aggregation, page, &self.outputs()?, selection)?;
-        let reasons = intervals.columns.iter().map(|column| column.reason).collect();
-        let bounds = intervals.columns.into_iter().flat_map(|column| [column.low, column.high]);
-        let bounds = bounds.map(|bound| Arc::new(bound) as ArrayRef);
-        Ok((bounds.chain([Arc::new(intervals.grades) as ArrayRef]).collect(), reasons))
+        if !self.is_by_branch || page.rows() == 0 {
+            return self.intervals_of(&self.estimated, sample, aggregation, page, selection);
+        }
+        // Each branch is estimated as if it stood alone, since its groups have no rows for the others' calls.
+        let numbers = cast(&aggregation.evaluate(page)?.0[0], &DataType::Int32)?;
+        let mut branches = BTreeMap::<i32, Vec<u32>>::new();
+        for (&number, row) in numbers.as_primitive::<Int32Type>().values().iter().zip(0..) {
+            branches.entry(number).or_default().push(row);
+        }
+        let (mut parts, mut places) = (Vec::new(), vec![(0, 0); page.rows()]);
+        for (number, rows) in branches {
+            rows.iter().enumerate().for_each(|(place, &row)| places[row as usize] = (parts.len(), place));
+            // Any of the groups that were dropped may have been this branch's.
+            let candidates = rows.len() + selection.candidates.saturating_sub(page.rows());
+            let selection = Selection { candidates, calls: selection.calls.clone(), keeps_greatest: false };
+            let columns = self.estimated.iter().map(|column| column.in_branch(number)).collect::<Result<Vec<_>>>()?;
+            let groups = Page::new(take_record_batch(page.batch(), &UInt32Array::from(rows))?);
+            parts.push(self.intervals_of(&columns, sample, aggregation, &groups, &selection)?);
+        }
+        let merged = |at: usize| interleave(&Vec::from_iter(parts.iter().map(|it| &*it.0[at] as &dyn Array)), &places);
+        let reasons = (0..self.estimated.len()).map(|at| parts.iter().filter_map(|it| it.1[at]).min());
+        Ok(((0..parts[0].0.len()).map(merged).collect::<Result<_, _>>()?, reasons.collect()))
+    }
+
+    fn intervals_of(
+        &self,
+        columns: &[EstimatedColumn],
+        sample: &CutSample<'_>,
+        aggregation: &Aggregation,
+        page: &Page,
+        selection: &Selection,
+    ) -> Result<Carried> {
+        let intervals = sample.intervals(aggregation, page, &self.outputs(columns)?, selection)?;
+        let (mut carried, mut reasons, mut computed) = (Vec::new(), Vec::new(), intervals.columns.into_iter());
+        for column in columns {
+            let own = if column.calls.is_empty() { None } else { computed.next() };
+            reasons.push(own.as_ref().and_then(|own| own.reason));
+            let exact = || [(); 2].map(|()| Float64Array::new_null(page.rows()));
+            carried.extend(own.map_or_else(exact, |own| [own.low, own.high]).map(|it| Arc::new(it) as ArrayRef));
+        }
+        carried.push(Arc::new(intervals.grades));
+        Ok((carried, reasons))
     }
 
     /// Whether the table's own blocks now estimate the groups of `page` better than its sample of rows does.
@@ -180,18 +237,18 @@ impl IntervalAnalysis {
         aggregation: &Aggregation,
         page: &Page,
     ) -> Result<bool> {
-        let outputs = self.outputs()?;
+        let outputs = self.outputs(&self.estimated)?;
         let intervals = |sample: &CutSample<'_>| sample.intervals(aggregation, page, &outputs, &Selection::default());
         Ok(firstlight_estimator::blocks_take_over(&intervals(rows)?, &intervals(blocks)?))
     }
 
-    /// The estimated columns, as the estimator takes them.
-    fn outputs(&self) -> Result<Vec<OutputColumn<'_>>> {
+    /// The `columns` as the estimator takes them. It is not asked about one that uses no call in some branch.
+    fn outputs<'a>(&self, columns: &'a [EstimatedColumn]) -> Result<Vec<OutputColumn<'a>>> {
         // In a top-k query, only the columns that set the ranking decide whether the answer is precise enough.
         let ranks = |column: &EstimatedColumn| column.calls.iter().any(|call| self.ranked_by.contains(call));
         let shows_rank = self.limited && self.estimated.iter().any(ranks);
-        let outputs = self.estimated.iter().map(|column| {
-            let formula = Expression::compile(&column.formula, &column.base)?;
+        let outputs = columns.iter().filter(|column| !column.calls.is_empty()).map(|column| {
+            let formula = Expression::compile(&column.formula, &column.node.schema)?;
             let evaluate = move |group: &[ArrayRef]| {
                 Ok(formula.evaluate(&RowBatch::new(group.to_vec(), group[0].len())).map_err(Error::from)?)
             };

@@ -2,6 +2,7 @@
 //!
 //! - [`split`]: which table is sampled, and which operators run in map tasks, on reducers and on the coordinator.
 //! - [`union_scan`]: which branches of a `UNION ALL` are sampled together.
+//! - [`branches`]: expressions that differ between the branches of a union of aggregates.
 //! - [`intervals`]: which columns of an estimate can have confidence intervals.
 //! - [`proportions`]: which of those columns are proportions, whose errors are judged in points.
 //! - [`sample_key`]: what more can be estimated if the table is sampled by a column.
@@ -14,6 +15,7 @@
 
 mod argument_bounds;
 pub(crate) mod block_statistics;
+pub(crate) mod branches;
 mod interval_arithmetic;
 pub(crate) mod intervals;
 pub(crate) mod joined_tables;

@@ -167,7 +167,7 @@ impl Query {
             .with_query_execution_start_time(now.trunc_subsecs(6));
         let optimize = |plan| OPTIMIZER.optimize(plan, &context, |_, _| check_or_unwind());
         let plan = floats::guard_all(folding::limited(floats::guard_constants(plan)?, optimize)?)?;
-        let plan = lone_subquery::into_input(plan)?.transform_up(count_distinct::split_in_two)?.data;
+        let plan = lone_subquery::into_input(plan)?.data.transform_up(count_distinct::split_in_two)?.data;
 
         let fields = plan.schema().fields();
         let names = fields.iter().map(|field| spellings.get(field.name()).unwrap_or(field.name()).clone());
@@ -175,6 +175,13 @@ impl Query {
         let columns = columns.map(|(name, field)| Column { name, sql_type: sql_type_name(field.data_type()) });
         let (columns, digest) = (columns.collect(), digest::digest(&plan)?);
         Ok(Query { columns, plan, mentioned: mentioned.into_keys().collect(), window_call, digest })
+    }
+
+    /// The same query with its largest total as its input, if it has several as subqueries and no `FROM`.
+    pub(super) fn with_largest_total_as_input(self) -> Result<Query> {
+        let moved = lone_subquery::largest_into_input(self.plan)?;
+        let plan = if moved.transformed { moved.data.transform_up(count_distinct::split_in_two)? } else { moved };
+        Ok(Query { plan: plan.data, ..self })
     }
 
     /// The answer's columns, with their Arrow types.

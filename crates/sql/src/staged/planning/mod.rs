@@ -3,7 +3,8 @@
 //! [`choice`] decides whether a query needs stages. [`query`] picks the sampled table and the final step, and
 //! [`planner`] walks the plan bottom-up, with [`joins`], [`aggregates`] and [`value_lists`] for the harder nodes.
 //! [`sampled_percentiles`] gives estimates to the plans that sort their percentiles. Before all that,
-//! [`united_aggregates`] may rewrite a union of aggregates.
+//! [`united_aggregates`] may rewrite a union of aggregates, or [`united_totals`] a row of totals, as a
+//! [`shared_aggregate`].
 //!
 //! Invariant: given the stored plan, planning is deterministic, so every node derives the same stages.
 
@@ -14,5 +15,7 @@ mod planner;
 mod pushdown;
 pub(crate) mod query;
 mod sampled_percentiles;
+mod shared_aggregate;
 pub(crate) mod united_aggregates;
+mod united_totals;
 mod value_lists;

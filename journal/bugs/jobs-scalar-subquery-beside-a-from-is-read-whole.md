@@ -1,0 +1,16 @@
+# A scalar subquery over a large table is read whole before the first answer, if the query has a `FROM` that is not a large total
+
+- **Status:** open
+- **Class:** 5
+- **Reported as:** batch, by reading
+- **Tests:** `tests/sql/test_subquery_first_estimate.py::test_a_scalar_subquery_beside_a_from_is_sampled`
+
+**How it showed.** It is what is left of [a query of scalar subqueries](jobs-scalar-subquery-has-no-early-answer.md).
+`SELECT depot, goal / (SELECT count(*) FROM scans) FROM depots` gives nothing until the count is exact. No answer is wrong.
+
+**Cause.** Only a table on the query's main path can be sampled. A subquery's value is a constant to the rest of the plan.
+
+**Tried.** Weighed by reading, and not built. The plan is a cross join, but that loses the order of the rows of the `FROM`, and rows
+that were chosen by comparison with an estimate must then be marked as values so far.
+
+**Cost.** None.
