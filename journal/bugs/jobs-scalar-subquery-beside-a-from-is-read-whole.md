@@ -7,6 +7,8 @@
 
 **How it showed.** It is what is left of [a query of scalar subqueries](jobs-scalar-subquery-has-no-early-answer.md).
 `SELECT depot, goal / (SELECT count(*) FROM scans) FROM depots` gives nothing until the count is exact. No answer is wrong.
+So it is with no `FROM`, if a small total is written twice beside one large one: the optimiser computes the repeated one first, and
+that becomes the input.
 
 **Cause.** Only a table on the query's main path can be sampled. A subquery's value is a constant to the rest of the plan.
 

@@ -156,7 +156,8 @@ CASES = {
     ),
     "a total and a subquery": (f"SELECT count(*) / (SELECT sum(kg) + 1 FROM {A}) AS v FROM {A} AND kg > 9", "a a", {}),
     "joined totals": (
-        f"SELECT x.v - y.v AS v, y.kg FROM (SELECT count(*) AS v FROM {A}) x, (SELECT sum(id) AS v, max(kg) AS kg FROM {B}) y",
+        f"""SELECT x.v - y.v AS v, y.kg
+            FROM (SELECT count(*) AS v FROM {A}) x, (SELECT sum(id) AS v, max(kg) AS kg FROM {B}) y""",
         "a b",
         {},
     ),
