@@ -82,3 +82,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/storage/src/streams/tests.rs::an_expired_key_is_found_in_the_stored_decisions`: the search now has three outcomes, so each `None` has become `Absent`, or `Inconclusive` where the page is gone. The cases are the same, with one more. It has had no second reader.
 - `tests/api/test_stored_answers.py::test_an_ended_jobs_receipt_outlives_the_index_of_its_table`: it lost its mark. Before it kills the node, it now waits until the copy of the plan is stored, which a busy disk could delay. The assertion is the same. It has had no second reader.
 - `tests/sql/slt/unlike_duckdb.slt`: its median of 0.22 and 0.23 over a window demanded 0.23, unlike DuckDB and `GROUP BY`, which came of [computing it in floats](sql-window-aggregates-inexact.md). The record has moved to `windows.slt`, where it demands 0.22 of both Firstlight and DuckDB. It has had no second reader.
+- `tests/sql/test_union_first_estimate.py::test_a_union_of_unlike_aggregates_has_a_first_estimate_in_time`, and the case `two` of `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: they only lost their marks. `tests/sql/test_union_scans.py::test_every_answer_is_the_result_over_the_blocks_of_each_branch` gained seven cases. They have had no second reader.
