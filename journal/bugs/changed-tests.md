@@ -75,6 +75,16 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_large_values.py::test_a_command_cannot_kill_its_node_on_a_kernel_without_landlock`: it was an expected failure, which watched one node for 60 s. It now waits for the same mapper's job to finish, on two nodes, and adds six other calls. Second reader: stricter, but it left out the ids of threads, for which there is now an expected failure.
 - `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: its case `subquery` was an expected failure, and must now pass. The new case `two` is expected to fail. Second reader: stricter.
 - `tests/faults/test_limits.py::test_state_that_cannot_fit_fails_with_the_cause_and_harms_no_other_job`: the job that must succeed afterwards now reads half of the table. Its state has a record of each block, as at 96875c7, which for all 8,000 is 0.95 MB, and about twice that in a merge. With no disk the nodes have about 2 MB for state, so it once failed with 1.95 MB of its own, 90 s after all of the first job's state had been freed. The first job, the budgets and the demand that every byte is freed are unchanged. Second reader, by reading: the test was wrong, narrowly. It is as strict about leaks, but its second job is easier, so a loss of under half of the room that `state_bytes` does not count would now pass.
+- `crates/sim/src/clients.rs`, `crates/sim/src/coordinator_driver.rs`, `crates/sim/src/stages.rs` (0269cf2, 70baf7a): a `stopped` with no rows used to count as coverage 0. It now counts as the stored cut's coverage, if the scenario gives that cut no answer, because such a cancelled job never ended before. The last two files only expose that test, with the same random draws. Second reader, by reading: less strict in just that case, and rightly, since the node sends that coverage. The excuse comes from the scenario, and not from the coordinator's own word, and every other stop with no rows is judged as before.
+- `crates/sim/src/clients.rs`, `crates/sim/src/health.rs` (25e09d0): the simulated stream begins with `Failover::attach`, watches its coordinator as `followed`, and ends when `is_left_behind` says so, as the node's now does. Second reader, by reading: as strict. Each step matches `operations/follow.rs`, and no check, limit or fault changed. A seed can now give another history, as after any change to the protocol.
+- `crates/sim/src/scenario.rs`, `crates/sim/src/world.rs`, `crates/sim/tests/stories/digests.rs` (dca58b3): a scenario says whether its job is a program, and the nondeterministic stories say that theirs is. One story is new. Second reader, by reading: as strict. The flag only keeps a rebuild waiting for a starved node, as every job's did at 96875c7, so the old stories meet the old rule with the same assertions. No random seed sets it, so only stories cover a program's wait.
+- `crates/sim/broken-rules/3-same-cut-in-stages.patch` (793ab9d): the comparison that it breaks had moved into `is_wanted_by`. Second reader, by reading: as strict. The wrong condition is the same, and `WholeInputs` must still catch it. It now also reaches that function's other caller, which waits for unfinished runs.
+- `tests/faults/abuse/__main__.py`, `tests/faults/abuse/grammar.py` (efca14c): in `make fuzz-abuse`, every third seed draws from the new `PlanningGrammar`, so that costly planning is tried too. Second reader, by reading: **wider, but not as strict.** The checks and limits are the same, but 67 of the 200 default seeds no longer run their old query, and no option brings it back. Running both grammars for those seeds would. CI does not run that target, and `test_isolation.py` has its old twelve queries.
+- `tests/faults/abuse/trial.py`, `tests/faults/test_cancellation.py`, `tests/support/{processes,cluster,throttling}.py` (4fd7877): a signal is not sent to a later process that has a dead node's id, nor is that process taken for the node. Second reader, by reading: as strict. A living node gets the same signals at the same limits.
+- `tests/faults/chaos/__main__.py` (22b875c, 1974c32): after a failed wait it judges the saved record, to which no client still adds; and `--unions` is a new option. Second reader, by reading: as strict. Such a run still fails for its error, and without the option the load is the same.
+- `tests/external/test_ray.py`, `tests/external/test_stored_samples.py`, `tests/external/test_stores.py`, `tests/faults/chaos/rigs.py`, `tests/faults/chaos/run.py`, `tests/faults/test_lineage.py` (8ac37a6): these are among the files that now use `found_below`, and nothing else in them changed. Another second reader, by reading: as strict; each rewritten pattern matches the same paths.
+- `tests/faults/test_fault_checks.py` (ad7fddf, bf9fdbb): its doctored stop has a `reason`, as a real one now does, and it gains three corruptions and a test. Second reader, by reading: stricter; every old corruption must still be caught by the same check.
+- `tests/support/accuracy.py` (39ce97c) also fails one cell that is far off in a fifth of the runs. `tests/support/kafka.py` (dfb08dd) and `tests/support/flaky_proxy.py` (2f843f1) gain options, with the old defaults. `tests/support/processes.py` (389416d) gives each worker its own ports. Second reader, by reading: the first is stricter, and the others change no fault or check.
 - `tests/sql/test_union_coverage.py::test_a_unions_coverage_is_the_share_of_its_input`: its filter costs ten times as much. The job in stages had time for only one estimate, and on a busy machine it once gave none, which it may do if its exact answer is ready. No assertion changed. Second reader: as strict. It is a tenfold margin, and not a wait for a condition.
 - Eleven files of tests walk a running node's folders with `found_below`, in place of `rglob`, which once failed because a temporary folder was deleted meanwhile. The patterns and the assertions are the same. Second reader: as strict; only whole walks are returned.
-- `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load[80 analysts]`: **weaker for now.** A late refresh is an expected failure, for [an open bug](jobs-refresh-is-late-when-time-is-stolen.md), so this case cannot catch a new cause of one. Its load and limits are unchanged, and a late first estimate still fails it. It has had no second reader.
+- `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load[80 analysts]`: **weaker for now.** A late refresh is an expected failure, for [an open bug](jobs-refresh-is-late-when-time-is-stolen.md), so this case cannot catch a new cause of one. Its load and limits are unchanged, and a late first estimate still fails it. Second reader, by reading: **not as strict, and the test was not wrong.** The mark is not strict and has no upper bound, so a job that was never refreshed after its first estimate would pass too. The waits that were seen are 11.5 and 12.0 s, so a plain assertion of a wider bound before the mark would keep most of what was lost. The control is as strict as before.
