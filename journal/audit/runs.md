@@ -419,3 +419,66 @@ Every other check held too, among them P30 and P65 on etcd, about which b12 said
 - A quiet machine, `--plant` and `--corrupt`. Neither broken case was run again.
 - The kinds of fault that these seeds did not reach. The batch runs had no outage of the store.
 - All that the first audit lists after its first item, except for hostile statements on etcd.
+
+## 8. The build of 5510eb5
+
+**No record was found lost or doubled, and no answer or window was wrong; but one run's tables were never judged. P2, the
+refresh within 10 s, was broken, and tracing it showed that P65 is too. Two runs that were starved of processor time broke
+promises of progress.** An eighth auditor, who wrote neither the engine nor the recorders, ran each seed once and left nothing
+out. b16 and b17 had eight cores, which they shared with compilers. The others had four. The machine's load was 26 to 214.
+
+| Run | Recorder and options | Seed | Faults | Took | Broken |
+| --- | --- | --- | --- | --- | --- |
+| b16 | `batch --seconds 240` | 17001 | 12 | 432 s | P2: 4 of 899 |
+| b17 | `batch --embedded --seconds 240` | 17002 | 14 | 333 s | P2: 5 of 1,112 |
+| k9 | `streams --setup kafka --seconds 220`, beside t7 | 17003 | 13 | 1,013 s | P48: 1 of 2; P23: 2 of 84; P22 |
+| t7 | `streams --setup topic --seconds 200 --fault-seconds 8`, beside k9 | 17004 | 13 | 1,005 s | P48: 2 of 2; P23: 9 of 91; P47: 3 of 17; P50: 2 readings; P22 |
+| e19 | `streams --setup embedded --seconds 110 --fault-seconds 4 --faults missing_mount,fill_log_disk,lone_fast_clock,lone_slow_clock` | 17005 | 5 | 245 s | none |
+| t8 | `streams --setup topic --seconds 110 --fault-seconds 8`, alone, since t7 could not be judged | 17006 | 7 | 365 s | none |
+
+### Broken
+
+**P2 and P65.** Eight of the nine late refreshes of b16 and b17 overlap the hostile `cross_join`, which ran for an eighth of the
+time. With no fault, that statement makes another user's small query wait for up to 4.9 s of the node's processor time, where
+250 ms is promised. It is [a new open bug](../bugs/jobs-large-distinct-count-keeps-its-thread.md). The recorder's own check of
+P65 looks only at ended statements. Whether this also explains earlier audits' waits is not known.
+
+| Run | Jobs | Wait | Fault | Cause |
+| --- | --- | --- | --- | --- |
+| b16 | a union in stages; a program | 12.6 s; 10.3 s | `slow_node` | The work was moved after 7.5 s: [the slow verdict](../bugs/jobs-starved-node-is-found-late.md). `cross_join` ran. |
+| b17 | three unions | 10.7 to 13.6 s | `slow_node` | The same, after 5.0 to 6.5 s. `cross_join` ran. |
+| b16 | a union in stages | 11.9 s | a node was dead, but the job had recovered | `cross_join` ran for 6.5 s of it, and no job at all ended for 5.4 s. |
+| b17 | a union; a program | 10.2 s; 11.5 s, from the restart | `kill_all`, and another kill 7 s after the restart | `cross_join` ran for 6.3 s of the first recovery, which had not ended by the second kill. |
+| b16 | a union in stages | 11.1 s | `cut_pair` | The work was moved after 5.2 s: [a new open entry](../bugs/jobs-one-link-down-delays-a-refresh.md). |
+
+**k9 and t7.** These two shared four cores, and for five minutes the auditor's own probes ran there too. The cores were never
+idle, and at one look about 30% of their time was stolen. After the last fault had healed, the nodes still logged for minutes
+that etcd had not answered within 2 s. Sequencers kept restarting, and since an outage is not silence, idle watermarks stood still.
+The recorder's 180 s ran out. By the code and the evidence, the other failures are requests that it gave up, or that got a
+503. No job was seen to fail. Whether the nodes' retries prolonged the overload is [unconfirmed](../bugs/unconfirmed.md).
+
+- k9 lacked only its first copy of the tables. It was judged again with the last copy standing for both, and every check of
+  records and windows held. So it says nothing about P16.
+- **t7 has no copy of its tables, so it says nothing about P8, P43, P44's values or P51's messages.** The stream counted 166,968
+  records, and 166,957 had been acknowledged. Three more were sent with no sure reply. The four sends that reached the
+  producer's timeout hold just eight records, which the producer may have written twice. That would account for all eleven,
+  but the topic was not read, so it is not shown. In t8 the tables held just the topic's messages.
+
+### Held
+
+| Promise | Checks in b16 and b17 | | Promise | Checks in k9, e19 and t8 |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 284 | | P7 the same window for every reader | 21,459 |
+| P4 exact answers of the main load | 410 | | P8 no acknowledged record is lost | 249,474 |
+| P4 sort keys, subqueries, everyday SQL | 1,080 | | P43 none that came in time is late | 172,025 |
+| P5 receipts recompute | 2,038 | | P44 a window equals DuckDB's | 5,641 |
+| P6 never backward | 2,652 | | P51 just the topic's committed messages | 93,887 |
+| P38 memory within 1.25 budgets | 47 | | P62 just the impossible windows fail | 105 |
+
+Every other check held too.
+
+### Not exercised
+
+- Commits after 5510eb5, a quiet machine, `--wrong-clock`, `--plant` and `--corrupt`. The `kafka` set-up was not run alone.
+- The kinds of fault that these seeds did not reach.
+- All that the first audit lists after its first item, except for hostile statements on etcd.
