@@ -435,6 +435,7 @@ out. b16 and b17 had eight cores, which they shared with compilers. The others h
 | t7 | `streams --setup topic --seconds 200 --fault-seconds 8`, beside k9 | 17004 | 13 | 1,005 s | P48: 2 of 2; P23: 9 of 91; P47: 3 of 17; P50: 2 readings; P22 |
 | e19 | `streams --setup embedded --seconds 110 --fault-seconds 4 --faults missing_mount,fill_log_disk,lone_fast_clock,lone_slow_clock` | 17005 | 5 | 245 s | none |
 | t8 | `streams --setup topic --seconds 110 --fault-seconds 8`, alone, since t7 could not be judged | 17006 | 7 | 365 s | none |
+| b18 | `batch --seconds 110 --faults store_away store_slow cut_from_store minority_with_etcd` | 17007 | 5 | 251 s | P2: 1 of 356 |
 
 ### Broken
 
@@ -450,6 +451,7 @@ P65 looks only at ended statements. Whether this also explains earlier audits' w
 | b16 | a union in stages | 11.9 s | a node was dead, but the job had recovered | `cross_join` ran for 6.5 s of it, and no job at all ended for 5.4 s. |
 | b17 | a union; a program | 10.2 s; 11.5 s, from the restart | `kill_all`, and another kill 7 s after the restart | `cross_join` ran for 6.3 s of the first recovery, which had not ended by the second kill. |
 | b16 | a union in stages | 11.1 s | `cut_pair` | The work was moved after 5.2 s: [a new open entry](../bugs/jobs-one-link-down-delays-a-refresh.md). |
+| b18 | a union | 12.7 s | `minority_with_etcd` | 4.3 s had gone before the fault, and the work was moved 2.2 s after it. Redoing it took 6.2 s, on three nodes and busy cores, as in [the unconfirmed waits](../bugs/unconfirmed.md). |
 
 **k9 and t7.** These two shared four cores, and for five minutes the auditor's own probes ran there too. The cores were never
 idle, and at one look about 30% of their time was stolen. After the last fault had healed, the nodes still logged for minutes
@@ -475,7 +477,7 @@ The recorder's 180 s ran out. By the code and the evidence, the other failures a
 | P6 never backward | 2,652 | | P51 just the topic's committed messages | 93,887 |
 | P38 memory within 1.25 budgets | 47 | | P62 just the impossible windows fail | 105 |
 
-Every other check held too.
+Every other check held too, and so did all but P2 in b18, in which the store was slow once and away twice.
 
 ### Not exercised
 

@@ -19,6 +19,7 @@ These were found by reading, or seen once. None has a test yet.
 - A continuous program with windows of 1 s fell ever further behind, by up to 100 s, and so failed `python -m faults.chaos --stream --store embedded --faults 25` at its 12th fault. Its five nodes, built with little optimisation, shared two cores with a dozen other tests. It went on publishing, at about half the rate that it needed, and had caught up once before; the SQL queries kept up. Four more of that fault, `kill_window_publisher`, broke no promise. Starvation is the likely cause, but the run has not been repeated on idle cores.
 - At a load of 330 on 32 cores, three of the fault tests failed, each because a job that was blocking or had large state gave nothing for 120 s. The one that was traced went on to finish. A job's last merge then has only its part of its user's share, which may explain it.
 - At a load of 86 on 32 cores, a union in stages had no refresh for 13.3 s. Nine seconds had passed, for no known reason, before a node was killed ([the seventh audit](../audit/runs.md)).
+- With five nodes on four cores, a union took 6.2 s to redo the work of two that were cut off, so its refresh took 12.7 s ([the eighth audit](../audit/runs.md)).
 - Two clusters, each with its etcd, Kafka and store, shared four cores. Their etcd went on missing its 2 s for minutes after the senders had stopped, so sequencers kept restarting and idle watermarks stood still. Whether the nodes' own retries kept it overloaded is not known ([the eighth audit](../audit/runs.md)).
 
 One report turned out to be no bug. `suite` 7 says that a later stage of a Rust program could mix two attempts, but
