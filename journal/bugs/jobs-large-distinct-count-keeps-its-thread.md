@@ -11,10 +11,18 @@ ended for 5.4 s. With no fault, on one such node, another user's count of 600 ro
 processor time, with under half of its memory in use. Beside a `max` over the same join it waited for at most 0.6 s. The
 guarantees say that a query gives up its thread after 250 ms, and this is not among their exceptions. No answer was wrong.
 
-**Cause.** Partly inferred. One group's values are never split into pages, so sorting and merging them is one step, which
-grows with the state. A profile of those waits shows `alignment::radix_sort` and the copies around it, on the compute thread
-and on the shuffle thread. `aggregate/alignment.rs` never calls `budget::check`, where a task is preempted.
+**Cause.** The count is grouped by its values, and the join makes twelve million rows of each block. `Grouper::finish` hashes
+and sorts all of a chunk's rows, and from its reservation for the sort until its first state it never calls `budget::check`,
+where a task is preempted. That step grows with the chunk. A small query needs the thread several times, and can wait for
+one such step each time. A profile of the waits shows `aggregate/alignment.rs`, and the clearing of its fresh buffers' pages.
 
-**Tried.** Nothing yet. The plan is to check between the passes over a large page, or to split one group's values by hash.
+**Tried.** Yield points between the passes of `Grouper::finish` and `Alignment`, and after each 2^20 rows of the sort and of
+the loop that numbers the groups. They cannot be plain checks: a check replaces the step's reservation with a second copy of
+all that the task holds, which could fail a query that fits today. So they only paused. On a lightly optimised build, the
+longest wait was then 2.8 s of processor time and most were under 1 s. Without them, on the optimised build, nearly every wait
+that met a sort was of 2 to 8 s. What remained seemed to be the search for hash collisions, which had no yield point inside.
+
+The change was left out. It did not meet the test's limit, and a task that pauses in mid-sort holds its largest buffers while
+other chunks start, whose cost in memory was not measured. The next step is to yield in `collisions` too, and to measure that.
 
 **Cost.** None.

@@ -1,4 +1,4 @@
-"""A query whose state is one huge group lets other users' queries run."""
+"""A query that groups twelve million rows in each chunk lets other users' queries run."""
 
 import time
 
@@ -28,6 +28,8 @@ def test_a_large_distinct_count_gives_up_its_thread(firstlight, tmp_path):
             while (before := cpu_s(pid)) < TRIAL_CPU_S:
                 cluster.api.run("SELECT count(*) FROM b WHERE id % 2 = 0")
                 assert cpu_s(pid) - before < WAIT_CPU_S
+                # A job that had ended would keep nobody waiting, and the trial would prove nothing.
+                assert eve.json("GET", f"/v1/jobs/{job}")["state"] == "running"
                 time.sleep(0.05)
         finally:
             eve.json("DELETE", f"/v1/jobs/{job}")
