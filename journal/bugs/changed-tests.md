@@ -80,7 +80,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/sim/src/scenario.rs`, `crates/sim/src/world.rs`, `crates/sim/tests/stories/digests.rs` (dca58b3): a scenario says whether its job is a program, and the nondeterministic stories say that theirs is. One story is new. Second reader, by reading: as strict. The flag only keeps a rebuild waiting for a starved node, as every job's did at 96875c7, so the old stories meet the old rule with the same assertions. No random seed sets it, so only stories cover a program's wait.
 - `crates/sim/broken-rules/3-same-cut-in-stages.patch` (793ab9d): the comparison that it breaks had moved into `is_wanted_by`. Second reader, by reading: as strict. The wrong condition is the same, and `WholeInputs` must still catch it. It now also reaches that function's other caller, which waits for unfinished runs.
 - `tests/faults/abuse/__main__.py`, `tests/faults/abuse/grammar.py` (efca14c): in `make fuzz-abuse`, every third seed also draws a query from the new `PlanningGrammar`, so that costly planning is tried too. At first that query replaced the seed's old one. A second reader, by reading, found the checks and limits the same, but 67 of the 200 default seeds' old queries lost, and proposed running both grammars for those seeds. They now run both, so every seed has its old query. CI does not run that target, and `test_isolation.py` has its old twelve queries.
-- `tests/faults/test_long_merges.py`: also asserts that the large job is still running, since the test would pass if that job failed early. Its workload and limits are the same. No second reader yet.
+- `tests/faults/test_long_merges.py`: also asserts that the large job is still running, since the test would pass if that job failed early. Its workload and limits are the same. Second reader, by reading: stricter.
 - `tests/faults/abuse/trial.py`, `tests/faults/test_cancellation.py`, `tests/support/{processes,cluster,throttling}.py` (4fd7877): a signal is not sent to a later process that has a dead node's id, nor is that process taken for the node. Second reader, by reading: as strict. A living node gets the same signals at the same limits.
 - `tests/faults/chaos/__main__.py` (22b875c, 1974c32): after a failed wait it judges the saved record, to which no client still adds; and `--unions` is a new option. Second reader, by reading: as strict. Such a run still fails for its error, and without the option the load is the same.
 - `tests/external/test_ray.py`, `tests/external/test_stored_samples.py`, `tests/external/test_stores.py`, `tests/faults/chaos/rigs.py`, `tests/faults/chaos/run.py`, `tests/faults/test_lineage.py` (8ac37a6): these are among the files that now use `found_below`, and nothing else in them changed. Another second reader, by reading: as strict; each rewritten pattern matches the same paths.
