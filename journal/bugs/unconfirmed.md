@@ -5,6 +5,8 @@ These were found by reading, or seen once. None has a test yet.
 - Windows of our own topics wait longer than Kafka's election when one broker is cut off from the other two (windows 9), though not for as long as the cut lasts. In 12 cuts on busy cores, Kafka had new leaders after 3 to 7 s, and the watermark moved after 6 to 28 s (median 14), always before the cut ended. The likely cause is that each new client asks a broker at random, so one in three gets the deposed leader and loses 5 s more. No test can show that every time. Starting new clients from the brokers that all the others list should mend it, and has not been tried.
 - A renewal of a lease in the embedded store is a write to a file, so a disk that stalls may still cost a live node its lease.
 - A background merge that lets urgent work run on its thread waits with that work, if it then waits for a store (by reading).
+- A task that is preempted on top of a merge leaves one unused request for a permit behind for each quantum. In a rush, each costs the background a turn, so a task that runs for seconds may delay the merge's answer by a second or two, or for longer if its job has no refresh (by reading).
+- While a client's node reads the job state, after a quiet spell, it relays no answer, and if the read fails it ends the stream (`relay` in `follow.rs`). This was seen when etcd fell over 2 s behind, under 80 analysts on two cores. The client resumes after its last `seq`, so nothing is lost or wrong, and the guarantees let answers wait while etcd does not answer. But an etcd that is only slow can so make a refresh late.
 - When a partition healed, a job was once taken from its healthy coordinator, perhaps on a stale suspicion.
 - A submit whose hint alone is not written is started by garbage collection an hour after its 503.
 - With 740 million rows, one fault delayed a refresh by 11.4 s. The timer now leaves 4 s for a fault, but `make bench NAME=limits ARGS=loss` has not been run again.

@@ -236,7 +236,7 @@ struct JobHost {
 
 impl Host for JobHost {
     fn pause(&self) -> Result<(), Failure> {
-        self.pool.yield_to_foreground();
+        self.pool.yield_to_foreground()?;
         match self.ended.iter().any(CancellationToken::is_cancelled) {
             true => Err(Failure::Transient("the job has ended".to_owned())),
             false => Ok(()),

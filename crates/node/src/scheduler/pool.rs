@@ -204,9 +204,10 @@ impl Pool {
     /// thread first runs whatever is more urgent, so a large merge never keeps a new query waiting.
     ///
     /// A preempted thread runs only quick tasks. Other jobs' work would be charged to its permit, which would block one
-    /// of the pool's threads, and with it the background, for as long as that work kept coming.
-    pub(crate) fn yield_to_foreground(&self) {
-        let Some(job) = IN_BACKGROUND.get() else { return };
+    /// of the pool's threads, and with it the background, for as long as that work kept coming. It makes
+    /// way for them with a [check](budget::check), which gives the permit back, and which alone can fail.
+    pub(crate) fn yield_to_foreground(&self) -> Result<(), Failure> {
+        let Some(job) = IN_BACKGROUND.get() else { return Ok(()) };
         let (began, deadline) = (Instant::now(), DEADLINE.get());
         INTERRUPTED.set(Some(job));
         let mut state = self.0.state.lock();
@@ -214,6 +215,7 @@ impl Pool {
             // The other work's memory must not be charged to the account that this thread is running under.
             budget::suspended(|| run_item(item, &mut state));
         }
+        drop(state);
         let yielded = began.elapsed();
         YIELDED_TIME.set(YIELDED_TIME.get() + yielded);
         INTERRUPTED.set(None);
@@ -221,6 +223,7 @@ impl Pool {
         // The caller goes on with the rest of its own quantum. With a new one after each yield, it would never be
         // preempted, and no other background job would run until it ended.
         DEADLINE.set(if is_preempted() { deadline.min(DEADLINE.get()) } else { deadline.map(|it| it + yielded) });
+        if is_preempted() { budget::check() } else { Ok(()) }
     }
 
     /// The loop of a compute thread.
@@ -320,7 +323,7 @@ mod tests {
                 budget::check().unwrap();
             }
             let other_task = pool.spawn(Priority::Of(UNREGISTERED_AT_FIRST), async { current().id() });
-            pool.yield_to_foreground();
+            pool.yield_to_foreground().unwrap();
             // The pool must not be stopped before it has run the other task.
             while !other_task.is_finished() {
                 budget::check().unwrap();
@@ -329,6 +332,23 @@ mod tests {
         })
         .await;
         assert_ne!(other_task.await, own_thread);
+    }
+
+    #[tokio::test]
+    async fn a_preempted_task_that_only_yields_still_makes_way_for_a_new_query() {
+        let has_made_way = in_background(|pool| {
+            while !is_preempted() {
+                sleep(STEP);
+                budget::check().unwrap();
+            }
+            let new_query = pool.spawn(Priority::Of(UNREGISTERED_AT_FIRST), async {});
+            (0..2000).any(|_| {
+                sleep(STEP);
+                pool.yield_to_foreground().unwrap();
+                new_query.is_finished()
+            })
+        });
+        assert!(has_made_way.await);
     }
 
     struct NoChunks;
@@ -361,7 +381,7 @@ mod tests {
         let answer = pool.run(Priority::Answer(answering), async move {
             let on_top = same_pool.spawn(Priority::Quick, async move { account.run(pause, until_preempted) });
             while !on_top.is_finished() {
-                same_pool.yield_to_foreground();
+                same_pool.yield_to_foreground().unwrap();
             }
             on_top.await
         });
@@ -375,7 +395,7 @@ mod tests {
             (0..100).any(|_| {
                 sleep(STEP);
                 pool.spawn(Priority::Quick, async {}).detach();
-                pool.yield_to_foreground();
+                pool.yield_to_foreground().unwrap();
                 budget::check().unwrap();
                 is_preempted()
             })

@@ -35,7 +35,7 @@ impl YieldingProgram {
     }
 
     fn pause(&self) -> Result<()> {
-        self.scope.pool().yield_to_foreground();
+        self.scope.pool().yield_to_foreground()?;
         match self.scope.ended.is_cancelled() {
             true => Err(Failure::Transient("the job has ended".to_owned())),
             false => Ok(()),
