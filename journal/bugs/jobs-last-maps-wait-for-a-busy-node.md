@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
-- **Tests:** `crates/sim/tests/stories/overload.rs::a_jobs_last_maps_do_not_wait_a_minute_for_a_busy_node_while_the_others_are_idle`, `crates/node/src/scheduler/pool.rs::a_preempted_task_does_not_run_other_jobs_on_its_permit`
+- **Tests:** `crates/sim/tests/stories/overload.rs::a_jobs_last_maps_do_not_wait_a_minute_for_a_busy_node_while_the_others_are_idle`, `crates/node/src/scheduler/pool.rs::a_preempted_task_does_not_run_other_jobs_on_its_permit`, `crates/node/src/scheduler/pool.rs::a_preempted_task_that_only_yields_still_makes_way_for_a_new_query`
 
 **How it showed.** In three runs of the stream's fault test that were short of processor time, a job with large state passed
 that test's 120 s. Four nodes had mapped their parts within a minute. The fifth then mapped about one chunk for each refresh,
@@ -19,7 +19,8 @@ which were suspected, were not the cause: a user's program has threads of its ow
 - With that mended, the node that hosts every single reducer was still overloaded, and gave one job a chunk for each refresh
   while four nodes had finished. Time in a queue does not make a straggler, so no speculative run started.
 
-**Fix.** A preempted thread yields only to quick tasks. And once a batch job past its ramp-up has unfinished maps on only one
+**Fix.** A preempted thread runs only quick tasks when it yields, and gives back its permit once its quantum is over.
+And once a batch job past its ramp-up has unfinished maps on only one
 node, they are judged by the wall clock: after 30 s, times the cluster's stretch, the other nodes run them too if that would be
 much quicker.
 
@@ -29,3 +30,8 @@ two or more busy nodes therefore still wait for them.
 
 **Cost.** Such a job maps the busy node's uncommitted chunks twice. Until then an overloaded node can still make refreshes late.
 The speculative run has been shown in the simulator, and not in the fault test.
+
+**Attacked.** Reading found a new bug in the first form of the fix. An ordinary merge yields but makes no budget check, so once its
+thread had been preempted it kept the permit to its end, and a new query waited for that. The yield now makes the check. Its test
+has not been run without that line. The rush on one core moved and repeated nothing, on a contended core and a lightly optimised
+build, and 30,000 seeds of the simulator passed.

@@ -30,3 +30,9 @@ over 10 s in those four, and the longest took 9.9 s. Interrupted work still wait
 
 On two cores the load is too much for any order of work. There etcd also fell over 2 s behind, and a client's stream, which relays
 no answer while it reads the job state, was given up when that read failed. That is not changed.
+
+**Attacked.** Read for deadlocks and lost permits. That found [a merge that kept its permit](jobs-last-maps-wait-for-a-busy-node.md),
+which is mended, and [unused requests that waste turns](unconfirmed.md), which are not. The test's load was run four times on four
+cores, before that mend, with 2 to 9% of the time stolen. The longest refresh took 8.6, 9.0, 7.5 and 7.3 s, and the slowest first
+estimate 10 to 16 s. One run without the fix, with 7% stolen, took 7.5 and 12 s. So these runs show no gain, the margin is thin,
+and the 10 to 22% at which the bug showed was not reached.
