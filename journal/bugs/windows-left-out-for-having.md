@@ -17,4 +17,4 @@ semi-join. That rule now leaves continuous queries alone; `tests/streams/test_jo
 **Cost.** Such a query holds the groups that it will drop.
 
 **Attacked.** By running, with `TUMBLE` and `HOP`: `DISTINCT`, `ROLLUP`, an outer `WHERE`, a join and an `IN` above the aggregate all
-gave 0. [`QUALIFY` did not](windows-left-out-for-qualify.md). A `HAVING` that is always false is refused, with a message about unions.
+gave 0. [`QUALIFY` did not](windows-left-out-for-qualify.md). A `HAVING` that is never true [was refused](windows-false-condition-is-refused.md).

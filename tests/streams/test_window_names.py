@@ -43,6 +43,14 @@ def test_a_window_with_records_is_not_left_out_for_its_qualify(tmp_path):
         assert first["rows"] == [{"n": 0}]
 
 
+def test_a_having_that_is_never_true_leaves_a_query_its_windows(tmp_path):
+    with stream(tmp_path, lateness="1s", cluster_options={"nodes": 1}, idle="1s") as cluster:
+        job = cluster.api.submit(f"SELECT code FROM {SECONDS} GROUP BY code HAVING 1 = 0", since="start")
+        send(cluster, record(1_700_000_000, code="y"))
+        first = next(event for event in cluster.api.watch(job) if event["type"] == "window")
+        assert first["rows"] == []
+
+
 def test_a_name_is_never_unknown_while_it_is_used_again(tmp_path):
     """A query is cancelled and submitted again under its name, thirty times, while readers keep attaching by that name.
     None may get 404, which is final, and tells a reader that the query is gone."""

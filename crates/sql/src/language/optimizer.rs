@@ -4,7 +4,7 @@
 use std::sync::{Arc, LazyLock};
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{NullEquality, Result};
+use datafusion::common::{NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
@@ -26,6 +26,7 @@ pub(super) static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
             as Arc<dyn OptimizerRule + Send + Sync>,
         // Under `max` of a joined column, the windows would become the inner side of a semi-join.
         "eliminate_join" => Arc::new(Except { rule, at: reads_windows }),
+        "eliminate_filter" => Arc::new(Except { rule, at: rejects_all_of_windows }),
         "extract_equijoin_predicate" => Arc::new(Except { rule, at: matches_nulls }),
         "decorrelate_lateral_join" => Arc::new(RemoveSubqueryNodes),
         _ => rule,
@@ -58,6 +59,12 @@ fn filters_groups_of_windows(node: &LogicalPlan) -> bool {
         grouping @ (LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) => reads_windows(grouping),
         input => filters_groups_of_windows(input),
     }
+}
+
+/// A condition that is never true would be replaced by an empty table, which has no windows to publish.
+fn rejects_all_of_windows(node: &LogicalPlan) -> bool {
+    let LogicalPlan::Filter(filter) = node else { return false };
+    matches!(filter.predicate, Expr::Literal(ScalarValue::Boolean(Some(false) | None), _)) && reads_windows(node)
 }
 
 pub(super) fn reads_windows(plan: &LogicalPlan) -> bool {

@@ -1,0 +1,15 @@
+# A continuous query with a HAVING that is never true is refused, with a message about unions
+
+- **Status:** fixed
+- **Class:** 5
+- **Reported as:** new
+- **Tests:** `tests/streams/test_window_names.py::test_a_having_that_is_never_true_leaves_a_query_its_windows`
+
+**How it showed.** `HAVING 1 = 0` got "Windows must be read in FROM, and aggregated before any UNION".
+
+**Cause.** The optimiser replaced the filter, and the windows below it, by an empty table.
+
+**Fix.** That rule leaves such a filter over windows alone, and each window is published with no rows.
+
+**Cost.** None. The same message is still given for such a `HAVING` in a subquery, `WHERE false`, `LIMIT 0` and a join `ON false`.
+No record can change the answer of those queries.
