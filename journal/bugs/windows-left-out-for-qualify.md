@@ -12,3 +12,6 @@
 **Fix.** In a continuous query, no filter is pushed below a window function either.
 
 **Cost.** Such a query holds the rows that it will drop.
+
+**Attacked.** By running, with `TUMBLE` and `HOP`: a `QUALIFY` or an outer `WHERE` on the partition key, over records and over groups, and one on
+`window_start`, each gave the right rows.

@@ -14,3 +14,6 @@ one of a stream's two tables, and one of a query's two.
 **Fix.** An id has 16 digits, in a table's name as elsewhere. A name that spells one is refused, and the check covers all four tables.
 
 **Cost.** `windows_JOB` needs the id's leading zeros.
+
+**Attacked.** By reading only: ids are always printed with 16 digits, and the check of a table's name ignores case. A query that an older build named like an
+id is still read by its own id.

@@ -11,6 +11,7 @@ import pytest
 
 from faults.chaos.rigs import FAKETIME
 from support import streams
+from support.api import Api, RefusedError
 from support.live_stream import (
     eventually,
     rows,
@@ -92,18 +93,37 @@ def test_a_copy_that_reaches_the_log_after_its_key_has_expired_counts_once(tmp_p
         assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": 0}, {"id": 1}]
 
 
+def as_logged(api: Api, folder: Path, name: str, row: dict, key: str | None) -> bytes:
+    """Sends the first batch of a stream, and returns its file in the log. It is sent again if that has been trimmed."""
+
+    def attempt() -> bytes | None:
+        with suppress(RefusedError, FileNotFoundError):
+            streams.post(api, name, [row], key)
+            for file in folder.glob(f"shared/log/*{name}*/0/messages/*"):
+                return file.read_bytes()
+        return None
+
+    return wait_until(attempt, "the batch is in the log")
+
+
 def test_a_copy_that_reaches_the_log_after_the_history_has_forgotten_its_key_counts_once(tmp_path):
     """As above, but no search can find the first copy. The test also stands in for the collector, which would take
-    over a minute to delete the decisions that are older than `--history`."""
+    over a minute to delete the decisions that are older than `--history`. A batch with no key that is as late has
+    been acknowledged unseen, and so must count."""
     variables, set_offset = settable_clock(tmp_path / "clock")
     with Nodes(tmp_path) as nodes:
         api = nodes.start("a", variables)
         create(api, partitions=1, idle="1s")
-        log, copy = next(tmp_path.glob("shared/log/*/0")), tmp_path / "copy"
-        deliver(api, [scan(0, time.time())], "0")
-        copy.write_bytes((log / "messages" / "0").read_bytes())
-        decisions = next(tmp_path.glob("shared/store/*/streams/*")) / "decisions" / "0"
-        first_page = [decisions / "000000000000", decisions / "000000000000.copy"]
+        log = next(tmp_path.glob("shared/log/*/0"))
+        copy = as_logged(api, tmp_path, "scans", scan(0, time.time()), "0")
+        folder = wait_until(lambda: next(tmp_path.glob("shared/store/*/streams/*"), None), "the stream has a folder")
+        first_page = [folder / "decisions/0/000000000000", folder / "decisions/0/000000000000.copy"]
+        api.json(
+            "PUT",
+            "/v1/streams/twin",
+            {"schema": streams.SCHEMA, "time": "scan_time", "lateness": "2s", "partitions": 1},
+        )
+        keyless = as_logged(api, tmp_path, "twin", scan(3, time.time()), None)
         while not all(it.exists() for it in first_page):
             deliver(api, ["a line that makes a decision"], str(time.time()))
             time.sleep(0.1)
@@ -116,11 +136,12 @@ def test_a_copy_that_reaches_the_log_after_the_history_has_forgotten_its_key_cou
         for it in first_page:
             it.unlink()
         ends = [int(it.name) + 1 for it in log.glob("messages/*")] + [int(it.name) for it in log.glob("floors/*")]
-        copy.rename(log / "messages" / str(max(ends)))
+        for offset, message in enumerate([copy, keyless], start=max(ends)):
+            (log / "messages" / str(offset)).write_bytes(message)
         api = nodes.start("a", variables)
         deliver(api, [scan(2, time.time() + 4200)], "2")
         wait_until(lambda: {"id": 2} in answer(api, "SELECT id FROM scans"), "the table has the last record")
-        assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": 0}, {"id": 1}, {"id": 2}]
+        assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": n} for n in range(4)]
 
 
 def test_a_copy_that_a_machine_was_reading_when_it_was_suspended_counts_once(tmp_path):

@@ -269,18 +269,8 @@ pub struct BatchId {
     pub body: u64,
 }
 
-impl BatchId {
-    /// The id of a batch that was sent with no key. Half of the key that it gets is its body's digest, which tells it
-    /// from a sender's.
-    pub fn without_key(body: u64, random: u64) -> BatchId {
-        BatchId { key: u128::from(body) << 64 | u128::from(random), body }
-    }
-
-    /// Whether the sender gave the key. Such a batch is acknowledged only once a sequencer has admitted it.
-    pub fn has_senders_key(self) -> bool {
-        self.key >> 64 != u128::from(self.body)
-    }
-}
+/// How long a batch may take to reach the log before it is overdue.
+pub const APPEND_DELAY_MAX: Micros = 5 * 60 * 1_000_000;
 
 /// What a search of the stored decisions shows of an idempotency key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

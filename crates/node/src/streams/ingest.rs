@@ -54,11 +54,6 @@ impl Ingest {
         reservation: impl Send + 'static,
     ) -> Result<Appended, Failure> {
         let (has_key, key) = (key.is_some(), key.unwrap_or_default());
-        let too_old = |node: &str| {
-            Failure::Transient(format!(
-                "{node} has just woken from a long freeze, and cannot tell how old the batch is; send it again, with the same key"
-            ))
-        };
         let task_failed = |error| Failure::Transient(format!("the batch was not logged: {error}"));
         // A separate task is not cancelled if the sender disconnects. So the reservation lasts as long as the memory is
         // in use, and a read of the metadata store that other batches are waiting for is completed.
@@ -71,7 +66,10 @@ impl Ingest {
             let parser = self.parsers.acquire().await;
             let (arrival, parsed) = (self.cluster_clock.now().await?, stream.clone());
             if has_key && self.freezes.may_have_held_up(received) {
-                return Err(too_old(self.membership.name()));
+                return Err(Failure::Transient(format!(
+                    "{} has just woken from a long freeze, and cannot tell how old the batch is; send it again, with the same key",
+                    self.membership.name()
+                )));
             }
             let batch = tokio::task::spawn_blocking(move || parsed.parse(&key, arrival, &lines))
                 .await
@@ -84,8 +82,11 @@ impl Ingest {
             let offset = stream.log(batch.partition).append(batch.message).await?;
             drop(reservation);
             let (partition, is_overdue) = (batch.partition, self.freezes.may_have_held_up(received));
-            if has_key && is_conflict(&self.membership, &self.exchange, &stream, partition, offset, is_overdue).await? {
-                return if is_overdue { Err(too_old(self.membership.name())) } else { Ok(Appended::KeyReused) };
+            if has_key
+                && is_conflict(&self.membership, &self.exchange, &stream, partition, offset, arrival, is_overdue)
+                    .await?
+            {
+                return Ok(Appended::KeyReused);
             }
             self.metrics.streams.count_ingested(stream.name(), &batch.reply);
             Ok(Appended::Accepted(batch.reply))

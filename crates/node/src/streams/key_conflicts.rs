@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::stream::StreamId;
+use firstlight_model::stream::{Micros, StreamId};
 use firstlight_model::{Failure, JobId};
 use firstlight_storage::streams::{Stream, Streams};
 use firstlight_transport::{Call, Exchange};
@@ -32,6 +32,7 @@ pub(crate) async fn is_conflict(
     stream: &Arc<Stream>,
     partition: u32,
     offset: u64,
+    arrival: Micros,
     is_overdue: bool,
 ) -> Result<bool, Failure> {
     let from_sequencer = async {
@@ -42,7 +43,7 @@ pub(crate) async fn is_conflict(
     };
     let from_decisions = async {
         sleep(HEDGE_DELAY).await;
-        stream.is_conflict_as_decided(partition, offset).await
+        stream.is_conflict_as_decided(partition, offset, arrival).await
     };
     tokio::select! {
         // A failed call disables only this branch, which leaves the answer to the stored decisions.

@@ -6,13 +6,10 @@
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
-use firstlight_model::stream::{Admission, BatchId, Decision, MIN_TIME, Micros};
+use firstlight_model::stream::{APPEND_DELAY_MAX, Admission, BatchId, Decision, MIN_TIME, Micros};
 
 /// How long keys are promised to last.
 const KEY_LIFE: Micros = 60 * 60 * 1_000_000;
-
-/// How long a batch may take to reach the log before it is overdue.
-pub const APPEND_DELAY_MAX: Micros = 5 * 60 * 1_000_000;
 
 /// The margin is for batches that reach the log out of their order of arrival.
 pub const KEY_RETENTION: Micros = KEY_LIFE + APPEND_DELAY_MAX;

@@ -26,7 +26,7 @@ mod keys;
 mod tests;
 
 use firstlight_model::stream::{
-    Admission, BatchId, Decision, EventTimes, Head, MIN_TIME, Micros, PAGE_DECISIONS, Position, Rules,
+    APPEND_DELAY_MAX, Admission, BatchId, Decision, EventTimes, Head, MIN_TIME, Micros, PAGE_DECISIONS, Position, Rules,
 };
 
 pub use self::first_batch::NextStep;
@@ -66,6 +66,10 @@ pub struct Sequencer {
     duplicates: Vec<u64>,
     /// Those of the duplicates whose key was first used with another body.
     conflicts: Vec<u64>,
+    /// The latest arrival of a batch in the chunk that is being read.
+    latest_arrival: Micros,
+    /// Whether that chunk has a batch that some sequencer could find overdue.
+    may_have_overdue: bool,
     /// A probe, and the end that the log gave.
     confirmed: Option<(Probe, u64)>,
     /// When the partition may next be probed for silence.
@@ -109,6 +113,8 @@ impl Sequencer {
             keys,
             duplicates: Vec::new(),
             conflicts: Vec::new(),
+            latest_arrival: MIN_TIME,
+            may_have_overdue: false,
             confirmed: None,
             next_probe: MIN_TIME,
         }
@@ -132,6 +138,10 @@ impl Sequencer {
 
     /// Whether the batch at `offset` counts. Only the first with each key does.
     pub fn admit(&mut self, offset: u64, batch: BatchId, arrival: Micros) -> Admission {
+        // No successor that reads this batch again can have aged its keys by a later time than this.
+        let reached = self.latest_arrival.max(self.head.caught_up).max(front_of(&self.head, self.rules));
+        self.may_have_overdue |= reached.saturating_sub(arrival) > APPEND_DELAY_MAX;
+        self.latest_arrival = self.latest_arrival.max(arrival);
         let admission = self.keys.insert(batch, arrival);
         self.duplicates.extend((admission != Admission::First).then_some(offset));
         self.conflicts.extend((admission == Admission::Conflict).then_some(offset));
@@ -140,16 +150,23 @@ impl Sequencer {
 
     /// Like [`Sequencer::admit`], after a search that could not tell whether the batch is a repeat.
     ///
-    /// A batch with a sender's key is left out. That loses nothing: the node that appends so late acknowledges only what
-    /// a stored decision has admitted. Any other batch is no sender's repeat, and has been acknowledged already.
+    /// The batch is left out, so it must be one whose sender waits for the verdict. That sender has not been told that it
+    /// counts: see [`Sequencer::are_admissions_final`].
     pub fn admit_unchecked(&mut self, offset: u64, batch: BatchId, arrival: Micros, clock: Micros) -> Admission {
         // After the clock has been set back, a fresh batch seems overdue too.
-        if !batch.has_senders_key() || clock.saturating_sub(arrival) <= keys::APPEND_DELAY_MAX {
+        if clock.saturating_sub(arrival) <= APPEND_DELAY_MAX {
             return self.admit(offset, batch, arrival);
         }
         self.duplicates.push(offset);
         self.conflicts.push(offset);
+        self.may_have_overdue = true;
         Admission::Conflict
+    }
+
+    /// Whether every successor would admit the open chunk's batches as this sequencer has, so that their senders may be
+    /// told before the decision is stored. What becomes of an overdue batch depends on the decisions that are still kept.
+    pub fn are_admissions_final(&self) -> bool {
+        !self.may_have_overdue
     }
 
     /// Whether the chunk must end here, lest the head outgrow the metadata store.
@@ -223,6 +240,7 @@ impl Sequencer {
 
         let duplicates = std::mem::take(&mut self.duplicates);
         let conflicts = std::mem::take(&mut self.conflicts);
+        (self.latest_arrival, self.may_have_overdue) = (MIN_TIME, false);
         let keys = self.keys.decide(from.seq, clock);
         let decision = Decision { from, to, times: chunk.span(), clock, duplicates, conflicts, keys };
         self.record(decision.clone());

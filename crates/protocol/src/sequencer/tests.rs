@@ -364,15 +364,39 @@ fn a_copy_that_a_frozen_node_appends_after_its_key_has_expired_does_not_count_ag
 }
 
 #[test]
-fn an_overdue_batch_that_cannot_be_checked_counts_only_if_it_has_no_key() {
+fn an_overdue_batch_that_cannot_be_checked_is_left_out() {
     let mut sequencer = Sequencer::resume(RULES, Head::start(ME, 0), [].iter());
     let (keyed, now) = (BatchId { key: 1, body: 1 }, START + 24 * HOUR);
     assert_eq!(sequencer.admit_unchecked(0, keyed, START, now), Admission::Conflict);
-    assert_eq!(sequencer.admit_unchecked(1, BatchId::without_key(1, 1), START, now), Admission::First);
+    assert!(!sequencer.are_admissions_final());
     // The key of the batch that was left out is still free, for the sender to send it again.
-    assert_eq!(sequencer.admit_unchecked(2, keyed, now, now), Admission::First);
-    let decision = sequencer.decide(3, sequencer.head().position, &EventTimes::default(), now).unwrap();
+    assert_eq!(sequencer.admit_unchecked(1, keyed, now, now), Admission::First);
+    let decision = sequencer.decide(2, sequencer.head().position, &EventTimes::default(), now).unwrap();
     assert_eq!((decision.duplicates, decision.conflicts), (vec![0], vec![0]));
+    assert!(sequencer.are_admissions_final());
+}
+
+/// The date was a day ahead, and has been set back. The sequencer dies before it stores its decision on a fresh batch.
+#[test]
+fn no_sender_is_told_early_of_a_batch_that_a_successor_could_leave_out() {
+    let (batch, ahead) = (BatchId { key: 1, body: 1 }, START + 24 * HOUR);
+    let start = Head::start(ME, 0);
+    let heads = [
+        (Head { caught_up: START, ..start.clone() }, false),
+        (Head { caught_up: ahead, ..start.clone() }, true),
+        (Head { position: Position { watermark: ahead, ..start.position }, ..start.clone() }, true),
+    ];
+    for (head, is_overdue) in heads {
+        let [mut first, successor] = [(); 2].map(|()| Sequencer::resume(RULES, head.clone(), [].iter()));
+        assert_eq!(first.admit(0, batch, START), Admission::First);
+        assert_eq!(successor.must_search_since(batch, START).is_some(), is_overdue);
+        assert_eq!(first.are_admissions_final(), !is_overdue);
+    }
+    // A successor may end a chunk between these two, and so age its keys by the first.
+    let mut first = Sequencer::resume(RULES, start, [].iter());
+    first.admit(0, BatchId { key: 2, body: 2 }, ahead);
+    first.admit(1, batch, START);
+    assert!(!first.are_admissions_final());
 }
 
 /// Gives a lone partition a first batch at `START`, and then a batch each second, with these times. Returns how many

@@ -3,12 +3,12 @@
 //!
 //! The order of the log decides that, so every sequencer reaches the same verdict, even a deposed one, and it need not
 //! be stored before it is reported. The node that reads the batch knows at once; any other learns from the stored
-//! decision.
+//! decision. The exception is an overdue batch, whose verdict is reported only once it is stored.
 
 use std::sync::Arc;
 
 use firstlight_model::Failure;
-use firstlight_model::stream::Admission;
+use firstlight_model::stream::{APPEND_DELAY_MAX, Admission, Micros};
 
 use super::Stream;
 
@@ -38,8 +38,14 @@ impl Stream {
     }
 
     /// Whether the batch at `offset` is a conflict, once a sequencer on any node has stored its decision. Fails
-    /// permanently if the partition halts first.
-    pub async fn is_conflict_as_decided(self: &Arc<Self>, partition: u32, offset: u64) -> Result<bool, Failure> {
+    /// permanently if the partition halts first. A batch that was left out long after its `arrival` may only have been too
+    /// old to check, which is a transient failure.
+    pub async fn is_conflict_as_decided(
+        self: &Arc<Self>,
+        partition: u32,
+        offset: u64,
+        arrival: Micros,
+    ) -> Result<bool, Failure> {
         let unseen = || Failure::Transient(format!("cannot find what became of a batch of the stream {}", self.name()));
         let mut receiver = self.watch(partition);
         let decided = receiver.wait_for(|progress| progress.position.offset > offset || progress.halted.is_some());
@@ -48,11 +54,18 @@ impl Stream {
         if let Some(why) = progress.halted.filter(|_| progress.position.offset <= offset) {
             return Err(Failure::Permanent(why));
         }
-        // The batch is cache, so search backwards for the decision that covers it.
+        // The batch is recent, so search backwards for the decision that covers it.
         for seq in (0..progress.position.seq).rev() {
             let decision = self.decisions(partition, seq..seq + 1).await?.pop().ok_or_else(unseen)?;
             if decision.from.offset <= offset {
-                return Ok(decision.conflicts.contains(&offset));
+                let is_conflict = decision.conflicts.contains(&offset);
+                if is_conflict && decision.clock.saturating_sub(arrival) > APPEND_DELAY_MAX {
+                    return Err(Failure::Transient(format!(
+                        "the batch took too long to reach the stream {}, and was left out; send it again, with the same key",
+                        self.name()
+                    )));
+                }
+                return Ok(is_conflict);
             }
         }
         Err(unseen())

@@ -4,6 +4,8 @@
 //! ```text
 //! version (1 byte) | key (16) | body digest (8) | arrival (8) | rejected lines (postcard) | rows (Arrow IPC, LZ4)
 //! ```
+//!
+//! One more byte follows the rows if the sender waits for the sequencer's verdict. Earlier builds ignore it.
 
 use arrow::array::RecordBatch;
 use arrow::error::ArrowError;
@@ -21,6 +23,9 @@ use crate::ipc::decompressed_bytes;
 use crate::tables::JsonColumns;
 
 const VERSION: u8 = 2;
+
+/// The last byte of a batch that has its sender's key. Any other batch ends with a zero, as all Arrow streams do.
+const AWAITS_VERDICT: u8 = 1;
 
 /// Each rejected line is reported and logged with an explanation, so a limit on the body's size would not bound either.
 const REJECTED_LINES_MAX: usize = 100_000;
@@ -77,11 +82,11 @@ impl Stream {
             }
         }
 
-        let (body, accepted) = (xxh3_64(lines), columns.rows() as u64);
-        let key = if key.is_empty() { BatchId::without_key(body, rand::random()).key } else { xxh3_128(key) };
+        let (has_key, accepted) = (!key.is_empty(), columns.rows() as u64);
+        let key = if has_key { xxh3_128(key) } else { rand::random() };
         let mut message = vec![VERSION];
         message.put_u128_le(key);
-        message.put_u64_le(body);
+        message.put_u64_le(xxh3_64(lines));
         message.put_i64_le(arrival);
         message.put(encode(&rejected));
         let write = || {
@@ -90,7 +95,8 @@ impl Stream {
             writer.write(&RecordBatch::try_new(self.declared.clone(), columns.finish()?)?)?;
             writer.into_inner()
         };
-        let message = write().map_err(|error| Failure::Permanent(format!("cannot log the batch: {error}")))?;
+        let mut message = write().map_err(|error| Failure::Permanent(format!("cannot log the batch: {error}")))?;
+        message.extend(has_key.then_some(AWAITS_VERDICT));
         if message.len() > MESSAGE_BYTES_MAX {
             return Err(too_large());
         }
@@ -104,6 +110,14 @@ impl Stream {
         let mut header = message.payload.get(1..).filter(|_| self.definition().topic.is_none())?;
         let batch = BatchId { key: header.try_get_u128_le().ok()?, body: header.try_get_u64_le().ok()? };
         Some((batch, header.try_get_i64_le().ok()?))
+    }
+}
+
+impl Message<'_> {
+    /// Whether this batch is acknowledged only if a sequencer admits it. One with no key is acknowledged unseen, and an
+    /// earlier build's may have been.
+    pub fn awaits_verdict(&self) -> bool {
+        self.payload.last() == Some(&AWAITS_VERDICT)
     }
 }
 

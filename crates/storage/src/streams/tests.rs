@@ -240,12 +240,13 @@ fn an_expired_key_is_found_in_the_stored_decisions() {
 #[test]
 fn a_logged_batch_shows_whether_its_sender_gave_a_key() {
     let fixture = StreamFixture::new();
-    let id = |key: &[u8]| {
-        let message = fixture.stream.parse(key, 0, b"{}").unwrap().message;
-        fixture.stream.key_of(&Message { offset: 0, stamp: None, payload: &message }).unwrap().0
+    let read = |key: &[u8]| {
+        let payload = fixture.stream.parse(key, 0, b"{}").unwrap().message;
+        let message = Message { offset: 0, stamp: None, payload: &payload };
+        (fixture.stream.key_of(&message).unwrap().0, message.awaits_verdict())
     };
-    assert!(id(b"key").has_senders_key() && !id(b"").has_senders_key());
-    assert!(id(b"key") == id(b"key") && id(b"") != id(b""));
+    assert!(read(b"key").1 && !read(b"").1);
+    assert!(read(b"key") == read(b"key") && read(b"") != read(b""));
 }
 
 #[test]
@@ -253,7 +254,7 @@ fn a_halt_fails_only_the_batches_that_were_not_decided_before_it() {
     let mut fixture = StreamFixture::new();
     let Decision { from, to, .. } = fixture.decide();
     fixture.stream.halt(&firstlight_model::Failure::Permanent("halted".to_owned()));
-    let is_conflict = |offset| fixture.runtime.block_on(fixture.stream.is_conflict_as_decided(0, offset));
+    let is_conflict = |offset| fixture.runtime.block_on(fixture.stream.is_conflict_as_decided(0, offset, 0));
     assert!(!is_conflict(from.offset).unwrap());
     assert!(is_conflict(to.offset).unwrap_err().to_string().contains("halted"));
 }

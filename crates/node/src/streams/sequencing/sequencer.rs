@@ -12,7 +12,7 @@ use firstlight_model::Failure;
 use firstlight_model::stream::{Admission, BatchId, Head, KeySearch, Micros, PAGE_DECISIONS};
 use firstlight_protocol::{NextStep, Probe, Sequencer};
 use firstlight_storage::meta::Version;
-use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Reader};
+use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Message, Reader};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
@@ -92,25 +92,25 @@ async fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), Failu
     Ok((Sequencer::resume(stream.rules(), head, pages.iter().flat_map(|page| page.iter())), version))
 }
 
-/// Whether the batch at `offset` counts. If it was held up on its way to the log, expired keys are searched too.
+/// Whether the batch in `message` counts. If it was held up on its way to the log, expired keys are searched too.
 fn admit(
     owned: &OwnedPartition,
     sequencer: &mut Sequencer,
-    offset: u64,
+    message: &Message,
     batch: BatchId,
     arrival: Micros,
 ) -> Result<Admission, Failure> {
     if let Some(since) = sequencer.must_search_since(batch, arrival) {
         match owned.wait(owned.stream.find_key(owned.partition, batch.key, since, sequencer.head().keys_from))? {
             KeySearch::Found(first) => sequencer.on_key_found(first),
-            KeySearch::Absent => {}
-            KeySearch::Inconclusive => {
+            KeySearch::Inconclusive if message.awaits_verdict() => {
                 let clock = owned.wait(owned.node.cluster_clock.now())?;
-                return Ok(sequencer.admit_unchecked(offset, batch, arrival, clock));
+                return Ok(sequencer.admit_unchecked(message.offset, batch, arrival, clock));
             }
+            KeySearch::Absent | KeySearch::Inconclusive => {}
         }
     }
-    Ok(sequencer.admit(offset, batch, arrival))
+    Ok(sequencer.admit(message.offset, batch, arrival))
 }
 
 /// The heads of the stream's other partitions. One that has had no sequencer gets a head that has never caught up.
@@ -146,9 +146,11 @@ impl SequencerDriver<'_> {
         let (mut builder, read_from) =
             self.open_chunk.take().unwrap_or_else(|| (ChunkBuilder::new(stream), sequencer.head().position.offset));
         let read = self.reader.read(Instant::now() + CHUNK_PERIOD, u64::MAX, &mut |message| {
-            let admit = |(batch, arrival)| admit(owned, sequencer, message.offset, batch, arrival);
+            let admit = |(batch, arrival)| admit(owned, sequencer, &message, batch, arrival);
             let admission = stream.key_of(&message).map(admit).transpose()?;
-            admission.inspect(|&admission| stream.note_admission(*partition, message.offset, admission));
+            if let Some(admission) = admission.filter(|_| sequencer.are_admissions_final()) {
+                stream.note_admission(*partition, message.offset, admission);
+            }
             // Duplicates and key conflicts are left out. A message without a key cannot be deduplicated, so it always
             // counts.
             if admission.is_none_or(|admission| admission == Admission::First) {
