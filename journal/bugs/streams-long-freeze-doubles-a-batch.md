@@ -23,3 +23,14 @@ freezes were timed only by the monotonic clock, which stands still in a suspend.
 forward by over four minutes. While a partition's watermark is over five minutes ahead of the cluster's time, a batch with a key waits for its stored
 decision, which takes up to half a second. A logged batch with a key is one byte longer; older builds ignore that byte.
 
+**Attacked.** A second reader found that the first form of this fix could lose an acknowledged batch, and mended both ways. One was run: a batch with no key that
+5510eb55 had logged late was left out. The other was found by reading: after the date had been set back, a successor could leave out a batch that a dead sequencer had
+reported as admitted. These were then run on one node, with the decisions gone, and each acknowledged record counted once:
+
+- An append was held at its link while the date leapt by 70 minutes, or 400 days. It got 503, and its resend counted.
+- The date leapt by 400 days and back, and the node was then killed after each batch, and stayed down for ten minutes or more by its clock.
+- It was killed after each ten batches, and stayed down for three days by its clock.
+- In Kafka, a late copy with a key was left out, and a late batch with none counted.
+- 5510eb55 and this build took turns on one log, and knew each other's keys.
+
+Not run: the limit of 2,048 pages, several nodes, and a real suspend. By reading, a request that is still unread in its socket when the whole machine is suspended is taken for a fresh one.
