@@ -96,3 +96,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_union_first_estimate.py::test_a_union_of_unlike_aggregates_has_a_first_estimate_in_time`, and the case `two` of `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: they only lost their marks. `tests/sql/test_union_scans.py::test_every_answer_is_the_result_over_the_blocks_of_each_branch` gained seven cases. They have had no second reader.
 - `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load[80 analysts]`: **weaker for now.** A late refresh is an expected failure, for [an open bug](jobs-refresh-is-late-when-time-is-stolen.md), so this case cannot catch a new cause of one. Its load and limits are unchanged, and a late first estimate still fails it. Second reader, by reading: **not as strict, and the test was not wrong.** The mark is not strict and has no upper bound, so a job that was never refreshed after its first estimate would pass too. The waits that were seen are 11.5 and 12.0 s, so a plain assertion of a wider bound before the mark would keep most of what was lost. The control is as strict as before.
 - `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load[80 analysts]`: a late refresh fails it again, as before it was marked. `crates/sim/tests/stories/overload.rs::a_jobs_last_maps_do_not_wait_a_minute_for_a_busy_node_while_the_others_are_idle` only lost its mark. Second reader: both are stricter than with their marks, and no load or limit changed.
+- `crates/storage/src/streams/tests.rs::an_expired_key_is_found_in_the_stored_decisions`: the search now has three outcomes, so each `None` has become `Absent`, or `Inconclusive` where the page is gone. The cases are the same, with one more. Second reader: stricter, since it now compares the key too, and tells absent from unknown.
+- `crates/storage/src/streams/tests.rs::a_halt_fails_only_the_batches_that_were_not_decided_before_it`: it passes a new argument, the batch's arrival. No assertion changed.
