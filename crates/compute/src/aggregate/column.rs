@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Int32Array, Int64Array, NullBufferBuilder, make_array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
-use arrow::compute::take;
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
+use arrow_select::dictionary::garbage_collect_any_dictionary;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -46,6 +46,7 @@ impl Column {
 
     fn of_rows(encoding: &Encoding, batches: &[ArrayRef]) -> Result<Column> {
         let rows = batches.iter().map(|batch| batch.len()).sum();
+        let batches = &batches.iter().map(|batch| trimmed(batch, rows)).collect::<Result<Vec<_>>>()?;
         let mut words = Vec::with_capacity(rows);
         let mut strings = StringInterner::default();
         // The batches of a block usually share one dictionary, which is then translated once.
@@ -56,12 +57,6 @@ impl Column {
                 append(&encoding.encode(batch)?, &mut strings, &mut words);
                 continue;
             };
-            // A joined table's column has all of that table in its dictionary, however few rows the chunk has.
-            if dictionary.values().len() > rows {
-                let values = take(dictionary.values(), dictionary.keys(), None).map_err(failure)?;
-                append(&encoding.encode(&values)?, &mut strings, &mut words);
-                continue;
-            }
             if !translated.is_some_and(|last| last.to_data().ptr_eq(&dictionary.values().to_data())) {
                 translation.clear();
                 append(&encoding.encode(dictionary.values())?, &mut strings, &mut translation);
@@ -142,6 +137,15 @@ impl Column {
             DataType::Int32 => Arc::new(Int32Array::new(words.iter().map(|&word| word as i32).collect(), nulls)),
             _ => Arc::new(Int64Array::new(words.into(), nulls)),
         })
+    }
+}
+
+/// Drops the entries that `batch` does not use, if its dictionary has more entries than the chunk has rows. A joined
+/// table's column has all of that table in its dictionary. Decoding the batch would copy a long value for each row.
+fn trimmed(batch: &ArrayRef, chunk_rows: usize) -> Result<ArrayRef> {
+    match batch.as_any_dictionary_opt().filter(|dictionary| dictionary.values().len() > chunk_rows) {
+        Some(dictionary) => garbage_collect_any_dictionary(dictionary).map_err(failure),
+        None => Ok(batch.clone()),
     }
 }
 

@@ -92,3 +92,15 @@ fn a_chunk_of_few_rows_does_not_read_all_of_a_large_dictionary() {
     let expected = arrow::array::BinaryArray::from_iter([Some("70"), None, Some("7"), Some("70")]);
     assert_eq!(&column.all().unwrap(), &array(expected));
 }
+
+#[test]
+fn a_long_entry_of_a_large_dictionary_is_not_copied_for_each_row() {
+    // The copies would pass the 2 GiB that Arrow's strings can address.
+    let long = "x".repeat(1 << 20);
+    let entries = array(StringArray::from_iter_values((0..5000).map(|entry| if entry == 7 { &long } else { "" })));
+    let batch = |codes: Vec<Option<i8>>| array(DictionaryArray::new(Int8Array::from(codes), entries.clone()));
+    let batches = [batch(vec![None]), batch(vec![Some(7); 3000]), batch(vec![Some(8), Some(7)])];
+    let column = Column::new(&Encoding::of(&DataType::Utf8).unwrap(), &batches).unwrap();
+    let expected = arrow::array::BinaryArray::from_iter([None, Some(&long[..]), Some(""), Some(&long[..])]);
+    assert!(column.take(&[0, 1, 3001, 3002]).unwrap() == array(expected));
+}
