@@ -12,3 +12,5 @@
 **Fix.** They are escaped too.
 
 **Cost.** None.
+
+**Attacked.** By running. A carriage return, a DEL and the one-character CSI in a name were escaped. Accents and the plan's lines were kept.

@@ -13,3 +13,6 @@ for a million.
 **Fix.** A path of over 4,096 bytes, which Linux would not open, is refused first.
 
 **Cost.** None.
+
+**Attacked.** By running, on a disk only. Paths of 4,096 bytes and 2,000 folders were refused at once, inside the allowed place and outside
+it. One of 4,000 bytes was written, in 14 s, and harmed no node.

@@ -12,3 +12,6 @@
 **Fix.** It quotes 60 characters, as it does of a value.
 
 **Cost.** None.
+
+**Attacked.** By running. A long name cannot come back through a type, because a stream refuses nested types and `ENUM`. By reading, a
+value of the wrong type quotes only the key that its own line holds.
