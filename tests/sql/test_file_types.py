@@ -63,6 +63,22 @@ def test_a_declared_type_refuses_a_value_that_it_would_turn_into_another(tmp_pat
     assert said in refusal(folder_of(tmp_path, files), schema=f"t=v {declared}")
 
 
+@pytest.mark.parametrize("written_as", [pa.float64(), pa.int32()], ids=["by_pandas", "by_duckdb"])
+def test_a_column_of_times_may_be_numbers_in_a_file_that_has_only_nulls(tmp_path, written_as):
+    empty, times = parquet({"v": pa.array([None] * 2, written_as)}), parquet({"v": [datetime(2026, 1, 5)]})
+    table = folder_of(tmp_path, {"a.parquet": times, "b.parquet": empty})
+    assert_right(table, "SELECT count(*), max(v) FROM t", [(3, "2026-01-05T00:00:00Z")], schema="t=v TIMESTAMP")
+    folder_of(table, {"c.parquet": parquet({"v": pa.array([None, 5], written_as)})})
+    assert "in c.parquet, and cannot be read as" in refusal(table, schema="t=v TIMESTAMP")
+
+
+def test_durations_may_be_declared_numbers_if_they_are_in_one_unit(tmp_path):
+    seconds, millis = (parquet({"v": pa.array([5], pa.duration(unit))}) for unit in ("s", "ms"))
+    table = folder_of(tmp_path, {"a.parquet": seconds, "b.parquet": seconds})
+    assert_right(table, "SELECT v FROM t", [(5,), (5,)], schema="t=v BIGINT")
+    assert "cannot be read as" in refusal(folder_of(table, {"c.parquet": millis}), schema="t=v BIGINT")
+
+
 @pytest.mark.parametrize(
     "files",
     [

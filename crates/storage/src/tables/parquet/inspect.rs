@@ -54,7 +54,7 @@ pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
         reused.into_iter().filter_map(|reused| reused.or_else(|| inspected.next())).unzip();
 
     let fields = match listing.declared {
-        Some(declared) => check_declared(declared, listing, &schemas)?,
+        Some(declared) => check_declared(declared, listing, &schemas, &files)?,
         None => unify(listing, &schemas)?,
     };
     // The previous statistics are in the previous types, so a column that changes type forces a full inspection.
@@ -246,12 +246,18 @@ fn unify(listing: &TableFiles, schemas: &[Fields]) -> Result<Vec<Field>, Failure
 }
 
 /// Checks that each declared column exists in some file, and that every stored type can be cast to the declared one.
-fn check_declared(declared: &Schema, listing: &TableFiles, schemas: &[Fields]) -> Result<Vec<Field>, Failure> {
+fn check_declared(
+    declared: &Schema,
+    listing: &TableFiles,
+    schemas: &[Fields],
+    files: &[InspectedFile],
+) -> Result<Vec<Field>, Failure> {
     let has_no_columns = schemas.iter().all(|schema| schema.is_empty());
     for field in declared.fields() {
         let name = field.name();
         let mut is_found = listing.partitions.iter().any(|partition| same_name(partition.name(), name));
-        for (file, schema) in listing.files.iter().zip(schemas) {
+        let mut duration_unit = None;
+        for ((file, schema), inspected) in listing.files.iter().zip(schemas).zip(files) {
             let Some((_, held)) = find_field(schema, name) else { continue };
             if held.name() != name && schema.iter().filter(|it| same_name(it.name(), name)).count() > 1 {
                 return Err(Failure::Permanent(format!(
@@ -260,8 +266,13 @@ fn check_declared(declared: &Schema, listing: &TableFiles, schemas: &[Fields]) -
                 )));
             }
             is_found = true;
-            if !can_cast_types(held.data_type(), field.data_type()) || needs_a_unit(held.data_type(), field.data_type())
-            {
+            // pandas and DuckDB write a column of nothing but NULLs as numbers, whatever it was meant to hold.
+            let mut lacks_unit = needs_a_unit(held.data_type(), field.data_type()) && !is_all_null(inspected, name);
+            // A schema has no type for durations, so they may be read as numbers if all are in one unit.
+            if lacks_unit && let DataType::Duration(unit) = held.data_type() {
+                lacks_unit = *duration_unit.get_or_insert(unit) != unit;
+            }
+            if lacks_unit || !can_cast_types(held.data_type(), field.data_type()) {
                 let (held, wanted) = (sql_type_name(held.data_type()), sql_type_name(field.data_type()));
                 return Err(Failure::Permanent(format!(
                     "the column {name} is {held} in {}, and cannot be read as {wanted}: change the schema",
@@ -276,4 +287,12 @@ fn check_declared(declared: &Schema, listing: &TableFiles, schemas: &[Fields]) -
         }
     }
     Ok(declared.fields().iter().map(|field| field.as_ref().clone()).collect())
+}
+
+/// Whether a file's statistics prove that a column has no value.
+fn is_all_null(file: &InspectedFile, name: &str) -> bool {
+    file.statistics_of(name).is_some_and(|statistics| {
+        let null_counts = statistics.null_counts.slice(file.first_block, file.blocks.len());
+        null_counts.iter().zip(&file.blocks).all(|(nulls, rows)| nulls == Some(rows.end - rows.start))
+    })
 }
