@@ -38,6 +38,17 @@ fn with_text_leaves(read: &DataType, are_text: &mut dyn Iterator<Item = bool>) -
     }
 }
 
+/// Whether `wanted` has bytes wherever `read` has. Their other leaves may differ, since types are widened between files.
+pub fn keeps_bytes(wanted: &DataType, read: &DataType) -> bool {
+    use DataType::*;
+    let keeps = |(wanted, read): (&FieldRef, &FieldRef)| keeps_bytes(wanted.data_type(), read.data_type());
+    match (wanted, read) {
+        (List(wanted), List(read)) | (Map(wanted, _), Map(read, _)) => keeps((wanted, read)),
+        (Struct(wanted), Struct(read)) => wanted.iter().zip(read).all(keeps),
+        _ => wanted == read || !(read.is_nested() || matches!(read, Binary | FixedSizeBinary(_))),
+    }
+}
+
 /// Converts a column that was just read to its [`exposed_type`].
 pub fn convert(read: &ArrayRef, exposed: &DataType) -> Result<ArrayRef, ParquetError> {
     let fields = match exposed {
@@ -64,4 +75,21 @@ fn uuids(read: &ArrayRef) -> Result<ArrayRef, ParquetError> {
         texts.append_option(uuid.map(|uuid| uuid.hyphenated().encode_lower(&mut buffer)));
     }
     Ok(Arc::new(texts.finish()))
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::datatypes::DataType::{FixedSizeBinary, Int32, Int64, Struct, Utf8};
+    use arrow::datatypes::Field;
+
+    use super::keeps_bytes;
+
+    #[test]
+    fn an_older_index_keeps_its_bytes_although_a_field_beside_them_was_widened() {
+        let record = |id, count| Struct(vec![Field::new("id", id, true), Field::new("count", count, true)].into());
+        let read = record(FixedSizeBinary(16), Int32);
+        assert!(keeps_bytes(&record(FixedSizeBinary(16), Int64), &read));
+        assert!(!keeps_bytes(&record(Utf8, Int64), &read));
+        assert!(!keeps_bytes(&Utf8, &read));
+    }
 }

@@ -77,8 +77,9 @@ pub fn open(
             let stored = footer.schema().field(root);
             let exposed = as_text::exposed_type(stored.data_type(), &columns[root]);
             // A table that an older build indexed may have the column as bytes.
-            let is_wanted_as_stored =
-                |field: &FieldRef| same_name(field.name(), stored.name()) && field.data_type() == stored.data_type();
+            let is_wanted_as_stored = |field: &FieldRef| {
+                same_name(field.name(), stored.name()) && as_text::keeps_bytes(field.data_type(), stored.data_type())
+            };
             if &exposed != stored.data_type() && !fields.iter().any(is_wanted_as_stored) {
                 decoder.as_text.push((position, exposed));
             }
