@@ -14,6 +14,4 @@
 **Cost.** A command that leaves a silent process holding its output now fails at the timeout, with advice to redirect
 it.
 
-**Attacked.** A combiner's late child was waited for too. Standard error is not: a counter that a leftover process
-writes there after standard output has closed is lost. Waiting for it would make every process that was started with `>
-/dev/null &` fail its job.
+**Attacked.** A combiner's late child was waited for too. [Standard error](programs-late-counter-lost.md) was not.

@@ -145,6 +145,14 @@ def test_what_a_commands_child_writes_after_the_command_exits_is_not_lost(tmp_pa
     assert (event is None and not is_control(request)) or event["row_count"] == 1000
 
 
+def test_a_counter_that_passes_through_a_filter_of_standard_error_is_not_lost(tmp_path):
+    """The filter holds the counter until the command has exited, and then for a moment more."""
+    late_filter = "read -r line; read -r _; for _ in {1..5000}; do :; done; echo $line >&2"
+    mapper = f"bash -c 'exec 2> >(exec > /dev/null; {late_filter}); cat; echo reporter:counter:input,files,1 >&2'"
+    lines = folder_of(tmp_path, {f"{number}.txt": "x\n" for number in range(3)})
+    assert last_event("mapreduce", input=lines, mapper=mapper, reducer="cat")["counters"] == {"input": {"files": 3}}
+
+
 def test_a_child_that_keeps_the_output_open_fails_the_job_unless_it_is_redirected(tmp_path):
     job = {"input": folder_of(tmp_path / "in", {"a.txt": "x\n"}), "reducer": "cat"}
     assert "> /dev/null" in FIRSTLIGHT.fail("mapreduce", mapper="sleep 999 & cat", timeout="1s", **job)

@@ -32,6 +32,10 @@ const REAPER: &str = "trap '' HUP INT TERM; read -r _; kill -s KILL 0";
 /// The longest that the thread waits for the process before it offers to yield to more urgent work.
 const POLL_INTERVAL: Duration = Duration::from_millis(4);
 
+/// How long a task waits for standard error to close, once all else has ended. A filter such as `2> >(tee log >&2)`
+/// may still hold counters. A background process may never close it, and is killed after this.
+const STDERR_GRACE: Duration = Duration::from_secs(2);
+
 const READ_BYTES: usize = 64 << 10;
 const LINE_BYTES_MAX: usize = 64 << 20;
 
@@ -122,6 +126,7 @@ impl Process {
         let mut unsent = Bytes::new();
         let mut events = Events::with_capacity(4);
         let mut last_active = Instant::now();
+        let mut output_ended = None;
         let mut memory_limit = self.group.child.as_ref().map(|child| MemoryLimit::new(child.id()));
         loop {
             pause()?;
@@ -137,8 +142,11 @@ impl Process {
                 self.stderr.flush(stderr)?;
                 return Err(TaskError::Program(format!("ended with {status}")));
             } else if status.is_some() && self.stdout.is_closed {
-                self.stderr.flush(stderr)?;
-                return Ok(self.stdout.flush(&mut stdout)?);
+                if self.stderr.is_closed || output_ended.get_or_insert_with(Instant::now).elapsed() > STDERR_GRACE {
+                    self.stderr.flush(stderr)?;
+                    return Ok(self.stdout.flush(&mut stdout)?);
+                }
+                self.poll.poll(&mut events, Some(POLL_INTERVAL)).or_else(ignore_interruption)?;
             } else if last_active.elapsed() > timeout {
                 self.stderr.flush(stderr)?;
                 return Err(TaskError::Program(match status {
