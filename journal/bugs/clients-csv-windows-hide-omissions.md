@@ -13,3 +13,5 @@ batch answer in CSV does.
 **Fix.** They go to standard error.
 
 **Cost.** None.
+
+**Attacked.** By reading, and by running its test. The notes go to standard error, so the CSV is unchanged.

@@ -17,3 +17,6 @@ plain columns, and at two cases.
 as their text, and intervals with no months as durations.
 
 **Cost.** Each value in a column of objects that holds dates or times is looked at in Python, which was not measured.
+
+**Attacked.** 22 ordinary frames were written: grouped, pivoted, empty, with partly named indexes, with `NaT` and `NA`
+among objects, and with periods and bins. None was refused or lost a part.

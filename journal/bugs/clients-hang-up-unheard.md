@@ -13,3 +13,5 @@ same way, so it would [drop what it had read](clients-stream-send-stopped.md).
 **Fix.** It is heard with any other output too, unless the process was started with it ignored.
 
 **Cost.** None.
+
+**Attacked.** By reading, and by running its test. A node now also cleans up at a hang-up, which killed it before.

@@ -17,3 +17,6 @@ Python checks the names that it parsed against those of the values.
 
 **Cost.** In a small answer, the fields of a struct with such a name have JSON's types, so its dates and decimals are
 text.
+
+**Attacked.** Maps of timestamps, and of lists with NULLs and empty strings, were run. Structs with no given names, from
+`row`, `struct` and `arrays_zip`, are not refused.

@@ -12,3 +12,5 @@
 **Fix.** A whole number of any type counts, a fraction fails the job, and a line break in a name becomes a space.
 
 **Cost.** None.
+
+**Attacked.** NumPy's integers and booleans, and a `Decimal`, count. A pyarrow scalar fails the job, as it did before.

@@ -13,3 +13,5 @@ query's windows allowed for that, but an output did not.
 **Fix.** They are written in milliseconds, at any depth.
 
 **Cost.** None.
+
+**Attacked.** By reading, and by running its test. A batch with no such column is written without a cast.

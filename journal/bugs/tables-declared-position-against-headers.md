@@ -16,3 +16,7 @@ names settles it.
 
 **Cost.** A column that was only renamed between files cannot be told from one that was replaced. It must be declared
 under both names, and joined with `coalesce`.
+
+**Attacked.** Headers that are reordered, shorter, longer, in another case, padded, or that repeat a name were read as
+before. A table that the build before had added with contradictory headers still answered, and was refused only when it
+was added again.

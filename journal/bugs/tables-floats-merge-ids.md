@@ -17,3 +17,7 @@ types are chosen from footers, an integer that would be rounded fails the query,
 
 **Cost.** DuckDB reads all these as rounded floats. A text table that an older build inferred as `DOUBLE`, and that has
 such a value, must be added again. Parquet's integers that are read as floats are checked, which was not measured.
+
+**Attacked.** The largest and smallest floats, and long integers that a float holds exactly, stay `DOUBLE`. Headers were
+detected as before. A CSV table that the build before had added with a rounded integer failed every query, as with any
+bad record, and answered once it was added again.

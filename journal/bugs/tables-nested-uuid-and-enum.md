@@ -16,3 +16,6 @@ the finest unit of any file.
 
 **Cost.** Blocks are not skipped by an enum's statistics. A table that an older build indexed keeps its types until it
 is added again.
+
+**Attacked.** Tables that the build before had added were queried, and then added again. One failed: its struct had a
+UUID beside a field that was widened between files. That is mended, and a unit test in `as_text.rs` covers it.

@@ -11,4 +11,7 @@
 
 **Fix.** Such a value stays as it is written in the folder's name.
 
-**Cost.** None.
+**Cost.** A table that an older build indexed with such a folder must be added again. Until then, a filter on the new
+spelling skips the folder.
+
+**Attacked.** Such a table was added by the build before, queried, and added again, which showed that cost.
