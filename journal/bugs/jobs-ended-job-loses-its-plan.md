@@ -16,3 +16,8 @@ submit, or the user's quota was used up. If neither is there, `started` has a wa
 
 **Cost.** Only for jobs with receipts: the plan is built once more, the job starts up to 1 s later, and the copy counts
 towards `--kept-answers`. Collecting any job takes one more listing.
+
+**Attacked.** By running, on etcd with two nodes: 13 queries of Parquet, CSV, gzip, a sampled table, a union and a join had the
+same plan through both nodes, before and after every index was deleted, and none had a false warning. A store that refused the
+copy failed no job. With S3 stalled, a warm query with receipts was exact after 1 to 1.6 s. By reading: a job also has no copy
+if its submit failed after its plan was stored, and copies can use up the quota that a user's large answers need.

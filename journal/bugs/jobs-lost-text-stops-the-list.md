@@ -17,3 +17,8 @@ hand. A job whose text is lost can be read, cancelled and collected. If it still
 and a continuous one waits, as it does for anything else that it cannot load.
 
 **Cost.** A continuous query whose text is restored goes on only once the nodes that found it lost have restarted.
+
+**Attacked.** By running: a long query's coordinator was killed while the store was unmounted, unreadable, or a stalled S3. The
+list answered throughout, and the job went on once the store was back. A continuous query that had lost its text kept its
+windows, could be cancelled, and could be submitted again under its name. By reading, a request about that one long query, even
+to cancel it, still needs the store to be in reach.

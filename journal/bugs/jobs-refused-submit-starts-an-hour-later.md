@@ -15,3 +15,6 @@ then starts and is listed, like any whose 503 came after both writes. A tombston
 client's next try with the same key.
 
 **Cost.** None. If the node dies too, and the client does not try again, the job is still left to garbage collection.
+
+**Attacked.** By running, on two nodes with the embedded store: of two such submits with outputs, one was repeated with its key
+through the other node. There were two jobs in all, and each wrote its output. Not on etcd.
