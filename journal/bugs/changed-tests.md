@@ -98,3 +98,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load[80 analysts]`: a late refresh fails it again, as before it was marked. `crates/sim/tests/stories/overload.rs::a_jobs_last_maps_do_not_wait_a_minute_for_a_busy_node_while_the_others_are_idle` only lost its mark. Second reader: both are stricter than with their marks, and no load or limit changed.
 - `crates/storage/src/streams/tests.rs::an_expired_key_is_found_in_the_stored_decisions`: the search now has three outcomes, so each `None` has become `Absent`, or `Inconclusive` where the page is gone. The cases are the same, with one more. Second reader: stricter, since it now compares the key too, and tells absent from unknown.
 - `crates/storage/src/streams/tests.rs::a_halt_fails_only_the_batches_that_were_not_decided_before_it`: it passes a new argument, the batch's arrival. No assertion changed.
+- `tests/api/test_stored_answers.py::test_an_ended_jobs_receipt_outlives_the_index_of_its_table`: it lost its mark. Before it kills the node, it now waits until the copy of the plan is stored, which a busy disk could delay. The assertion is the same. Second reader: as strict about the plan, and the wait fails if no copy is made. It does not show that the copy is there by the time of the answer, which is not promised.
