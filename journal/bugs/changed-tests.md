@@ -78,4 +78,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_union_coverage.py::test_a_unions_coverage_is_the_share_of_its_input`: its filter costs ten times as much. The job in stages had time for only one estimate, and on a busy machine it once gave none, which it may do if its exact answer is ready. No assertion changed. Second reader: as strict. It is a tenfold margin, and not a wait for a condition.
 - Eleven files of tests walk a running node's folders with `found_below`, in place of `rglob`, which once failed because a temporary folder was deleted meanwhile. The patterns and the assertions are the same. Second reader: as strict; only whole walks are returned.
 - `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load[80 analysts]`: **weaker for now.** A late refresh is an expected failure, for [an open bug](jobs-refresh-is-late-when-time-is-stolen.md), so this case cannot catch a new cause of one. Its load and limits are unchanged, and a late first estimate still fails it. It has had no second reader.
-- `tests/sql/slt/unlike_duckdb.slt`: its median of 0.22 and 0.23 over a window demanded 0.23, unlike DuckDB and `GROUP BY`, which came of [computing it in floats](sql-window-aggregates-inexact.md). The record has moved to `windows.slt`, where it demands 0.22 of both Firstlight and DuckDB. It has had no second reader.
+- `tests/sql/slt/unlike_duckdb.slt`: its median of 0.22 and 0.23 over a window demanded 0.23, unlike DuckDB and `GROUP BY`, which came of [computing it in floats](sql-window-aggregates-inexact.md). The record has moved to `windows.slt`, where it demands 0.22 of both Firstlight and DuckDB. Second reader: stricter, since DuckDB now checks it too.

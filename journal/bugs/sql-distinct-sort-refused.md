@@ -12,3 +12,6 @@
 **Fix.** A key that is written as a selected expression is replaced by that column's name (`language/shadowing.rs`).
 
 **Cost.** None.
+
+**Attacked.** By running 14 queries against DuckDB and the build before: repeated aliases, aliases of other columns' names, two tables' columns of
+one name, brackets and windows. None was wrong. An alias that repeats a column of `*` is [still refused](sql-rare-forms-refused.md).

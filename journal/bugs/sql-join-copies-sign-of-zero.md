@@ -11,4 +11,7 @@
 
 **Fix.** Filters are not pushed through a join if one has a float key in a division, a cast or a function (`language/optimizer.rs`).
 
-**Cost.** Such a query filters after its join, and so skips no blocks. That was not measured.
+**Cost.** Such a query filters after its join, and so may skip fewer blocks. That was not measured.
+
+**Attacked.** By running five more joins against DuckDB: with a comma, `USING`, `IN`, `||` and three tables. All were right. Of nine plans compared with
+the build before, only that with a function of a float key had its filters moved, and it still skipped the same blocks.

@@ -15,3 +15,6 @@ integers twice.
 or the query was refused.
 
 **Cost.** None.
+
+**Attacked.** By running 12 queries against DuckDB and the build before: `GROUP BY ALL`, `ROLLUP`, `DISTINCT`, limits, and lists of two tables'
+columns of one name. None was wrong or newly refused.

@@ -12,3 +12,5 @@
 **Fix.** A query that fails so is planned again, with its tables under other names (`language/table_names.rs`).
 
 **Cost.** None.
+
+**Attacked.** By running it under `ORDER BY`, `GROUP BY` and `USING`, which were right. By reading, only a query that had already failed is planned again.

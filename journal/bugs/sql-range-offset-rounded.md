@@ -13,3 +13,6 @@ held the current day. `INTERVAL 2 DAY PRECEDING`, with no quotes, was refused.
 **Fix.** Each offset is rounded towards the inside of the frame (`language/frames.rs`), and an interval's number is put in quotes.
 
 **Cost.** A frame that is too narrow to hold any value of the key is refused, as one whose start is after its end.
+
+**Attacked.** By running 13 frames against DuckDB and the build before: hours and months over dates, named windows, float keys, and offsets that carry.
+None was wrong. Offsets written `1.` or `1.5e-1` are refused, as before. Frames that are too narrow are [an open bug](sql-rare-forms-refused.md).

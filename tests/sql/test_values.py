@@ -122,7 +122,7 @@ def test_control(judge, sql):
 @cases(
     single_precision="SELECT id, sqrt(id::FLOAT), ln(id::FLOAT), exp((id * 20)::FLOAT), sin(id::FLOAT) FROM t",
     truncated="SELECT id, trunc(9007199254740992 + id), trunc(9007199254740992 + id * 11, -1) FROM t",
-    huge="SELECT id, trunc(id * -1e307, 2), trunc(x / 3, 1) FROM t",
+    huge="SELECT id, trunc(id * -1e307, 2), trunc(x / 3, 1), trunc(x / 3, 400) FROM t",
     lengths="SELECT id, array_length([k]) - array_length([k, x]) FROM t",
 )
 def test_a_function_computes_in_a_type_that_holds_its_result(judge, sql):

@@ -36,6 +36,19 @@ def test_a_regression_forgets_the_rows_that_have_left_its_frame(judge):
     judge.check(f"SELECT id, regr_avgx(id, {huge_at_first}) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t")
 
 
+@cases(
+    x="SELECT id, regr_avgx(x, 1 / (id - 1)) OVER (), regr_avgx(x, id) FILTER (WHERE k > 1) OVER (ORDER BY id) FROM t",
+    y="SELECT id, regr_avgy(1 / (id - 1), x) OVER (ORDER BY id ROWS 2 PRECEDING) FROM t",
+)
+def test_a_regression_s_mean_is_of_the_whole_pairs_even_if_one_is_infinite(judge, sql):
+    judge.check(sql)
+
+
+@pytest.mark.parametrize("place", ["-1", "1 - 3", "0", "2"])
+def test_nth_value_counts_only_from_the_frame_s_start(judge, place):
+    judge.check(f"SELECT id, nth_value(x, {place}) OVER (ORDER BY id) FROM t")
+
+
 @pytest.mark.parametrize("direction", ["ASC", "DESC"])
 @pytest.mark.parametrize(
     ("key", "frame"),

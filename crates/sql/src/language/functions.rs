@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, AsArray, Float64Array, StringArray};
 use arrow::compute::binary;
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, plan_err};
-use datafusion::functions::core::expr_fn::coalesce;
+use datafusion::functions::core::expr_fn::{coalesce, greatest};
 use datafusion::functions::expr_fn::{abs, character_length, replace, round};
 use datafusion::functions_nested::expr_fn::array_compact;
 use datafusion::logical_expr::{
@@ -87,12 +87,12 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             call.args[0] = cast(std::mem::take(&mut call.args[0]), DataType::Decimal128(20, 0));
             cast(Expr::ScalarFunction(call), integer)
         }
-        // Scaling by the digits overflows only if there is nothing to cut off.
+        // Scaling by the digits overflows only if there is nothing to cut off. It may give NaN, which is above infinity.
         Expr::ScalarFunction(ref call)
             if let ("trunc", [value, _]) = (call.name(), &call.args[..])
                 && type_of(value).is_floating() =>
         {
-            let overflows = abs(cast(expr.clone(), DataType::Float64)).eq(lit(f64::INFINITY));
+            let overflows = abs(cast(expr.clone(), DataType::Float64)).gt_eq(lit(f64::INFINITY));
             when(overflows, value.clone()).otherwise(expr.clone())?
         }
         Expr::ScalarFunction(mut call) if call.name() == "regexp_replace" && call.args.len() > 2 => {
@@ -125,6 +125,12 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
                 for result in default.iter_mut().chain([value]) {
                     *result = when(offset.clone().is_not_null(), std::mem::take(result)).end()?;
                 }
+            }
+            // DataFusion would count a negative place from the frame's end. Like place 0, it has no row.
+            if let ("nth_value", [_, place]) = (call.fun.name(), &mut call.params.args[..])
+                && type_of(place).is_signed_integer()
+            {
+                *place = greatest(vec![cast(std::mem::take(place), DataType::Int64), lit(0_i64)]);
             }
             Expr::WindowFunction(call)
         }

@@ -13,8 +13,9 @@ use datafusion::common::{DFSchema, DFSchemaRef, Result as FusionResult};
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
+use datafusion::functions_aggregate::average::avg_udaf;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, Join, JoinType, LogicalPlan, TableScanBuilder, Window, WindowFunctionDefinition, cast,
+    Expr, ExprSchemable, Join, JoinType, LogicalPlan, TableScanBuilder, Window, WindowFunctionDefinition, cast, when,
 };
 use datafusion::physical_expr::PhysicalSortExpr;
 use datafusion::physical_expr::expressions::Column;
@@ -214,6 +215,13 @@ fn leaf(schema: &DFSchema, rows: RowBatch) -> Result<LogicalPlan> {
 /// that safe for a sliding frame, and adds budget checks.
 fn with_counterpart(function: &Expr, input: &DFSchema) -> FusionResult<Expr> {
     let Expr::WindowFunction(mut call) = function.clone().unalias_nested().data else { return Ok(function.clone()) };
+    // DataFusion keeps these as running means, which an infinity turns into NaN.
+    if let ("regr_avgx", [other, value]) | ("regr_avgy", [value, other]) = (call.fun.name(), &call.params.args[..])
+        && !call.params.distinct
+    {
+        call.params.args = vec![when(other.clone().is_not_null(), cast(value.clone(), DataType::Float64)).end()?];
+        call.fun = WindowFunctionDefinition::AggregateUDF(avg_udaf());
+    }
     if let (WindowFunctionDefinition::AggregateUDF(ours), Some(argument)) = (&call.fun, call.params.args.first_mut())
         && let given = argument.get_type(input)?
         && let Some((theirs, wanted)) = exact_window::implementation(ours.name(), &given, call.params.distinct)

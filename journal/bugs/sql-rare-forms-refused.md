@@ -1,0 +1,23 @@
+# Some valid SQL is refused, such as `ROLLUP((a, b))`, a column as `lag`'s default, or `list[array_length(list)]`
+
+- **Status:** open
+- **Class:** 5
+- **Reported as:** new
+- **Tests:** `tests/sql/test_refused_forms.py::test_a_valid_query_is_answered`
+
+**How it showed.** DuckDB answers each of these. Here each is an error, and none gives a wrong value.
+
+| Refused | Write instead |
+| --- | --- |
+| `substr` with a `SMALLINT` or `TINYINT` position; `-array_length(l)`; `l[array_length(l)]` | a cast to `BIGINT` |
+| `lag(x, 1, y)`, where `y` is a column | a `CASE` on `row_number()` |
+| `ROLLUP((a, b))` | `GROUPING SETS ((a, b), ())` |
+| two aggregates or window functions that differ only in brackets | one argument as a column of a subquery |
+| a nested `WITH` that reuses a name; a sorted `SELECT DISTINCT` with an alias that repeats a column of its `*` | another name |
+| a `RANGE` frame that is too narrow to hold any value of its key | a wider frame |
+| `median` of timestamps over a window | the median of `epoch(t)` |
+
+**Cause.** DataFusion refuses all but the frame, most of them while it builds the plan, before our own casts are added. The frame's offsets
+are [rounded inwards](sql-range-offset-rounded.md), and so cross.
+
+**Tried.** Nothing yet. Each needs its own rewrite of the syntax.
