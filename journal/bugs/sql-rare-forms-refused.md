@@ -10,7 +10,8 @@
 | Refused | Write instead |
 | --- | --- |
 | `substr` with a `SMALLINT` or `TINYINT` position; `-array_length(l)`; `l[array_length(l)]` | a cast to `BIGINT` |
-| `lag(x, 1, y)`, where `y` is a column | a `CASE` on `row_number()` |
+| `lag(x, 1, y)` or `nth_value(x, y)`, where `y` is a column | a `CASE` on `row_number()` |
+| a `QUALIFY` that reads no window function | a `WHERE` in an outer query |
 | `ROLLUP((a, b))` | `GROUPING SETS ((a, b), ())` |
 | two aggregates or window functions that differ only in brackets | one argument as a column of a subquery |
 | a nested `WITH` that reuses a name; a sorted `SELECT DISTINCT` with an alias that repeats a column of its `*` | another name |

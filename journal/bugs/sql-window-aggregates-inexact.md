@@ -17,5 +17,6 @@ regressions subtract the rows that leave a frame.
 **Cost.** A percentile copies its frame's values each time that it is evaluated. That was not measured. A percentile of decimals
 now drops the digits past its scale, as DuckDB and `GROUP BY` do, where it rounded them.
 
-**Attacked.** By running 12 queries against DuckDB and the build before: empty and disjoint frames, `GROUPS`, `FILTER`, `DISTINCT`, NULL and unsigned
+**Attacked.** By running 15 queries against DuckDB and the build before: empty and disjoint frames, `GROUPS`, `FILTER`, `DISTINCT`, NULL and unsigned
 arguments, and aggregates of aggregates. None was wrong. [`regr_avgx` of an infinity](sql-window-functions-at-their-edges.md) was, and is mended.
+The fix had made `regr_count` fail on an empty frame, which is mended too, with `test_a_regression_counts_no_pairs_in_an_empty_frame`.

@@ -10,6 +10,8 @@ from support.judge import cases
     negated_length="SELECT -array_length([k]) FROM t",
     length_as_index="SELECT [k, x][array_length([k, x])] FROM t",
     column_as_default="SELECT id, lag(k, 1, x) OVER (ORDER BY id) FROM t",
+    column_as_place="SELECT id, nth_value(x, k) OVER (ORDER BY id) FROM t",
+    plain_qualify="SELECT id, sum(x) OVER () FROM t QUALIFY id > 3",
     composite_rollup="SELECT k, x, count(*) FROM t GROUP BY ROLLUP((k, x))",
     bracketed_aggregates="SELECT sum(k - (x - id)) AS a, sum(k - x - id) AS b FROM t",
     bracketed_windows="SELECT id, sum((id + k) * 2) OVER () AS a, sum(id + k * 2) OVER () AS b FROM t",

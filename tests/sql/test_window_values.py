@@ -36,6 +36,10 @@ def test_a_regression_forgets_the_rows_that_have_left_its_frame(judge):
     judge.check(f"SELECT id, regr_avgx(id, {huge_at_first}) OVER (ORDER BY id ROWS 1 PRECEDING) FROM t")
 
 
+def test_a_regression_counts_no_pairs_in_an_empty_frame(judge):
+    judge.check("SELECT id, regr_count(x, id) OVER (ORDER BY id ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING) FROM t")
+
+
 @cases(
     x="SELECT id, regr_avgx(x, 1 / (id - 1)) OVER (), regr_avgx(x, id) FILTER (WHERE k > 1) OVER (ORDER BY id) FROM t",
     y="SELECT id, regr_avgy(1 / (id - 1), x) OVER (ORDER BY id ROWS 2 PRECEDING) FROM t",

@@ -21,7 +21,8 @@ pub(super) fn without_subtraction(function: Arc<AggregateUDF>, argument: &DataTy
     let is_unsafe = match function.name() {
         "sum" | "avg" => argument.is_floating(),
         "var" | "var_pop" | "stddev" | "stddev_pop" | "covar_samp" | "covar_pop" | "corr" => true,
-        name if name.starts_with("regr_") => true,
+        // A count subtracts exactly, and is 0 rather than NULL for an empty frame.
+        name if name.starts_with("regr_") => name != "regr_count",
         // These cannot subtract at all.
         "bool_and" | "bool_or" => true,
         _ => false,
