@@ -99,3 +99,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/storage/src/streams/tests.rs::an_expired_key_is_found_in_the_stored_decisions`: the search now has three outcomes, so each `None` has become `Absent`, or `Inconclusive` where the page is gone. The cases are the same, with one more. Second reader: stricter, since it now compares the key too, and tells absent from unknown.
 - `crates/storage/src/streams/tests.rs::a_halt_fails_only_the_batches_that_were_not_decided_before_it`: it passes a new argument, the batch's arrival. No assertion changed.
 - `tests/api/test_stored_answers.py::test_an_ended_jobs_receipt_outlives_the_index_of_its_table`: it lost its mark. Before it kills the node, it now waits until the copy of the plan is stored, which a busy disk could delay. The assertion is the same. Second reader: as strict about the plan, and the wait fails if no copy is made. It does not show that the copy is there by the time of the answer, which is not promised.
+- `tests/sql/slt/unlike_duckdb.slt`: its median of 0.22 and 0.23 over a window demanded 0.23, unlike DuckDB and `GROUP BY`, which came of [computing it in floats](sql-window-aggregates-inexact.md). The record has moved to `windows.slt`, where it demands 0.22 of both Firstlight and DuckDB. Second reader: stricter, since DuckDB now checks it too.
