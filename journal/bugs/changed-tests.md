@@ -78,4 +78,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_union_coverage.py::test_a_unions_coverage_is_the_share_of_its_input`: its filter costs ten times as much. The job in stages had time for only one estimate, and on a busy machine it once gave none, which it may do if its exact answer is ready. No assertion changed. Second reader: as strict. It is a tenfold margin, and not a wait for a condition.
 - Eleven files of tests walk a running node's folders with `found_below`, in place of `rglob`, which once failed because a temporary folder was deleted meanwhile. The patterns and the assertions are the same. Second reader: as strict; only whole walks are returned.
 - `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load[80 analysts]`: **weaker for now.** A late refresh is an expected failure, for [an open bug](jobs-refresh-is-late-when-time-is-stolen.md), so this case cannot catch a new cause of one. Its load and limits are unchanged, and a late first estimate still fails it. It has had no second reader.
-- `tests/sql/test_union_first_estimate.py::test_a_union_of_unlike_aggregates_has_a_first_estimate_in_time`, and the case `two` of `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: they only lost their marks. `tests/sql/test_union_scans.py::test_every_answer_is_the_result_over_the_blocks_of_each_branch` gained seven cases. They have had no second reader.
+- `tests/sql/test_union_first_estimate.py::test_a_union_of_unlike_aggregates_has_a_first_estimate_in_time`, and the case `two` of `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: they only lost their marks. `tests/sql/test_union_scans.py::test_every_answer_is_the_result_over_the_blocks_of_each_branch` gained seven cases. Second reader: as strict.
+- `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: its filter costs twenty times as much, and it ends at the first answer, which must be an estimate. With many cores the job could have ended before its first estimate. That is a wide margin, and not a wait for a condition. It has had no second reader.

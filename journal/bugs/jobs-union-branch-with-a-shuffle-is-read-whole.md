@@ -7,7 +7,8 @@
 
 **How it showed.** It is what is left of [a union of unlike aggregates](jobs-union-of-unlike-branches.md). A branch that joins two
 large tables, or has a large subquery, is read whole first. So are all but the largest, if one branch has a distinct count, a
-percentile, grouping sets or a `LIMIT`, or is no aggregate while others are. The same goes for several scalar subqueries. No answer is wrong.
+percentile, grouping sets or a `LIMIT`, or is no aggregate while others are. So are unlike branches with at most 1/32
+of the rows of the largest. The same goes for several scalar subqueries. No answer is wrong.
 
 **Cause.** A job's state is that of one aggregate, and a map task cannot wait for a stage. Long lists of values need stages of their own.
 

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** batch 5
-- **Tests:** `tests/sql/test_union_first_estimate.py::test_a_union_of_unlike_aggregates_has_a_first_estimate_in_time`, `tests/sql/test_union_scans.py::test_a_cell_has_an_interval_whatever_the_other_branches_compute`, `tests/sql/test_union_scans.py::test_every_answer_is_the_result_over_the_blocks_of_each_branch`
+- **Tests:** `tests/sql/test_union_first_estimate.py::test_a_union_of_unlike_aggregates_has_a_first_estimate_in_time`, `tests/sql/test_union_scans.py::test_a_cell_has_an_interval_whatever_the_other_branches_compute`, `tests/sql/test_union_scans.py::test_every_answer_is_the_result_over_the_blocks_of_each_branch`, `tests/sql/test_union_scans.py::test_a_total_beside_a_far_larger_one_is_not_sampled_with_it`
 
 **How it showed.** A count of one large table, united with a sum of another, gave nothing in 20 s under a costly filter. No answer was wrong.
 
@@ -18,3 +18,11 @@ Over eight such queries and rows of totals, with 25 to 88 seeds each, 97.8% to 1
 
 **Cost.** That of any scan of several branches: it does without kept samples. A small branch beside two large ones is exact but has no
 interval, so `until_error` may wait for the exact answer. So it does if the branches differ in their `HAVING`.
+
+**Attacked.** 39 unions, on tables large enough to be sampled together, gave the same columns and rows as before the fix, or failed as before:
+empty branches, totals beside groups, NULL keys, `FILTER`, `DISTINCT`, ordered calls, unlike types, and casts and divisions that would fail
+on another branch's rows. Each ran with a receipt, and again blocking or in stages. Receipts recomputed under `HAVING` and `LIMIT`, and
+intervals held in 70 runs with one table 27 times the other. Streams' tables were not tried.
+
+Reading found one flaw. A branch of 5 million rows was sampled with one of any size, so an early cut could hold none of it, where
+before it was exact and the other had its kept sample. Now unlike branches share a scan only if a second has over 1/32 of the rows of the largest.

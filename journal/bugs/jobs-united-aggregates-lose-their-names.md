@@ -13,3 +13,5 @@ expressions when a subquery is replaced by its value.
 **Fix.** Each column is an alias.
 
 **Cost.** None.
+
+**Attacked.** By reading, and with unions under `ORDER BY`, `LIMIT` and `BY NAME`, and a subquery in `HAVING`. All gave the right columns and rows.

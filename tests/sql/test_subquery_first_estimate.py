@@ -9,6 +9,7 @@ from support.oracle import Oracle
 from support.promises import check_job
 from support.slow_jobs import slow, write_table
 from support.tables import Table
+from support.timed_clients import CommandClient
 
 COUNT = f"SELECT count(*) AS n FROM t WHERE {slow(20)}"
 BESIDE_ANOTHER = f"SELECT ({COUNT}) AS n, ({COUNT} AND cents > 5) AS m"
@@ -17,7 +18,11 @@ BESIDE_ANOTHER = f"SELECT ({COUNT}) AS n, ({COUNT} AND cents > 5) AS m"
 @pytest.mark.parametrize("sql", [f"SELECT ({COUNT}) AS n", BESIDE_ANOTHER, COUNT], ids=["subquery", "two", "control"])
 def test_a_query_of_a_scalar_subquery_has_early_answers(tmp_path, sql):
     table = write_table(tmp_path / "t", 4)
-    assert estimates(Firstlight().events("sql", sql, "--table", f"t={table}", every="10ms"))
+    costly = sql.replace(slow(20), slow(400))
+    with CommandClient(Firstlight(), "sql", costly, "--table", f"t={table}", every="10ms") as client:
+        answer = client.next(300)
+    assert answer
+    assert answer["type"] == "estimate", answer
 
 
 @pytest.mark.parametrize(

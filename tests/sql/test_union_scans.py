@@ -1,6 +1,7 @@
 """A job that samples several branches of a `UNION ALL`: every row counts once, and receipts and intervals hold."""
 
 import copy
+import shutil
 from pathlib import Path
 
 import pytest
@@ -239,6 +240,30 @@ def test_a_branch_that_is_quick_to_read_does_not_cost_the_other_its_kept_sample(
     assert (plan["table"], plan.get("whole_rows"), "branches" in plan) == ("a", 560_000, False)
     assert plan["sample"]
     assert check_job(events, sql.replace(DRAG, "true"), oracle, recompute_at_most=3).problems == []
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT count(*) / (SELECT count(*) FROM lesser WHERE {}) AS v FROM greater WHERE {}",
+        "SELECT (SELECT count(*) FROM lesser WHERE {}) / (SELECT count(*) FROM greater WHERE {}) AS v",
+        "SELECT sum(id) AS v FROM lesser WHERE {} UNION ALL SELECT count(*) FROM greater WHERE {}",
+    ],
+    ids=["a total and a subquery", "subqueries", "unlike aggregates"],
+)
+def test_a_total_beside_a_far_larger_one_is_not_sampled_with_it(cluster, tmp_path, sql):
+    """5 million rows beside 200 million: an early cut would hold few of their blocks, or none."""
+    rows = data.select("SELECT (i % 2)::TINYINT AS id FROM range(5000000) r(i)")
+    file = data.write_parquet(tmp_path / "lesser" / "0.parquet", rows, 500_000).path
+    (tmp_path / "greater").mkdir()
+    for n in range(40):
+        shutil.copy(file, tmp_path / "greater" / f"{n}.parquet")
+    for name in ("lesser", "greater"):
+        cluster.add_table(name, tmp_path / name)
+    job = cluster.api.submit(sql.replace("{}", "id::VARCHAR NOT LIKE '%x%y'"), receipt=True)
+    plan = next(iter(cluster.api.watch(job)))["plan"]
+    cluster.api.cancel(job)
+    assert [scan["table"] for scan in scans_in(plan)] == ["greater"]
 
 
 def test_a_bad_record_counts_once_however_many_branches_read_it(cluster, tmp_path):

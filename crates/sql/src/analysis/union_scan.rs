@@ -42,6 +42,8 @@ const BLOCKS_MAX: u64 = 1 << 30;
 pub(crate) struct UnionScan {
     /// Their paths to the root of the query, from left to right. Weights are in the unit of the first.
     pub paths: Vec<ScanPath>,
+    /// The needed rows of each.
+    rows: Vec<u64>,
     /// The number of each branch's first block, and then the number of all the blocks.
     first_blocks: Vec<BlockId>,
     /// How many operators lie above the union.
@@ -92,12 +94,18 @@ impl UnionScan {
         blocks().for_each(|count| first_blocks.push(first_blocks[first_blocks.len() - 1] + count));
         let ways = Vec::from_iter(paths.iter().map(ScanPath::way));
         let rest = without_scans(union, &Vec::from_iter(ways.iter().map(|way| &way[above.len()..])))?;
-        Ok(Some(UnionScan { paths, first_blocks, above: above.len(), rest, needs_stages, has_several_large }))
+        Ok(Some(UnionScan { paths, rows, first_blocks, above: above.len(), rest, needs_stages, has_several_large }))
     }
 
     /// Whether there are several branches. A single one is scanned as any table is, with its kept sample.
     pub(crate) fn has_several(&self) -> bool {
         self.paths.len() > 1
+    }
+
+    /// The `paths` that have more rows than the largest one's kept sample. An early cut may have no block of the others.
+    pub(crate) fn comparable_paths(&self) -> impl Iterator<Item = &ScanPath> {
+        let least = self.rows.iter().max().unwrap_or(&0) / ROWS_PER_WHOLE_ROW;
+        self.paths.iter().zip(&self.rows).filter_map(move |(path, &rows)| (rows > least).then_some(path))
     }
 
     /// The operators of one of the `paths` up to the union, and those above it.

@@ -58,6 +58,11 @@ impl SharedAggregate {
         !node.group_expr.iter().any(|key| matches!(key, Expr::GroupingSet(_))) && over_inputs(node, 0).is_some()
     }
 
+    /// Whether the branches differ in their calls.
+    pub(super) fn has_unlike_calls(&self) -> bool {
+        self.call_sets.len() > 1
+    }
+
     /// Adds a branch, and returns the columns that stand for those of `node`.
     pub(super) fn add(&mut self, node: &Aggregate) -> Result<Option<Vec<Expr>>> {
         let Some((calls, arguments)) = over_inputs(node, 0).filter(|_| Self::can_take(node)) else { return Ok(None) };

@@ -36,7 +36,7 @@ pub(crate) fn with_united_aggregates(query: &Query, options: &Options) -> Result
 /// `is_sorted` says whether the query orders the rows of `plan`. Otherwise they must stay in the order of their branches.
 fn rewrite(plan: &LogicalPlan, is_sorted: bool, options: &Options) -> Result<Option<LogicalPlan>> {
     let is_sorted = match plan {
-        LogicalPlan::Union(union) => return unite(union, is_sorted),
+        LogicalPlan::Union(union) => return unite(union, is_sorted, options),
         _ if united_totals::is_of_totals(plan) => return united_totals::unite(plan, options),
         LogicalPlan::Sort(_) => true,
         LogicalPlan::Limit(_) => false,
@@ -46,11 +46,15 @@ fn rewrite(plan: &LogicalPlan, is_sorted: bool, options: &Options) -> Result<Opt
     rewrite(plan.inputs()[0], is_sorted, options)?.map(|input| with_inputs(plan.clone(), vec![input])).transpose()
 }
 
-fn unite(union: &Union, is_sorted: bool) -> Result<Option<LogicalPlan>> {
+fn unite(union: &Union, is_sorted: bool, options: &Options) -> Result<Option<LogicalPlan>> {
     let mut aggregate = SharedAggregate::by_branch();
     let branches = union.inputs.iter().map(|input| AggregatedBranch::of(input, &mut aggregate));
     let Some(branches) = branches.collect::<Result<Option<Vec<_>>>>()? else { return Ok(None) };
     let mut plan = aggregate.plan()?;
+    // Beside one much larger branch the others are better exact, and it then has its kept sample.
+    if aggregate.has_unlike_calls() && union_scan(&plan, options)?.is_none_or(|it| it.comparable_paths().count() < 2) {
+        return Ok(None);
+    }
 
     let mut columns = Vec::new();
     for place in 0..union.schema.fields().len() {

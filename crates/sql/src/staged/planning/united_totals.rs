@@ -36,7 +36,7 @@ pub(super) fn unite(plan: &LogicalPlan, options: &Options) -> Result<Option<Logi
     let Some((aggregate, _)) = shared(&all)? else { return Ok(None) };
     let Some(scan) = union_scan(&aggregate, options)? else { return Ok(None) };
     // A way leads through the aggregate, and then to one of the union's inputs.
-    let sampled = Vec::from_iter(scan.paths.iter().map(ScanPath::way).map(|way| all[way[1]].clone()));
+    let sampled = Vec::from_iter(scan.comparable_paths().map(ScanPath::way).map(|way| all[way[1]].clone()));
     if sampled.iter().all(|total| *total == sampled[0]) {
         return Ok(None);
     }
