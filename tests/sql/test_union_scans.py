@@ -260,7 +260,7 @@ def test_a_total_beside_a_far_larger_one_is_not_sampled_with_it(cluster, tmp_pat
         shutil.copy(file, tmp_path / "greater" / f"{n}.parquet")
     for name in ("lesser", "greater"):
         cluster.add_table(name, tmp_path / name)
-    job = cluster.api.submit(sql.replace("{}", "id::VARCHAR NOT LIKE '%x%y'"), receipt=True)
+    job = cluster.api.submit(sql.replace("{}", DRAG), receipt=True)
     plan = next(iter(cluster.api.watch(job)))["plan"]
     cluster.api.cancel(job)
     assert [scan["table"] for scan in scans_in(plan)] == ["greater"]
