@@ -26,3 +26,7 @@ intervals held in 70 runs with one table 27 times the other. Streams' tables wer
 
 Reading found one flaw. A branch of 5 million rows was sampled with one of any size, so an early cut could hold none of it, where
 before it was exact and the other had its kept sample. Now unlike branches share a scan only if a second has over 1/32 of the rows of the largest.
+
+The fault test with `--unions` ran once, and failed after two faults: it gave up waiting for a blocking job that has no union. That run had
+a lightly optimised build on three shared cores, with about 40% of their time stolen. The seven jobs that were still running all finished, and
+all 855 estimates that it recomputed were right. The cause of the wait was not proved.
