@@ -3,11 +3,11 @@
 | Class | Fixed | Open |
 | --- | ---: | ---: |
 | Lost data | 16 | 0 |
-| Wrong answers | 85 | 1 |
-| Crashes and hangs | 37 | 0 |
-| Security | 14 | 1 |
-| Other broken promises | 63 | 15 |
-| **All** | 215 | 17 |
+| Wrong answers | 102 | 1 |
+| Crashes and hangs | 41 | 0 |
+| Security | 16 | 1 |
+| Other broken promises | 77 | 15 |
+| **All** | 252 | 17 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -48,10 +48,12 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | --- | --- | --- |
 | [A job that someone else cancels passes for a success, with an estimate for its answer](clients-cancel-as-success.md) | fixed | tables 6, clients 8 |
 | [The frame of an early stop silently lacks all but 10,000 of its groups](clients-early-stop-lacks-rows.md) | fixed | clients 10 |
+| [Python drops an index called 0, and narrows times in an index, a list or a column of objects](clients-frame-parts-lost.md) | fixed | new |
 | [A batch that is stored counts twice if its retry meets a proxy with a smaller limit](clients-halved-for-a-proxy.md) | fixed | new |
 | [A small answer loses an interval's nanoseconds](clients-interval-nanoseconds.md) | fixed | clients 21 |
 | [A batch that is retried after its key's hour counts twice](clients-key-expired.md) | fixed | clients (by reading) |
 | [Large integers inside lists and structs are rounded in pandas, and saved as strings by the page](clients-nested-integers.md) | fixed | clients 14, clients 19 |
+| [Different maps are sent as the same text, and a struct can lose a field on its way to a client](clients-nested-values-merged.md) | fixed | new |
 | [The page shows an open window's count as if it were final](clients-open-window-bare.md) | fixed | clients 12 |
 | [With no rows, the page hides that records were skipped](clients-page-hides-skipped.md) | fixed | clients 13 |
 | [The page sorts lengths of time, lists and structs as text](clients-page-sort.md) | fixed | clients 11 |
@@ -70,7 +72,10 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [With `--sample-by`, counts of the rows read so far were shown as estimates](estimates-unscaled-keys.md) | fixed | samples 8 |
 | [Keys that are not UTF-8 are merged into one](programs-bytes-merged.md) | fixed | tables 21 |
 | [A Python counter is lost after a `print` with no newline](programs-counter-after-print.md) | fixed | tables 27 |
+| [A Python counter is lost if its amount is a float, or its name has a line break](programs-counter-name-or-amount.md) | fixed | new |
+| [A counter is lost if standard error passes through a filter](programs-late-counter-lost.md) | fixed | new |
 | [What a command's child writes after the command exits is lost](programs-late-output-lost.md) | fixed | tables 15 |
+| [`--output` writes the result of `from_unixtime` to Parquet as an integer](programs-output-seconds-as-integers.md) | fixed | new |
 | [`--output` writes NULL for infinity, NaN and the empty string](programs-output-writes-null.md) | fixed | tables 16 |
 | [Python jobs turn decimals and NumPy numbers into strings](programs-python-numbers-become-text.md) | fixed | tables 5 |
 | [A sample keeps a CSV file's rows in their old columns after the header that it borrows has changed](samples-borrowed-header-changes.md) | fixed | samples, by reading |
@@ -84,8 +89,11 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A filter above a grand total leaves a row of zeros](sql-filter-below-total.md) | fixed | sql 3 |
 | [A filter on a `UNION ALL` of three branches may test another column than the one that a branch selects](sql-filter-on-union-reads-another-column.md) | fixed | new |
 | [Some functions give a wrong value, such as `extract(minute FROM a - b)`](sql-function-values.md) | fixed | sql 14 |
+| [`sqrt` of a `FLOAT` has seven digits, `trunc` of a `BIGINT` sixteen, and lengths of lists cannot be subtracted](sql-functions-in-narrow-types.md) | fixed | new |
+| [A condition that tells `-0.0` from `0.0` is applied to both sides of a join on floats](sql-join-copies-sign-of-zero.md) | fixed | new |
 | [Two correlated conditions inside a derived table can be tested on each other's columns](sql-lifted-conditions-swap.md) | fixed | new |
 | [A `WITH` query that has a `LIMIT` gives other rows at each use](sql-limit-differs-at-each-use.md) | fixed | sql 9 |
+| [A sort key or an `unnest` is taken for another expression that differs only in casts or brackets](sql-lookalike-expressions.md) | fixed | new |
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
 | [`=` in a `WHERE` is true of two NULLs after a join whose NULLs match](sql-null-equals-null.md) | fixed | sql 4 |
 | [On the PostgreSQL port, a column or an expression that is cast to a bare `numeric` is rounded to 12 decimal places](sql-numeric-column-rounds.md) | fixed | new |
@@ -94,17 +102,21 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Arithmetic on constants, and a window's sum of wide decimals, wrap around](sql-overflow-wraps.md) | fixed | sql 16 |
 | [`ORDER BY` an expression of two columns that are not selected gives random rows on a cluster](sql-plans-differ-between-nodes.md) | fixed | sql 1 |
 | [On the PostgreSQL port, some parameters and patterns change their meaning](sql-postgres-parameters.md) | fixed | sql 15 |
+| [A `RANGE` frame has rows from outside it if its offset is finer than the sort key](sql-range-offset-rounded.md) | fixed | new |
 | [A value changes silently when it is converted, as in `WHERE dt > 2024-01-01`](sql-silent-conversions.md) | fixed | sql 12 |
 | [A subquery in `ORDER BY` is taken for a selected column that has its name](sql-sort-subquery-taken-for-a-column.md) | fixed | new |
 | [A correlated subquery in a join's `ON` reads the wrong table, or is refused](sql-subquery-in-join-condition.md) | fixed | new |
 | [A subquery's `ORDER BY` is dropped, so that a wrapped top three is the bottom three](sql-subquery-order-dropped.md) | fixed | sql 5 |
 | [`time_bucket` starts weeks on Saturday, or months on the 3rd, unless its width is a plain literal](sql-time-bucket-origin.md) | fixed | sql 11 |
 | [`SELECT *` puts the column of a `USING` join in a place that depends on the names of the tables](sql-using-column-moves.md) | fixed | sql 10 |
+| [Over a window, a percentile is right to only six digits, and a mean of decimals is summed in floats](sql-window-aggregates-inexact.md) | fixed | new |
+| [`nth_value(x, -1)` counts from the frame's end, and `regr_avgx` of an infinity is NaN](sql-window-functions-at-their-edges.md) | fixed | new |
 | [Zeros and NaNs inside lists compare by their bits, and -0.0 loses its sign](sql-zeros-and-nans.md) | fixed | sql 18 |
 | [On an existing topic, a deposed Kafka leader makes records late, or stops the stream for good](streams-deposed-kafka-leader.md) | fixed | streams 7 |
 | [A flipped bit in a stream's table, or in a table of windows, gives a wrong exact answer](streams-flipped-bit-in-table.md) | fixed | streams 6 |
 | [A batch counts twice if a node that had a copy of it freezes until the key has expired](streams-frozen-node-doubles-a-batch.md) | fixed | streams (by reading) |
 | [After a machine sleeps, good records are called `future` for up to 10 s](streams-future-after-suspend.md) | fixed | streams 13a |
+| [A batch still counts twice after a freeze of over three hours, or one that outlasts `--history`, or a suspend](streams-long-freeze-doubles-a-batch.md) | fixed | new |
 | [An embedded log whose disk has room for a probe, but not for a batch, makes the rest of a load of old records late](streams-nearly-full-log-taken-for-silence.md) | fixed | new |
 | [An outage of a few seconds during a load of old records makes all the rest late](streams-outage-taken-for-silence.md) | fixed | streams 3 |
 | [An embedded log that can be read but not written makes the rest of a load of old records late](streams-unwritable-log-taken-for-silence.md) | fixed | new |
@@ -112,13 +124,18 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Among several CSV files, one's first record is taken for a header, and the rest of that file is hidden](tables-csv-header-guessed-per-file.md) | fixed | tables 3 |
 | [Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one](tables-csv-lone-first-line.md) | **open** | tables 3 |
 | [Spark's CSV is mangled, and a stray quote swallows records](tables-csv-text-after-quote.md) | fixed | tables 4 |
+| [Under a declared schema, a CSV file's columns are swapped, or one is taken for another](tables-declared-position-against-headers.md) | fixed | new |
 | [A declared schema gives a column another value](tables-declared-schema-changes-values.md) | fixed | tables 20 |
+| [A declared type turns a value into another: a number into a date, or a large float into infinity](tables-declared-type-invents-values.md) | fixed | new |
+| [Long ids are merged because their column is taken for floats](tables-floats-merge-ids.md) | fixed | new |
 | [An HDFS file that is replaced by one with the same size, time, start and end is read as it was](tables-hdfs-middle-overwritten.md) | fixed | tables 17 |
 | [An HDFS file that is replaced by one of the same size and time is read as it was, even after `table add`](tables-hdfs-overwrite-unseen.md) | fixed | tables 17 |
 | [A link to a folder of the same table counts it twice](tables-link-counted-twice.md) | fixed | tables 18 |
 | [A column whose name differs in case between files is read as NULL](tables-names-in-another-case.md) | fixed | tables 1 |
 | [INT96 timestamps and intervals inside a struct or a list are wrong](tables-nested-int96-and-interval.md) | fixed | tables 12 |
+| [A UUID inside a struct or a list, an `ENUM`, and a categorical duration are read from Parquet as bytes or integers](tables-nested-uuid-and-enum.md) | fixed | new |
 | [An exact answer leaves out files that arrived after `table add`, and does not say so](tables-new-files-unmentioned.md) | fixed | tables 19 |
+| [Partition values that are not UTF-8 are merged into one](tables-partition-bytes-merged.md) | fixed | new |
 | [A pipe is read as an empty file](tables-pipe-read-as-empty.md) | fixed | tables 13 |
 | [Records that are skipped in a joined or united table are not reported](tables-skipped-records-unreported.md) | fixed | tables 8 |
 | [`WHERE day = 2` misses the folder `day=2` if its files store another day](tables-stored-column-beats-folder.md) | fixed | tables 22 |
@@ -148,6 +165,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A job whose state etcd refuses hangs, and cannot be cancelled](jobs-job-state-too-large.md) | fixed | protocol 5 |
 | [One job that is late with a refresh takes all of a node's time, and under load refreshes come over 10 s apart](jobs-late-job-takes-the-node.md) | fixed | protocol 1, protocol 4 |
 | [The loss of a sample's index fails a running job, and on S3 hangs its client and blocks `table add`](jobs-lost-sample-index.md) | fixed | batch 2, samples 12 |
+| [One long query whose text is lost, or out of reach, breaks the list of jobs for everybody](jobs-lost-text-stops-the-list.md) | fixed | new |
 | [A job's own mapping starves its estimate, so its refreshes stop](jobs-mapping-starves-its-own-estimate.md) | fixed | protocol 2 |
 | [A query waits for a sample that is out of reach, though its table is at hand](jobs-query-waits-for-its-sample.md) | fixed | batch 7 |
 | [A submit whose plan etcd refuses counts as a running job for an hour](jobs-refused-plan-keeps-its-slot.md) | fixed | protocol (by reading) |
@@ -155,6 +173,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [While the store is away, one job that writes to it stops every other query](jobs-waiting-for-a-store-holds-threads.md) | fixed | protocol 3, batch 3 |
 | [A hundred bytes of constants wedge or kill a node while the query is planned](security-constant-folding.md) | fixed | security 3 |
 | [A deeply nested Parquet file kills every node at `table add`](security-deep-parquet-schemas.md) | fixed | tables 9 |
+| [Long values that a Parquet encoding hides make a node restart](security-encodings-hide-long-values.md) | fixed | new |
 | [A small answer with long names kills every node that is asked for it](security-json-outside-the-budget.md) | fixed | security 1 |
 | [An error that quotes a long value hangs its job and floods the log](security-long-error-messages.md) | fixed | security 5 |
 | [A Parquet file with long values kills the node that reads it or builds its sample](security-long-parquet-values.md) | fixed | security 9 |
@@ -162,6 +181,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [One user's planning keeps out others' submits, and stops all mapping](security-planning-without-shares.md) | fixed | security 14, protocol 9 |
 | [One PostgreSQL session can kill its node, or lock everybody out of the catalog](security-postgres-sessions.md) | fixed | security 8, security 15 |
 | [A command that signals its parent, or takes too much memory, kills every node after every restart](security-programs-kill-their-node.md) | fixed | security 4 |
+| [A batch of records with no time kills a node, if the time's column has a long name](security-rejections-repeat-a-long-name.md) | fixed | new |
 | [A node that must restart comes back after being told to stop, or dies if its file was replaced](security-restart-at-the-wrong-time.md) | fixed | new |
 | [A step that ignores the memory alarm or a cancel kills or wedges its node](security-runaway-threads.md) | fixed | security 6, security 16 |
 | [One acknowledged batch of sparse records kills each node that sequences it](security-sparse-batches.md) | fixed | security 2 |
@@ -174,14 +194,17 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A leap second in a TIME, or a far DATE, is accepted and then makes answers unreadable](streams-value-that-cannot-be-shown.md) | fixed | streams 15 |
 | [A link that starts to loop holds a table's exact answers for ever](tables-link-loop-holds-answer.md) | fixed | tables (by reading) |
 | [A damaged window makes its readers reconnect for ever, with no error](windows-damaged-event-hangs-readers.md) | fixed | new |
+| [A continuous query that aggregates a large joined table's text falls ever further behind](windows-joined-text-falls-behind.md) | fixed | security 7, when its case was run again |
 
 ### Security
 
 | Bug | Status | Reported as |
 | --- | --- | --- |
 | [One analyst's many small jobs fill etcd](security-ended-jobs-fill-etcd.md) | fixed | security 13, by reading |
+| [`explain` passes the escape sequences in a column's name on to the terminal](security-explain-passes-escapes.md) | fixed | new |
 | [One user can take every place for a job by submitting to each node in turn](security-jobs-counted-per-node.md) | fixed | security 18 |
 | [An unread `SELECT` stores many times its table](security-large-results-fill-the-store.md) | fixed | security 17 |
+| [An output with a very long path holds a thread for many minutes](security-long-output-paths.md) | fixed | new |
 | [One analyst's long queries fill etcd, and break the list of jobs](security-long-queries-fill-etcd.md) | fixed | security 13, protocol 6 |
 | [One analyst's unread answers can fill the shared store](security-no-quota-on-stored-bytes.md) | fixed | security 17 |
 | [Before Linux 6.12, a command that looks for its node can kill it after every restart](security-old-kernels-let-commands-kill-nodes.md) | **open** | security 4 |
@@ -200,7 +223,9 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | Bug | Status | Reported as |
 | --- | --- | --- |
 | [`stream send` fails on valid input with long lines](clients-batch-size.md) | fixed | clients 15, streams (by hand) |
+| [Windows that are printed as CSV do not mention skipped or late records](clients-csv-windows-hide-omissions.md) | fixed | new |
 | [A damaged large result is retried for minutes and then blamed on the connection, and a damaged index takes a minute to be named](clients-damaged-result-blames-connection.md) | fixed | tables, seen once |
+| [A command whose output is redirected dies at a hang-up without cleaning up](clients-hang-up-unheard.md) | fixed | new |
 | [A long run of short bad lines stops a send, and stops it again at every resume](clients-many-bad-lines.md) | fixed | new |
 | [A client that runs for long dies once the nodes that it first knew have been replaced](clients-new-members.md) | fixed | clients 1 |
 | [`cluster down` on Ray reports success and leaves a node running](clients-ray-down.md) | fixed | clients 2 |
@@ -217,29 +242,35 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A cancel takes 30 s and fails the job, if its coordinator has died and its cut has no answer](jobs-cancel-fails-the-job.md) | fixed | protocol 10 |
 | [A cancelled job gives up its last estimate while that is still being recomputed](jobs-cancel-gives-up-on-a-slow-recovery.md) | fixed | new |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
-| [If the store loses a table's index, an ended job's `started` silently lacks the plan of its receipt](jobs-ended-job-loses-its-plan.md) | **open** | new |
+| [If the store loses a table's index, an ended job's `started` silently lacks the plan of its receipt](jobs-ended-job-loses-its-plan.md) | fixed | new |
 | [A query that fits a node's memory alone can fail with "ran out of memory" beside other large queries](jobs-fits-alone-fails-beside-others.md) | **open** | new |
 | [A job with a large result fails if the shared store stays full for 20 s](jobs-full-store-fails-a-large-result.md) | **open** | new |
 | [One very large block is begun again by each speculative run that overtakes its neighbours](jobs-huge-block-restarts.md) | fixed | new |
-| [A job can crawl for minutes on a node that other jobs keep busy, with late refreshes, while the other nodes are idle](jobs-last-maps-wait-for-a-busy-node.md) | **open** | new |
+| [A large distinct count keeps its thread for seconds, so other jobs wait, and a refresh can take over 10 s](jobs-large-distinct-count-keeps-its-thread.md) | **open** | new |
+| [A job can crawl for minutes on a node that other jobs keep busy, with late refreshes, while the other nodes are idle](jobs-last-maps-wait-for-a-busy-node.md) | fixed | new |
 | [A client hears nothing while an answer takes over 10 s, or while cuts have no answer](jobs-late-answer-is-not-announced.md) | fixed | protocol (by reading) |
 | [With the embedded store, a node that is paused can take away a healthy node's lease](jobs-live-node-loses-its-lease.md) | fixed | suite 2 |
+| [When one link between two nodes is down, a job in stages can go over 10 s without a refresh](jobs-one-link-down-delays-a-refresh.md) | **open** | new |
 | [A plain HTTP client waits 4 s for each node that it tries on the smaller side of a partition](jobs-plain-client-tries-cut-off-nodes.md) | fixed | new |
 | [A query is refused, or not, by whether its planning sample runs out of memory before it runs out of time](jobs-planning-sample-runs-out-of-memory.md) | fixed | new |
 | [A program's reducer that is being rebuilt on a busy node waits for a starved node, so a refresh can take over 10 s](jobs-program-waits-for-a-starved-node.md) | **open** | new |
 | [A query's reducer that has left a starved node waits for that node's retained runs, and the refresh is late](jobs-rebuild-waits-for-a-starved-node.md) | fixed | new |
 | [On a fast, quiet machine, a short job's only reducer is left on a slow node](jobs-reducer-stays-on-a-slow-node.md) | fixed | new |
-| [Under the load of 80 analysts, a refresh can be late on a virtual machine that is denied part of its time](jobs-refresh-is-late-when-time-is-stolen.md) | **open** | new |
+| [Under the load of 80 analysts, a refresh can be late on a virtual machine that is denied part of its time](jobs-refresh-is-late-when-time-is-stolen.md) | fixed | new |
 | [The timer of refreshes lets over 10 s pass by its own choice, and after an outage is silent for as long again](jobs-refresh-timer-passes-10-s.md) | fixed | protocol 8, batch 8 |
-| [A query whose large tables are all in scalar subqueries has no early answers, if it has several of them or a `FROM`](jobs-scalar-subquery-has-no-early-answer.md) | **open** | batch, by reading |
+| [A submit whose hint alone is not written gets a 503, and its job starts an hour later](jobs-refused-submit-starts-an-hour-later.md) | fixed | protocol (by reading) |
+| [A scalar subquery over a large table is read whole before the first answer, if the query has a `FROM` that is not a large total](jobs-scalar-subquery-beside-a-from-is-read-whole.md) | **open** | batch, by reading |
+| [A query with no `FROM`, whose large tables were all in scalar subqueries, had no early answers](jobs-scalar-subquery-has-no-early-answer.md) | fixed | batch, by reading |
 | [A coordinator whose node is slow, but not dead, holds refreshes for 10 to 21 s](jobs-slow-coordinator.md) | fixed | batch 10 |
 | [On a table of a few million rows, early answers can shuffle over twice what `--blocking` does](jobs-small-table-shuffles-more.md) | **open** | suite 9 |
 | [A node that is stopped for most of each second is found starved only after 5 s, so a refresh can take over 10 s](jobs-starved-node-is-found-late.md) | **open** | new |
 | [A cancelled job can stop with no rows, though its last cut has an answer](jobs-stop-without-rows.md) | fixed | new |
 | [A temporary fault of the store fails a job](jobs-store-outage-fails-jobs.md) | fixed | protocol 7, batch 11 |
 | [A client's stream is ended while a starved coordinator is slow to hand its job over](jobs-stream-ends-during-a-slow-handover.md) | fixed | new |
+| [A branch of a `UNION ALL` that needs a shuffle of its own, or a distinct count or a percentile, is read whole before the first estimate](jobs-union-branch-with-a-shuffle-is-read-whole.md) | **open** | batch 5 |
 | [A `UNION ALL` had no estimate until its other branches had been read whole, and a small one had none](jobs-union-has-no-early-estimate.md) | fixed | batch 5 |
-| [A branch of a `UNION ALL` that needs an aggregate or a shuffle of its own is read whole before the first estimate](jobs-union-of-unlike-branches.md) | **open** | batch 5 |
+| [A `UNION ALL` of unlike aggregates had no estimate until all but one branch had been read whole](jobs-union-of-unlike-branches.md) | fixed | batch 5 |
+| [A `UNION ALL` of large aggregates failed with "No field named", if a column had a subquery and the union was sorted or filtered](jobs-united-aggregates-lose-their-names.md) | fixed | found by random queries, while mending [unlike aggregates](jobs-union-of-unlike-branches.md) |
 | [A job with a combiner gives another result once its table's sample is built](programs-combiner-depends-on-sample.md) | fixed | tables 28 |
 | [A job is `finished` although its output is partial, or is another job's](programs-finished-with-partial-output.md) | fixed | tables 11, tables (by reading), tables (seen once) |
 | [A command with no cluster leaves its output's hidden folder when it is terminated](programs-hidden-folder-after-sigterm.md) | fixed | tables (seen once) |
@@ -247,11 +278,14 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A distinct count over a cross join can take a node to 1.5 times its `--memory`](security-cross-join-passes-the-budget.md) | fixed | new |
 | [A query that fits fails as out of memory, because another user's state is not spilled for it](security-spill-before-failing.md) | fixed | security 7 |
 | [`coalesce` of a time or a date with bare text is refused in a select list](sql-coalesce-of-time-and-text-refused.md) | fixed | new |
+| [`SELECT DISTINCT year(t) ... ORDER BY year(t)` is refused](sql-distinct-sort-refused.md) | fixed | new |
 | [A list that is nested over 60 deep fails its job as damaged data](sql-list-too-deep-to-send.md) | fixed | new |
 | [A query fails if a `UNION` or `coalesce` combines a column of nanoseconds with times before 1678 or after 2261](sql-nanoseconds-meet-far-dates.md) | **open** | new |
 | [On the PostgreSQL port, a cast to a bare `numeric` fails for a float below 1e-24 or above 1e38, or below 0.000001 in a product of two floats](sql-numeric-float-refused.md) | **open** | new |
 | [A time with an offset, written as bare text, cannot be compared with a stream's or a text file's](sql-offset-text-refused.md) | fixed | new |
+| [A subquery cannot read an outer table that has the name of one of its own columns](sql-outer-table-named-like-a-column.md) | fixed | new |
 | [A sort key that computes with a qualified column is refused if an alias has that column's name](sql-qualified-sort-key-refused.md) | fixed | new |
+| [Some valid SQL is refused, such as `ROLLUP((a, b))`, a column as `lag`'s default, or `list[array_length(list)]`](sql-rare-forms-refused.md) | **open** | new |
 | [A `SET` stays in force though a later statement of the same message fails](sql-setting-outlives-failed-message.md) | fixed | new |
 | [A subquery in `ORDER BY` is refused if it negates an alias, and `grouping()` of a subquery is refused](sql-sort-subquery-alias-refused.md) | fixed | new |
 | [Some valid subqueries are refused, such as a correlated one in `ORDER BY` or `GROUP BY`](sql-subqueries-refused.md) | fixed | new |
@@ -268,10 +302,13 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Python cannot add a Polars frame with a Categorical column](tables-polars-categorical.md) | fixed | tables 29 |
 | [Python raises `ArrowInvalid` for a date after the year 9999](tables-python-distant-dates.md) | fixed | tables (seen once) |
 | [A continuous query does not report the records that are skipped in a table that it joins](tables-windows-hide-skipped-records.md) | fixed | new |
+| [A continuous query with a HAVING that is never true is refused, with a message about unions](windows-false-condition-is-refused.md) | fixed | new |
 | [A few records with huge keys end another user's continuous query](windows-huge-keys-end-a-query.md) | fixed | new |
 | [A reader of windows is not told that records were left out as late](windows-late-records-not-reported.md) | fixed | windows 3 |
 | [A window with records is left out if a HAVING on its group key removes them all](windows-left-out-for-having.md) | fixed | windows 8 |
+| [A window with records is left out if a QUALIFY on its partition key removes them all](windows-left-out-for-qualify.md) | fixed | new |
 | [Another user's large job, or one large window, ends a continuous query for good](windows-memory-ends-query.md) | fixed | security 7, windows 4 |
+| [A query's name can give no table, or another one](windows-name-gives-another-table.md) | fixed | new |
 | [A query's name gives 404 while it is being used again](windows-name-unknown-while-reused.md) | fixed | windows 7 |
 | [A program's windows are not the table `windows_JOB`](windows-program-has-no-table.md) | fixed | windows 8 |
 | [A continuous program's windows get errors if what it calls is down for over 10 s before it has ever succeeded](windows-program-outage-before-first-success.md) | **open** | new |
