@@ -88,17 +88,11 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/support/accuracy.py` (39ce97c) also fails one cell that is far off in a fifth of the runs. `tests/support/kafka.py` (dfb08dd) and `tests/support/flaky_proxy.py` (2f843f1) gain options, with the old defaults. `tests/support/processes.py` (389416d) gives each worker its own ports. Second reader, by reading: the first is stricter, and the others change no fault or check.
 - `tests/sql/test_union_coverage.py::test_a_unions_coverage_is_the_share_of_its_input`: its filter costs ten times as much. The job in stages had time for only one estimate, and on a busy machine it once gave none, which it may do if its exact answer is ready. No assertion changed. Second reader: as strict. It is a tenfold margin, and not a wait for a condition.
 - Eleven files of tests walk a running node's folders with `found_below`, in place of `rglob`, which once failed because a temporary folder was deleted meanwhile. The patterns and the assertions are the same. Second reader: as strict; only whole walks are returned.
-- `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load[80 analysts]`: **weaker for now.** A late refresh is an expected failure, for [an open bug](jobs-refresh-is-late-when-time-is-stolen.md), so this case cannot catch a new cause of one. Its load and limits are unchanged, and a late first estimate still fails it. It has had no second reader.
-- `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load[80 analysts]`: a late refresh fails it again, as before it was marked. `crates/sim/tests/stories/overload.rs::a_jobs_last_maps_do_not_wait_a_minute_for_a_busy_node_while_the_others_are_idle` only lost its mark. Neither has had a second reader.
-- `crates/storage/src/streams/tests.rs::an_expired_key_is_found_in_the_stored_decisions`: the search now has three outcomes, so each `None` has become `Absent`, or `Inconclusive` where the page is gone. The cases are the same, with one more. It has had no second reader.
-- `tests/api/test_stored_answers.py::test_an_ended_jobs_receipt_outlives_the_index_of_its_table`: it lost its mark. Before it kills the node, it now waits until the copy of the plan is stored, which a busy disk could delay. The assertion is the same. It has had no second reader.
-- `tests/sql/slt/unlike_duckdb.slt`: its median of 0.22 and 0.23 over a window demanded 0.23, unlike DuckDB and `GROUP BY`, which came of [computing it in floats](sql-window-aggregates-inexact.md). The record has moved to `windows.slt`, where it demands 0.22 of both Firstlight and DuckDB. It has had no second reader.
-- `tests/sql/test_union_first_estimate.py::test_a_union_of_unlike_aggregates_has_a_first_estimate_in_time`, and the case `two` of `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: they only lost their marks. `tests/sql/test_union_scans.py::test_every_answer_is_the_result_over_the_blocks_of_each_branch` gained seven cases. They have had no second reader.
 - `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load[80 analysts]`: **weaker for now.** A late refresh is an expected failure, for [an open bug](jobs-refresh-is-late-when-time-is-stolen.md), so this case cannot catch a new cause of one. Its load and limits are unchanged, and a late first estimate still fails it. Second reader, by reading: **not as strict, and the test was not wrong.** The mark is not strict and has no upper bound, so a job that was never refreshed after its first estimate would pass too. The waits that were seen are 11.5 and 12.0 s, so a plain assertion of a wider bound before the mark would keep most of what was lost. The control is as strict as before.
 - `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load[80 analysts]`: a late refresh fails it again, as before it was marked. `crates/sim/tests/stories/overload.rs::a_jobs_last_maps_do_not_wait_a_minute_for_a_busy_node_while_the_others_are_idle` only lost its mark. Second reader: both are stricter than with their marks, and no load or limit changed.
 - `crates/storage/src/streams/tests.rs::an_expired_key_is_found_in_the_stored_decisions`: the search now has three outcomes, so each `None` has become `Absent`, or `Inconclusive` where the page is gone. The cases are the same, with one more. Second reader: stricter, since it now compares the key too, and tells absent from unknown.
-- `crates/storage/src/streams/tests.rs::a_halt_fails_only_the_batches_that_were_not_decided_before_it`: it passes a new argument, the batch's arrival. No assertion changed.
+- `crates/storage/src/streams/tests.rs::a_halt_fails_only_the_batches_that_were_not_decided_before_it`: it passes a new argument, the batch's arrival. No assertion changed. Second reader, by reading: as strict.
 - `tests/api/test_stored_answers.py::test_an_ended_jobs_receipt_outlives_the_index_of_its_table`: it lost its mark. Before it kills the node, it now waits until the copy of the plan is stored, which a busy disk could delay. The assertion is the same. Second reader: as strict about the plan, and the wait fails if no copy is made. It does not show that the copy is there by the time of the answer, which is not promised.
 - `tests/sql/slt/unlike_duckdb.slt`: its median of 0.22 and 0.23 over a window demanded 0.23, unlike DuckDB and `GROUP BY`, which came of [computing it in floats](sql-window-aggregates-inexact.md). The record has moved to `windows.slt`, where it demands 0.22 of both Firstlight and DuckDB. Second reader: stricter, since DuckDB now checks it too.
 - `tests/sql/test_union_first_estimate.py::test_a_union_of_unlike_aggregates_has_a_first_estimate_in_time`, and the case `two` of `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: they only lost their marks. `tests/sql/test_union_scans.py::test_every_answer_is_the_result_over_the_blocks_of_each_branch` gained seven cases. Second reader: as strict.
-- `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: its filter costs twenty times as much, and it ends at the first answer, which must be an estimate. With many cores the job could have ended before its first estimate. That is a wide margin, and not a wait for a condition. It has had no second reader.
+- `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: its filter costs twenty times as much, and it ends at the first answer, which must be an estimate. With many cores the job could have ended before its first estimate. That is a wide margin, and not a wait for a condition. Second reader, by reading: as strict; it still demands an estimate before the end.

@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
-- **Tests:** `tests/faults/test_stream_clocks.py::test_a_copy_that_reaches_the_log_after_the_history_has_forgotten_its_key_counts_once`, `tests/faults/test_stream_clocks.py::test_a_copy_that_a_machine_was_reading_when_it_was_suspended_counts_once`, `crates/protocol/src/sequencer/tests.rs::an_overdue_batch_that_cannot_be_checked_is_left_out`, `crates/protocol/src/sequencer/tests.rs::no_sender_is_told_early_of_a_batch_that_a_successor_could_leave_out`, `crates/storage/src/streams/tests.rs::a_logged_batch_shows_whether_its_sender_gave_a_key`, `crates/storage/src/streams/log/embedded.rs::a_writer_that_slept_for_hours_links_nothing_more`
+- **Tests:** `tests/faults/test_stream_clocks.py::test_a_copy_that_reaches_the_log_after_the_history_has_forgotten_its_key_counts_once`, `tests/faults/test_stream_clocks.py::test_a_copy_that_a_machine_was_reading_when_it_was_suspended_counts_once`, `tests/faults/test_stream_clocks.py::test_a_request_that_waited_in_its_socket_through_a_suspend_is_not_taken_for_a_fresh_one`, `crates/protocol/src/sequencer/tests.rs::an_overdue_batch_that_cannot_be_checked_is_left_out`, `crates/protocol/src/sequencer/tests.rs::no_sender_is_told_early_of_a_batch_that_a_successor_could_leave_out`, `crates/storage/src/streams/tests.rs::a_logged_batch_shows_whether_its_sender_gave_a_key`, `crates/storage/src/streams/log/embedded.rs::a_writer_that_slept_for_hours_links_nothing_more`
 
 **How it showed.** It is what [the first fix](streams-frozen-node-doubles-a-batch.md) left. With `--history 1m`, a copy that
 reached the log 70 minutes late counted again. So did one whose body a node was reading when its date leapt by 70 minutes, as in a suspend.
@@ -17,7 +17,7 @@ freezes were timed only by the monotonic clock, which stands still in a suspend.
   gives no early verdict on a batch that any successor could find overdue, and a node that appends over four minutes after a request began believes only the stored decision.
 - Only a batch that ends with a marking byte is ever left out so. One with no key is acknowledged unseen, and has no mark; nor has any that an older build logged.
   Only the embedded log could write a batch with no key twice, if its writer froze while the first link was read and trimmed. An append now links nothing after ten minutes.
-- A request's age is also taken by the wall clock, from before its body is read.
+- A request's age is also taken by the wall clock, from before its body is read. Freezes are timed by `CLOCK_BOOTTIME`, which counts a suspend.
 
 **Cost.** A sender that has waited out such a freeze gets 503, and so may one whose batch is in flight when a node's date is set
 forward by over four minutes. While a partition's watermark is over five minutes ahead of the cluster's time, a batch with a key waits for its stored
@@ -33,4 +33,4 @@ reported as admitted. These were then run on one node, with the decisions gone, 
 - In Kafka, a late copy with a key was left out, and a late batch with none counted.
 - 5510eb55 and this build took turns on one log, and knew each other's keys.
 
-Not run: the limit of 2,048 pages, several nodes, and a real suspend. By reading, a request that is still unread in its socket when the whole machine is suspended is taken for a fresh one.
+Not run: the limit of 2,048 pages, several nodes, and a real suspend. That reader also saw that a request which was still unread in its socket at a suspend was taken for a fresh one, which `CLOCK_BOOTTIME` mends.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import time
 from contextlib import closing, suppress
@@ -167,6 +168,24 @@ def test_a_copy_that_a_machine_was_reading_when_it_was_suspended_counts_once(tmp
         deliver(api, [scan(1, time.time() + 4230)], "1")
         wait_until(lambda: {"id": 1} in answer(api, "SELECT id FROM scans"), "the table has the last record")
         assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": 0}, {"id": 1}]
+
+
+def test_a_request_that_waited_in_its_socket_through_a_suspend_is_not_taken_for_a_fresh_one(tmp_path):
+    """Its sender has long since sent it elsewhere, and its key may have expired."""
+    library, slept = tmp_path / "suspend.so", tmp_path / "slept"
+    subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("suspend.c"), "-o", library], check=True)
+    with Nodes(tmp_path) as nodes:
+        api = nodes.start("a", {"LD_PRELOAD": str(library), "HAS_SLEPT": str(slept)})
+        create(api, partitions=1)
+        deliver(api, [scan(0, time.time())], "0")
+        headers = {"Authorization": f"Bearer {api.token}", "Idempotency-Key": "1"}
+        with closing(api.connect()) as held:
+            nodes.running["a"].send_signal(signal.SIGSTOP)
+            slept.touch()
+            held.request("POST", "/v1/streams/scans/records", json.dumps(scan(1, time.time())), headers)
+            nodes.running["a"].send_signal(signal.SIGCONT)
+            reply = held.getresponse()
+            assert reply.status == 503, reply.read()
 
 
 @pytest.mark.parametrize("date", ["+2d", pytest.param("+0", id="control")])

@@ -6,7 +6,7 @@
 //! Invariant: no batch that has waited out a long freeze is stamped as if it had just arrived.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 
@@ -22,41 +22,53 @@ const AFTERMATH: Duration = Duration::from_secs(30);
 #[derive(Clone)]
 pub(crate) struct Freezes(Arc<Mutex<Ticks>>);
 
+/// Times since the machine started.
 struct Ticks {
-    last: Instant,
+    last: Duration,
     /// When the last long freeze ended.
-    thawed: Option<Instant>,
+    thawed: Option<Duration>,
 }
 
 impl Freezes {
     pub(crate) fn new() -> Freezes {
-        Freezes(Arc::new(Mutex::new(Ticks { last: Instant::now(), thawed: None })))
+        Freezes(Arc::new(Mutex::new(Ticks { last: since_boot(), thawed: None })))
     }
 
     /// Notes for ever that the process is running.
     pub(crate) async fn watch(self) {
         loop {
-            self.0.lock().tick(Instant::now());
+            self.0.lock().tick(since_boot());
             tokio::time::sleep(TICK_PERIOD).await;
         }
     }
 
     /// Whether a request that this node began to read at `received` may have waited out a long freeze. Only the wall
-    /// clock shows that the whole machine was suspended.
+    /// clock may show that a virtual machine was paused.
     pub(crate) fn may_have_held_up(&self, received: SystemTime) -> bool {
-        self.0.lock().has_just_thawed(Instant::now()) || received.elapsed().is_ok_and(|age| age > LONG_FREEZE)
+        self.0.lock().has_just_thawed(since_boot()) || received.elapsed().is_ok_and(|age| age > LONG_FREEZE)
     }
 }
 
+/// Unlike [`std::time::Instant`], this goes on while the machine is suspended. Unlike the date, it is never set.
+fn since_boot() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call only writes to `time`, which outlives it.
+    #[expect(unsafe_code, reason = "the standard library has no clock that counts a suspend")]
+    unsafe {
+        libc::clock_gettime(libc::CLOCK_BOOTTIME, &raw mut time)
+    };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
 impl Ticks {
-    fn tick(&mut self, now: Instant) {
+    fn tick(&mut self, now: Duration) {
         if now - self.last > LONG_FREEZE {
             self.thawed = Some(now);
         }
         self.last = now;
     }
 
-    fn has_just_thawed(&mut self, now: Instant) -> bool {
+    fn has_just_thawed(&mut self, now: Duration) -> bool {
         // A request may be served before the first tick after the freeze.
         self.tick(now);
         self.thawed.is_some_and(|thawed| now - thawed < AFTERMATH)
@@ -69,9 +81,8 @@ mod tests {
 
     #[test]
     fn only_the_moments_after_a_long_freeze_are_suspect() {
-        let start = Instant::now();
-        let mut ticks = Ticks { last: start, thawed: None };
-        let suspect = [0, 200, 400, 4400, 4429, 4430].map(|at| ticks.has_just_thawed(start + Duration::from_secs(at)));
+        let mut ticks = Ticks { last: Duration::ZERO, thawed: None };
+        let suspect = [0, 200, 400, 4400, 4429, 4430].map(|at| ticks.has_just_thawed(Duration::from_secs(at)));
         assert_eq!(suspect, [false, false, false, true, true, false]);
     }
 }
