@@ -35,3 +35,6 @@ The speculative run has been shown in the simulator, and not in the fault test.
 thread had been preempted it kept the permit to its end, and a new query waited for that. The yield now makes the check. Its test
 has not been run without that line. The rush on one core moved and repeated nothing, on a contended core and a lightly optimised
 build, and 30,000 seeds of the simulator passed.
+
+Another reader ran three large merges and sorts on one thread, while 31 small queries came and other merges were cancelled. Every answer was right, and no
+small query took over 0.3 s. That run does not show that a merge was preempted.

@@ -8,7 +8,9 @@
 **How it showed.** It is what is left of [a query of scalar subqueries](jobs-scalar-subquery-has-no-early-answer.md).
 `SELECT depot, goal / (SELECT count(*) FROM scans) FROM depots` gives nothing until the count is exact. No answer is wrong.
 So it is with no `FROM`, if a small total is written twice beside one large one: the optimiser computes the repeated one first, and
-that becomes the input.
+that becomes the input. A total counts as large only with over 1/32 of the subquery's rows: under a costly filter,
+`SELECT count(*) / (SELECT count(*) FROM b) FROM a` with 5 million rows in `a` had an estimate in 0.5 s if `b` had 155 million, and none in 22 s if it
+had 200 million. Writing both totals as subqueries avoids that.
 
 **Cause.** Only a table on the query's main path can be sampled. A subquery's value is a constant to the rest of the plan.
 

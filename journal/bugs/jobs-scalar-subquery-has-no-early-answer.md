@@ -28,3 +28,6 @@ With several totals, 27 more gave the same answers as before, or failed as befor
 ones, joins, and failures in a `CASE` arm that is not taken. Intervals held in 71 runs with one table 27 times the other, but the smaller's
 first estimates were NULL or far off, with no interval. So a subquery with at most 1/32 of the rows of the largest total is now computed first,
 as it was. A repeated total's branch may come later in a receipt than in the text, and the checks cannot recompute such a receipt.
+
+Another reader ran ten rows of totals, with tables of no rows and tables 20 to 40 times another. All agreed with DuckDB. But if the far smaller total is the `FROM`, the
+large subquery is [read whole](jobs-scalar-subquery-beside-a-from-is-read-whole.md).

@@ -30,3 +30,6 @@ before it was exact and the other had its kept sample. Now unlike branches share
 The fault test with `--unions` ran once, and failed after two faults: it gave up waiting for a blocking job that has no union. That run had
 a lightly optimised build on three shared cores, with about 40% of their time stolen. The seven jobs that were still running all finished, and
 all 855 estimates that it recomputed were right. The cause of the wait was not proved.
+
+Another reader ran seven unions at the limit of 1/32, with a branch 31, 32 and 40 times another, three branches, groups under a `LIMIT`, and no rows. Their exact answers agreed with DuckDB.
+Their intervals were not checked.

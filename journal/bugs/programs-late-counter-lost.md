@@ -16,3 +16,7 @@ leftover, which the guide has always said is killed when the task ends. Nothing 
 written later.
 
 **Cost.** A task that leaves a process holding its standard error takes 2 s longer. `> /dev/null 2>&1 &` avoids that.
+
+**Attacked.** By running ten jobs. Counters came through `tee`, a second late, with no newline, and from a reducer's child. Leftovers that were silent, wrote
+ten lines a second or flooded standard error delayed their job by 2 to 3 s, also with `--timeout 1s`, and a failure was not delayed. A line that is half written when the 2 s end is
+read as it stands, so a leftover that paused for 4 s inside the number 100 counted 1.

@@ -16,9 +16,12 @@
 | two aggregates or window functions that differ only in brackets | one argument as a column of a subquery |
 | a nested `WITH` that reuses a name; a sorted `SELECT DISTINCT` with an alias that repeats a column of its `*` | another name |
 | a `RANGE` frame that is too narrow to hold any value of its key | a wider frame |
+| a `RANGE` offset written `1.5e-1`, or `1.` over integers | `0.15`, or `1` |
 | `median` of timestamps over a window | the median of `epoch(t)` |
+| `INTERVAL (-2) DAY` | `INTERVAL '-2' DAY` |
+| `sqrt('4')` | a cast to `DOUBLE` |
 
-**Cause.** DataFusion refuses all but the frame, most of them while it builds the plan, before our own casts are added. The frame's offsets
+**Cause.** DataFusion refuses all but the narrow frame, most of them while it builds the plan, before our own casts are added. The frame's offsets
 are [rounded inwards](sql-range-offset-rounded.md), and so cross.
 
 **Tried.** Nothing yet. Each needs its own rewrite of the syntax.

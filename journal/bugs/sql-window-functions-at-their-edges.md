@@ -13,3 +13,6 @@
 pairs that have no NULL (`operators/delegate.rs`).
 
 **Cost.** None.
+
+**Attacked.** By running 22 queries against DuckDB: places that are NULL, computed, unsigned or huge, opposite orders in one query, and means with `FILTER`,
+NaN, constants, empty frames and a huge value that leaves the frame. None was wrong. A subquery as the place, `IGNORE NULLS` inside the brackets and `regr_avgx(DISTINCT ...)` are refused.

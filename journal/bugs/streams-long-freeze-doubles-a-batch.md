@@ -34,3 +34,8 @@ reported as admitted. These were then run on one node, with the decisions gone, 
 - 5510eb55 and this build took turns on one log, and knew each other's keys.
 
 Not run: the limit of 2,048 pages, several nodes, and a real suspend. That reader also saw that a request which was still unread in its socket at a suspend was taken for a fresh one, which `CLOCK_BOOTTIME` mends.
+
+A third reader ran those mends. On one node, six steps of the date, from 5 minutes to 400 days and both ways, gave no 503: each of 35 batches
+counted once, its resend got 200, and another body 409. After a simulated suspend, batches with a key got 503 for 30 s and then counted once; one with no key
+was accepted. On three nodes, with one killed and one stopped for 7 s, four senders raced two bodies for each of 235 keys. Each key had one winner, and
+the table held exactly those and the 215 acknowledged batches with no key. No batch in that run was overdue.

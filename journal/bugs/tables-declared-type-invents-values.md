@@ -22,3 +22,6 @@ added again.
 is all NULL has it as numbers if pandas or DuckDB wrote it; it is accepted if its statistics show that. Durations have
 no type in a schema, so they may be declared as numbers if all files have one unit. Dates in seven spellings were read
 as before. A table that the build before had added, with integers as a `TIMESTAMP`, still answered.
+
+Another reader ran those mends on 25 tables, and none gave a wrong value. NULLs of six numeric types were read as timestamps. A NaN, one value in the last of many
+row groups, and durations in two units were refused, even in a dictionary or under a name in another case. NULLs written as `DOUBLE` are still refused as a `DATE`.

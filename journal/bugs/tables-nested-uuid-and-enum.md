@@ -19,3 +19,6 @@ is added again.
 
 **Attacked.** Tables that the build before had added were queried, and then added again. One failed: its struct had a
 UUID beside a field that was widened between files. That is mended, and a unit test in `as_text.rs` covers it.
+
+Another reader ran that mend: 5510eb55 added tables with such a struct alone, in a list and in another struct, and their answers were the same after an upgrade.
+Newly added, UUIDs beside widened fields, bytes and another file's text were text. Maps could not be tried so, since 5510eb55 refuses to widen them.

@@ -13,3 +13,6 @@
 
 **Cost.** None. The same message is still given for such a `HAVING` in a subquery, `WHERE false`, `LIMIT 0` and a join `ON false`.
 No record can change the answer of those queries.
+
+**Attacked.** By running 18 queries. `false`, `NULL`, `= NULL`, `IN (NULL)` and `AND 1 = 0` gave empty windows, also with `HOP`, a total, a rank and a `LIMIT`,
+and a united constant was kept. Such a `HAVING` with `ROLLUP` or `SELECT DISTINCT` is still refused with that message. No window was wrong.

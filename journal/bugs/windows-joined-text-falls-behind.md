@@ -18,3 +18,6 @@ then took 5 and 6 s in two runs on busy cores, and the node used 7 s of processo
 **Attacked.** By running. The first fix decoded each row's value, so a joined name of 30 KB took a node past 1 GiB where it had stayed
 below before. That is mended. Then 45 aggregates of text, integers and floats, over inner and outer joins and sparse filters, with NULL
 keys, NULL entries and chunks of only NULLs, agreed with DuckDB.
+
+Another reader ran that mend in 16 batch queries over a joined table of 100,000 rows, as keys and as arguments, with NULL and empty entries, one of 40 KB,
+and filters that left from one row to all. All agreed with DuckDB. Memory was not measured.

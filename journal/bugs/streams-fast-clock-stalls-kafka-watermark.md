@@ -1,0 +1,15 @@
+# In Kafka, one node whose clock is over an hour fast stops a stream's windows during a silence, and refuses batches
+
+- **Status:** open
+- **Class:** 5
+- **Reported as:** new
+- **Tests:** none yet
+
+**How it showed.** One node of three was 70 minutes ahead of the broker, and was the sequencer of three partitions of eight. It answered all 30 of its batches with 503,
+and the other nodes accepted them. Once the records stopped, the watermark stood still, and the last windows were published only after that node had been stopped.
+All 90 records were then in the table and the windows, once and on time. A lone node worked at 50 minutes ahead, and at 70 it failed in the same way, with `InvalidTimestamp`.
+[The guide](../../docs/streams.md) says that one wrong clock changes nothing.
+
+**Cause.** A message has the node's own date as its Kafka timestamp, and the broker refuses one that is over an hour ahead. A probe for silence is a message too.
+
+**Tried.** No fix yet. Creating our topics with `message.timestamp.type=LogAppendTime`, or stamping messages with the cluster's time, should mend it.
