@@ -3,7 +3,7 @@
 - **Status:** open
 - **Class:** 2
 - **Reported as:** new
-- **Tests:** none yet
+- **Tests:** `tests/sql/test_values.py::test_a_float_is_truncated_to_negative_digits`
 
 **How it showed.** `trunc(123456.7::DOUBLE, -5)` is 99999.99999999999, `trunc(3000::FLOAT, -3)` is 2999.9998, `trunc(1e11::DOUBLE, -11)` is 0, and
 `trunc(1.5::FLOAT, -39)` is 1.5. DuckDB gives 100000, 3000, 1e11 and 0. 5510eb55 gives the same as now, but NaN for the last. Integers, decimals and `round` were right.

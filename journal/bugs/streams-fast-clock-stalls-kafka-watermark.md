@@ -3,7 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
-- **Tests:** none yet
+- **Tests:** `tests/faults/test_stream_clocks.py::test_a_node_whose_clock_is_over_an_hour_fast_can_still_write_to_kafka`, which shows the refusals and not the watermark
 
 **How it showed.** One node of three was 70 minutes ahead of the broker, and was the sequencer of three partitions of eight. It answered all 30 of its batches with 503,
 and the other nodes accepted them. Once the records stopped, the watermark stood still, and the last windows were published only after that node had been stopped.

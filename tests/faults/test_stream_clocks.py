@@ -13,6 +13,8 @@ import pytest
 from faults.chaos.rigs import FAKETIME
 from support import streams
 from support.api import Api, RefusedError
+from support.bugs import known_bug
+from support.kafka import running_kafka
 from support.live_stream import (
     eventually,
     rows,
@@ -186,6 +188,27 @@ def test_a_request_that_waited_in_its_socket_through_a_suspend_is_not_taken_for_
             nodes.running["a"].send_signal(signal.SIGCONT)
             reply = held.getresponse()
             assert reply.status == 503, reply.read()
+
+
+@known_bug("streams-fast-clock-stalls-kafka-watermark")
+def test_a_node_whose_clock_is_over_an_hour_fast_can_still_write_to_kafka(tmp_path):
+    waits = tmp_path / "waits.so"
+    subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).parent / "chaos" / "waits.c", "-o", waits], check=True)
+    with (
+        running_kafka(tmp_path / "kafka", size=1, controllers=1) as kafka,
+        Nodes(tmp_path, kafka=kafka.addresses) as nodes,
+    ):
+        api, _ = nodes.start("a"), nodes.start("b")
+        create(api, partitions=1)
+        deliver(api, [scan(0, time.time())], "0")
+        fast = nodes.start("c", wrong_clock("+4200") | {"LD_PRELOAD": f"{FAKETIME} {waits}"})
+
+        def is_accepted() -> bool:
+            with suppress(RefusedError):
+                return streams.post(fast, "scans", [scan(1, time.time())], None)["accepted"] == 1
+            return False
+
+        assert within(15, is_accepted)
 
 
 @pytest.mark.parametrize("date", ["+2d", pytest.param("+0", id="control")])

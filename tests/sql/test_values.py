@@ -6,6 +6,7 @@ from datetime import datetime, timedelta
 import psycopg
 import pytest
 
+from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -127,6 +128,11 @@ def test_control(judge, sql):
 )
 def test_a_function_computes_in_a_type_that_holds_its_result(judge, sql):
     judge.check(sql)
+
+
+@known_bug("sql-trunc-to-negative-digits")
+def test_a_float_is_truncated_to_negative_digits(judge):
+    judge.check("SELECT id, trunc(id * 1e11::DOUBLE, -11), trunc(id * 1.5::FLOAT, -39) FROM t")
 
 
 @cases(
