@@ -15,7 +15,7 @@ from support import endless
 from support.cluster import Cluster, Node, running_cluster
 from support.events import final, parse_event
 from support.folders import found_below
-from support.processes import is_running, kill, wait_until
+from support.processes import Pid, is_running, kill, wait_until
 from support.promises import assert_promises_kept
 from support.ray import Ray, running_ray
 from support.workload import LATE_BY_DEPOT
@@ -31,7 +31,8 @@ SLOWED_SQL = LATE_BY_DEPOT.sql.replace(
 
 
 def pids(cluster: Cluster) -> dict[str, int]:
-    return {node["id"]: node["pid"] for node in json.loads((cluster.folder / "cluster.json").read_text())["nodes"]}
+    nodes = json.loads((cluster.folder / "cluster.json").read_text())["nodes"]
+    return {node["id"]: Pid(node["pid"]) for node in nodes}
 
 
 def ready(cluster: Cluster) -> set[str]:

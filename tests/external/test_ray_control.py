@@ -16,7 +16,7 @@ import pytest
 from support.binary import Firstlight
 from support.clients import eventually
 from support.cluster import running_cluster
-from support.processes import is_running
+from support.processes import Pid, is_running
 from support.ray import running_ray
 
 HOSTS = ["127.0.0.3", "127.0.0.4"]
@@ -61,7 +61,7 @@ def test_cluster_down_ends_a_node_whose_machine_was_away_for_a_while(tmp_path, i
     """A machine is cut off until it drops out of Ray, and its node then rejoins. `cluster down` ends that too."""
     with ray_cluster(tmp_path, HOSTS) as (ray, cluster):
         other, node = cluster.nodes
-        pid = int((cluster.folder / "run" / f"{node.id}.node").read_text())
+        pid = Pid(int((cluster.folder / "run" / f"{node.id}.node").read_text()))
         if is_away:
             os.kill(pid, signal.SIGSTOP)
         ray.destroy(node.id)
@@ -144,7 +144,7 @@ def test_cluster_down_without_ray_ends_a_node_that_is_between_two_starts(tmp_pat
     with ray_cluster(tmp_path, HOSTS[:1]) as (ray, cluster):
         (node,) = cluster.nodes
         run = cluster.folder / "run"
-        supervisor = int(Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split()[1])
+        supervisor = Pid(int(Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split()[1]))
         for host in list(ray.machines):
             ray.destroy(host)
         # The lock file of a node on another machine cannot be seen from here.
