@@ -484,3 +484,49 @@ Every other check held too, and so did all but P2 in b18, in which the store was
 - Commits after 5510eb5, a quiet machine, `--wrong-clock`, `--plant` and `--corrupt`. The `kafka` set-up was not run alone.
 - The kinds of fault that these seeds did not reach.
 - All that the first audit lists after its first item, except for hostile statements on etcd.
+
+## 9. The build of 7fefdd6, after the last fixes
+
+**No record was lost or doubled, and no answer or window was wrong. One promise was broken: P2, the refresh within 10 s, in 4
+of 1,527 waits, by at most 1.1 s.** A ninth auditor, who wrote neither the engine nor the recorders, ran each seed once and left
+nothing out. The five runs went side by side, each on seven cores of its own, but e20 on four. The load rose to 109.
+
+| Run | Recorder and options | Seed | Faults | Took | Broken |
+| --- | --- | --- | --- | --- | --- |
+| b19 | `batch --seconds 200` | 17101 | 11 | 328 s | P2: 1 of 715 |
+| b20 | `batch --embedded --seconds 200` | 17102 | 13 | 321 s | P2: 3 of 812 |
+| k10 | `streams --setup kafka --seconds 160` | 17103 | 8 | 346 s | none |
+| t9 | `streams --setup topic --seconds 140 --fault-seconds 8` | 17104 | 6 | 323 s | none |
+| e20 | `streams --setup embedded --seconds 110 --fault-seconds 4 --faults missing_mount,fill_log_disk,lone_fast_clock,lone_slow_clock` | 17105 | 5 | 212 s | none |
+
+### Broken
+
+| Run | Jobs | Wait | Fault | Cause |
+| --- | --- | --- | --- | --- |
+| b20 | many groups; a program | 11.1 s; 10.4 s | `slow_node`, 4.5 s after a restart of every node | The node found itself starved after 5.1 s, and the work was moved after 6.7 and 6.2 s: [the slow verdict](../bugs/jobs-starved-node-is-found-late.md). |
+| b20 | a large join | 10.9 s | `corrupt_samples`, with its kill | 5.4 s had gone when the work was moved, just after the kill. Redoing it took 5.5 s. `cross_join` ran for about 6 s of the wait, and no client's job ended for 6.4 s. |
+| b19 | a program | 10.7 s | `minority` | 3.5 s had gone before the fault, and the work was moved 1.9 s after it. Redoing it took 5.3 s, on three nodes. `cross_join` ran for about 6 s of the wait. |
+
+The last two look like [the distinct count that keeps its thread](../bugs/jobs-large-distinct-count-keeps-its-thread.md), but
+only the overlap says so, and so they are [unconfirmed](../bugs/unconfirmed.md). That open bug also breaks P65, which the recorder
+checks only for ended statements.
+
+### Held
+
+| Promise | Checks in b19 and b20 | | Promise | Checks in k10, t9 and e20 |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 213 | | P7 the same window for every reader | 20,763 |
+| P4 exact answers of the main load | 291 | | P8 no acknowledged record is lost | 308,034 |
+| P4 sort keys, subqueries, everyday SQL | 794 | | P43 none that came in time is late | 248,210 |
+| P5 receipts recompute | 1,573 | | P44 a window equals DuckDB's | 4,762 |
+| P6 never backward | 1,980 | | P51 just the topic's committed messages | 123,478 |
+| P38 memory within 1.25 budgets | 46 | | P62 just the impossible windows fail | 118 |
+
+Every other check held too, among them P20, which the seventh audit found broken, and P22, P23, P47, P48 and P50, which the
+eighth's starved runs broke. The `kafka` and `topic` runs had cores of their own this time, so that overload was not tried again.
+
+### Not exercised
+
+- A quiet machine, `--wrong-clock`, `--plant` and `--corrupt`. No broken case was run again.
+- The kinds of fault that these seeds did not reach. The store was slow once in b19, but never away.
+- All that the first audit lists after its first item, except for hostile statements on etcd.

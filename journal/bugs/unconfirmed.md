@@ -22,6 +22,7 @@ These were found by reading, or seen once. None has a test yet.
 - At a load of 86 on 32 cores, a union in stages had no refresh for 13.3 s. Nine seconds had passed, for no known reason, before a node was killed ([the seventh audit](../audit/runs.md)).
 - With five nodes on four cores, a union took 6.2 s to redo the work of two that were cut off, so its refresh took 12.7 s ([the eighth audit](../audit/runs.md)).
 - Two clusters, each with its etcd, Kafka and store, shared four cores. Their etcd went on missing its 2 s for minutes after the senders had stopped, so sequencers kept restarting and idle watermarks stood still. Whether the nodes' own retries kept it overloaded is not known ([the eighth audit](../audit/runs.md)).
+- On busy cores, a large join took 5.5 s to redo the work of a killed node, and a program 5.3 s for that of a minority, so their refreshes took 10.9 and 10.7 s. [A large distinct count](jobs-large-distinct-count-keeps-its-thread.md) ran beside both, and is the likely cause ([the ninth audit](../audit/runs.md)).
 
 One report turned out to be no bug. `suite` 7 says that a later stage of a Rust program could mix two attempts, but
 `Registry::plan` gives such a program no stages. The guarantees said so wrongly, and have been mended.
