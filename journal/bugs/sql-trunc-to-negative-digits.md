@@ -1,6 +1,6 @@
-# `trunc` of a float to negative digits can be wrong: `trunc(1e11, -11)` is 0
+# `trunc` of a float to negative digits is wrong: `trunc(1e11, -11)` is 0
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Tests:** `tests/sql/test_values.py::test_a_float_is_truncated_to_negative_digits`
@@ -10,4 +10,7 @@
 
 **Cause.** By its results, DataFusion multiplies by a negative power of ten, which no float holds exactly, and does so in single precision for a `FLOAT`.
 
-**Tried.** No fix yet. Written by hand, `trunc(x / 1e11) * 1e11` is right, so `conform` in `language/functions.rs` could divide by the positive power, in doubles.
+**Fix.** `trunc` shares our own `round` (`to_digits` in `language/functions.rs`), which divides by the positive power, in doubles. That
+replaces the rewrite that caught its overflows. The power now comes from `powf`, since repeated multiplication drifts above 1e22.
+
+**Cost.** `trunc(0.7::FLOAT, 1)` is now 0.6, as in DuckDB, since that float is just below 0.7. The speed was not measured.

@@ -133,7 +133,7 @@ pub(super) fn function(name: &str, unit: Option<&str>, arguments: &[ValueRange])
         ("floor", &[value]) => rising(value, f64::floor),
         ("ceil", &[value]) => rising(value, f64::ceil),
         ("round" | "round_to_even" | "trunc" | "to_unixtime", &[value]) => rounded(value, 1.0),
-        ("round" | "round_float" | "trunc", &[value, digits]) if digits.low == digits.high => {
+        ("round" | "round_float" | "trunc" | "trunc_float", &[value, digits]) if digits.low == digits.high => {
             rounded(value, 10_f64.powf(-digits.low.min(15.0)))
         }
         ("abs", &[value]) => size(value),

@@ -1,17 +1,16 @@
 //! Functions and operators that DataFusion has too, but that would silently give another value than DuckDB's.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Float64Array, StringArray};
 use arrow::compute::binary;
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, plan_err};
 use datafusion::functions::core::expr_fn::{coalesce, greatest};
-use datafusion::functions::expr_fn::{abs, character_length, replace, round};
+use datafusion::functions::expr_fn::{character_length, replace, round};
 use datafusion::functions_nested::expr_fn::array_compact;
 use datafusion::logical_expr::{
-    Between, BinaryExpr, ColumnarValue, Expr, ExprSchemable, Operator, ScalarUDF, TryCast, Volatility, cast,
-    create_udf, lit, try_cast, when,
+    Between, BinaryExpr, Expr, ExprSchemable, Operator, ScalarUDF, TryCast, cast, lit, try_cast, when,
 };
 
 use super::kernel::kernel;
@@ -68,12 +67,13 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             Expr::ScalarFunction(call)
         }
         Expr::ScalarFunction(ref call)
-            if let ("round", [value, digits]) = (call.name(), &call.args[..])
+            if let (name @ ("round" | "trunc"), [value, digits]) = (call.name(), &call.args[..])
                 && type_of(value).is_floating()
                 && type_of(digits).is_integer() =>
         {
             let arguments = vec![cast(value.clone(), DataType::Float64), cast(digits.clone(), DataType::Int64)];
-            cast(ROUND_FLOAT.call(arguments), type_of(value))
+            let to_whole = if name == "round" { f64::round } else { f64::trunc };
+            cast(to_digits(name, to_whole).call(arguments), type_of(value))
         }
         // DataFusion's are unsigned, and so could not be subtracted from one another.
         Expr::ScalarFunction(ref call)
@@ -86,14 +86,6 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             let integer = type_of(&call.args[0]);
             call.args[0] = cast(std::mem::take(&mut call.args[0]), DataType::Decimal128(20, 0));
             cast(Expr::ScalarFunction(call), integer)
-        }
-        // Scaling by the digits overflows only if there is nothing to cut off. It may give NaN, which is above infinity.
-        Expr::ScalarFunction(ref call)
-            if let ("trunc", [value, _]) = (call.name(), &call.args[..])
-                && type_of(value).is_floating() =>
-        {
-            let overflows = abs(cast(expr.clone(), DataType::Float64)).gt_eq(lit(f64::INFINITY));
-            when(overflows, value.clone()).otherwise(expr.clone())?
         }
         Expr::ScalarFunction(mut call) if call.name() == "regexp_replace" && call.args.len() > 2 => {
             call.args[2] = match std::mem::take(&mut call.args[2]) {
@@ -166,24 +158,21 @@ fn regex_templates(replacements: &[ArrayRef]) -> Result<ArrayRef> {
     Ok(Arc::new(templates.collect::<StringArray>()))
 }
 
-/// Our own `round(x, digits)`. DataFusion's returns infinity or NaN when scaling by the digits overflows, as in
-/// `round(1e300, 9)`.
-static ROUND_FLOAT: LazyLock<ScalarUDF> = LazyLock::new(|| {
-    let round_one = |value: f64, digits: i64| {
-        let scale = 10_f64.powi(digits.saturating_abs().min(i64::from(i32::MAX)) as i32);
-        let rounded = if digits < 0 { (value / scale).round() * scale } else { (value * scale).round() / scale };
-        match rounded.is_finite() {
-            true => rounded,
+/// Our own `round` or `trunc` of a double to some digits. DataFusion's return infinity or NaN when scaling by the digits
+/// overflows, as in `round(1e300, 9)`, and multiply by negative powers of ten, which no float holds exactly.
+fn to_digits(name: &str, to_whole: fn(f64) -> f64) -> ScalarUDF {
+    let cut_one = move |value: f64, digits: i64| {
+        let scale = 10_f64.powf(digits.unsigned_abs() as f64);
+        let cut = if digits < 0 { to_whole(value / scale) * scale } else { to_whole(value * scale) / scale };
+        match cut.is_finite() {
+            true => cut,
             false if digits < 0 && value.is_finite() => 0.0,
             false => value,
         }
     };
-    let round_all = move |arguments: &[ColumnarValue]| {
-        let arguments = ColumnarValue::values_to_arrays(arguments)?;
+    kernel(format!("{name}_float"), DataType::Float64, move |arguments| {
         let (values, digits) = (arguments[0].as_primitive::<Float64Type>(), arguments[1].as_primitive::<Int64Type>());
-        let rounded: Float64Array = binary(values, digits, round_one)?;
-        Ok(ColumnarValue::Array(Arc::new(rounded)))
-    };
-    let arguments = vec![DataType::Float64, DataType::Int64];
-    create_udf("round_float", arguments, DataType::Float64, Volatility::Immutable, Arc::new(round_all))
-});
+        let cut: Float64Array = binary(values, digits, cut_one)?;
+        Ok(Arc::new(cut))
+    })
+}
