@@ -3,15 +3,14 @@
 | Class | Fixed | Open |
 | --- | ---: | ---: |
 | Lost data | 16 | 0 |
-| Wrong answers | 102 | 2 |
+| Wrong answers | 103 | 1 |
 | Crashes and hangs | 41 | 0 |
 | Security | 16 | 1 |
-| Other broken promises | 77 | 16 |
-| **All** | 252 | 19 |
+| Other broken promises | 78 | 15 |
+| **All** | 254 | 17 |
 
 ## Open, and losing data or giving a wrong answer
 
-- `trunc` of a float to negative digits can be wrong: `trunc(1e11, -11)` is 0. ([More](sql-trunc-to-negative-digits.md))
 - Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
 
 ## Every bug
@@ -109,7 +108,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A correlated subquery in a join's `ON` reads the wrong table, or is refused](sql-subquery-in-join-condition.md) | fixed | new |
 | [A subquery's `ORDER BY` is dropped, so that a wrapped top three is the bottom three](sql-subquery-order-dropped.md) | fixed | sql 5 |
 | [`time_bucket` starts weeks on Saturday, or months on the 3rd, unless its width is a plain literal](sql-time-bucket-origin.md) | fixed | sql 11 |
-| [`trunc` of a float to negative digits can be wrong: `trunc(1e11, -11)` is 0](sql-trunc-to-negative-digits.md) | **open** | new |
+| [`trunc` of a float to negative digits is wrong: `trunc(1e11, -11)` is 0](sql-trunc-to-negative-digits.md) | fixed | new |
 | [`SELECT *` puts the column of a `USING` join in a place that depends on the names of the tables](sql-using-column-moves.md) | fixed | sql 10 |
 | [Over a window, a percentile is right to only six digits, and a mean of decimals is summed in floats](sql-window-aggregates-inexact.md) | fixed | new |
 | [`nth_value(x, -1)` counts from the frame's end, and `regr_avgx` of an infinity is NaN](sql-window-functions-at-their-edges.md) | fixed | new |
@@ -297,7 +296,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A column that nothing reads fails the query, if its subquery has a `LIMIT` and is used twice](sql-unread-column-fails.md) | fixed | new |
 | [A `USING` column of a subquery that has no alias is refused as ambiguous in `WHERE`](sql-using-beside-subquery-without-alias.md) | fixed | new |
 | [A continuous query is refused if a correlated subquery has a `HAVING` on its total, or a further subquery in its value or its correlation](sql-window-subqueries-refused.md) | fixed | new |
-| [In Kafka, one node whose clock is over an hour fast stops a stream's windows during a silence, and refuses batches](streams-fast-clock-stalls-kafka-watermark.md) | **open** | new |
+| [In Kafka, one node whose clock is over an hour fast stops a stream's windows during a silence, and refuses batches](streams-fast-clock-stalls-kafka-watermark.md) | fixed | new |
 | [A small node that takes in records at full speed goes over its memory budget](streams-ingest-passes-small-budget.md) | fixed | windows 6 |
 | [A node that spells --store otherwise silently founds an empty cluster of its own](streams-other-spelling-of-store.md) | fixed | streams (by hand) |
 | [An empty `x.csv` among Parquet files has the table refused](tables-empty-file-mixes-formats.md) | fixed | tables (by reading) |

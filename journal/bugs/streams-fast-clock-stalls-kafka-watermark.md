@@ -1,6 +1,6 @@
 # In Kafka, one node whose clock is over an hour fast stops a stream's windows during a silence, and refuses batches
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Tests:** `tests/faults/test_stream_clocks.py::test_a_node_whose_clock_is_over_an_hour_fast_can_still_write_to_kafka`, which shows the refusals and not the watermark
@@ -12,4 +12,7 @@ All 90 records were then in the table and the windows, once and on time. A lone 
 
 **Cause.** A message has the node's own date as its Kafka timestamp, and the broker refuses one that is over an hour ahead. A probe for silence is a message too.
 
-**Tried.** No fix yet. Creating our topics with `message.timestamp.type=LogAppendTime`, or stamping messages with the cluster's time, should mend it.
+**Fix.** Our topics are created with `message.timestamp.type=LogAppendTime`, so the broker dates each message and refuses none. We never
+read those dates: a batch carries its own time of arrival.
+
+**Cost.** A topic that an older build created keeps its setting, and so the bug, until an operator changes it. The changelog says how.

@@ -13,7 +13,6 @@ import pytest
 from faults.chaos.rigs import FAKETIME
 from support import streams
 from support.api import Api, RefusedError
-from support.bugs import known_bug
 from support.kafka import running_kafka
 from support.live_stream import (
     eventually,
@@ -190,7 +189,6 @@ def test_a_request_that_waited_in_its_socket_through_a_suspend_is_not_taken_for_
             assert reply.status == 503, reply.read()
 
 
-@known_bug("streams-fast-clock-stalls-kafka-watermark")
 def test_a_node_whose_clock_is_over_an_hour_fast_can_still_write_to_kafka(tmp_path):
     waits = tmp_path / "waits.so"
     subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).parent / "chaos" / "waits.c", "-o", waits], check=True)

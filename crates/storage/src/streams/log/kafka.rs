@@ -157,6 +157,8 @@ impl Kafka {
         let (in_sync, message_bytes) = (replicas.min(2).to_string(), FRAMED_BYTES_MAX.to_string());
         let mut topic = NewTopic::new(name, partitions as i32, TopicReplication::Fixed(replicas as i32));
         topic.config.extend(DURABLE);
+        // Otherwise a message has its node's date, and a broker refuses one that is over an hour ahead.
+        topic.config.push(("message.timestamp.type", "LogAppendTime"));
         topic.config.extend([("min.insync.replicas", &*in_sync), ("max.message.bytes", &*message_bytes)]);
         let created = self.clients()?.1.create_topics([&topic], &admin_timeouts()).await;
         let outcome = created.map_err(|error| self.failed("create", name, error))?.pop();
