@@ -13,6 +13,9 @@
 
 - Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
 
+The counts leave out the README's [issues that no test shows](../../README.md#known-issues-that-no-test-shows). Four of those
+can lose records or give a wrong answer: they are the cases that escape a check, such as some restores of etcd.
+
 ## Every bug
 
 Each entry says how the bug showed, its cause, its test, and what the fix cost or what was tried. Bugs with one cause are

@@ -100,4 +100,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/conftest.py`: measured tests are confined to four cores each, as above, and more of the longest tests start first. `tests/support/endless.py` gains two queries. `tests/programs/test_mapreduce.py` is another file that now uses `found_below`. Second reader, by reading: as strict; no test is left out, and no limit, seed or assertion changed.
 - `crates/protocol/src/health/tests.rs`, `crates/node/src/worker/tests/mod.rs`, `crates/sql/src/tests/planning.rs`, `crates/storage/src/tables/tests/samples.rs`: their fixtures pass new fields and arguments. `tests/sql/fuzz` gains two options, and without them draws the same queries. Second reader, by reading: as strict; no assertion changed, and the new fields are empty in every old test.
 - `crates/sim/tests/seeds.rs`, `crates/sim/tests/stories/{overload,starvation}.rs` and `tests/programs/test_output.py` only gain tests. Second reader, by reading the whole difference from 96875c7 to 5cdc591 in `tests/faults`, `tests/external` and `crates/sim`: every other change to a test that existed there is listed above. None is less strict, but for what the entries on `test_limits.py`, the `measured` fault test and the simulator's `stopped` already say.
-- `docs/tutorial.md` and `docs/reading-estimates.md`, which `tests/api/test_guides.py` runs: their examples of `--until-error` showed an early stop from blocks, which that small table no longer allows. The tutorial's now runs on its cluster, after the sample is built. The other guide's needs that cluster, so the test no longer runs it; its output had never been compared. Every `output` block is unchanged.
+- `docs/tutorial.md` and `docs/reading-estimates.md`, which `tests/api/test_guides.py` runs: their examples of `--until-error` showed an early stop from blocks, which that small table no longer allows. The tutorial's now runs on its cluster, after the sample is built. The other guide's needs that cluster, so the test no longer runs it; its output had never been compared. Every `output` block is unchanged. Second reader, by reading: one command fewer is run, but no assertion is lost, and the tutorial still runs `--until-error`.
