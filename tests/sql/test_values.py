@@ -144,3 +144,19 @@ def test_a_float_is_truncated_to_negative_digits(judge, sql):
 )
 def test_a_condition_on_the_sign_of_zero_stays_on_its_side_of_a_join(judge, sql):
     judge.check(sql)
+
+
+@pytest.mark.parametrize("operation", ["EXCEPT", "EXCEPT ALL", "INTERSECT", "INTERSECT ALL"])
+@pytest.mark.parametrize(
+    ("left", "right"),
+    [
+        pytest.param("id % 7", "(id % 7 / 2)::DOUBLE", id="integers"),
+        pytest.param("(id % 7 / 4)::DECIMAL(9, 3)", "(id % 3)::FLOAT", id="decimals"),
+        pytest.param("id % 7", "(id % 3)::DECIMAL(9, 2)", id="places"),
+        pytest.param("(16777216 + id % 2)::INTEGER", "(16777216 * (id % 2))::FLOAT", id="made_equal"),
+        pytest.param("dt", "CASE WHEN id % 2 = 0 THEN dt::TIMESTAMP ELSE ts END", id="dates"),
+    ],
+)
+def test_a_set_operation_has_the_type_that_its_sides_have_in_common(judge, left, operation, right):
+    rows = f"SELECT {left} AS v FROM t {operation} SELECT {right} FROM t"
+    judge.check(f"SELECT replace(v::VARCHAR, 'T', ' ') FROM ({rows}) both_sides")

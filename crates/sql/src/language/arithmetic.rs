@@ -27,7 +27,7 @@ use super::common_type::{
 };
 use super::functions::conform;
 use super::nanoseconds::{self, has_nanoseconds};
-use super::{casts, intervals, nested, untyped_text};
+use super::{casts, intervals, nested, set_operations, untyped_text};
 use crate::semantics::floats::has_floats;
 use crate::semantics::rewrite::rewrite_expressions;
 
@@ -88,6 +88,7 @@ pub(super) fn coerce_like_duckdb(plan: LogicalPlan) -> Result<LogicalPlan> {
             LogicalPlan::Union(union) => common_type::coerce_union(union)?,
             LogicalPlan::Values(values) => common_type::coerce_values(values)?,
             LogicalPlan::Join(mut join) => {
+                set_operations::coerce_sides(&mut join)?;
                 for (left, right) in &mut join.on {
                     let types = [left.get_type(join.left.schema())?, right.get_type(join.right.schema())?];
                     [left, right].into_iter().zip(&types).for_each(|(key, own)| coerce_key(key, own, &types));

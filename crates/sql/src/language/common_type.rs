@@ -69,6 +69,20 @@ fn promoted(own: &DataType, peers: &[&DataType]) -> Option<DataType> {
     Some(with_leaf(own, leaf))
 }
 
+/// The type to which numbers or times of type `own` are widened beside those of `other`. Times keep their own unit, in
+/// which they are sure to fit.
+pub(super) fn widened(own: &DataType, other: &DataType) -> Option<DataType> {
+    let leaf = match (leaf_of(own), leaf_of(other)) {
+        (DataType::Date32, DataType::Timestamp(_, zone)) => DataType::Timestamp(TimeUnit::Microsecond, zone.clone()),
+        (DataType::Timestamp(unit, None), DataType::Timestamp(_, zone)) => DataType::Timestamp(*unit, zone.clone()),
+        (own, other) if own.is_decimal() && other.is_floating() => other.clone(),
+        (own, other) if own.is_floating() && other.is_decimal() => own.clone(),
+        (own, other) if own.is_numeric() && other.is_numeric() => comparison_coercion(own, other)?,
+        _ => return None,
+    };
+    (leaf != *leaf_of(own)).then(|| with_leaf(own, leaf))
+}
+
 /// Coerces `value`, and the one column of the subquery with which it is compared.
 pub(super) fn coerce_subquery(value: &mut Expr, subquery: &mut Subquery, schema: &DFSchema) -> Result<()> {
     let (table, field) = subquery.subquery.schema().qualified_field(0);

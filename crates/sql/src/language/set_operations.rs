@@ -1,14 +1,17 @@
 //! Gives `INTERSECT ALL` and `EXCEPT ALL` their multiset semantics. DataFusion would keep or drop all copies of a row
-//! alike.
+//! alike. With or without `ALL`, it would also give the result the types of the left side.
 //!
 //! Invariant: copies are numbered with `row_number()`, so the nth copy on one side matches only the nth on the other.
 
 use std::sync::Arc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
-use datafusion::logical_expr::{Expr, ExprFunctionExt, Join, LogicalPlan, Projection, Window, ident};
+use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, Projection, Window, cast, ident};
+
+use super::common_type::widened;
 
 /// Numbers the copies on both sides of each such operation. The plan must be unoptimised, since only then is a join
 /// whose NULLs match sure to be a set operation.
@@ -34,4 +37,40 @@ pub(super) fn number(plan: LogicalPlan) -> Result<LogicalPlan> {
 fn numbered(side: Arc<LogicalPlan>, name: &str) -> Result<Arc<LogicalPlan>> {
     let copy = row_number().partition_by(side.schema().columns().into_iter().map(Expr::Column).collect()).build()?;
     Ok(Arc::new(LogicalPlan::Window(Window::try_new(vec![copy.alias(name)], side)?)))
+}
+
+/// Widens the numbers and times on both sides of a set operation to their common types. Leaves any other join alone.
+pub(super) fn coerce_sides(join: &mut Join) -> Result<()> {
+    if join.null_equality != NullEquality::NullEqualsNull {
+        return Ok(());
+    }
+    let (left, right) = (join.left.schema().clone(), join.right.schema().clone());
+    for (side, own, other) in [(&mut join.left, &left, &right), (&mut join.right, &right, &left)] {
+        let pairs = own.fields().iter().zip(other.fields());
+        let types = Vec::from_iter(pairs.map(|(own, other)| widened(own.data_type(), other.data_type())));
+        if types.iter().any(Option::is_some) {
+            *side = Arc::new(with_types(side, &types)?);
+        }
+    }
+    Ok(())
+}
+
+/// Casts a side's columns before its copies are dropped or numbered, since a cast can make two values one.
+fn with_types(side: &Arc<LogicalPlan>, types: &[Option<DataType>]) -> Result<LogicalPlan> {
+    let cast_columns = |input: &Arc<LogicalPlan>| {
+        let columns = input.schema().iter().zip(types).map(|((table, field), wider)| {
+            let column = Expr::Column((table, field).into());
+            match wider {
+                Some(wider) => cast(column, wider.clone()).alias_qualified(table.cloned(), field.name()),
+                None => column,
+            }
+        });
+        Projection::try_new(columns.collect(), input.clone()).map(LogicalPlan::Projection)
+    };
+    match &**side {
+        LogicalPlan::Distinct(Distinct::All(input)) | LogicalPlan::Window(Window { input, .. }) => {
+            side.with_new_exprs(side.expressions(), vec![cast_columns(input)?])
+        }
+        _ => cast_columns(side),
+    }
 }
