@@ -112,3 +112,18 @@ fn chunks_that_are_mapped_again_for_a_rebuild_are_counted_once_for_each_time() {
         }
     }
 }
+
+/// Expected to fail: `journal/bugs/jobs-rebuild-stays-on-a-busy-survivor.md`.
+#[test]
+#[should_panic(expected = "the rebuild waited for the survivor")]
+fn nodes_that_come_back_relieve_a_busy_survivor_of_a_rebuild() {
+    let deaths = Fault { lasts: seconds(3), ..for_good(60, Victim::Seats(1..5), Harm::Crash) };
+    let rush = Fault { lasts: seconds(60), ..for_good(60, Victim::Seats(0..1), Harm::Busy) };
+    let [died, busy, both] = [vec![deaths.clone()], vec![rush.clone()], vec![deaths, rush]].map(|faults| {
+        let story = |calm| Scenario { nodes: 5, chunks: 640, refuses: true, eviction_percent: 100, ..calm };
+        longest(&run_story(|calm| Scenario { faults: faults.clone(), ..story(calm) }), Outcome::longest_refresh_gap)
+    });
+    println!("four restart: {died:.1?}; the fifth is busy: {busy:.1?}; both: {both:.1?}");
+    assert!(died + busy < seconds(30), "each alone costs too much: {died:?} and {busy:?}");
+    assert!(both < seconds(30), "the rebuild waited for the survivor: {both:?}");
+}
