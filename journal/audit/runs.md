@@ -530,3 +530,60 @@ eighth's starved runs broke. The `kafka` and `topic` runs had cores of their own
 - A quiet machine, `--wrong-clock`, `--plant` and `--corrupt`. No broken case was run again.
 - The kinds of fault that these seeds did not reach. The store was slow once in b19, but never away.
 - All that the first audit lists after its first item, except for hostile statements on etcd.
+
+## 10. The build of 5cdc591
+
+**No record was lost or doubled, and no answer or window was wrong. P2, the refresh within 10 s, was broken in 21 of 1,544
+waits, the longest of 26.6 s, and tracing them found a new bug. One streams run overran the recorder's patience.** A tenth
+auditor, who wrote neither the engine nor the recorders, ran each seed once and left nothing out. Two runs at a time shared
+seven cores, at times with a compiler or the checkers. The machine's load was 63 to 212, and at one look a quarter of its
+time was stolen.
+
+| Run | Recorder and options | Seed | Faults | Took | Broken |
+| --- | --- | --- | --- | --- | --- |
+| b21 | `batch --seconds 200` | 17201 | 11 | 436 s | P2: 10 of 570 |
+| b22 | `batch --embedded --seconds 200` | 17202 | 12 | 351 s | P2: 7 of 629 |
+| k11 | `streams --setup kafka --seconds 160 --wrong-clock 7200` | 17203 | 0 | 152 s | not judged: S3 refuses such a clock, so that node did not start, and said why |
+| t10 | `streams --setup topic --seconds 140 --fault-seconds 8` | 17204 | 8 | 378 s | none |
+| e21 | `streams --setup embedded --seconds 110 --fault-seconds 4 --faults missing_mount,fill_log_disk,lone_fast_clock,lone_slow_clock` | 17205 | 6 | 247 s | none |
+| b23 | `batch --seconds 110 --faults store_away cut_from_store kill_etcd_quorum` | 17206 | 5 | 262 s | P2: 4 of 345 |
+| k12 | `streams --setup kafka --seconds 160 --wrong-clock 600` | 17207 | 7 | 584 s | P48: 1 of 2; P23: 2 of 58; P22 |
+| k13 | `streams --setup kafka --seconds 80 --fault-seconds 8 --wrong-clock 600`, since k12 could not judge P16 | 17208 | 5 | 306 s | none |
+
+### Broken
+
+| Run | Jobs | Wait | Fault | Cause |
+| --- | --- | --- | --- | --- |
+| b22 | a top-k, a large join, a union, a distinct count | 12.2 to 26.6 s | `storm`, then `pause` | Their work went to the one node that was left, and stayed there: [a new open bug](../bugs/jobs-rebuild-stays-on-a-busy-survivor.md). |
+| b21, b23 | eight unions | 10.5 to 14.6 s | `pause_etcd_leader`; none | While `cross_join` ran, no job at all ended for 5.7 and 6.2 s: [the distinct count that keeps its thread](../bugs/jobs-large-distinct-count-keeps-its-thread.md). |
+| b21, b22 | three unions, a program, a large join | 10.0 to 11.4 s | `minority_with_etcd`, `kill_two`, `kill_old` | The work was moved within 2 s of the fault. `cross_join` ran for 4 to 7 s of each wait, but only that overlap blames it. |
+| b21 | two unions | 10.1 s, from the restart | `kill_all`, and another kill 6 s after the restart | Two recoveries in a row. |
+| b21 | a program; a union | 12.5 s; 14.8 s | `slow_node` just after `storm`; `deaf` | [Not traced](../bugs/unconfirmed.md). |
+
+**k12.** After the last fault, the backlog's sender was still working through its round, one batch at a time, and batches often took
+seconds. That used up the recorder's 180 s, so it gave up on the watermark and on its first copy of the tables without waiting for
+either. Those are all of its failures: the watermark was moving meanwhile, and no job was seen to fail. Judged again with the last
+copy standing for both, every check of records and windows held. So it says nothing about P16.
+
+### Held
+
+| Promise | Checks in b21 to b23 | | Promise | Checks in t10, e21, k12 and k13 |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 115 | | P7 the same window for every reader | 26,471 |
+| P4 exact answers of the main load | 151 | | P8 no acknowledged record is lost | 289,171 |
+| P4 sort keys, subqueries, everyday SQL | 694 | | P43 none that came in time is late | 209,602 |
+| P5 receipts recompute | 1,596 | | P44 a window equals DuckDB's | 5,722 |
+| P6 never backward | 1,916 | | P51 just the topic's committed messages | 69,835 |
+| P38 memory within 1.25 budgets | 63 | | P62 just the impossible windows fail | 111 |
+
+Every other check held too. In b23 the store was away twice, and no job failed.
+
+`--plant` found all 18 errors in b21's record, and `--corrupt` 14 of 15 in e21's. The fifteenth, half a batch in a provisional
+answer, fell on a batch that was sent again without a key, which the check rightly leaves out. Planted by hand in the next
+provisional answer, it was found.
+
+### Not exercised
+
+- Commits after 5cdc591, a quiet machine, and a node of our own Kafka topics whose clock is over an hour fast.
+- The kinds of fault that these seeds did not reach. No broken case was run again.
+- All that the first audit lists after its first item, except for hostile statements on etcd.

@@ -23,6 +23,8 @@ These were found by reading, or seen once. None has a test yet.
 - With five nodes on four cores, a union took 6.2 s to redo the work of two that were cut off, so its refresh took 12.7 s ([the eighth audit](../audit/runs.md)).
 - Two clusters, each with its etcd, Kafka and store, shared four cores. Their etcd went on missing its 2 s for minutes after the senders had stopped, so sequencers kept restarting and idle watermarks stood still. Whether the nodes' own retries kept it overloaded is not known ([the eighth audit](../audit/runs.md)).
 - On busy cores, a large join took 5.5 s to redo the work of a killed node, and a program 5.3 s for that of a minority, so their refreshes took 10.9 and 10.7 s. [A large distinct count](jobs-large-distinct-count-keeps-its-thread.md) ran beside both, and is the likely cause ([the ninth audit](../audit/runs.md)).
+- At a load of 118 to 135 on 32 cores, a program had no refresh for 12.5 s around a slow node, and none of its work was moved. A union at 97% had none for 14.8 s: its work left a deaf node within 3 s, the recovery took 4.1 s, and the rest of the job 5.6 s ([the tenth audit](../audit/runs.md)).
+- On starved cores, with no fault left, batches to a stream in Kafka often took seconds each, for three minutes. The cause was not traced ([the tenth audit](../audit/runs.md)).
 
 One report turned out to be no bug. `suite` 7 says that a later stage of a Rust program could mix two attempts, but
 `Registry::plan` gives such a program no stages. The guarantees said so wrongly, and have been mended.
