@@ -20,3 +20,5 @@ loss, which is right only where the check itself appends.
 
 **Cost.** Each probe of an existing topic makes a few more requests for metadata. Its windows wait while a node cannot
 reach most of a partition's in-sync replicas.
+
+**Attacked.** By running, with a follower cut off together with the leader. [That broke it](streams-deposed-leader-with-follower.md), and all the in-sync replicas must now agree.

@@ -15,3 +15,6 @@ A fetch may take five minutes. A standby doubles its wait each time that it stan
 
 **Cost.** Such a batch is fetched in part several times. A node that draws a deposed broker several times running leaves
 it later.
+
+**Attacked.** By running two nodes behind one link of 10 Mbit/s, with a continuous query. The batch of 12 MB was in the table after 75 s, and in its window after 80 s.
+A link that is slow in the other direction [still keeps such a batch out](streams-slow-kafka-append.md).

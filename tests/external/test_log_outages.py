@@ -14,10 +14,12 @@ from pathlib import Path
 
 import pytest
 from confluent_kafka import KafkaException
+from confluent_kafka.admin import NewTopic
 
 from faults.chaos import sandbox
 from support import streams
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.kafka import Kafka, running_kafka
 from support.machines import SMALL, Nodes, away, run_in_sandbox
@@ -130,6 +132,46 @@ def beside_a_deposed_leader(folder: Path, harm: str) -> None:
         assert harm != "late_records" or found == {"on_time": len(in_time)}, f"of those acknowledged in time: {found}"
 
 
+def test_a_deposed_kafka_leader_is_not_believed_because_a_follower_is_cut_off_with_it(tmp_path):
+    """Two replicas of three, and the node, are cut off from the controller, which elects the third."""
+    run_in_sandbox(beside_a_deposed_leader_and_its_follower, tmp_path, "")
+
+
+def beside_a_deposed_leader_and_its_follower(folder: Path, _case: str) -> None:
+    network = sandbox.Network()
+    hosts, home = [network.add_host(f"broker{number}") for number in range(3)], network.add_host("node")
+    with (
+        running_kafka(folder / "kafka", hosts=hosts, controllers=1) as kafka,
+        Nodes(folder, host=home.address, kafka=kafka.addresses, allow_plain_text=True) as nodes,
+    ):
+        admin, third = kafka.admin(), Kafka(kafka.brokers[:1])
+        admin.create_topics([NewTopic("theirs", 1, replica_assignment=[[1, 2, 0]])])["theirs"].result()
+        wait_until(kafka.is_whole, "every broker has the topic")
+        api = nodes.start("a", wrapper=home.command([]))
+        create(api, "1s", topic="theirs", idle="1s")
+
+        def produce(brokers: Kafka, number: int) -> None:
+            producer = brokers.producer()
+            producer.produce("theirs", json.dumps(scan(number, time.time())))
+            assert producer.flush(60) == 0
+
+        def is_third_alone() -> bool:
+            with suppress(KafkaException):
+                return third.admin().list_topics(timeout=3).topics["theirs"].partitions[0].isrs == [0]
+
+        produce(kafka, 0)
+        streams.wait_for_watermark(api, "scans")
+        wait_until(kafka.is_whole, "every replica is in sync")
+        cut_off = [home.address, *(broker.host for broker in kafka.brokers[1:])]
+        with network.ruled_by(sandbox.sever(cut_off, [kafka.brokers[0].host]), {}):
+            wait_until(is_third_alone, "the third broker leads")
+            produce(third, 1)
+            sent_s = time.time()
+            assert not within(6, lambda: streams.watermark_s(api, "scans") > sent_s), "it passed an unread record"
+        assert within(90, lambda: tabled(api) == 2)
+        assert answer(api, "SELECT _timing FROM scans WHERE id = 1") == [{"_timing": "on_time"}]
+
+
 @pytest.mark.parametrize("rate", ["30mbit", pytest.param("300mbit", id="control")])
 def test_a_large_batch_is_read_from_kafka_over_a_slow_link(tmp_path, rate):
     """A batch of 12 MB takes a little over three seconds to come from the broker. It was acknowledged, so it must
@@ -151,6 +193,25 @@ def behind_a_slow_link(folder: Path, rate: str) -> None:
         noise = [base64.b64encode(os.urandom(560_000)).decode() for _ in range(16)]
         assert post(api, "scans", [scan(1, time.time()) | {"depot": text} for text in noise])["accepted"] == 16
         assert within(30, lambda: tabled(api) == 17), status(api)["partitions"]
+
+
+@known_bug("streams-slow-kafka-append")
+def test_a_large_batch_is_written_to_kafka_over_a_slow_link(tmp_path):
+    run_in_sandbox(before_a_slow_link, tmp_path, "5mbit")
+
+
+def before_a_slow_link(folder: Path, rate: str) -> None:
+    broker = sandbox.Network().add_host("broker")
+    with (
+        running_kafka(folder / "kafka", hosts=[broker] * 3, size=1, controllers=1) as kafka,
+        Nodes(folder, kafka=kafka.addresses, allow_plain_text=True, memory="512MiB") as nodes,
+    ):
+        api = nodes.start("a")
+        create(api, partitions=1)
+        limit = ["tbf", "rate", rate, "burst", "64k", "latency", "50ms"]
+        sandbox.run("tc", "qdisc", "add", "dev", "broker", "root", *limit)
+        batch = [scan(1, time.time()) | {"depot": base64.b64encode(os.urandom(560_000)).decode()} for _ in range(16)]
+        assert post(api, "scans", batch)["accepted"] == 16
 
 
 @pytest.mark.parametrize("brokers", [3, pytest.param(1, id="control")])

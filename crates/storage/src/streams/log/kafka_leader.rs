@@ -1,7 +1,8 @@
 //! Checks who leads a partition of a topic that we may not write to.
 //!
 //! A broker that is cut off goes on naming itself as the leader, but it cannot shrink its list of in-sync replicas
-//! without the controller. So a leader is believed only if most of the in-sync replicas on that list name it too.
+//! without the controller, and its successor comes from that list. So a leader is believed only if every in-sync replica
+//! names it too. Most of them are not enough: the controller can elect any one that it still reaches.
 //!
 //! librdkafka cannot ask a given broker for metadata. It asks any of those that it has used in the last second, so each
 //! replica is first sent a request that does go to a given broker.
@@ -17,7 +18,7 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use super::kafka::Admin;
 
 /// How many times the metadata is fetched before the replicas that have not answered are called on.
-const FETCHES_PER_ROUND: usize = 4;
+const FETCHES_PER_ROUND: usize = 8;
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Returns once the leader that `admin` knows for the partition has been confirmed. Blocks for about `timeout` at most.
@@ -35,7 +36,7 @@ pub(super) fn confirm_leader(admin: &Admin, topic: &str, partition: i32, timeout
             let view = partitions.find(|view| view.id() == partition).ok_or(missing)?;
             votes.insert(metadata.orig_broker_id(), view.leader());
             unheard = view.isr().iter().copied().filter(|replica| votes.get(replica) != Some(&view.leader())).collect();
-            if 2 * unheard.len() < view.isr().len() {
+            if unheard.is_empty() && !view.isr().is_empty() {
                 return Ok(());
             }
         }
