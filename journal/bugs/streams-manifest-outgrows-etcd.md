@@ -13,3 +13,6 @@ removed any.
 **Fix.** A claim adds no names once the list has 128.
 
 **Cost.** A file that a crashed writer never committed may then be left behind, until the stream is dropped.
+
+**Attacked.** By reading, merges add to the same list, and [only a deletion takes from it](streams-undeleted-files-outgrow-manifest.md). The list of parts
+also grows while the store takes writes but fails every read, so that nothing is merged. That would have to last for over a day, and was not run.

@@ -37,7 +37,10 @@ const GRACE: Duration = Duration::from_secs(90);
 
 /// A claim adds no names to a list of retired parts that is this long. In an outage a writer is restarted without end,
 /// and stores nothing, and its manifest must not outgrow what the metadata store takes. At worst a file is left behind.
-const RETIRED_MAX: usize = 128;
+const RETIRED_MAX_AT_CLAIM: usize = 128;
+
+/// Merges go on while the shared store refuses deletions. Parts beyond this many are left behind, for the same reason.
+const RETIRED_MAX: usize = 8192;
 
 /// This many chunks stay in memory after they reach the table. A query that keeps up may pause for 5 s, or 25 chunks.
 const CHUNKS_HELD: u64 = 32;
@@ -75,7 +78,7 @@ impl TableWriter {
             is_in_backlog: false,
             checkpointed: None,
         };
-        let has_room = writer.manifest.retired.len() < RETIRED_MAX;
+        let has_room = writer.manifest.retired.len() < RETIRED_MAX_AT_CLAIM;
         // The previous writer may have stored these files without committing them, so schedule their deletion.
         for kind in StreamTable::BOTH.into_iter().filter(|_| has_room) {
             let names = ["parquet", "index"].map(|extension| writer.next_name(extension));
@@ -266,6 +269,7 @@ impl TableWriter {
 
     fn store_manifest(&mut self) -> Result<(), Failure> {
         self.manifest.serial += 1;
+        self.manifest.retired.truncate(RETIRED_MAX);
         let (stores, key) = (&self.stream.stores, self.stream.manifest_key(self.partition));
         let writing = fenced_put(&stores.meta, &key, self.version, encode(&self.manifest));
         self.version = Some(stores.runtime.block_on(writing)?);
