@@ -16,3 +16,7 @@ All 90 records were then in the table and the windows, once and on time. A lone 
 read those dates: a batch carries its own time of arrival.
 
 **Cost.** A topic that an older build created keeps its setting, and so the bug, until an operator changes it. The changelog says how.
+
+**Attacked.** By running. One node of three was 70 minutes fast, and then 70 minutes slow. It created the stream, took the query and a third
+of the batches, and sequenced three partitions of eight. Each time all 90 batches got 200 at the first try, all were on time and in the windows,
+and the watermark passed the last record within 8 s of it, at a lateness of 5 s. By reading, a broker's date is used only on an existing topic.

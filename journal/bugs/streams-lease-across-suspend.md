@@ -14,3 +14,6 @@
 repeated.
 
 **Cost.** None.
+
+**Attacked.** By running, with the emulated suspend that had not been repeated: a node was stopped, with its monotonic clock, across a drop and a
+creation, and was sent a batch as it woke. All ten batches got 200 and were in the new stream's table. By reading, a pause that stops both clocks cannot be seen.

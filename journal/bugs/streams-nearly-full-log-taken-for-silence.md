@@ -15,3 +15,6 @@ be silent, and the clock moved its watermark.
 log gives no end, so that time counts as an outage.
 
 **Cost.** After a failed append, silence closes no window for 5 s more.
+
+**Attacked.** By running the real `stream send`, with its own pauses between tries, on two nodes and four partitions with the default `--idle`.
+The disk had 30 KB free for 25 s. All 200 old records were on time, and in their window.

@@ -15,3 +15,6 @@ used only if Kafka refuses, lists one broker, and `--kafka` names only one.
 
 **Cost.** Such a stream's batches get 503 until a second broker is back. A lone broker must be named once in `--kafka`.
 With ZooKeeper, which forgets brokers that are down, only naming several in `--kafka` protects a stream.
+
+**Attacked.** By running, with two brokers shut down cleanly rather than killed, and only the survivor named. The topic had three replicas,
+a batch got 503, and its resend counted once when a second broker was back. ZooKeeper was not tried.

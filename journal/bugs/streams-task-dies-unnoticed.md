@@ -16,3 +16,6 @@ worker's task fails that job. A panic in anything that lives as long as the node
 and compute threads) ends the process. A coordinator that panics drops its claim, and the job is taken over.
 
 **Cost.** A node now exits where it used to limp on.
+
+**Attacked.** By running nodes whose standard error was `/dev/full`, closed, or a pipe with no reader, through an outage of the log and one of the
+table's folder. Every record was tabled and every window published. No panic was injected, and a pipe that blocks was not tried.

@@ -15,3 +15,6 @@ end, so the stream seemed to be silent.
 appending. [A disk with room for that byte, but not for a batch](streams-nearly-full-log-taken-for-silence.md), was fixed later.
 
 **Cost.** Each probe writes a temporary file, which it does not sync. Windows wait while the log's disk is full.
+
+**Attacked.** By running `stream send` on old records, with two nodes and the default `--idle`, while the log's disk was read-only for 25 s, and
+while it had no inodes for 25 s. All 200 records were on time, and in their window.

@@ -16,3 +16,7 @@ table and in its log, and a named query half way through a window. A later chang
 passing.
 
 **Cost.** There is no way back: 96875c7 cannot read the plans that this build stores.
+
+**Attacked.** By running, on the stopped cluster's folder, with the date five minutes after its stop. The first node was killed as soon as it was up, three were
+started, every old batch was sent again, and one node was killed between resends. The table had each of 130 records once and on time. The named query,
+and a new one from the start, gave the right windows. A handover on etcd or Kafka was not tried.

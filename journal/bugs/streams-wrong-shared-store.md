@@ -16,3 +16,6 @@ around every write and before an object counts as missing. In any store it is ch
 
 **Cost.** Two `stat` calls for each write to a folder, and one request for each trim. A node takes 20 s to give up on
 such a store. The `cluster` record gains a number at its end.
+
+**Attacked.** By running. Another cluster's store, mounted under a running node for 25 s, lost none of 52 records. An old copy of the cluster's own
+[lost them](streams-old-store-under-running-node.md).

@@ -1,17 +1,19 @@
 """Acknowledged records outlast a full disk, a missing mount, a long outage, a backup and a restore."""
 
 import base64
+import bisect
 import os
 import re
 import shutil
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from faults.chaos import sandbox
-from support.api import RefusedError
+from support.api import Api, RefusedError
 from support.binary import Firstlight
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
@@ -106,6 +108,31 @@ def test_a_store_that_is_unmounted_under_a_running_node_takes_no_record_and_ends
         assert api.json("GET", f"/v1/jobs/{job}")["state"] == "running"
 
 
+def test_an_old_copy_of_the_store_that_is_mounted_under_a_running_node_takes_no_record(tmp_path):
+    with Nodes(tmp_path) as nodes:
+        api, store = nodes.start("a"), tmp_path / "shared" / "store"
+        create(api, partitions=1)
+        nodes.stop("a")
+        backup = shutil.copytree(store, tmp_path / "backup")
+        api = nodes.start("a")
+
+        def last_heartbeat(folder: Path) -> int:
+            return max([0, *(int(it.name) for it in folder.glob("*/heartbeats/*") if it.name.isdigit())])
+
+        wait_until(lambda: last_heartbeat(store) > last_heartbeat(backup) + 2, "the backup is old")
+        mounted = store.rename(tmp_path / "elsewhere")
+        backup.rename(store)
+        post(api, "scans", [scan(0, time.time() - 3600), scan(1, time.time())])
+        wait_until(
+            lambda: tabled(api) or "gone back in time" in (tmp_path / "a.log").read_text(), "a commit has been tried"
+        )
+        store.rename(backup)
+        mounted.rename(store)
+
+        assert within(60, lambda: tabled(api) == 2)
+        assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": 0}, {"id": 1}]
+
+
 def test_no_node_starts_on_an_old_copy_of_the_shared_store_until_it_is_told_to(tmp_path):
     with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
         store = cluster.store_folder
@@ -143,6 +170,38 @@ def test_a_streams_table_carries_on_after_a_long_outage(tmp_path, monkeypatch, o
         deliver(api, [scan(1, time.time())], "1")
         within(15, lambda: tabled(api) == 2)
         assert answer(api, "SELECT count(*) AS n FROM scans") == [{"n": 2}], f"warnings: {status(api)['warnings']}"
+
+
+def test_a_streams_table_carries_on_after_days_in_which_no_file_could_be_deleted(tmp_path, monkeypatch):
+    """The test stands in for those days: it fills the manifest with files that await deletion, to what etcd takes."""
+    limit = 400 << 10
+    monkeypatch.setenv("ETCD_MAX_REQUEST_BYTES", str(limit))
+    with running_etcd(tmp_path / "etcd") as etcd, Nodes(tmp_path, etcd=etcd.endpoints) as nodes:
+        create(nodes.start("a"), partitions=1)
+        key = wait_until(lambda: next((it for it in etcd.stored_keys() if "manifests/" in it), None), "it is claimed")
+        nodes.stop("a")
+
+        def varint(number: int) -> bytes:
+            return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+        def put(padding: int) -> bool:
+            """In postcard, a manifest with no records, and 15,000 files that have just been merged away."""
+            names = [b"0-%d-0.parquet" % (n % 100) for n in range(14_999)] + [b"x" * padding]
+            retired = b"".join(b"\0" + varint(len(name)) + name + varint(2 * now_us) for name in names)
+            value = base64.b64encode(before_retired + varint(len(names)) + retired).decode()
+            with suppress(RefusedError):
+                return bool(gateway.json("POST", "/v3/kv/put", request | {"value": value}))
+            return False
+
+        gateway, request = Api(etcd.members[0].url, None), {"key": base64.b64encode(key.encode()).decode()}
+        stored = base64.b64decode(gateway.json("POST", "/v3/kv/range", request)["kvs"][0]["value"])
+        # Before the first name come the list's length, a table and the name's length.
+        before_retired, now_us = stored[: re.search(rb"0-\d+-\d+\.parquet", stored).start() - 3], time.time_ns() // 1000
+        assert put(bisect.bisect(range(limit), False, key=lambda padding: not put(padding)) - 1)
+
+        api = nodes.start("a")
+        deliver(api, [scan(0, time.time() + 30)], "0")
+        assert within(60, lambda: tabled(api) == 1)
 
 
 @pytest.mark.parametrize("backup", ["restored_from_tar", "moved", "control"])

@@ -81,6 +81,16 @@ impl RollbackDetector {
         self.meta.rolled_back().await
     }
 
+    /// Fails while an old copy of the shared store is mounted in its place. Such a copy has the cluster's id, and takes
+    /// writes that are gone once the real store is back. Only a folder can be swapped under a running node.
+    pub(crate) async fn check_mount(&self) -> Result<(), Failure> {
+        if self.store.address().is_some() {
+            return Ok(());
+        }
+        self.store.check_identity().await?;
+        self.check().await.map(drop)
+    }
+
     /// Marks all that the cluster has done so far, so that no earlier backup passes for the present.
     pub(crate) async fn beat_before_exit(&self) {
         let _at_worst_the_last_beat_stands = timeout(HEARTBEAT_PERIOD, self.beat()).await;

@@ -229,6 +229,7 @@ impl Wiring {
             catalog: self.catalog.clone(),
             streams: self.streams.clone(),
             cluster_clock: self.cluster_clock.clone(),
+            rollback_detector: self.rollback_detector.clone(),
             stall_timeout: self.health.current().timeouts().sequencer_stall,
             metrics: self.metrics.clone(),
             lifecycle: self.lifecycle.clone(),

@@ -29,6 +29,7 @@ use crate::cluster::clock::ClusterClock;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
+use crate::cluster::rollback::RollbackDetector;
 use crate::metrics::Metrics;
 
 /// Runs the stream partitions that are placed on this node, and stands by for those of the previous node.
@@ -38,6 +39,7 @@ pub(crate) struct Sequencing {
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) streams: Arc<Streams>,
     pub(crate) cluster_clock: ClusterClock,
+    pub(crate) rollback_detector: RollbackDetector,
     /// How long a partition's head may stand still before its standby takes over.
     pub(crate) stall_timeout: Duration,
     pub(crate) metrics: Arc<Metrics>,

@@ -72,6 +72,7 @@ async fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), Failu
     }
     let head = Head { sequencer: node.membership.id(), ..head };
     let version = stream.store_head(*partition, version, &head, None).await?;
+    check_page(owned, &head).await?;
     // Reload the decisions whose idempotency keys are still remembered, so that resends are still recognised.
     let last_page = head.page.first().map_or(0, |first| first.from.seq / PAGE_DECISIONS);
     let pages = futures::stream::iter(head.keys_from / PAGE_DECISIONS..last_page);
@@ -90,6 +91,12 @@ async fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), Failu
         pages => pages?,
     };
     Ok((Sequencer::resume(stream.rules(), head, pages.iter().flat_map(|page| page.iter())), version))
+}
+
+/// A head that is stored with a full page writes that page to the shared store, and the next head drops it. So the
+/// sequencer must not go on if the page went to an old copy of the store.
+async fn check_page(owned: &OwnedPartition, head: &Head) -> Result<(), Failure> {
+    if head.page.len() as u64 == PAGE_DECISIONS { owned.node.rollback_detector.check_mount().await } else { Ok(()) }
 }
 
 /// Whether the batch in `message` counts. If it was held up on its way to the log, expired keys are searched too.
@@ -234,7 +241,7 @@ impl SequencerDriver<'_> {
     fn store(&mut self, rows: Option<ChunkRows>) -> Result<(), Failure> {
         let owned @ OwnedPartition { stream, partition, .. } = self.owned;
         self.version = owned.wait(stream.store_head(*partition, Some(self.version), self.sequencer.head(), rows))?;
-        Ok(())
+        owned.wait(check_page(owned, self.sequencer.head()))
     }
 
     /// Halts the partition if its Kafka topic has been recreated or repartitioned.

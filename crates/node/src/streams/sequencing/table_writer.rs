@@ -76,12 +76,14 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         // Chunks without rows still advance the position, but committing only that is not urgent.
         let is_due = if writer.has_rows() { committed.elapsed() > period } else { is_gc_due };
         if writer.is_full() || (is_due && writer.position() != writer.committed()) {
+            owned.wait(node.rollback_detector.check_mount())?;
             writer.commit(now()?)?;
             committed = Instant::now();
         }
         if is_gc_due {
             collected_at = Instant::now();
             let now = now()?;
+            owned.wait(node.rollback_detector.check_mount())?;
             let first_needed = writer.checkpoint()?;
             if writer.has_garbage(now) {
                 writer.collect_garbage(now, &owned.wait(node.pinned_parts(stream.id()))?)?;
@@ -130,6 +132,7 @@ fn salvage(owned: &OwnedPartition, writer: &mut TableWriter) -> Result<(), Failu
             writer.add_salvaged(rows, *offset)?;
         }
         if (next.is_none() || writer.is_full()) && writer.position() != writer.committed() {
+            owned.wait(node.rollback_detector.check_mount())?;
             writer.commit(now)?;
         }
         if next.is_none() {
