@@ -12,3 +12,6 @@
 **Fix.** A query is refused if any of its operators gives a type of over 56 levels, or 10,000 fields.
 
 **Cost.** Lists of 57 to 60 levels, which could work, are refused.
+
+**Attacked.** By running, on two nodes: lists, structs and maps just within and just over the limit, selected, grouped, counted
+distinct and under a window. Each was answered or refused, and none failed as damaged. A map of 29 levels took 11 s to be refused on a busy machine.

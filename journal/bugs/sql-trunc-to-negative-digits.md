@@ -14,3 +14,8 @@
 replaces the rewrite that caught its overflows. The power now comes from `powf`, since repeated multiplication drifts above 1e22.
 
 **Cost.** `trunc(0.7::FLOAT, 1)` is now 0.6, as in DuckDB, since that float is just below 0.7. The speed was not measured.
+
+**Attacked.** By running, against DuckDB: 320 doubles and floats at 26 digits, to the bit; NULLs, types, column names, constants, keys of groups,
+joins and windows; the PostgreSQL port with parameters; a continuous query; and intervals of eleven aggregates from rows and from blocks. Two of the test's
+three cases fail before the fix. One thing broke: [the greatest double was cut to 0](sql-greatest-double-cut-to-zero.md). Below -308 digits
+`trunc` gives 0, as `round` does, where DuckDB returns the value.

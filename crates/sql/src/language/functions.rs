@@ -166,7 +166,7 @@ fn to_digits(name: &str, to_whole: fn(f64) -> f64) -> ScalarUDF {
         let cut = if digits < 0 { to_whole(value / scale) * scale } else { to_whole(value * scale) / scale };
         match cut.is_finite() {
             true => cut,
-            false if digits < 0 && value.is_finite() => 0.0,
+            false if digits < 0 && scale.is_infinite() && value.is_finite() => 0.0,
             false => value,
         }
     };
