@@ -13,3 +13,6 @@
 [no quota](security-no-quota-on-stored-bytes.md) on a user's stored bytes.
 
 **Cost.** A new stored shape for large results; old ones read as before. Time to compress, not measured.
+
+**Attacked.** By running a wide result of a scan, a sort, a `GROUP BY`, a window function and a join in stages. For 117 to 232 MiB of rows the
+store grew by at most 11 MiB, and another node gave every row once. Text that does not compress was not tried.

@@ -14,3 +14,6 @@ free, so a short query is never refused. An input buffer that has grown is given
 
 **Cost.** Beyond the limit a Parse or a Bind fails, and a long message ends its session. What suspended portals have read
 ahead has [its own limit](security-open-cursors-take-memory.md).
+
+**Attacked.** By running 400 sessions that each held 1.5 MB in a bound parameter or a statement's name, and 120 with a long query, long settings
+or a long Describe. The node of 512 MiB held at most 379 MiB when all were open, and the user had room again once they closed.

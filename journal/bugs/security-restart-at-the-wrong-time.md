@@ -13,3 +13,6 @@ names no file.
 **Fix.** SIGTERM, Ctrl-C and an operator's drain call the restart off. A replaced program is run from `/proc/self/exe`.
 
 **Cost.** None.
+
+**Attacked.** By reading, and then by running: [an operator's drain was ignored](security-drain-during-a-restart.md) once the restart's own had
+begun. A second restart from a replaced file was only read, and seems sound.

@@ -13,3 +13,6 @@ administrator's token.
 **Fix.** The handler of a request with a body is raced against the revocation, which gives 401.
 
 **Cost.** None.
+
+**Attacked.** By running, with the token revoked at another node: a chunked body, `Expect: 100-continue`, an unfinished head and a pipelined
+request, each for a token, a job and a batch of records. All got 401, and none had any effect.

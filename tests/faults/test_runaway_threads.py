@@ -8,12 +8,14 @@ import shutil
 import signal
 import time
 from contextlib import suppress
+from http.client import HTTPException
 from pathlib import Path
 
 import pytest
 
 from support.api import RefusedError
 from support.binary import RELEASE_BUILD
+from support.cluster import Node
 from support.guarded import Guarded, ending, guarded, happens, request_unread
 from support.processes import is_running, send_signal, wait_until
 from support.throttling import frozen
@@ -98,6 +100,31 @@ def test_a_node_that_is_told_to_stop_while_it_drains_to_restart_stays_stopped(tm
                 wait_until(lambda: restarts(cluster), "the node begins to restart")
             send_signal(node.pid, signal.SIGTERM)
             assert happens(lambda: not is_running(node.pid), 20), "the node came back"
+
+
+def test_a_node_that_an_operator_drains_while_it_drains_to_restart_stays_stopped(tmp_path):
+    """The other node is frozen at the last moment, so that it is still a member and the drain waits for it."""
+
+    def overrun_node() -> Node | None:
+        logs = {node: (cluster.folder / "logs" / f"{node.id}.log").read_text() for node in cluster.nodes}
+        return next((node for node, log in logs.items() if "a query is bringing this node down" in log), None)
+
+    def is_drain_heard() -> bool:
+        with suppress(OSError, HTTPException, RefusedError):
+            node.api.text("POST", f"/v1/nodes/{node.id}/drain")
+            return True
+        return not is_running(node.pid)
+
+    with guarded(tmp_path, etcd=True, nodes=2) as cluster:
+        cluster.add_scans()
+        ana = cluster.user("ana")
+        ana.submit("SELECT sum(levenshtein(repeat(depot, 999), repeat(id::VARCHAR, 999))) FROM scans", blocking=True)
+        ana.submit(UNFORESEEN)
+        node = wait_until(overrun_node, "a node is overrun")
+        with frozen([other for other in cluster.nodes if other is not node]):
+            wait_until(lambda: restarts(cluster), "the node begins to restart")
+            wait_until(is_drain_heard, "the node has heard the operator")
+            assert happens(lambda: not is_running(node.pid), 90), "the node came back"
 
 
 def test_another_spelling_of_a_runaway_query_restarts_no_node(tmp_path):

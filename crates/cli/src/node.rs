@@ -25,11 +25,11 @@ pub async fn serve(settings: Settings) -> Result<()> {
     prepare_process("info")?;
     let mut node = firstlight_server::start(settings).await?;
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let (needs_restart, mut is_restarting) = (restart::when_needed()?, false);
+    let (needs_restart, mut is_restarting) = (restart::when_needed(node.drain_requested())?, false);
     let serve_and_drain = async {
         tokio::select! {
             _ = terminate.recv() => {}
-            () = node.asked_to_drain() => restart::call_off(),
+            () = node.asked_to_drain() => {}
             () = needs_restart.cancelled() => is_restarting = true,
             failure = node.failed() => return Err(failure),
         }

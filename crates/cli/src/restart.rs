@@ -22,7 +22,12 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 static IS_CALLED_OFF: AtomicBool = AtomicBool::new(false);
 
 /// Returns a token that is cancelled when the node should drain and call [`now`]. If it does not, it restarts anyway.
-pub fn when_needed() -> Result<CancellationToken> {
+/// A signal to stop, or `drain_requested`, calls the restart off.
+pub fn when_needed(drain_requested: impl Future<Output = ()> + Send + 'static) -> Result<CancellationToken> {
+    tokio::spawn(async {
+        drain_requested.await;
+        call_off();
+    });
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
         let mut signals = signal(kind)?;
         tokio::spawn(async move { signals.recv().await.inspect(|()| call_off()) });
@@ -45,11 +50,11 @@ pub fn when_needed() -> Result<CancellationToken> {
 }
 
 /// Notes that the node has been told to stop, and so must not come back.
-pub fn call_off() {
+fn call_off() {
     IS_CALLED_OFF.store(true, Relaxed);
 }
 
-/// Runs this command again in place of this process, or exits if that is [called off](call_off). It returns only if it
+/// Runs this command again in place of this process, or exits if that is called off. It returns only if it
 /// fails.
 pub fn now() -> anyhow::Error {
     if IS_CALLED_OFF.load(Relaxed) {

@@ -8,6 +8,8 @@ use tokio_util::sync::CancellationToken;
 #[derive(Clone)]
 pub(crate) struct Lifecycle {
     runtime: Handle,
+    /// Cancelled once an operator has asked for a drain, which cancels `draining` too.
+    pub(crate) drain_request: CancellationToken,
     /// Cancelled once the node has been asked to leave the cluster. It keeps serving while it hands its work over.
     pub(crate) draining: CancellationToken,
     /// Cancelled when the node stops, which drops every task that [`Lifecycle::spawn`] started.
@@ -17,7 +19,9 @@ pub(crate) struct Lifecycle {
 impl Lifecycle {
     /// A lifecycle whose tasks run on the current tokio runtime.
     pub(crate) fn on_current_runtime() -> Lifecycle {
-        Lifecycle { runtime: Handle::current(), draining: CancellationToken::new(), stopping: CancellationToken::new() }
+        let drain_request = CancellationToken::new();
+        let draining = drain_request.child_token();
+        Lifecycle { runtime: Handle::current(), drain_request, draining, stopping: CancellationToken::new() }
     }
 
     /// Runs `task` on the network runtime until it ends or the node stops. Compute threads may call this too.

@@ -227,6 +227,11 @@ impl Node {
         tokio::time::sleep(DRAIN_REPLY_TIME).await;
     }
 
+    /// Completes as soon as an operator asks for a drain, even during one that the node has begun by itself.
+    pub fn drain_requested(&self) -> impl Future<Output = ()> + use<> {
+        self.lifecycle.drain_request.clone().cancelled_owned()
+    }
+
     /// Completes, with the reason, if the node has stopped serving because its metadata store went back in time.
     pub async fn failed(&self) -> anyhow::Error {
         self.rollback_detector.detected().await.into()

@@ -64,7 +64,7 @@ impl Router {
             }
             PeerRequest::Load => self.spawn(call.reply(encode(&self.monitor.load(job)))),
             PeerRequest::Drain => {
-                self.lifecycle.draining.cancel();
+                self.lifecycle.drain_request.cancel();
                 self.spawn(call.reply(ACKNOWLEDGEMENT));
             }
             PeerRequest::IsConflict { stream, partition, offset } => {
