@@ -13,3 +13,6 @@
 larger of that and the survey's figure is used. A key that is spread thinly over many blocks is the survey's to find.
 
 **Cost.** The build counts each block's keys in a hash table.
+
+**Attacked.** By running: the large key as text, as NULL, in a CSV file and in an appended file. None gave too small an `unseen`. A key that
+[recurs at the survey's stride](estimates-key-at-the-surveys-stride.md) did.

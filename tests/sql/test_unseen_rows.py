@@ -232,6 +232,19 @@ def test_unseen_allows_for_a_large_key_wherever_it_is_stored(cluster, tmp_path, 
     )
 
 
+def test_unseen_allows_for_a_large_key_that_recurs_at_a_fixed_stride(cluster, tmp_path):
+    """One shipment has 30 rows in every eighth block, where eight others always have more."""
+    block, place = np.divmod(np.arange(ROWS), 512)
+    is_bulk = (block % 8 == 5) & (block < 1200) & (place < 30)
+    others = 512 * block + np.where(place < 112, place // 6, 100 + (place - 112) // 50)
+    folder = write(tmp_path / "t" / "0.parquet", 512, shipment=np.where(is_bulk, -1, others), k=is_bulk.astype("int32"))
+    sql = f"SELECT k, count(*) AS n FROM t WHERE {DRAG} GROUP BY k"
+    for seed in SEEDS[:4]:
+        add(cluster, "t", folder, sample_seed=seed, sample_by="shipment")
+        for answer in early(cluster.api.run(sql, seed=seed, every="10ms", until_error="5%")):
+            assert len(answer["rows"]) == 2 or answer.get("unseen", 1) >= is_bulk.mean()
+
+
 @pytest.mark.parametrize("sample_by", ["k", None], ids=["by_key", "control"])
 def test_counts_of_keys_that_are_not_in_the_sample_are_scaled_up_or_marked_so_far(cluster, tmp_path, sample_by):
     """Every customer has about 2,000 rows. A count of just the rows read so far must not be shown as an estimate."""

@@ -24,7 +24,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::design::approximate_rows;
 use crate::tables::{Format, Table, indexing_threads, sql_type_name};
 
-/// Heavy hitters are looked for in this many blocks, evenly spread. `table add` waits for that.
+/// Heavy hitters are looked for in this many blocks, one at random from each equal part of the table. A fixed stride could
+/// miss a key that has the same place in every file. `table add` waits for the survey.
 const SURVEYED_BLOCKS: u32 = 256;
 /// The most rows that are read of all those blocks. Text is several times as costly to read.
 const SURVEYED_PARQUET_ROWS: u64 = 32 << 20;
@@ -118,7 +119,8 @@ impl Table {
         let rows_in_blocks = table_rows * blocks / u64::from(self.block_count().max(1));
         let one_in = rows_in_blocks.min(most_rows).div_ceil(COUNTED_ROWS).max(1);
         let drawn_from = |place: u64| {
-            let block = (2 * place + 1) * u64::from(self.block_count()) / (2 * blocks);
+            let [first, end] = [place, place + 1].map(|place| place * u64::from(self.block_count()) / blocks);
+            let block = first + mix(place, blocks) % (end - first);
             self.draw_keys(block as BlockId, column, most_rows / blocks, one_in)
         };
         let threads = indexing_threads(self.definition())?;
