@@ -17,3 +17,6 @@ total so far. The gate now also fails if any one cell is far off in a fifth of t
 
 **Cost.** With small groups the blocks seldom take over, so the estimate stays as the sample left it. In the estimator's
 test with 60 groups and 400 blocks they took over in none of 60 runs, where they had in most.
+
+**Attacked.** By running: an odd block that raises one group's sum and mean, one that lowers them, and two odd blocks among 12 groups, with six
+seeds each. Of 27,792 intervals 97% held, and the worst missed by two half-widths. The blocks never took over, so a handover itself was not seen.

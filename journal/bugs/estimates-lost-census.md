@@ -13,3 +13,6 @@ table. Later extensions did not mend it. A sample of keys would have forgotten i
 **Fix.** The census is stored beside the list of files.
 
 **Cost.** That list has another form. A build that finished just before an upgrade, and was not attached, runs again.
+
+**Attacked.** By running, on CSV, gzipped CSV and JSON lines: a first file of one row, then large, empty and tiny files, one of them removed, and
+one replaced by a giant value. Every estimate of the sum had an interval, which held.

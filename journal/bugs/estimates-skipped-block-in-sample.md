@@ -12,3 +12,6 @@
 **Fix.** If there are such blocks, a mapper prunes them itself when it loads the job.
 
 **Cost.** Their rows still count toward coverage.
+
+**Attacked.** By running eleven queries whose cast or division fails only in skipped files: joins, a self-join, a union, `IN`, a median,
+a distinct count and a top row; also in stages and blocking, under two sample keys and none. Each gave what it gives with no sample.

@@ -13,3 +13,7 @@
 build whose job has begun still counts among the two large ones, since it holds state and commits seldom even when all is well.
 
 **Cost.** More than four builds may run at once, if some are slow to commit.
+
+**Attacked.** Only by reading `advance_builds`. A build that fails to start again and again takes no other's turn, and progress is forgotten with
+its build. A build that is writing its files never counts as stalled, but needs only the shared store. Two large builds that have begun still
+keep other large ones waiting, as [the suspicions](unconfirmed.md) say.

@@ -13,3 +13,6 @@ small table it misses by far.
 **Fix.** The build counts the rows that it reads, and the sample weighs the share that it has of those.
 
 **Cost.** None.
+
+**Attacked.** By running, on CSV, gzipped CSV and JSON lines of 230,000 rows, with a sample that was extended five times and then lost a file.
+Coverage was within 0.001 of the receipt's share. Tables of a few rows were not tried again.

@@ -13,3 +13,7 @@
 as `whole_rows`.
 
 **Cost.** The plan has one more field at its end, which reads as zero from an older one.
+
+**Attacked.** By running, with and without samples: three branches, nested unions, one table twice, and branches that are pruned or empty. Over Parquet,
+coverage was the receipt's share. Where text meets Parquet, a row of text is taken for 100 bytes, as [the API's guide](../../docs/api.md) says. With
+rows of 9 bytes, coverage was up to 47 points from the share of rows. That was left as it is.

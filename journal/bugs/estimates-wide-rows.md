@@ -13,3 +13,6 @@ sample.
 **Fix.** A row group also ends at 32 MiB decoded, and the build joins small batches only up to 8 MiB.
 
 **Cost.** None. A sample that an older build made keeps its row groups until it is drawn again.
+
+**Attacked.** By running, on nodes of 512 MiB: 1.2 GB of documents in lists, structs, dictionaries and blobs, with half of them in the sample. Each
+sample was built, and each sum was right.
