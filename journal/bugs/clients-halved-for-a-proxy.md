@@ -13,4 +13,6 @@ have the same limits.
 
 **Fix.** Only a 413 with a node's JSON body halves a batch. Any other stops the send, which can be resumed exactly.
 
+**Attacked.** By running: [a proxy that refuses in JSON](clients-halved-for-a-json-proxy.md) broke it.
+
 **Cost.** None.

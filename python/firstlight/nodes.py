@@ -36,6 +36,9 @@ SILENCE_S = 2.0
 #: How often a client asks who the members are.
 MEMBERS_PERIOD_S = 5.0
 
+#: How every node words the end of a 413. The body's form proves nothing, since gateways send `{"message": …}` too.
+TOO_LARGE_ENDING = " at a time"
+
 
 class FirstlightError(Exception):
     """A request was refused, a job failed, or no node could be reached."""
@@ -122,7 +125,7 @@ class Reply:
         return None
 
     def message(self) -> str | None:
-        """Why a node refused the request. A proxy's reply has no message."""
+        """Why the request was refused, unless the reply is in another form than a node's."""
         with suppress(ValueError, KeyError, TypeError):
             return str(json.loads(self.text)["message"])
         return None
@@ -230,7 +233,7 @@ class Nodes:
                         if reply.status < 300:
                             return reply
                         # A proxy's limit says nothing of another try, which may have gone to a node and been stored.
-                        if reply.status == 413 and reply.message():
+                        if reply.status == 413 and (reply.message() or "").endswith(TOO_LARGE_ENDING):
                             raise TooLargeError(reply.refusal())
                         if reply.status < 500 and reply.status != 429:
                             raise FirstlightError(reply.refusal())

@@ -125,7 +125,9 @@ def gateway(api: Api, verdict) -> Iterator[str]:
         def do_POST(self):
             body = self.rfile.read(int(self.headers["Content-Length"]))
             if isinstance(outcome := verdict(body), int):
-                return self.reply(outcome, '{"message": "refused"}')
+                return self.reply(outcome, '{"message": "refused; send less at a time"}')
+            if outcome == "over the proxy's limit, in JSON":
+                return self.reply(413, '{"message": "Request size limit exceeded"}')
             if outcome == "over the proxy's limit":
                 return self.reply(413, "<html>Request Entity Too Large</html>")
             try:
@@ -269,6 +271,35 @@ def test_a_batch_that_a_node_has_stored_is_not_halved_for_a_proxys_limit(cluster
         else:
             with pytest.raises(firstlight.FirstlightError, match="The next 30 may be"):
                 firstlight.connect(f"{lossy},{proxy}", cluster.api.token).send("s", map(json.loads, lines))
+
+
+@pytest.mark.parametrize("sender", ["command", "python"])
+def test_a_proxy_that_refuses_in_json_is_not_taken_for_a_node(cluster, sender):
+    """A batch is stored, and is then sent again under its key through a proxy that takes only smaller requests."""
+    create_stream(cluster)
+    lines = [line(number) for number in range(30)]
+
+    def limit(body: bytes) -> str | None:
+        return "over the proxy's limit, in JSON" if body.count(b"\n") > 20 else None
+
+    with gateway(cluster.api, limit) as proxy:
+        if sender == "command":
+            position = f"0:30:{int(time.time())}-{'0' * 32}"
+            assert send(cluster, b"".join(lines), resume=position).returncode == 0
+            assert b"size limit exceeded" in send(cluster, b"".join(lines), proxy, resume=position).stderr
+        else:
+            firstlight.connect(cluster.folder).send("s", map(json.loads, lines), key="k")
+            with pytest.raises(firstlight.FirstlightError, match="size limit exceeded"):
+                firstlight.connect(proxy, cluster.api.token).send("s", map(json.loads, lines), key="k")
+    assert_each_once(cluster, 30)
+
+
+def test_both_senders_halve_a_batch_with_too_many_lines_for_a_wide_stream(cluster, db):
+    """The senders know a node's 413 by its last words. This checks one message, and a long line checks the other."""
+    db.create_stream("s", "at TIMESTAMP" + "".join(f", c{it} BIGINT" for it in range(900)), time="at", lateness="1h")
+    assert len(db.send("s", [{}] * 12_000).rejected) == 12_000
+    done = send(cluster, b"{}\n" * 12_000, resume=f"0:12000:{int(time.time())}-{'0' * 32}")
+    assert (done.returncode, b"other 12,000 lines" in done.stdout) == (0, True), done.stderr
 
 
 def test_a_long_run_of_bad_lines_does_not_stop_a_send(cluster, db):

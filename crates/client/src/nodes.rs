@@ -30,6 +30,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// be sent a full round. Failed connections do not count, since they put no load on anyone.
 const BUSY_NODES_BEFORE_PAUSE: usize = 8;
 
+/// How every node words the end of a 413. The body's form proves nothing, since gateways send `{"message": …}` too.
+const TOO_LARGE_ENDING: &str = " at a time";
+
 /// When to hedge a request, and when to give up on it.
 #[derive(Clone, Copy)]
 pub(crate) struct Timeouts {
@@ -306,7 +309,7 @@ impl NodePool {
         }
         let refusal = response.json::<Refusal>().await.map(|refusal| refusal.message);
         // A proxy's limit says nothing of another attempt, which may have gone straight to a node and been stored.
-        let is_from_node = refusal.is_ok();
+        let is_nodes_limit = refusal.as_ref().is_ok_and(|message| message.ends_with(TOO_LARGE_ENDING));
         let message =
             refusal.unwrap_or_else(|_| format!("{} replied {status}; is that the URL of a node?", name(&node)));
         // These statuses describe the node or a proxy, not the request, so another node may succeed.
@@ -315,7 +318,7 @@ impl NodePool {
             | StatusCode::BAD_GATEWAY
             | StatusCode::SERVICE_UNAVAILABLE
             | StatusCode::GATEWAY_TIMEOUT => AttemptError::Interrupted(message),
-            StatusCode::PAYLOAD_TOO_LARGE if is_from_node => AttemptError::Refused(Error::TooLarge(message)),
+            StatusCode::PAYLOAD_TOO_LARGE if is_nodes_limit => AttemptError::Refused(Error::TooLarge(message)),
             _ => AttemptError::Refused(Error::Refused(message)),
         })
     }
