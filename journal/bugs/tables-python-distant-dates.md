@@ -12,4 +12,8 @@
 **Fix.** The year is moved by whole cycles of 400 years for parsing, and moved back. `rows` still raises `OverflowError`
 for it, since Python's own dates end at 9999.
 
+**Attacked.** By running: years 0, -1 and 10000, in lists, structs and timestamps with microseconds, are right as Arrow.
+`to_pandas` raises for such a date, as `rows` does. [Printing a large answer](tables-python-distant-dates-printed.md)
+broke.
+
 **Cost.** None.

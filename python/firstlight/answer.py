@@ -129,7 +129,11 @@ class Answer:
 
     def _first_rows(self, count: int) -> list[dict[str, Any]]:
         """The first `count` rows, for display, without converting the rest."""
-        return self.event["rows"][:count] if self._table is None else self._table.slice(0, count).to_pylist()
+        if self._table is None:
+            return list(self.event["rows"][:count])
+        from firstlight.arrow import displayable_rows
+
+        return displayable_rows(self._table.slice(0, count))
 
     def to_pandas(self, *, intervals: bool | None = None) -> pd.DataFrame:
         """As `to_arrow`. Integers and booleans have pandas' nullable types. `attrs` has `exact` and `coverage`."""

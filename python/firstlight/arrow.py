@@ -87,6 +87,21 @@ def with_intervals(table: pa.Table, answer: Answer, intervals: bool | None) -> p
     return pa.table(columns, metadata={name: json.dumps(it) for name, it in answer._caveats(len(table)).items()})
 
 
+def displayable_rows(table: pa.Table) -> list[dict[str, Any]]:
+    """The rows as Python's values. One that Python cannot hold, such as a date after 9999, is given as text."""
+
+    def shown(value: pa.Scalar[Any]) -> Any:
+        with suppress(OverflowError):
+            return value.as_py()
+        if isinstance(value, pa.ListScalar):
+            return [shown(item) for item in value.values or ()]
+        if isinstance(value, pa.StructScalar):
+            return {name: shown(member) for name, member in value.items()}
+        return value.cast(pa.string()).as_py()
+
+    return [{name: shown(table[name][row]) for name in table.column_names} for row in range(len(table))]
+
+
 def holds_nested_integers(type_: pa.DataType) -> bool:
     """Whether a list, a struct or a map has integers inside, which pandas would turn into floats beside a null."""
     inner = (type_.field(place).type for place in range(type_.num_fields))

@@ -245,6 +245,16 @@ def test_python_gives_dates_beyond_four_digit_years_as_arrow(monkeypatch):
         assert db.sql("SELECT * FROM t ORDER BY d").exact().to_arrow().columns == rows.columns
 
 
+def test_python_prints_a_large_answer_with_dates_beyond_four_digit_years(monkeypatch):
+    monkeypatch.delenv("FIRSTLIGHT_CLUSTER", raising=False)
+    rows = pa.table({"id": range(1 << 20), "d": pa.array([3_000_000] * (1 << 20), pa.date32())})
+    with firstlight.connect() as db:
+        db.add_table("t", rows, sample="off")
+        answer = db.sql("SELECT id, d, [d] AS l, {'d': d} AS s FROM t ORDER BY id").exact()
+    assert not answer.event["rows"], "the rows were to come as Arrow"
+    assert repr(answer).count("10183-09-21") == answer._repr_html_().count("10183-09-21") == 60
+
+
 def test_records_skipped_in_a_table_that_windows_join_are_reported(tmp_path):
     depots = folder_of(tmp_path / "depots", {"a.csv": "k,name\n0,a\n1,b,EXTRA\n"})
     with running_cluster(FIRSTLIGHT, tmp_path, nodes=1, **SMALL) as cluster:
