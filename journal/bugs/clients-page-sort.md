@@ -11,4 +11,8 @@
 
 **Fix.** Values are compared by their SQL type, at any depth.
 
+**Attacked.** By running, against `ORDER BY`: NaN and infinities, integers and decimals beyond a float's digits,
+booleans, times, distant dates, negative intervals, blobs and nested lists all held. [Emoji, and a comma in a field's
+name](clients-page-sort-unusual.md), did not.
+
 **Cost.** None.

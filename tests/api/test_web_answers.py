@@ -47,6 +47,19 @@ def test_the_page_sorts_a_column_by_its_values(tab, values, order):
         assert "".join(record["name"] for record in tab.download()[1]) == order
 
 
+@pytest.mark.parametrize(
+    "values",
+    ["('😀', 'c'), ('\uff21', 'b'), ('', 'a')", "({'kg, net': 10}, 'c'), ({'kg, net': 9}, 'b'), ({'kg, net': 1}, 'a')"],
+    ids=["beyond-16-bits", "comma-in-a-name"],
+)
+def test_the_page_sorts_unusual_text_and_structs_as_sql_does(tab, values):
+    tab.run(f"SELECT * FROM (VALUES {values}) AS t(x, name)")
+    tab.wait_until_exact()
+    tab.page.locator("th button").first.click()
+    tab.page.locator("th[aria-sort=ascending]").wait_for()
+    assert [record["name"] for record in tab.download()[1]] == ["a", "b", "c"]
+
+
 def test_the_page_saves_a_nested_integer_as_a_number(tab):
     """A 16-digit id in a list or a struct is saved as the command prints it, and not as a string."""
     tab.run("SELECT [1, 1234567890123456] AS ids")

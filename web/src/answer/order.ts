@@ -29,10 +29,17 @@ export function orderOf(type: string): Compare {
   if (isNumericType(type)) return compareNumbers;
   if (type === "INTERVAL") return (a, b) => compare(nanoseconds(a), nanoseconds(b));
   if (/^(DATE|TIMESTAMP)/.test(type)) return (a, b) => parseInt(a) - parseInt(b) || compare(afterYear(a), afterYear(b));
-  return compare;
+  return type === "VARCHAR" ? compareText : compare;
 }
 
 const compare: Compare = (a, b) => (a < b ? -1 : Number(a > b));
+
+/** Text sorts by its code points. JavaScript's own order is that of UTF-16, which puts an emoji before U+E000. */
+function compareText(a: string, b: string) {
+  let place = 0;
+  while (place < a.length && a[place] === b[place]) place++;
+  return (a.codePointAt(place) ?? -1) - (b.codePointAt(place) ?? -1);
+}
 
 const nullsLast =
   (compare: Compare): Compare =>
@@ -61,20 +68,20 @@ function nanoseconds(interval: string) {
   return total;
 }
 
-/** Splits `name TYPE, ...` at the commas outside parentheses. A name may have spaces, but a type is in capitals. */
+/** A field of a struct's type. Its name is not quoted, and may have spaces and commas, but a type is in capitals. */
+const FIELD = /^ ?(.*?) ((?:STRUCT\(.*\)|DECIMAL\(.*\)|TIMESTAMP WITH TIME ZONE|[A-Z]+(?: UNSIGNED)?)(?:\[\])*)$/s;
+
+/** Splits `name TYPE, ...` at the commas that follow a type, outside parentheses. */
 function fieldsOf(list: string): [string, string][] {
   const pieces = [""];
   let depth = 0;
   for (const letter of list) {
     depth += Number(letter === "(") - Number(letter === ")");
-    if (letter === "," && depth === 0) pieces.push("");
+    if (letter === "," && depth === 0 && FIELD.test(pieces.at(-1)!)) pieces.push("");
     else pieces[pieces.length - 1] += letter;
   }
   return pieces.map((piece) => {
-    const [, name = "", type = ""] =
-      /^ ?(.*?) ((?:STRUCT\(.*\)|DECIMAL\(.*\)|TIMESTAMP WITH TIME ZONE|[A-Z]+(?: UNSIGNED)?)(?:\[\])*)$/s.exec(
-        piece,
-      ) ?? [];
+    const [, name = "", type = ""] = FIELD.exec(piece) ?? [];
     return [name, type];
   });
 }
