@@ -14,5 +14,8 @@ then drained could not start again, until a `cluster up` gave other options.
 options to a hidden command, `check-node`, which takes the steps of a node's start that need neither its ports nor its folder.
 If one fails, `cluster up` fails with that machine's reason, and puts the old options back.
 
+**Attacked.** By running: a settings file with an unknown key, a folder as that file, and more threads than Ray has were
+refused, and the node ran on. But [the variables of the refused `up` were kept](clients-ray-refused-variables.md).
+
 **Cost.** A `cluster up` that changes options copies the binary to every machine again, and is refused while the stores are
 away. Agents that 96875c7 made do not check, until `cluster down` has ended them.

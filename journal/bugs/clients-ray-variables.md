@@ -11,5 +11,8 @@
 
 **Fix.** They are kept in the secrets folder, and a later `up` lays its own over them.
 
+**Attacked.** By running: the variables outlived a bare `up`, and `down` and `up`, and a new key dropped the old session
+token. [A refused `up`](clients-ray-refused-variables.md) broke it.
+
 **Cost.** The keys are now on the launching machine's disk, readable by their owner only, beside the administrator's
 token.

@@ -139,6 +139,14 @@ def test_cluster_up_from_another_shell_does_not_silently_drop_the_stores_keys(tm
             assert has_key, "the restarted node has no key"
 
 
+def test_a_cluster_up_whose_options_are_refused_leaves_the_stores_keys_as_they_were(tmp_path):
+    with ray_cluster(tmp_path, HOSTS[:1], AWS_SECRET_ACCESS_KEY="the-stores-key") as (_, cluster):
+        mistaken = cluster.firstlight.with_variables(AWS_SECRET_ACCESS_KEY="another-key")
+        assert "/missing" in mistaken.fail("cluster", "up", "--dir", cluster.folder, "--", "--config=/missing")
+        stored = json.loads((cluster.folder / "secrets" / ".variables.json").read_text())
+        assert stored["AWS_SECRET_ACCESS_KEY"] == "the-stores-key"
+
+
 @pytest.mark.measured
 def test_cluster_down_without_ray_ends_a_node_that_is_between_two_starts(tmp_path):
     with ray_cluster(tmp_path, HOSTS[:1]) as (ray, cluster):

@@ -52,6 +52,7 @@ pub async fn up(folder: &ClusterFolder, given: ClusterSettings) -> Result<UpRepo
         None => new_manifest(folder, given).await?,
     };
     check_options(folder, &manifest)?;
+    let old_variables = variables::stored(folder)?;
     variables::remember(folder)?;
     let changed = manifest.settings.differences_from(old_settings.as_ref().unwrap_or(&manifest.settings))?;
     let before = match old_settings {
@@ -62,7 +63,10 @@ pub async fn up(folder: &ClusterFolder, given: ClusterSettings) -> Result<UpRepo
     let outcome = await_nodes(folder, &before).await;
     // Do not let settings that never worked constrain the next attempt.
     match old_settings {
-        Some(old) if outcome.is_err() && !changed.is_empty() => drop(restart_monitor(folder, old)?),
+        Some(old) if outcome.is_err() && !changed.is_empty() => {
+            variables::store(folder, &old_variables)?;
+            restart_monitor(folder, old)?;
+        }
         None if outcome.is_err() => {
             down(folder).await?;
             ClusterManifest::remove(folder.path());

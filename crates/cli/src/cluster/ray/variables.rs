@@ -27,9 +27,14 @@ pub fn remember(folder: &ClusterFolder) -> Result<()> {
     let given = env::vars_os().filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
     variables.extend(given.filter(|(name, _)| FORWARDED.iter().any(|start| name.starts_with(start))));
     variables.retain(|_, value| !value.is_empty());
+    store(folder, &variables)
+}
+
+/// Replaces the stored variables.
+pub fn store(folder: &ClusterFolder, variables: &BTreeMap<String, String>) -> Result<()> {
     // A temporary file is created for its owner only.
     let mut draft = tempfile::NamedTempFile::new_in(folder.secrets())?;
-    draft.write_all(&serde_json::to_vec(&variables)?)?;
+    draft.write_all(&serde_json::to_vec(variables)?)?;
     draft.as_file().sync_all()?;
     Ok(draft.persist(path(folder)).map(drop)?)
 }
