@@ -13,4 +13,8 @@ PostgreSQL port.
 **Fix.** It has a `reason`, which is `until_error` only if that very estimate met the bound. A client that submitted the
 job fails on any other, unless it cancelled the job itself. `watch` still exits with 0.
 
+**Attacked.** By reading only: the command, the shell, Python and the PostgreSQL port take a missing `reason` for a
+cancel, and a cancel that meets an estimate within the bound gives that estimate, which is what was asked for. No break
+was found.
+
 **Cost.** A new field of the event.

@@ -14,4 +14,7 @@ which a client cannot tell from a lost node.
 damage in mid-reply leaves an empty object, `results/JOB/damaged`. Any node that finds it reads the whole result before it replies, and
 so gives either an error that names the result, or the rows if they are sound after all.
 
+**Attacked.** By running, with Python and with `watch --format csv`: a flipped bit, a result cut to 70%, one cut to
+nothing, and one deleted. Each was named within a second, and no row was given.
+
 **Cost.** One more request to the store for each download of a large result. One that has once been found damaged is read twice each time.

@@ -12,4 +12,7 @@
 **Fix.** Such an estimate never meets the bound, which also replaces the PostgreSQL port's second run of the query. A
 frame of any estimate that is cut has `row_count` in its metadata, and Python warns.
 
+**Attacked.** By running: 20,000 groups with a bound of 50%, with and without `ORDER BY` and a `LIMIT` of 15,000. Both
+gave the exact answer, with every row.
+
 **Cost.** A query with over 10,000 rows runs to its exact answer.

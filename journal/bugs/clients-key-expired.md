@@ -13,4 +13,8 @@ on a clock that stops while a laptop sleeps.
 **Fix.** That time is kept, by the wall clock, and checked before each try. After 50 minutes the sender names the
 records that are in doubt and sends nothing.
 
+**Attacked.** By reading only: both senders check the time before every try, hedges included, and a resumed batch keeps
+its first time, as do Python's halves. A wall clock that is set back by over ten minutes during the retries would still
+defeat the check.
+
 **Cost.** None.

@@ -12,4 +12,8 @@ cannot do.
 
 **Fix.** Both senders end a batch at 100,000 lines.
 
+**Attacked.** By running: up to 300,000 lines that are blank, not UTF-8, ended by CR or CRLF, of several objects, or of
+bad values, also for a stream of 900 columns and one with a long name for its time. Every send ended, with the right
+counts.
+
 **Cost.** None.

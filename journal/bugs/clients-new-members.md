@@ -14,5 +14,8 @@ drained, although another had joined.
 to the back of the queue. A draining node whose successors have all just joined stays until one has been a member for 7 s.
 A client is still stranded if every node that it knows crashes within 5 s of the first new one joining.
 
+**Attacked.** By running: the only node was replaced twice in a row, each drained as soon as its successor was up, under
+a `stream send` and an idle Python connection. Both went on, and all four records were stored.
+
 **Cost.** One `GET /v1/nodes` every 5 s for each such client, and a thread for each Python connection. Such a drain takes up
 to 7 s longer.

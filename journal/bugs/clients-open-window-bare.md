@@ -11,4 +11,7 @@
 
 **Fix.** `started` names a continuous query's `keys`, and every other column is marked.
 
+**Attacked.** By running: swapped aliases, an aggregate that becomes a key, a key added to a count, `rank`, `DISTINCT`,
+`ROLLUP`, a subquery, and a count named `key`. Every value that could change was marked.
+
 **Cost.** A new field of the event.

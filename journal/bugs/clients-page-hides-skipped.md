@@ -11,4 +11,7 @@
 
 **Fix.** They are shown for an empty or a written answer too, and the heading says that records are left out.
 
+**Attacked.** By running: a count of nothing, a `HAVING` and a union that leave no row, and an `EXISTS`. Each named the
+skipped record. `LIMIT 0` does not, but no record could change its answer.
+
 **Cost.** None.

@@ -16,4 +16,7 @@ departed nodes that answer, and every member. If Ray did not stop a node's super
 s. A machine that is cut off during `down` still cannot be told from one that is dead, so
 `down` names it, and ends its node if it is run again later.
 
+**Attacked.** By running: `down` ended a frozen node. The departed nodes and the wait of 5 s were only read, and no
+break was found.
+
 **Cost.** `down` takes 5 s longer when Ray cannot reach every node.

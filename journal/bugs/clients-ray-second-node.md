@@ -11,4 +11,8 @@
 
 **Fix.** The lock file names Ray's session, and an actor of another session takes it over.
 
+**Attacked.** By reading only: names are claimed under one lock, and an old agent that takes a name back still cannot
+start a second node, since the node's own lock is another file. A lock file that 96875c7 wrote names no session, so it
+is not taken over.
+
 **Cost.** None.

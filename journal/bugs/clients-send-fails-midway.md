@@ -13,4 +13,8 @@ nothing of them or of the random key.
 **Fix.** Every exception does, in its text or a note, and as `resume_key`. That key holds the position, so the next call
 leaves out what is stored, however much later, and sends only the batch that was in flight again.
 
+**Attacked.** By running: a source of 40,000 records, some of them bad, failed four times, once before it reached the
+position in its key. The last key was then used twice. Each good record was stored once. A record that is no mapping
+gave the advice too.
+
 **Cost.** None.

@@ -12,4 +12,7 @@
 **Fix.** Tabs tell each other when they take a connection. Only the three that were used last keep one. The others poll,
 and connect briefly when there is news.
 
+**Attacked.** By running: eleven tabs were opened, and the three that held connections were closed. The other tabs of
+the job all showed the next record, and the first tab ran a query.
+
 **Cost.** Those tabs are up to about 3 s behind.

@@ -11,4 +11,7 @@
 
 **Fix.** The effect checks that its job is still the one that is watched.
 
+**Attacked.** By running: thirty queries, 0 to 36 ms apart, left the last one's text and answer, and Back gave those of
+the one before.
+
 **Cost.** None.

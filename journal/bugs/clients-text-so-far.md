@@ -11,4 +11,7 @@
 
 **Fix.** Text is marked too.
 
+**Attacked.** By reading only: dates, booleans, lists and structs all reach the terminal as text, and are marked. A NULL
+that may yet become a value is bare, in Python too, under the heading ESTIMATE and a note that names its column.
+
 **Cost.** None.

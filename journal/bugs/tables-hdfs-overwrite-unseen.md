@@ -13,4 +13,8 @@ the same key.
 **Fix.** The fingerprint, and so the cache's keys, at first also had a digest of the file's first and last 32 KiB. That missed
 a change in the middle, and [the identity of the file's last block](tables-hdfs-middle-overwritten.md) has replaced it.
 
+**Attacked.** By running: a sampled Parquet file was overwritten with the same size and time, and a folder was swapped
+by a rename. Exact queries, one that statistics could answer, and `until_error` all failed until the table was added
+again, and then gave the new values.
+
 **Cost.** See that entry.

@@ -12,4 +12,7 @@
 **Fix.** It is permanent, and names the file. `EIO` stays transient, since it is a fault of the disk or the mount: the
 answer is late until that heals or the job is cancelled.
 
+**Attacked.** By running: a file, a subfolder and the table's folder each became a loop, and a file became a named pipe.
+Each query failed at once and named the file. A new link that loops gave the answer with a warning.
+
 **Cost.** None.

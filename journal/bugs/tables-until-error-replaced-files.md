@@ -12,4 +12,8 @@
 **Fix.** An estimate that meets the bound waits too, however slow the store, unless a store is away. A job that ends
 before its check has passed, by an outage or a cancel, has a warning in its last event.
 
+**Attacked.** By running, with a warm cache and a slow store: a sampled table, a join whose small table alone was
+replaced, a union, 20,000 groups, a bare count and a maximum, from Python, and one query from the PostgreSQL port. Each
+failed and named the file.
+
 **Cost.** Such a job takes at least as long as one listing of its tables.
