@@ -18,3 +18,6 @@ A first batch that is alone in its stream for a second was still believed,
 until [a later fix](windows-lone-misdated-first-batch.md).
 
 **Cost.** The first watermark of a stream with several partitions comes up to a heartbeat (1 s) later.
+
+**Attacked.** By running 24 backfills, on two and eight partitions, with one or two misdated batches in each of the
+first three places. Two had late records, by [a cause that is now fixed](windows-two-misdated-first-batches.md).

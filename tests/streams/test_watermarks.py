@@ -107,6 +107,20 @@ def test_a_misdated_first_record_makes_no_backfill_late(tmp_path):
         assert timings(cluster, 32) == {"on_time": 32}
 
 
+def test_a_misdated_first_record_is_not_vouched_for_by_another_partitions_misdated_one(tmp_path):
+    """As above, but the first two keys share a partition, so its greatest time is misdated too."""
+    with stream(tmp_path, idle="1h", partitions=7) as cluster:
+        start = time.time() - 7200
+        with away(next(cluster.folder.glob("shared/log/*/0"))):
+            for count, (key, moment) in enumerate([(2, start), (4, time.time()), (1, time.time())], 1):
+                send(cluster, record(moment), key=f"opening-{key}")
+                assert timings(cluster, count) == {"on_time": count}
+        wait_until(lambda: cluster.api.json("GET", "/v1/streams/s")["watermark"], "every partition has a watermark")
+        for second in range(30):
+            send(cluster, record(start + second))
+        assert timings(cluster, 33) == {"on_time": 33}
+
+
 def test_a_misdated_first_batch_that_is_alone_makes_no_backfill_late(tmp_path):
     with stream(tmp_path, idle="1h", partitions=1) as cluster:
         send(cluster, record(time.time(), id=1))

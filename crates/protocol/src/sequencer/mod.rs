@@ -98,10 +98,9 @@ impl Sequencer {
         head.page.iter().for_each(|decision| keys.recall(decision, head.keys_from));
         // A front that has moved no watermark is not stored, so it begins again at the least time on record.
         let Position { watermark, greatest, .. } = head.position;
-        let least = head.page.iter().filter_map(|decision| Some(decision.times?.0)).fold(greatest, Micros::min);
         let is_unchecked = watermark == MIN_TIME && greatest > MIN_TIME;
         Sequencer {
-            front: Front::at(if is_unchecked { least } else { front_of(&head, rules) }),
+            front: Front::at(if is_unchecked { least_on_record(&head) } else { front_of(&head, rules) }),
             unchecked_since: is_unchecked.then_some(head.heard),
             is_corroborated: false,
             first_arrived: None,
@@ -195,7 +194,7 @@ impl Sequencer {
             self.unchecked_since = (vouched.is_none() && may_be_contradicted).then_some(clock);
             return;
         };
-        let reached = |head: &Head| Some(head.position.greatest).filter(|&greatest| greatest > MIN_TIME);
+        let reached = |head: &Head| Some(least_on_record(head)).filter(|&least| least > MIN_TIME);
         let have_all_shown = others.iter().all(|head| reached(head).is_some() || last_at_work(head) >= since);
         let least_reached = others.iter().filter_map(reached).min();
         if vouched.is_some() || (have_all_shown && (least_reached.is_some() || self.is_corroborated)) {
@@ -332,6 +331,11 @@ impl Sequencer {
 /// The last time at which a stored head shows a sequencer reading the log.
 fn last_at_work(head: &Head) -> Micros {
     head.page.last().map_or(MIN_TIME, |decision| decision.clock).max(head.caught_up)
+}
+
+/// The least event time that a stored head shows, or [`MIN_TIME`] if it has had no record. Its greatest may be misdated.
+fn least_on_record(head: &Head) -> Micros {
+    head.page.iter().filter_map(|decision| Some(decision.times?.0)).fold(head.position.greatest, Micros::min)
 }
 
 /// The front that a stored watermark vouches for.
