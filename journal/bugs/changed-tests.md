@@ -97,3 +97,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_union_first_estimate.py::test_a_union_of_unlike_aggregates_has_a_first_estimate_in_time`, and the case `two` of `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: they only lost their marks. `tests/sql/test_union_scans.py::test_every_answer_is_the_result_over_the_blocks_of_each_branch` gained seven cases. Second reader: as strict.
 - `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers`: its filter costs twenty times as much, and it ends at the first answer, which must be an estimate. With many cores the job could have ended before its first estimate. That is a wide margin, and not a wait for a condition. Second reader, by reading: as strict; it still demands an estimate before the end.
 - `tests/external/test_ray_control.py`, `tests/external/test_ray.py`: the ids of processes that must end are now a `Pid`, as the other tests' are, so a later thread with the same id is not taken for them. `test_cluster_down_ends_a_node_whose_machine_was_away_for_a_while` once found a node "running" whose lock had been free, and its port closed, for 5 s. That the id had been reused is inferred from this; the machine has only 32,768. No assertion or limit changed. Second reader, by reading and from that failure's files: as strict. The node's id is taken while it runs, so a node that survives still fails the test. The cause is likely, but not shown: `cluster down` reports success only after those 5 s, the supervisor holds the lock until the node has exited, and the log has no second start; but nobody saw what had the id, and the ids must have come round in 40 s. If it fails again, suspect `cluster down`.
+- `tests/programs/test_program_values.py::test_a_node_does_not_delete_files_that_it_did_not_make` gains a second file that must survive, for [a new bug](programs-node-deletes-users-spill-file.md). The old assertion is unchanged.

@@ -13,3 +13,7 @@
 their own files.
 
 **Cost.** None.
+
+**Attacked.** By running `node` and `cluster up`, with restarts, in folders that had a user's files under such names as
+`programs`, `spills`, `cache`, `log` and `store`. [One file was deleted](programs-node-deletes-users-spill-file.md),
+which is fixed.

@@ -190,7 +190,7 @@ def test_a_command_gets_a_windows_infinity_and_not_null(tmp_path):
 
 def test_a_node_does_not_delete_files_that_it_did_not_make(tmp_path):
     """A node that is started in a folder that already has a `programs` subfolder must leave it, or refuse to start."""
-    home = folder_of(tmp_path / "home", {"programs/mine.py": "print('my work')\n"})
+    home = folder_of(tmp_path / "home", {"programs/mine.py": "print('my work')\n", "spills/oil.spill": "a report"})
     command = FIRSTLIGHT.with_variables(FIRSTLIGHT_TOKEN="x" * 40)
     node = command.start("node", name="a", dir=home, cluster_dir=tmp_path / "shared", **SMALL)
     try:
@@ -201,3 +201,4 @@ def test_a_node_does_not_delete_files_that_it_did_not_make(tmp_path):
         node.kill()
         node.wait()
     assert (home / "programs" / "mine.py").exists()
+    assert (home / "spills" / "oil.spill").exists()

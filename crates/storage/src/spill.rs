@@ -30,7 +30,8 @@ impl SpillFolder {
         fs::create_dir_all(path)?;
         for entry in fs::read_dir(path)? {
             let file = entry?.path();
-            if file.extension().is_some_and(|extension| extension == EXTENSION) {
+            let is_numbered = file.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok()).is_some();
+            if is_numbered && file.extension().is_some_and(|extension| extension == EXTENSION) {
                 fs::remove_file(file)?;
             }
         }

@@ -1,0 +1,14 @@
+# A node deletes a file in `spills` that it did not make, if its name ends in `.spill`
+
+- **Status:** fixed
+- **Class:** 1
+- **Reported as:** new
+- **Tests:** `tests/programs/test_program_values.py::test_a_node_does_not_delete_files_that_it_did_not_make`
+
+**How it showed.** `firstlight node --dir X` removed the user's `X/spills/my.spill`.
+
+**Cause.** It knew a dead process's spills by their extension alone.
+
+**Fix.** The rest of the name must be a number too, as in every spill.
+
+**Cost.** None.
