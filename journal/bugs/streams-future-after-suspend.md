@@ -13,3 +13,6 @@
 synchronisation.
 
 **Cost.** None.
+
+**Attacked.** By running it on three nodes. If all woke together, every record was on time. If two were silent for a
+second, [records were `future` for 10 s](streams-future-until-the-next-sync.md), which is fixed.

@@ -17,3 +17,8 @@ earlier used to win. Asking the store spares operators a switch for a cluster th
 
 **Cost.** A node that starts alone, and whose clock is over 2 s from the store's, answers batches with 503 and collects
 no garbage until a second node joins. It writes an empty object below `clocks/` at each try.
+
+**Attacked.** By running five nodes, of which the first was two hours fast and another an hour slow, and two, of which
+the first was two days slow. Records that were sent to each node in turn were all on time, and in their windows. But
+[`--since` used the node's own date](windows-since-by-a-wrong-clock.md), which is fixed. By reading, two nodes that have
+just started and disagree, with no word from the store, still take the earlier clock.

@@ -13,3 +13,6 @@ grace.
 **Fix.** Both use the cluster's clock.
 
 **Cost.** No garbage is collected while the collector cannot check its clock.
+
+**Attacked.** By reading each use of a date in the collectors, and running the one that was unchecked: [a lone node with
+a slow date](streams-lone-slow-date-cuts-retention.md) cut the retention too, which is fixed.

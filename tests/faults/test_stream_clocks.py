@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from contextlib import closing, suppress
+from itertools import pairwise
 from pathlib import Path
 
 import pytest
@@ -76,6 +77,65 @@ def test_records_that_are_sent_just_after_a_machine_wakes_are_on_time(tmp_path, 
         deliver(api, [scan(1, time.time() + slept_s + 10)], "1")
         assert within(20, lambda: tabled(api) == 2)
         assert answer(api, "SELECT _timing FROM scans WHERE id = 1") == [{"_timing": "on_time"}]
+
+
+def test_a_node_that_wakes_before_its_peer_soon_asks_the_time_again(tmp_path):
+    """No clock confirms the new date at first. Until one does, fresh records seem to be from the future, so the node
+    must not wait its usual 10 s. Each try leaves a mark in the shared store."""
+    variables, set_offset = settable_clock(tmp_path / "clock")
+    with Nodes(tmp_path) as nodes:
+        nodes.start("b")
+        api = nodes.start("a", variables | {"NO_FAKE_STAT": "1"})
+        create(api, partitions=1)
+        deliver(api, [scan(0, time.time())], "0")
+        nodes.stop("b")
+        set_offset(600)
+        stepped_s, tries_s = time.time(), set()
+
+        def has_tried_thrice() -> bool:
+            with suppress(RefusedError, FileNotFoundError):
+                streams.post(api, "scans", ["a line that needs the time"])
+                written_s = (it.stat().st_mtime for it in tmp_path.glob("shared/store/*/clocks/????????"))
+                tries_s.update(it for it in written_s if it > stepped_s)
+            return len(tries_s) >= 3
+
+        wait_until(has_tried_thrice, "the node has asked the store's clock three times")
+        assert min(later - earlier for earlier, later in pairwise(sorted(tries_s))) < 9
+
+
+def test_since_is_counted_back_from_the_clusters_time(tmp_path):
+    with Nodes(tmp_path) as nodes:
+        api, _, fast = nodes.start("a"), nodes.start("b"), nodes.start("c", wrong_clock("+2h"))
+        create(api, partitions=1)
+        deliver(api, [scan(0, time.time())], "0")
+
+        def submit() -> str | None:
+            with suppress(RefusedError):  # It may not have checked its clock yet.
+                return fast.submit(PER_SECOND, since="1h")
+            return None
+
+        found, _ = windows(api, wait_until(submit, "the query is accepted"), 1, seconds=60)
+        assert [it["rows"] for it in found] == [[{"n": 1}]]
+
+
+def test_a_lone_node_with_a_slow_date_does_not_cut_the_retention_of_windows(tmp_path):
+    """It sees the query end while no clock agrees with its own. The next collector's clocks run 150 times too fast,
+    so that an hour's grace passes in half a minute."""
+    with Nodes(tmp_path) as nodes:
+        api, _ = nodes.start("b"), nodes.start("c")
+        create(api, "1s", partitions=1)
+        job = api.submit(PER_SECOND)
+        deliver(api, [scan(0, time.time() + 1)], "0")
+        assert len(windows(api, job, 1, seconds=60)[0]) == 1
+        nodes.stop("b", "c")
+        api = nodes.start("b", wrong_clock("-2d") | {"NO_FAKE_STAT": "1"})
+        api.cancel(job)
+        wait_until(lambda: api.json("GET", f"/v1/jobs/{job}")["state"] != "running", "the query has ended")
+        time.sleep(3)
+        nodes.stop("b")
+        nodes.start("b"), nodes.start("c"), nodes.start("a", {"LD_PRELOAD": str(FAKETIME), "FAKETIME": "+0 x150"})
+        stored = lambda: list(tmp_path.glob(f"shared/store/*/windows/{job}/events/*"))  # noqa: E731
+        assert not within(40, lambda: not stored()), "the windows were deleted"
 
 
 def test_a_copy_that_reaches_the_log_after_its_key_has_expired_counts_once(tmp_path):

@@ -30,7 +30,7 @@ const SYNC_PERIOD: Duration = Duration::from_secs(10);
 const REPLY_TIMEOUT: Duration = Duration::from_millis(300);
 const STORE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The least time between synchronisations, while there is no estimate, or a new member might confirm it.
+/// The least time between synchronisations, while there is no estimate, it is in doubt, or a new member might confirm it.
 const RETRY_PERIOD: Duration = Duration::from_millis(200);
 
 /// Readings that are this close agree. A store's clock may count only whole seconds.
@@ -73,6 +73,9 @@ struct Estimate {
     origin: Option<Micros>,
     /// Whether two clocks have agreed on `origin`.
     is_confirmed: bool,
+    /// Whether nothing has confirmed the time since the wall clock stepped. The machine may have slept, and its network
+    /// be slow to wake, so `origin` may be far behind.
+    is_in_doubt: bool,
     /// How many other members there were at the last synchronisation.
     peers: usize,
     /// When the last synchronisation ended, and the origin of this node's own clock at its start.
@@ -123,9 +126,9 @@ impl ClusterClock {
     }
 
     fn is_sync_due(&self) -> bool {
-        let Estimate { origin, is_confirmed, peers, last_sync } = *self.estimate.lock();
+        let Estimate { origin, is_confirmed, is_in_doubt, peers, last_sync } = *self.estimate.lock();
         let is_settled = is_confirmed || (origin.is_some() && self.membership.members().iter().count() == peers + 1);
-        let period = if is_settled { SYNC_PERIOD } else { RETRY_PERIOD };
+        let period = if is_settled && !is_in_doubt { SYNC_PERIOD } else { RETRY_PERIOD };
         self.has_stepped() || last_sync.is_none_or(|(at, _)| self.monotonic.now() > at + period)
     }
 
@@ -140,6 +143,7 @@ impl ClusterClock {
         origins.sort_unstable();
 
         let before = *self.estimate.lock();
+        let mut is_in_doubt = false;
         let (origin, is_confirmed) = if peers.is_empty() && self.is_only_node().await {
             (Some(own), false)
         } else if let Some(origin) = self.confirmed(&origins, before).await {
@@ -148,10 +152,11 @@ impl ClusterClock {
             // Of two clocks that disagree, the earlier is the safe one: it closes no window too soon.
             (Some(origins[(origins.len() - 1) / 2]), false)
         } else {
+            is_in_doubt = before.is_confirmed && (before.is_in_doubt || self.has_stepped());
             (before.origin.filter(|_| before.is_confirmed || peers.is_empty()), before.is_confirmed)
         };
         let last_sync = Some((self.monotonic.now(), own));
-        *self.estimate.lock() = Estimate { origin, is_confirmed, peers: peers.len(), last_sync };
+        *self.estimate.lock() = Estimate { origin, is_confirmed, is_in_doubt, peers: peers.len(), last_sync };
     }
 
     /// The median of the sorted `origins`, if another clock agrees with it: one of theirs, the last estimate that was

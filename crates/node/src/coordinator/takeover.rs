@@ -239,7 +239,11 @@ impl Takeover {
                 Publication::NotFound | Publication::Taken(_) => "failed".clone_into(&mut summary.state),
             }
             continuous::release(&self.streams, job, &plan).await?;
-            let ended_at = self.cluster_clock.date().await.unwrap_or_else(|_| Utc::now());
+            let ended_at = match self.cluster_clock.date().await {
+                // An unchecked date could cut the retention of windows, which cannot be computed again.
+                Err(failure) if plan.continuous.is_some() => return Err(failure),
+                date => date.unwrap_or_else(|_| Utc::now()),
+            };
             records.store_ended(job, ended_at, summary).await?;
         }
         // The hint goes last, so that a clean-up that is interrupted is tried again.

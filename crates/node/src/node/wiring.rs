@@ -265,6 +265,7 @@ impl Wiring {
             streams: self.streams.clone(),
             jobs: self.jobs.clone(),
             loader: self.loader.clone(),
+            cluster_clock: self.cluster_clock.clone(),
         });
         let under_way = SubmitCounter::default();
         let (submits, coordinators) = (under_way.clone(), self.coordinators.clone());

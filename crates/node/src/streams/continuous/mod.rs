@@ -22,6 +22,7 @@ pub(crate) use self::planning::{WindowRequest, chunk_count};
 pub(crate) use self::window_store::windows_after;
 pub(crate) use self::window_tables::reads_windows_of;
 use crate::cluster::catalog::Catalog;
+use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
 use crate::jobs::job::Jobs;
@@ -35,6 +36,7 @@ pub(crate) struct ContinuousPlanner {
     pub(crate) streams: Arc<Streams>,
     pub(crate) jobs: Arc<Jobs>,
     pub(crate) loader: ProgramLoader,
+    pub(crate) cluster_clock: ClusterClock,
 }
 
 /// Removes an ended job's pin on its stream, so that the history which only this job needed can be deleted.

@@ -63,7 +63,7 @@ impl ContinuousPlanner {
         }
         let requested_start = match options.since {
             Some(Since::Time(time)) => Some(time.timestamp_micros()),
-            Some(Since::Ago(span)) => Some(plan.submitted.timestamp_micros().saturating_sub(micros(span))),
+            Some(Since::Ago(span)) => Some(self.cluster_clock.now().await?.saturating_sub(micros(span))),
             Some(Since::Start) => None,
             None => self.resumption(&plan, &stream, windowing).await?,
         };
