@@ -14,3 +14,7 @@ quarter over the budget, and the allocator's alarm failed the whole job.
 
 **Cost.** The node may be over 1.25 times its budget for a moment, at each try, and windows wait until a try fits. A step
 that goes on to 1.75 times the budget still ends the job, and restarts the node.
+
+**Attacked.** By running the same five records through a distinct count, a top-k and two groupings: each went on
+publishing, and only windows of that time had errors. A continuous program [failed for
+good](windows-large-group-ends-a-query.md), which is fixed.

@@ -17,3 +17,7 @@ waits and tries again, and no failure counts. The same run now gives every row, 
 **Cost.** A node keeps up to 4 MiB of input for each command of a continuous job, and a failure costs a further run. A
 node that has no such input cannot tell an outage from a command that never works. It tries for 10 s from its first
 failure, and then publishes errors as before.
+
+**Attacked.** By running an outage of 22 s on three nodes, one of which was killed during it. A combiner, a reducer, a
+mapper that failed after writing its output and one that was killed by a signal each gave all 280 rows, and no error. A
+mapper that failed half of its calls [had errors](windows-flaky-service-fails-windows.md).

@@ -29,7 +29,7 @@ from support.live_stream import (
     windows,
 )
 from support.processes import peak_memory_bytes, wait_until
-from support.streams import rows
+from support.streams import rows, wait_for_records
 
 
 @pytest.mark.parametrize(
@@ -157,6 +157,22 @@ def test_a_long_outage_only_delays_the_windows_of_a_program_that_has_ever_succee
         assert [(it["row_count"], "error" in it) for it in found] == [(1, False)] * 2, found
 
 
+def test_a_service_that_fails_only_some_calls_only_delays_a_window(tmp_path):
+    """The service fails the new record four times. Of the calls for the old one between those, it fails the first."""
+    (calls := tmp_path / "calls").mkdir()
+    mapper = f"""cat > input; if grep -q new input; then
+        for n in 1 2 3 4; do mkdir {calls}/new$n && exit 3; done
+    elif test -e {calls}/new1; then mkdir {calls}/old && exit 3; fi; cat input"""
+    with stream(tmp_path / "cluster", lateness="1s", partitions=1, idle="1s", cluster_options={"nodes": 1}) as cluster:
+        step = {"mapper": mapper, "reducer": "cat"}
+        program = {"input": {"windows": {"stream": "s", "size": "1s"}}, "code": {"commands": {"steps": [step]}}}
+        job = cluster.api.json("POST", "/v1/jobs", {"program": program, "since": "start"})["job"]
+        send(cluster, record(LONG_AGO_S))
+        first_windows(cluster, job, 1)
+        send(cluster, record(time.time() + 5, code="new"))
+        assert "error" not in first_windows(cluster, job, 2)[1]
+
+
 @known_bug("windows-program-outage-before-first-success")
 def test_a_long_outage_only_delays_the_windows_of_a_program_that_has_yet_to_succeed_on_its_node(tmp_path):
     (down := tmp_path / "down").touch()
@@ -177,6 +193,30 @@ def test_a_window_that_is_too_large_for_a_node_fails_alone(tmp_path):
         before, failed, after = first_windows(cluster, cluster.api.submit(sql, since="start"), 3)
         assert before["rows"] == after["rows"] == [{"n": 1}]
         assert "out of memory" in failed["error"]
+
+
+@pytest.mark.parametrize("kind", ["query", "program"])
+def test_a_group_that_outgrows_a_merge_fails_only_its_window(tmp_path, kind):
+    """A node of 256 MiB gives one group 13 MiB. Each batch is a chunk of its own, so the two must be merged."""
+    with stream(
+        tmp_path, lateness="1s", cluster_options={"nodes": 1, "memory": "256MiB"}, partitions=1, idle="1h"
+    ) as cluster:
+        if kind == "query":
+            job = cluster.api.submit(f"SELECT length(max(code)) AS n FROM {SECONDS}", since="start")
+        else:
+            step = {"mapper": "cat", "reducer": "cut -c 1-9"}
+            program = {"input": {"windows": {"stream": "s", "size": "1s"}}, "code": {"commands": {"steps": [step]}}}
+            job = cluster.api.json("POST", "/v1/jobs", {"program": program, "since": "start"})["job"]
+        send(cluster, record(LONG_AGO_S))
+        for total in (2, 3):
+            send(cluster, record(LONG_AGO_S + 1, code="x" * 15_000_000))
+            wait_for_records(cluster, "s", total)
+        for second in (2, 100, 100, 100):
+            send(cluster, record(LONG_AGO_S + second))
+        found = first_windows(cluster, job, 3)
+        assert state(cluster, job) == ("running", None)
+        assert [(it["row_count"], "error" in it) for it in found[::2]] == [(1, False)] * 2
+        assert "error" in found[1] or found[1]["row_count"] > 0
 
 
 @pytest.mark.measured

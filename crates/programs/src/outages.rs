@@ -24,6 +24,10 @@ const SHARING_PERIOD: Duration = Duration::from_secs(60);
 /// never have worked, so its user must soon see its error.
 const GRACE: Duration = Duration::from_secs(10);
 
+/// A service may fail only some calls. So once a command has failed on a sound input, it must succeed on that so many
+/// times in a row before a failure counts again.
+const SUCCESSES_AFTER_OUTAGE: u32 = 4;
+
 const WAIT_MIN: Duration = Duration::from_millis(250);
 const WAIT_MAX: Duration = Duration::from_secs(4);
 
@@ -34,6 +38,8 @@ pub(super) struct Outages {
     sound_inputs: Mutex<HashMap<&'static str, Vec<Bytes>>>,
     /// By role, when this node last shared one.
     shared_at: Mutex<HashMap<&'static str, Instant>>,
+    /// By role, how many of [`SUCCESSES_AFTER_OUTAGE`] are still to come.
+    successes_due: Mutex<HashMap<&'static str, u32>>,
     first_failure: OnceLock<Instant>,
 }
 
@@ -59,7 +65,8 @@ impl KeptInput {
 
 impl Outages {
     pub(super) fn new(host: Arc<dyn Host>) -> Outages {
-        Outages { host, sound_inputs: Mutex::default(), shared_at: Mutex::default(), first_failure: OnceLock::new() }
+        let (sound_inputs, shared_at, successes_due, first_failure) = Default::default();
+        Outages { host, sound_inputs, shared_at, successes_due, first_failure }
     }
 
     /// Keeps the input of an attempt that succeeded. `fails_on` runs the command on another input.
@@ -85,7 +92,7 @@ impl Outages {
         Ok(())
     }
 
-    /// Whether a failure of this command is not its input's doing. `fails_on` runs the command on another input.
+    /// Whether a failure of this command may not be its input's doing. `fails_on` runs the command on another input.
     pub(super) fn is_down(
         &self,
         role: &'static str,
@@ -93,7 +100,14 @@ impl Outages {
     ) -> Result<bool> {
         let own = self.sound_inputs.lock().get(role).cloned();
         match own.map_or_else(|| self.host.sound_input(role), |own| Ok(Some(own))) {
-            Ok(Some(input)) => fails_on(input),
+            Ok(Some(input)) => {
+                let has_failed = fails_on(input)?;
+                let mut successes_due = self.successes_due.lock();
+                let due = successes_due.entry(role).or_default();
+                let is_down = has_failed || *due > 0;
+                *due = if has_failed { SUCCESSES_AFTER_OUTAGE } else { due.saturating_sub(1) };
+                Ok(is_down)
+            }
             Ok(None) => Ok(self.first_failure.get_or_init(Instant::now).elapsed() < GRACE),
             Err(_store_is_away) => Ok(true),
         }

@@ -1,0 +1,17 @@
+# One group that outgrows a merge ends a continuous job
+
+- **Status:** fixed
+- **Class:** 5
+- **Reported as:** new
+- **Tests:** `tests/streams/test_failed_windows.py::test_a_group_that_outgrows_a_merge_fails_only_its_window`
+
+**How it showed.** On a node of 256 MiB, two records of 15 MB in one window failed a continuous `max`, and a continuous
+program, for good, with "One group's values take over 13 MiB".
+
+**Cause.** The merge of runs checks a group's size after the program has combined it, outside the code that turns a
+failure into a window's error. It also added up the group's rows in all panes.
+
+**Fix.** The merge hands such a group to the job's program. A continuous one fails just the panes that are over the
+limit by themselves.
+
+**Cost.** A group that has many large panes open at once is held only to the node's memory budget.
