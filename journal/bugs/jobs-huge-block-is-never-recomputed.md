@@ -14,3 +14,7 @@ thread. Its timeout did not always back off.
 other node to take it.
 
 **Cost.** Such a chunk may be mapped by several nodes at once.
+
+**Attacked.** By running a program with blocks of 14 and 25 s on four nodes of one thread. Three were killed and wiped,
+and the checkpoints deleted, after the first had been mapped. It was mapped once more, and the job ended with every row
+after 45 s. The simulator's seeds were not run again.

@@ -14,3 +14,7 @@ clock. If it was paused between the two, it found the lease expired and deleted 
 **Fix.** A lease has expired only if its timestamp is still the same after the clock has been read.
 
 **Cost.** None.
+
+**Attacked.** By running four nodes for a minute, two of which were paused again and again, for 0.5 to 3.5 s. The other
+two never lost a lease. By reading, a renewal can still fall between the second read and the deletion, but only of a
+lease that had already expired.

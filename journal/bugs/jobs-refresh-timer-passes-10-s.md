@@ -18,3 +18,7 @@ quarter of their time.
 **Cost.** Answers that take over 2 s now take more than a third of a job's time, so its exact answer comes later. In the
 simulator, with stages of 6 s, estimates took over 60% of a long job, where they took a third. A longer `--every`
 restores that.
+
+**Attacked.** By running programs for a minute each, on busy cores. With a reducer of 5 s the longest gap was 8.2 s, and
+with one that took 0 and 3.5 s by turns, 8.3 s. With the shared store away for 15 s it was 4.6 s. An outage of etcd was
+not run again.

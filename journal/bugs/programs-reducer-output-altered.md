@@ -12,3 +12,7 @@
 **Fix.** A part file gets the bytes as they were written.
 
 **Cost.** A last line with no ending is no longer given one.
+
+**Attacked.** By running reducers that wrote gzip, CRLF, bare CRs, NULs, blank lines, a byte-order mark, bytes that are
+not UTF-8, and nothing. Each part file equalled the command's output in a shell. One that wrote 70 MB with no line feed
+failed, and said so.

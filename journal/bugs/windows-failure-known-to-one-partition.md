@@ -14,3 +14,8 @@ lack the rows while none held the error.
 **Fix.** Every partition that loses rows by a failure gets the error.
 
 **Cost.** A failed pane has one row of state for each reducer.
+
+**Attacked.** By running, on three nodes with three reducers: a mapper failed on one record and later took it, or the
+reverse, and one node or all were killed 1 to 5 s afterwards. In six runs the window had its error or all its rows, and
+the job went on. Whether the chunk was mapped again was not checked. By reading, every path that drops a pane's rows
+leaves the error in the same partition.

@@ -13,3 +13,7 @@
 published window, or is refused.
 
 **Cost.** Each cut that closes windows makes two more requests to etcd and two to the shared store.
+
+**Attacked.** By running it on three nodes with two partitions, with backups from 0.7 s before the record's time to 0.9
+s after it. Each restore was refused. By reading, a node that loses the race to raise the count still writes a marker
+that any earlier backup is behind.
