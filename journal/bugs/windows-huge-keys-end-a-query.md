@@ -17,4 +17,4 @@ that goes on to 1.75 times the budget still ends the job, and restarts the node.
 
 **Attacked.** By running the same five records through a distinct count, a top-k and two groupings: each went on
 publishing, and only windows of that time had errors. A continuous program [failed for
-good](windows-large-group-ends-a-query.md), which is fixed.
+good](windows-large-group-ends-a-query.md), which is open.

@@ -1,6 +1,6 @@
 # One group that outgrows a merge ends a continuous job
 
-- **Status:** fixed
+- **Status:** open
 - **Class:** 5
 - **Reported as:** new
 - **Tests:** `tests/streams/test_failed_windows.py::test_a_group_that_outgrows_a_merge_fails_only_its_window`
@@ -11,7 +11,8 @@ program, for good, with "One group's values take over 13 MiB".
 **Cause.** The merge of runs checks a group's size after the program has combined it, outside the code that turns a
 failure into a window's error. It also added up the group's rows in all panes.
 
-**Fix.** The merge hands such a group to the job's program. A continuous one fails just the panes that are over the
-limit by themselves.
+**Tried.** The merge handed such a group to the job's program, and a continuous one failed just the panes that were over
+the limit. The job then no longer failed, but in most runs on busy cores it gave no windows for over a minute, perhaps
+because the merge lacked memory at each try. A silent stall is worse than an error, so that was undone.
 
-**Cost.** A group that has many large panes open at once is held only to the node's memory budget.
+**Cost.** None.

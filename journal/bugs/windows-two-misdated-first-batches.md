@@ -15,3 +15,5 @@ partition did not believe it itself.
 
 **Cost.** If another partition's first records include a very old one, a first watermark may start there. It catches up
 after three batches, or by following the others.
+
+If the very first two batches are both misdated, and the third comes over a second or so later, they are still believed.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use firstlight_model::{Chunk, Failure};
+use firstlight_model::Chunk;
 use firstlight_storage::tables::Fetch;
 
 pub use self::coverage::Coverage;
@@ -54,12 +54,6 @@ pub trait Program: Send + Sync {
     /// Merges pages that stand for different chunks into one, with a single row for each key.
     fn combine(&self, pages: &[Page]) -> Result<Page>;
 
-    /// Called when the combined rows of one hash are over `limit_bytes`. That fails the job with `why`, unless it is
-    /// continuous, and can fail just some windows.
-    fn fail_oversized(&self, _page: &Page, _limit_bytes: u64, why: String) -> Result<Page> {
-        Err(Failure::Permanent(why))
-    }
-
     /// The code of each stage in the plan's stage graph, in order. Most programs have none.
     fn stages(&self) -> &[Arc<dyn Stage>] {
         &[]
@@ -80,10 +74,6 @@ pub trait Program: Send + Sync {
 impl<P: Program + ?Sized> Combine for &P {
     fn merge(&self, pages: &[Page]) -> Result<Page> {
         self.combine(pages)
-    }
-
-    fn on_oversized(&self, page: &Page, limit_bytes: u64, why: String) -> Result<Page> {
-        self.fail_oversized(page, limit_bytes, why)
     }
 }
 

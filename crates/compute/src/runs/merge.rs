@@ -20,12 +20,6 @@ use crate::page::{HashRange, Page, Pages};
 pub trait Combine: Clone + Send {
     /// Merges pages into one that has a single row for each key. It must be associative and commutative.
     fn merge(&self, pages: &[Page]) -> Result<Page>;
-
-    /// What takes the place of a merged page that has a single hash and is over `limit_bytes`. By default the merge
-    /// fails, with `why`.
-    fn on_oversized(&self, _page: &Page, _limit_bytes: u64, why: String) -> Result<Page> {
-        Err(Failure::Permanent(why))
-    }
 }
 
 /// The combined rows of `runs` in `range`. No work is done until the first page is asked for.
@@ -113,19 +107,18 @@ impl<C: Combine> MergePass<C> {
         if self.inputs.iter().map(|input| input.bytes_per_row).sum::<f64>() > self.budget.window_bytes as f64 {
             reserve_if_large(2 * pieces.iter().map(used_bytes).sum::<u64>() as usize)?;
         }
-        let DerivedLimits { page_bytes, group_bytes, .. } = self.budget;
-        let within_limit = |page: Page| {
-            if hashes_of(&page).end - hashes_of(&page).start > 1 || used_bytes(&page) <= group_bytes {
-                return Ok(page);
-            }
-            let why = format!(
+        let pages = split(self.combiner.merge(&pieces)?, self.budget.page_bytes);
+        if pages
+            .iter()
+            .any(|page| hashes_of(page).end - hashes_of(page).start == 1 && used_bytes(page) > self.budget.group_bytes)
+        {
+            return Err(Failure::Permanent(format!(
                 "One group's values take over {} MiB, which is all that a node can give them. A percentile or a DISTINCT \
                  aggregate keeps each distinct value: round the values, raise --memory, or spread them with a lower --small-rows",
-                group_bytes >> 20
-            );
-            self.combiner.on_oversized(&page, group_bytes, why)
-        };
-        split(self.combiner.merge(&pieces)?, page_bytes).into_iter().map(within_limit).collect()
+                self.budget.group_bytes >> 20
+            )));
+        }
+        Ok(pages)
     }
 
     /// Where the next hash window ends. Hashes are uniform, so the density of the current pages says how wide a window

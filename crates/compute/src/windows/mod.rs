@@ -36,7 +36,7 @@ use crate::budget;
 use crate::error::Result;
 use crate::page::{HashRange, Page, Pages};
 use crate::program::{Coverage, MapOutput, Program, ProgramAnswer, WindowAnswers};
-use crate::runs::{Purpose, Run, RunStore, RunWriter, Snapshot, used_bytes};
+use crate::runs::{Purpose, Run, RunStore, RunWriter, Snapshot};
 
 /// An estimate shows this many of the open windows, from the oldest.
 const OPEN_WINDOWS_SHOWN: usize = 4;
@@ -181,17 +181,6 @@ impl Program for Windowed {
             panes::split(page)?.into_iter().for_each(|(pane, part)| by_pane.entry(pane).or_default().push(part));
         }
         panes::join(by_pane.into_iter().map(|(pane, parts)| Ok((pane, self.combine_pane(parts)?))), &*self.inner)
-    }
-
-    /// Fails only the panes that are over the limit by themselves. A backlog of small ones is no window's fault.
-    fn fail_oversized(&self, page: &Page, limit_bytes: u64, why: String) -> Result<Page> {
-        let within_limit = |(pane, state)| match &state {
-            PaneState::Rows(rows) if used_bytes(rows) > limit_bytes => {
-                Ok((pane, PaneState::failed_in_place_of(&[state], why.clone(), self.partitions)))
-            }
-            _ => Ok((pane, state)),
-        };
-        panes::join(panes::split(page)?.into_iter().map(within_limit), &*self.inner)
     }
 
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {

@@ -62,10 +62,6 @@ impl Program for YieldingProgram {
         self.program.combine(pages)
     }
 
-    fn fail_oversized(&self, page: &Page, limit_bytes: u64, why: String) -> Result<Page> {
-        self.program.fail_oversized(page, limit_bytes, why)
-    }
-
     fn stages(&self) -> &[Arc<dyn Stage>] {
         self.program.stages()
     }
@@ -95,10 +91,6 @@ impl Combine for Merger {
             Some(stage) => stage_of(&*self.program, stage)?.combine(pages),
             None => self.program.combine(pages),
         }
-    }
-
-    fn on_oversized(&self, page: &Page, limit_bytes: u64, why: String) -> Result<Page> {
-        self.program.fail_oversized(page, limit_bytes, why)
     }
 }
 
