@@ -2,12 +2,12 @@
 
 | Class | Fixed | Open |
 | --- | ---: | ---: |
-| Lost data | 16 | 0 |
-| Wrong answers | 103 | 1 |
-| Crashes and hangs | 41 | 0 |
+| Lost data | 21 | 0 |
+| Wrong answers | 112 | 1 |
+| Crashes and hangs | 43 | 0 |
 | Security | 16 | 1 |
-| Other broken promises | 78 | 15 |
-| **All** | 254 | 17 |
+| Other broken promises | 79 | 18 |
+| **All** | 271 | 20 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -30,17 +30,22 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | --- | --- | --- |
 | [`stream send` drops what it has read when it is stopped, and cannot be resumed exactly](clients-stream-send-stopped.md) | fixed | clients 4 |
 | [A node deletes a `programs` folder that it did not make](programs-node-deletes-users-folder.md) | fixed | tables 26 |
+| [A node deletes a file in `spills` that it did not make, if its name ends in `.spill`](programs-node-deletes-users-spill-file.md) | fixed | new |
 | [One damaged batch in the log keeps all later ones out of the table](streams-damaged-batch-strands-others.md) | fixed | streams 12 |
 | [A node that wakes from a suspend can acknowledge a batch for a stream that has been dropped](streams-lease-across-suspend.md) | fixed | streams, by hand |
 | [A node with a wrong clock that is alone for a moment makes fresh records late for hours, and forgets idempotency keys](streams-lone-clock-believed.md) | fixed | streams 2, windows 5 |
+| [A lone node with a slow date cuts the retention of a query that ends there to an hour](streams-lone-slow-date-cuts-retention.md) | fixed | new |
 | [If etcd is lost, a stream's records cannot be recovered exactly once](streams-lost-etcd-abandons-records.md) | fixed | streams (by hand) |
 | [After a long outage a stream's table never takes another record](streams-manifest-outgrows-etcd.md) | fixed | streams 9 |
+| [An old copy of the shared store that is mounted under a running node takes records, and the log is trimmed](streams-old-store-under-running-node.md) | fixed | new |
 | [A stream that is created while only one broker is up has one replica for good](streams-one-replica-while-brokers-are-down.md) | fixed | streams (by reading) |
+| [After days in which the shared store refuses deletions, a stream's table never takes another record](streams-undeleted-files-outgrow-manifest.md) | fixed | new |
 | [A large stream is unreadable once its stopped cluster is restored from a backup, or moved](streams-unreadable-after-move.md) | fixed | streams 8 |
 | [An upgrade that changes the stored format abandons every stream](streams-upgrade-abandons-records.md) | fixed | streams (by hand) |
 | [One wrong date cuts `--retention` to about an hour](streams-wrong-date-cuts-retention.md) | fixed | streams 13b |
 | [A node on an unmounted, empty or old shared store writes records there and trims the log](streams-wrong-shared-store.md) | fixed | streams 4 |
 | [One value that cannot be cast ends a continuous query, and its windows are then deleted](windows-bad-value-ends-query.md) | fixed | windows 4 |
+| [A service that fails only some calls gives a continuous program's windows errors, for good](windows-flaky-service-fails-windows.md) | fixed | new |
 | [A continuous query ends for good when a table that it joins to is refreshed](windows-joined-table-ends-query.md) | fixed | windows 2, tables 2 |
 | [While a service that a continuous program calls is down, its windows are published with errors, for good](windows-program-outage-fails-windows.md) | fixed | new |
 | [Published windows and finished answers cannot be read once their stream, joined file or sample is gone](windows-stored-answers-load-their-inputs.md) | fixed | streams 5, windows 1, batch 1 |
@@ -52,6 +57,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A job that someone else cancels passes for a success, with an estimate for its answer](clients-cancel-as-success.md) | fixed | tables 6, clients 8 |
 | [The frame of an early stop silently lacks all but 10,000 of its groups](clients-early-stop-lacks-rows.md) | fixed | clients 10 |
 | [Python drops an index called 0, and narrows times in an index, a list or a column of objects](clients-frame-parts-lost.md) | fixed | new |
+| [A stored batch counts twice if its retry meets a proxy that refuses it in JSON](clients-halved-for-a-json-proxy.md) | fixed | new |
 | [A batch that is stored counts twice if its retry meets a proxy with a smaller limit](clients-halved-for-a-proxy.md) | fixed | new |
 | [A small answer loses an interval's nanoseconds](clients-interval-nanoseconds.md) | fixed | clients 21 |
 | [A batch that is retried after its key's hour counts twice](clients-key-expired.md) | fixed | clients (by reading) |
@@ -59,12 +65,14 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Different maps are sent as the same text, and a struct can lose a field on its way to a client](clients-nested-values-merged.md) | fixed | new |
 | [The page shows an open window's count as if it were final](clients-open-window-bare.md) | fixed | clients 12 |
 | [With no rows, the page hides that records were skipped](clients-page-hides-skipped.md) | fixed | clients 13 |
+| [The page misplaces emoji when it sorts, and ignores a struct's field that has a comma in its name](clients-page-sort-unusual.md) | fixed | new |
 | [The page sorts lengths of time, lists and structs as text](clients-page-sort.md) | fixed | clients 11 |
 | [Python alters periods, missing values and NumPy's times on their way in](clients-python-values-in.md) | fixed | clients 7 |
 | [A `db.send` that fails midway hides what it stored, so a retry doubles it](clients-send-fails-midway.md) | fixed | clients 3 |
 | [The shell runs other SQL than it was given](clients-shell-rewrites.md) | fixed | clients 16 |
 | [The page replaces a query with the one before it](clients-stale-query.md) | fixed | clients 18 |
 | [The table's blocks replaced one group's right interval with a narrow, wrong one](estimates-handover.md) | fixed | samples 1 |
+| [With `--sample-by`, `unseen` was too small for a key that recurs at the survey's stride](estimates-key-at-the-surveys-stride.md) | fixed | new |
 | [With `--sample-by`, a job stopped without a large group and said that none could be missing](estimates-large-key.md) | fixed | samples 9 |
 | [Without a sample, a sum has a finite interval until the block with its NaN is read, if the table is large or remote and its files do not count NaNs](estimates-nan-in-an-unread-block.md) | fixed | samples 10 |
 | [The bound on an unread row was too narrow for some expressions, and for a crowded compressed file](estimates-narrow-bounds.md) | fixed | new |
@@ -93,6 +101,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A filter on a `UNION ALL` of three branches may test another column than the one that a branch selects](sql-filter-on-union-reads-another-column.md) | fixed | new |
 | [Some functions give a wrong value, such as `extract(minute FROM a - b)`](sql-function-values.md) | fixed | sql 14 |
 | [`sqrt` of a `FLOAT` has seven digits, `trunc` of a `BIGINT` sixteen, and lengths of lists cannot be subtracted](sql-functions-in-narrow-types.md) | fixed | new |
+| [`round` and `trunc` of the greatest double to negative digits can give 0](sql-greatest-double-cut-to-zero.md) | fixed | new |
 | [A condition that tells `-0.0` from `0.0` is applied to both sides of a join on floats](sql-join-copies-sign-of-zero.md) | fixed | new |
 | [Two correlated conditions inside a derived table can be tested on each other's columns](sql-lifted-conditions-swap.md) | fixed | new |
 | [A `WITH` query that has a `LIMIT` gives other rows at each use](sql-limit-differs-at-each-use.md) | fixed | sql 9 |
@@ -106,6 +115,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`ORDER BY` an expression of two columns that are not selected gives random rows on a cluster](sql-plans-differ-between-nodes.md) | fixed | sql 1 |
 | [On the PostgreSQL port, some parameters and patterns change their meaning](sql-postgres-parameters.md) | fixed | sql 15 |
 | [A `RANGE` frame has rows from outside it if its offset is finer than the sort key](sql-range-offset-rounded.md) | fixed | new |
+| [`INTERSECT` and `EXCEPT` keep the left side's type, so a value's text can be wrong, and a row can come twice](sql-set-operation-keeps-left-type.md) | fixed | new |
 | [A value changes silently when it is converted, as in `WHERE dt > 2024-01-01`](sql-silent-conversions.md) | fixed | sql 12 |
 | [A subquery in `ORDER BY` is taken for a selected column that has its name](sql-sort-subquery-taken-for-a-column.md) | fixed | new |
 | [A correlated subquery in a join's `ON` reads the wrong table, or is refused](sql-subquery-in-join-condition.md) | fixed | new |
@@ -117,9 +127,11 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`nth_value(x, -1)` counts from the frame's end, and `regr_avgx` of an infinity is NaN](sql-window-functions-at-their-edges.md) | fixed | new |
 | [Zeros and NaNs inside lists compare by their bits, and -0.0 loses its sign](sql-zeros-and-nans.md) | fixed | sql 18 |
 | [On an existing topic, a deposed Kafka leader makes records late, or stops the stream for good](streams-deposed-kafka-leader.md) | fixed | streams 7 |
+| [On an existing topic, a deposed Kafka leader is believed if a follower is cut off with it](streams-deposed-leader-with-follower.md) | fixed | new |
 | [A flipped bit in a stream's table, or in a table of windows, gives a wrong exact answer](streams-flipped-bit-in-table.md) | fixed | streams 6 |
 | [A batch counts twice if a node that had a copy of it freezes until the key has expired](streams-frozen-node-doubles-a-batch.md) | fixed | streams (by reading) |
 | [After a machine sleeps, good records are called `future` for up to 10 s](streams-future-after-suspend.md) | fixed | streams 13a |
+| [If no clock answers just as a machine wakes, good records are called `future` for 10 s](streams-future-until-the-next-sync.md) | fixed | new |
 | [A batch still counts twice after a freeze of over three hours, or one that outlasts `--history`, or a suspend](streams-long-freeze-doubles-a-batch.md) | fixed | new |
 | [An embedded log whose disk has room for a probe, but not for a batch, makes the rest of a load of old records late](streams-nearly-full-log-taken-for-silence.md) | fixed | new |
 | [An outage of a few seconds during a load of old records makes all the rest late](streams-outage-taken-for-silence.md) | fixed | streams 3 |
@@ -153,12 +165,15 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A misdated record among a stream's first batches makes the rest of a backfill late](windows-misdated-first-record.md) | fixed | new |
 | [One misdated record makes the rest of a backfill late](windows-misdated-record-moves-watermark.md) | fixed | windows 3 |
 | [A restore of etcd that loses under a second can publish a window again with other rows](windows-reissued-after-restore.md) | fixed | streams 14 |
+| [`--since 1h` skips windows if the node that takes the submit has a fast clock](windows-since-by-a-wrong-clock.md) | fixed | new |
+| [Two misdated batches among a stream's first three make the rest of a backfill late](windows-two-misdated-first-batches.md) | fixed | new |
 
 ### Crashes and hangs
 
 | Bug | Status | Reported as |
 | --- | --- | --- |
 | [`cluster up` discards a new option, or stores one with which no node can start](clients-cluster-up-options.md) | fixed | tables 24, tables 25, clients 5 |
+| [On Ray, a `cluster up` whose options are refused still replaces the store's keys](clients-ray-refused-variables.md) | fixed | new |
 | [On a running Ray cluster, `cluster up` stores an option that parses but stops a node from starting, such as a missing `--config` file](clients-ray-unusable-option.md) | fixed | new |
 | [`cluster up` from another shell takes the store's keys from the nodes that start later on Ray](clients-ray-variables.md) | fixed | clients 5 |
 | [The page hangs in a seventh tab](clients-seventh-tab.md) | fixed | clients 9 |
@@ -177,6 +192,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [While the store is away, one job that writes to it stops every other query](jobs-waiting-for-a-store-holds-threads.md) | fixed | protocol 3, batch 3 |
 | [A hundred bytes of constants wedge or kill a node while the query is planned](security-constant-folding.md) | fixed | security 3 |
 | [A deeply nested Parquet file kills every node at `table add`](security-deep-parquet-schemas.md) | fixed | tables 9 |
+| [A node that an operator drains comes back, if it was already draining to restart](security-drain-during-a-restart.md) | fixed | new |
 | [Long values that a Parquet encoding hides make a node restart](security-encodings-hide-long-values.md) | fixed | new |
 | [A small answer with long names kills every node that is asked for it](security-json-outside-the-budget.md) | fixed | security 1 |
 | [An error that quotes a long value hangs its job and floods the log](security-long-error-messages.md) | fixed | security 5 |
@@ -258,6 +274,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A plain HTTP client waits 4 s for each node that it tries on the smaller side of a partition](jobs-plain-client-tries-cut-off-nodes.md) | fixed | new |
 | [A query is refused, or not, by whether its planning sample runs out of memory before it runs out of time](jobs-planning-sample-runs-out-of-memory.md) | fixed | new |
 | [A program's reducer that is being rebuilt on a busy node waits for a starved node, so a refresh can take over 10 s](jobs-program-waits-for-a-starved-node.md) | **open** | new |
+| [When most nodes restart, a rebuild stays on a busy survivor after they are back, so a refresh can take far over 10 s](jobs-rebuild-stays-on-a-busy-survivor.md) | **open** | new |
 | [A query's reducer that has left a starved node waits for that node's retained runs, and the refresh is late](jobs-rebuild-waits-for-a-starved-node.md) | fixed | new |
 | [On a fast, quiet machine, a short job's only reducer is left on a slow node](jobs-reducer-stays-on-a-slow-node.md) | fixed | new |
 | [Under the load of 80 analysts, a refresh can be late on a virtual machine that is denied part of its time](jobs-refresh-is-late-when-time-is-stolen.md) | fixed | new |
@@ -302,13 +319,16 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [In Kafka, one node whose clock is over an hour fast stops a stream's windows during a silence, and refuses batches](streams-fast-clock-stalls-kafka-watermark.md) | fixed | new |
 | [A small node that takes in records at full speed goes over its memory budget](streams-ingest-passes-small-budget.md) | fixed | windows 6 |
 | [A node that spells --store otherwise silently founds an empty cluster of its own](streams-other-spelling-of-store.md) | fixed | streams (by hand) |
+| [A batch that takes over 5 s to reach its Kafka broker gets 503 at every try](streams-slow-kafka-append.md) | **open** | new |
 | [An empty `x.csv` among Parquet files has the table refused](tables-empty-file-mixes-formats.md) | fixed | tables (by reading) |
 | [A query that returns DuckDB's infinite date fails](tables-infinite-date.md) | fixed | tables 30 |
 | [Python cannot add a Polars frame with a Categorical column](tables-polars-categorical.md) | fixed | tables 29 |
+| [Python cannot print a large answer that has a date after the year 9999](tables-python-distant-dates-printed.md) | fixed | new |
 | [Python raises `ArrowInvalid` for a date after the year 9999](tables-python-distant-dates.md) | fixed | tables (seen once) |
 | [A continuous query does not report the records that are skipped in a table that it joins](tables-windows-hide-skipped-records.md) | fixed | new |
 | [A continuous query with a HAVING that is never true is refused, with a message about unions](windows-false-condition-is-refused.md) | fixed | new |
 | [A few records with huge keys end another user's continuous query](windows-huge-keys-end-a-query.md) | fixed | new |
+| [One group that outgrows a merge ends a continuous job](windows-large-group-ends-a-query.md) | **open** | new |
 | [A reader of windows is not told that records were left out as late](windows-late-records-not-reported.md) | fixed | windows 3 |
 | [A window with records is left out if a HAVING on its group key removes them all](windows-left-out-for-having.md) | fixed | windows 8 |
 | [A window with records is left out if a QUALIFY on its partition key removes them all](windows-left-out-for-qualify.md) | fixed | new |

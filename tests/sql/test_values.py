@@ -132,10 +132,16 @@ def test_a_function_computes_in_a_type_that_holds_its_result(judge, sql):
 @cases(
     whole="SELECT id, trunc(id * 1e11::DOUBLE, -11), trunc(id * 1.5::FLOAT, -39) FROM t",
     to_the_bit="SELECT trunc(id * 123456.7::DOUBLE, -5) % 1e5 = 0, trunc((id * 3000)::FLOAT, -3) = id * 3000 FROM t",
-    by_a_column="SELECT id, trunc(1e11::DOUBLE, (-id % 12)::INTEGER) FROM t",
+    by_a_column="SELECT id, trunc(1e11::DOUBLE, (-10 - id % 2)::INTEGER) FROM t",
 )
 def test_a_float_is_truncated_to_negative_digits(judge, sql):
     judge.check(sql)
+
+
+@pytest.mark.parametrize("function", ["round", "trunc"])
+def test_the_greatest_double_is_not_cut_to_zero(judge, function):
+    """It often stands for "no limit"."""
+    judge.check(f"SELECT id, {function}(1.7976931348623157e308, (-id)::INTEGER) > 1e308 FROM t")
 
 
 @cases(
