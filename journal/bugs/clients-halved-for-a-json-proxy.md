@@ -16,3 +16,7 @@ too.
 
 **Cost.** A send through such a proxy, if its limit is below the size of a batch, now stops as it does at any other
 proxy. It can be resumed once the limit is raised.
+
+**Attacked.** By reading every place where a node, of this release or of 96875c7, replies 413: each ends with those
+words. The tests of halving were run for both senders and both limits. Only a proxy that ends its own message with the
+same words would still be taken for a node.

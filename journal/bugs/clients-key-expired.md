@@ -14,7 +14,7 @@ on a clock that stops while a laptop sleeps.
 records that are in doubt and sends nothing.
 
 **Attacked.** By reading only: both senders check the time before every try, hedges included, and a resumed batch keeps
-its first time, as do Python's halves. A wall clock that is set back by over ten minutes during the retries would still
-defeat the check.
+its first time, as do Python's halves. A wall clock that is set back by over ten minutes
+[still defeats the check](clients-resumed-after-clock-set-back.md), as a run has shown.
 
 **Cost.** None.

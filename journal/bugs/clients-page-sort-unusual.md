@@ -13,3 +13,7 @@ named `kg, net` were left unsorted.
 **Fix.** Text is compared by its code points, and a type is split only at a comma that follows a whole field.
 
 **Cost.** None.
+
+**Attacked.** By running the page's comparison: 6,561 pairs of strings around the edges of UTF-16 agreed with the order
+of their bytes, and structs were tried with eleven kinds of field. [Two kinds of
+name](clients-page-sort-ambiguous-field.md) still defeat it.

@@ -13,3 +13,7 @@ but the next node to start had the other keys.
 **Fix.** The old variables are put back with them. An `up` that changes only variables stores them untried, as before.
 
 **Cost.** None.
+
+**Attacked.** By reading, and by running its test. The old variables are stored before the monitor that reads them is
+restarted, and a cluster that had none gets none. A `cluster up` that is killed while it waits puts back neither options
+nor variables.

@@ -15,3 +15,10 @@ the controller does, and needs only one of them.
 
 **Cost.** A probe makes a few more requests for metadata. Windows wait while the nodes cannot reach one in-sync replica: after a
 follower's death, that is until Kafka drops it from the list. An unclean election can still deceive us, and `create` warns of those.
+
+**Attacked.** By running, beside the build before it, with six brokers and topics of three and six replicas. The median
+lag of an idle watermark was 1.8 s or less in both. With a broker paused or killed, or two killed at once, the worst lag
+was at most 1.2 s more than before, and each recovered. Of 18 new streams, each had a fresh watermark within 3.5 s. But
+in one run, on brokers that had just started on a busy machine, the watermarks of two streams stood for over 10 s, and
+the older build's did not. The likely cause is a replica that took over the 0.5 s that it is given to answer, which most
+could outvote before. That makes windows late, and never wrong.

@@ -15,5 +15,11 @@ only at a start, and before a window was published.
 after a page of decisions is written. The records wait in the log.
 
 **Cost.** A listing of one small folder and a read of the metadata store for each of those, so about one every 2 s for a busy partition.
-A copy that is under two heartbeats old passes, and so does one that is mounted between the check and the commit's writes. A batch job's
-writes are not checked in this way.
+A copy that is under two heartbeats old passes, as it does at a start; one that lacks nothing cannot be told from a store that has been
+moved. A batch job's writes are not checked in this way.
+
+**Attacked.** By running, for false alarms: three nodes and twelve busy partitions went through 25 pauses of up to 3 s,
+a store that was away for 8 s, and the death of the node that sends heartbeats. No node stopped or reported an old
+store, and all 1,417 records were tabled once. By reading, a full store passes the check, and a listing that races with
+a heartbeat at worst restarts the writer. A copy that is mounted in the middle of a heartbeat [broke
+it](streams-heartbeat-lands-in-old-store.md), and that is still open.

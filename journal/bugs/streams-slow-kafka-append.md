@@ -12,3 +12,6 @@ Nothing that was acknowledged is lost.
 
 **Tried.** No fix yet. The time could grow with the batch, or with each failure, as [a fetch's does](streams-slow-kafka-fetch.md). But the same limit
 ends the wait for a dead broker, and all of a node's partitions share one producer, so that needs the fault tests to be run again. Smaller batches get through.
+
+**Attacked.** Its expected failure was run, and is the 503 described. It is certain: the random bytes need at least 14 s
+on that link, and an append is abandoned after 10 s at most.

@@ -14,3 +14,7 @@ adding to it. At the limit a commit fails, and restarts the writer before its tu
 **Fix.** A manifest is stored with at most 8,192 such names.
 
 **Cost.** The files beyond those are left behind, until the stream is dropped.
+
+**Attacked.** By reading, and by running its test. The names that are dropped are of files that no table lists, so no
+record depends on them, and a file that a job has pinned is only left behind. Every write of a manifest passes the
+bound, and 8,192 names take about 250 KB.

@@ -13,3 +13,7 @@ printed.
 **Fix.** A value that Python cannot hold is shown as text.
 
 **Cost.** None.
+
+**Attacked.** By running, as text and as HTML, on answers of a million rows: years before 1 and after 9999, timestamps
+with and without a zone, such values in maps, nested lists and structs, long intervals, nulls and repeated names. All
+were printed.

@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from contextlib import closing, suppress
+from functools import partial
 from itertools import pairwise
 from pathlib import Path
 
@@ -14,6 +15,7 @@ import pytest
 from faults.chaos.rigs import FAKETIME
 from support import streams
 from support.api import Api, RefusedError
+from support.bugs import known_bug
 from support.kafka import running_kafka
 from support.live_stream import (
     eventually,
@@ -151,6 +153,28 @@ def test_a_copy_that_reaches_the_log_after_its_key_has_expired_counts_once(tmp_p
         wait_until(lambda: streams.watermark_s(api, "scans") > time.time() + 4100, "the key has expired")
         copy.rename(messages / "1")
         deliver(api, [scan(1, time.time() + 4230)], "1")
+        wait_until(lambda: {"id": 1} in answer(api, "SELECT id FROM scans"), "the table has the last record")
+        assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": 0}, {"id": 1}]
+
+
+@known_bug("clients-resumed-after-clock-set-back")
+def test_a_send_that_is_resumed_after_its_machines_clock_was_set_back_counts_once(tmp_path):
+    """Eighty minutes pass for the cluster, and the sender's clock is set back by as much."""
+    variables, set_offset = settable_clock(tmp_path / "clock")
+    with Nodes(tmp_path) as nodes:
+        api = nodes.start("a", variables)
+        create(api, partitions=1, idle="1s")
+        position = f"0:1:{int(time.time())}-{'0' * 32}"
+        command = nodes.firstlight.command("stream", "send", "scans", cluster=api.url, resume=position)
+        send = partial(subprocess.run, command, input=json.dumps(scan(0, time.time())), text=True)
+        send(env=nodes.firstlight.environment(), check=True)
+        wait_until(lambda: tabled(api), "the table has the record")
+        for offset_s in (4200, 4800):
+            set_offset(offset_s)
+            later_s = time.time() + offset_s
+            wait_until(lambda later_s=later_s: streams.watermark_s(api, "scans") > later_s - 100, "the key has expired")
+        send(env=nodes.firstlight.environment())
+        deliver(api, [scan(1, time.time() + 4830)], "1")
         wait_until(lambda: {"id": 1} in answer(api, "SELECT id FROM scans"), "the table has the last record")
         assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": 0}, {"id": 1}]
 

@@ -5,6 +5,7 @@ import bisect
 import os
 import re
 import shutil
+import signal
 import subprocess
 import time
 from contextlib import suppress
@@ -15,6 +16,7 @@ import pytest
 from faults.chaos import sandbox
 from support.api import Api, RefusedError
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
 from support.machines import SMALL, Nodes, away, run_in_sandbox
@@ -108,24 +110,44 @@ def test_a_store_that_is_unmounted_under_a_running_node_takes_no_record_and_ends
         assert api.json("GET", f"/v1/jobs/{job}")["state"] == "running"
 
 
-def test_an_old_copy_of_the_store_that_is_mounted_under_a_running_node_takes_no_record(tmp_path):
+@pytest.mark.parametrize(
+    "when",
+    ["between_heartbeats", pytest.param("in_a_heartbeat", marks=known_bug("streams-heartbeat-lands-in-old-store"))],
+)
+def test_an_old_copy_of_the_store_that_is_mounted_under_a_running_node_takes_no_record(tmp_path, when):
+    """`in_a_heartbeat` stands in for a heartbeat that checks the real store, and then writes to the copy."""
     with Nodes(tmp_path) as nodes:
         api, store = nodes.start("a"), tmp_path / "shared" / "store"
         create(api, partitions=1)
         nodes.stop("a")
         backup = shutil.copytree(store, tmp_path / "backup")
-        api = nodes.start("a")
+        api, node = nodes.start("a"), nodes.running["a"]
 
         def last_heartbeat(folder: Path) -> int:
             return max([0, *(int(it.name) for it in folder.glob("*/heartbeats/*") if it.name.isdigit())])
 
+        def freeze_between_heartbeats() -> Path | None:
+            """The last heartbeat's marker. The next heartbeat begins at least a second after that was written."""
+            node.send_signal(signal.SIGSTOP)
+            os.waitpid(node.pid, os.WUNTRACED)
+            marker = next(store.glob(f"*/heartbeats/{last_heartbeat(store):020}"))
+            if time.time() - marker.stat().st_ctime < 0.9:
+                return marker
+            return node.send_signal(signal.SIGCONT)
+
         wait_until(lambda: last_heartbeat(store) > last_heartbeat(backup) + 2, "the backup is old")
+        marker = wait_until(freeze_between_heartbeats, "no heartbeat is under way")
         mounted = store.rename(tmp_path / "elsewhere")
         backup.rename(store)
+        if when == "in_a_heartbeat":
+            marker.parent.mkdir(exist_ok=True)
+            marker.touch()
+        node.send_signal(signal.SIGCONT)
         post(api, "scans", [scan(0, time.time() - 3600), scan(1, time.time())])
         wait_until(
             lambda: tabled(api) or "gone back in time" in (tmp_path / "a.log").read_text(), "a commit has been tried"
         )
+        assert tabled(api) == 0, "the copy took records"
         store.rename(backup)
         mounted.rename(store)
 
