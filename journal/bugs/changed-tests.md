@@ -102,4 +102,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/sim/tests/seeds.rs`, `crates/sim/tests/stories/{overload,starvation}.rs` and `tests/programs/test_output.py` only gain tests. Second reader, by reading the whole difference from 96875c7 to 5cdc591 in `tests/faults`, `tests/external` and `crates/sim`: every other change to a test that existed there is listed above. None is less strict, but for what the entries on `test_limits.py`, the `measured` fault test and the simulator's `stopped` already say.
 - `docs/tutorial.md` and `docs/reading-estimates.md`, which `tests/api/test_guides.py` runs: their examples of `--until-error` showed an early stop from blocks, which that small table no longer allows. The tutorial's now runs on its cluster, after the sample is built. The other guide's needs that cluster, so the test no longer runs it; its output had never been compared. Every `output` block is unchanged. Second reader, by reading: one command fewer is run, but no assertion is lost, and the tutorial still runs `--until-error`.
 - `tests/streams/test_senders.py`: the gateway's stand-in for a node's refusal now ends with a node's words, since [the senders tell a node's 413 by them](clients-halved-for-a-json-proxy.md). No assertion changed.
-- `tests/programs/test_program_values.py::test_a_node_does_not_delete_files_that_it_did_not_make` gains a second file that must survive, for [a new bug](programs-node-deletes-users-spill-file.md). The old assertion is unchanged.
+- `tests/programs/test_program_values.py::test_a_node_does_not_delete_files_that_it_did_not_make` gains a second file that must survive, for [a new bug](programs-node-deletes-users-spill-file.md). The old assertion is unchanged. Second reader: stricter; it fails without the fix.

@@ -12,3 +12,7 @@
 **Fix.** The rest of the name must be a number too, as in every spill.
 
 **Cost.** None.
+
+**Attacked.** By killing a node in mid-spill, and adding `my.spill`, `.spill`, `-1.spill`, `1.2.spill` and `7.txt`. Its
+next start deleted all its own spills, and none of those. A user's `7.spill` in that folder would still go: a spill has
+no header, so nothing tells such a file from one that an earlier build left.

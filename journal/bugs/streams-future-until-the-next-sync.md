@@ -16,3 +16,6 @@ that was last agreed, as the guide says, since it cannot tell a sleep from a dat
 
 **Cost.** A lone node whose date was set wrongly writes an empty object below `clocks/` five times a second, until the
 date is mended or a peer joins.
+
+**Attacked.** By moving one node's date 600 s either way while its only peer was stopped, or frozen, and sending 60
+batches. All were on time, the median one took under 10 ms, and the frequent tries ended when the peer was back.

@@ -13,5 +13,9 @@ deleted after an hour's grace.
 **Fix.** The end of a continuous job is recorded only by the cluster's time, so its clean-up waits for that. A batch
 job's does not wait, since it can be run again.
 
-**Cost.** Until the node can check its clock, the ended query keeps its pin on the stream's history, and the node logs a
-warning at each try.
+**Cost.** Until the node can check its clock, the ended query's retention does not start, and the node logs a warning
+twice a second. The query's pin on the stream's history is released at once.
+
+**Attacked.** By running, on such a lone node: a cancel and a second one, the list of jobs, a watch, a query of the
+windows, a new query under the same name, the stream's drop and a drain. Each took under a second, the node did not
+spin, and the warnings ended once a peer was back.

@@ -16,3 +16,6 @@ times, and no other, looks just like one that was given a bad record.
 
 **Cost.** After an outage, the first bad record is tried four more times, which delays its window's error by 1 to 16 s.
 While the service stays flaky, that error can wait for minutes.
+
+**Attacked.** By running a mapper, and then a reducer, on two nodes, that failed half of their calls at random for 20 s,
+with a bad record afterwards. Each job had just one failed window, and all its 230 good records in the others.

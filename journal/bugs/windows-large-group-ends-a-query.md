@@ -16,3 +16,6 @@ the limit. The job then no longer failed, but in most runs on busy cores it gave
 because the merge lacked memory at each try. A silent stall is worse than an error, so that was undone.
 
 **Cost.** None.
+
+**Attacked.** The test's case was run 24 times on overloaded cores, with the query submitted before, amid and after the
+records. The job failed with that message each time. The test takes 6 s, or 16 s on a busy core.

@@ -13,3 +13,7 @@ none of the windows of 30 fresh records, and no error. At the other nodes it pub
 **Fix.** It is counted back from the cluster's time.
 
 **Cost.** A node that cannot check its clock answers such a submit with 503, as it does batches.
+
+**Attacked.** By submitting with `--since 1h` as soon as a node was up: a cluster's only node, its second, one that came
+back alone, and one whose peer was frozen. All were accepted. Only a lone node with a wrong date refused, and it still
+took `--since start`.
