@@ -24,5 +24,5 @@ as the guide says of a second batch. No rule can tell them from the start of a l
 Asking for a third would only move the case to three batches, and hold a sparse stream's windows for longer.
 
 **Attacked.** By running loads on seven partitions, before and after the fix, which showed the second cost and the
-remaining case. No test sends that case's order of batches. This test and the older ones of a misdated first batch
+remaining case. No test in its file sends that order. This test and the older ones of a misdated first batch
 passed five times on overloaded cores.
