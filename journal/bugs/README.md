@@ -2,15 +2,17 @@
 
 | Class | Fixed | Open |
 | --- | ---: | ---: |
-| Lost data | 21 | 0 |
-| Wrong answers | 112 | 1 |
+| Lost data | 21 | 1 |
+| Wrong answers | 113 | 2 |
 | Crashes and hangs | 43 | 0 |
 | Security | 16 | 1 |
 | Other broken promises | 79 | 18 |
-| **All** | 271 | 20 |
+| **All** | 272 | 22 |
 
 ## Open, and losing data or giving a wrong answer
 
+- A send that is resumed after an hour can count one batch twice, if its machine's clock was set back meanwhile. ([More](clients-resumed-after-clock-set-back.md))
+- An old copy of the `--store` folder takes a stream's records if it is mounted under a running node in the middle of a heartbeat. ([More](streams-heartbeat-lands-in-old-store.md))
 - Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
 
 The counts leave out the README's [issues that no test shows](../../README.md#known-issues-that-no-test-shows). Four of those
@@ -32,6 +34,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A node deletes a `programs` folder that it did not make](programs-node-deletes-users-folder.md) | fixed | tables 26 |
 | [A node deletes a file in `spills` that it did not make, if its name ends in `.spill`](programs-node-deletes-users-spill-file.md) | fixed | new |
 | [One damaged batch in the log keeps all later ones out of the table](streams-damaged-batch-strands-others.md) | fixed | streams 12 |
+| [An old copy of the `--store` folder takes a stream's records if it is mounted under a running node in the middle of a heartbeat](streams-heartbeat-lands-in-old-store.md) | **open** | new |
 | [A node that wakes from a suspend can acknowledge a batch for a stream that has been dropped](streams-lease-across-suspend.md) | fixed | streams, by hand |
 | [A node with a wrong clock that is alone for a moment makes fresh records late for hours, and forgets idempotency keys](streams-lone-clock-believed.md) | fixed | streams 2, windows 5 |
 | [A lone node with a slow date cuts the retention of a query that ends there to an hour](streams-lone-slow-date-cuts-retention.md) | fixed | new |
@@ -65,9 +68,11 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Different maps are sent as the same text, and a struct can lose a field on its way to a client](clients-nested-values-merged.md) | fixed | new |
 | [The page shows an open window's count as if it were final](clients-open-window-bare.md) | fixed | clients 12 |
 | [With no rows, the page hides that records were skipped](clients-page-hides-skipped.md) | fixed | clients 13 |
+| [The page does not sort structs by a field whose name has an unmatched parenthesis, or capitals before a comma](clients-page-sort-ambiguous-field.md) | fixed | new |
 | [The page misplaces emoji when it sorts, and ignores a struct's field that has a comma in its name](clients-page-sort-unusual.md) | fixed | new |
 | [The page sorts lengths of time, lists and structs as text](clients-page-sort.md) | fixed | clients 11 |
 | [Python alters periods, missing values and NumPy's times on their way in](clients-python-values-in.md) | fixed | clients 7 |
+| [A send that is resumed after an hour can count one batch twice, if its machine's clock was set back meanwhile](clients-resumed-after-clock-set-back.md) | **open** | new |
 | [A `db.send` that fails midway hides what it stored, so a retry doubles it](clients-send-fails-midway.md) | fixed | clients 3 |
 | [The shell runs other SQL than it was given](clients-shell-rewrites.md) | fixed | clients 16 |
 | [The page replaces a query with the one before it](clients-stale-query.md) | fixed | clients 18 |

@@ -1,6 +1,6 @@
 # The page does not sort structs by a field whose name has an unmatched parenthesis, or capitals before a comma
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Tests:** `tests/api/test_web_answers.py::test_the_page_sorts_unusual_text_and_structs_as_sql_does`
@@ -11,5 +11,6 @@ column. Their values are right. A name such as `weight KG, net` has the same eff
 **Cause.** [The page finds the fields in the type's text](clients-page-sort-unusual.md), where names are not quoted. The
 first name hides the comma that follows it, and the second reads as a field `weight` of type `KG`, and another.
 
-**Tried.** No fix yet. The text alone is ambiguous, so the page must take the names from a value, or the API must quote
-them.
+**Fix.** The page takes the names from the column's values, and puts numbers in their place before it splits the type.
+
+**Cost.** One more pass over a column's values for each sort.

@@ -16,4 +16,4 @@ named `kg, net` were left unsorted.
 
 **Attacked.** By running the page's comparison: 6,561 pairs of strings around the edges of UTF-16 agreed with the order
 of their bytes, and structs were tried with eleven kinds of field. [Two kinds of
-name](clients-page-sort-ambiguous-field.md) still defeat it.
+name](clients-page-sort-ambiguous-field.md) defeated it, and are mended.

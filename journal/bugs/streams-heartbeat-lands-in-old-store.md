@@ -16,5 +16,6 @@ same way.
 
 **Tried.** No fix yet. Two were weighed, by reading. The check could demand the previous marker too, but overlapping
 heartbeats can delete that one, and every table would then stop for good. Or a node could write through a handle on the
-folder that it checked, which the library for stores does not offer. Stop the nodes before mounting anything at
+folder that it checked, which the library for stores does not offer. A third, also not built, is to make each marker a hard link to the
+last, and to check again between a commit's files and its manifest. Stop the nodes before mounting anything at
 `--store`: a start is checked.

@@ -25,6 +25,7 @@ These were found by reading, or seen once. None has a test yet.
 - On busy cores, a large join took 5.5 s to redo the work of a killed node, and a program 5.3 s for that of a minority, so their refreshes took 10.9 and 10.7 s. [A large distinct count](jobs-large-distinct-count-keeps-its-thread.md) ran beside both, and is the likely cause ([the ninth audit](../audit/runs.md)).
 - At a load of 118 to 135 on 32 cores, a program had no refresh for 12.5 s around a slow node, and none of its work was moved. A union at 97% had none for 14.8 s: its work left a deaf node within 3 s, the recovery took 4.1 s, and the rest of the job 5.6 s ([the tenth audit](../audit/runs.md)).
 - On starved cores, with no fault left, batches to a stream in Kafka often took seconds each, for three minutes. The cause was not traced ([the tenth audit](../audit/runs.md)).
+- `make chaos` was begun on the build of 5cdc591, at a load of 130 to 210 on 32 cores, and [failed](../audit/runs.md#make-chaos): a job with large state had no refresh for 120 s. It finished later.
 
 One report turned out to be no bug. `suite` 7 says that a later stage of a Rust program could mix two attempts, but
 `Registry::plan` gives such a program no stages. The guarantees said so wrongly, and have been mended.

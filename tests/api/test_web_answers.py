@@ -8,7 +8,6 @@ import pytest
 
 from support.binary import Firstlight
 from support.browser import Tab, running_chromium
-from support.bugs import known_bug
 from support.clients import SMALL, create_stream, eventually, line
 from support.cluster import running_cluster
 
@@ -53,10 +52,7 @@ def test_the_page_sorts_a_column_by_its_values(tab, values, order):
     [
         "('😀', 'c'), ('\uff21', 'b'), ('', 'a')",
         "({'kg, net': 10}, 'c'), ({'kg, net': 9}, 'b'), ({'kg, net': 1}, 'a')",
-        pytest.param(
-            "({'a(': 10, 'z': 0}, 'c'), ({'a(': 9, 'z': 0}, 'b'), ({'a(': 1, 'z': 0}, 'a')",
-            marks=known_bug("clients-page-sort-ambiguous-field"),
-        ),
+        "({'a(': 10, 'z': 0}, 'c'), ({'a(': 9, 'z': 0}, 'b'), ({'a(': 1, 'z': 0}, 'a')",
     ],
     ids=["beyond-16-bits", "comma-in-a-name", "unmatched-parenthesis"],
 )

@@ -12,17 +12,32 @@ const UNIT_SECONDS = { year: 360 * 86_400, mon: 30 * 86_400, day: 86_400, hour: 
 export const isNumericType = (type: string) =>
   /^(U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?( UNSIGNED)?|(DECIMAL|DOUBLE|FLOAT|REAL)[^[]*)$/i.test(type);
 
-/** Compares two values of a type, neither of which is NULL. */
-export function orderOf(type: string): Compare {
+/** Compares two of a column's `values`, neither of which is NULL. */
+export function orderOf(type: string, values: Value[]): Compare {
+  // A type does not quote its fields' names, which may hold any text. So they are taken from the values, and numbered.
+  const names = [...new Set(values.flatMap(namesIn))].sort((a, b) => b.length - a.length);
+  const anyName = names.map((name) => name.replace(/\W/g, "\\$&")).join("|");
+  const field = new RegExp(`(?<=STRUCT\\(|, )(?:${anyName}) (?=[A-Z])`, "g");
+  const numbered = type.replace(field, (found) => `#${names.indexOf(found.slice(0, -1))} `);
+  return orderOfNumbered(numbered, names);
+}
+
+function namesIn(value: Value): string[] {
+  if (value === null || typeof value !== "object") return [];
+  const inner = Object.values(value).flatMap(namesIn);
+  return Array.isArray(value) ? inner : [...Object.keys(value), ...inner];
+}
+
+function orderOfNumbered(type: string, names: string[]): Compare {
   if (type.endsWith("[]")) {
-    const item = nullsLast(orderOf(type.slice(0, -2)));
+    const item = nullsLast(orderOfNumbered(type.slice(0, -2), names));
     return (a: Value[], b: Value[]) =>
       a.slice(0, b.length).reduce((order: number, it, place) => order || item(it, b[place]), 0) || a.length - b.length;
   }
   if (type.startsWith("STRUCT(")) {
-    const fields = fieldsOf(type.slice("STRUCT(".length, -1)).map(([name, type]) => ({
-      name,
-      compare: nullsLast(orderOf(type)),
+    const fields = fieldsOf(type.slice("STRUCT(".length, -1)).map(([number, type]) => ({
+      name: names[number]!,
+      compare: nullsLast(orderOfNumbered(type, names)),
     }));
     return (a, b) => fields.reduce((order, { name, compare }) => order || compare(a[name], b[name]), 0);
   }
@@ -68,20 +83,17 @@ function nanoseconds(interval: string) {
   return total;
 }
 
-/** A field of a struct's type. Its name is not quoted, and may have spaces and commas, but a type is in capitals. */
-const FIELD = /^ ?(.*?) ((?:STRUCT\(.*\)|DECIMAL\(.*\)|TIMESTAMP WITH TIME ZONE|[A-Z]+(?: UNSIGNED)?)(?:\[\])*)$/s;
-
-/** Splits `name TYPE, ...` at the commas that follow a type, outside parentheses. */
-function fieldsOf(list: string): [string, string][] {
+/** Splits `#0 TYPE, #1 TYPE` at the commas outside parentheses. */
+function fieldsOf(list: string): [number, string][] {
   const pieces = [""];
   let depth = 0;
   for (const letter of list) {
     depth += Number(letter === "(") - Number(letter === ")");
-    if (letter === "," && depth === 0 && FIELD.test(pieces.at(-1)!)) pieces.push("");
+    if (letter === "," && depth === 0) pieces.push("");
     else pieces[pieces.length - 1] += letter;
   }
   return pieces.map((piece) => {
-    const [, name = "", type = ""] = FIELD.exec(piece) ?? [];
-    return [name, type];
+    const [, number, type = ""] = /^ ?#(\d+) (.*)$/s.exec(piece) ?? [];
+    return [Number(number), type];
   });
 }

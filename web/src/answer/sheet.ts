@@ -57,7 +57,8 @@ export const nameOf = (row: Row, keys: Column[]) => keys.map(({ name }) => label
 export function sorted(lines: Line[], columns: Column[], sort: Sort) {
   const column = columns.find(({ name }) => name === sort?.column);
   if (!column) return lines;
-  const [compare, sign] = [orderOf(column.type), sort!.isDescending ? -1 : 1];
+  const values = lines.map(({ row }) => row[column.name] ?? null);
+  const [compare, sign] = [orderOf(column.type, values), sort!.isDescending ? -1 : 1];
   return lines.toSorted((one, other) => {
     const [a, b] = [one.row[column.name] ?? null, other.row[column.name] ?? null];
     return a === null || b === null ? Number(a === null) - Number(b === null) : sign * compare(a, b);
