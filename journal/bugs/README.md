@@ -2,17 +2,16 @@
 
 | Class | Fixed | Open |
 | --- | ---: | ---: |
-| Lost data | 21 | 1 |
+| Lost data | 22 | 0 |
 | Wrong answers | 113 | 2 |
 | Crashes and hangs | 43 | 0 |
 | Security | 16 | 1 |
 | Other broken promises | 79 | 18 |
-| **All** | 272 | 22 |
+| **All** | 273 | 21 |
 
 ## Open, and losing data or giving a wrong answer
 
 - A send that is resumed after an hour can count one batch twice, if its machine's clock was set back meanwhile. ([More](clients-resumed-after-clock-set-back.md))
-- An old copy of the `--store` folder takes a stream's records if it is mounted under a running node in the middle of a heartbeat. ([More](streams-heartbeat-lands-in-old-store.md))
 - Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
 
 The counts leave out the README's [issues that no test shows](../../README.md#known-issues-that-no-test-shows). Four of those
@@ -34,7 +33,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A node deletes a `programs` folder that it did not make](programs-node-deletes-users-folder.md) | fixed | tables 26 |
 | [A node deletes a file in `spills` that it did not make, if its name ends in `.spill`](programs-node-deletes-users-spill-file.md) | fixed | new |
 | [One damaged batch in the log keeps all later ones out of the table](streams-damaged-batch-strands-others.md) | fixed | streams 12 |
-| [An old copy of the `--store` folder takes a stream's records if it is mounted under a running node in the middle of a heartbeat](streams-heartbeat-lands-in-old-store.md) | **open** | new |
+| [An old copy of the `--store` folder takes a stream's records if it is mounted under a running node in the middle of a heartbeat](streams-heartbeat-lands-in-old-store.md) | fixed | new |
 | [A node that wakes from a suspend can acknowledge a batch for a stream that has been dropped](streams-lease-across-suspend.md) | fixed | streams, by hand |
 | [A node with a wrong clock that is alone for a moment makes fresh records late for hours, and forgets idempotency keys](streams-lone-clock-believed.md) | fixed | streams 2, windows 5 |
 | [A lone node with a slow date cuts the retention of a query that ends there to an hour](streams-lone-slow-date-cuts-retention.md) | fixed | new |

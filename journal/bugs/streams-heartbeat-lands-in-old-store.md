@@ -1,9 +1,9 @@
 # An old copy of the `--store` folder takes a stream's records if it is mounted under a running node in the middle of a heartbeat
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
-- **Tests:** `tests/faults/test_stream_stores.py::test_an_old_copy_of_the_store_that_is_mounted_under_a_running_node_takes_no_record`
+- **Tests:** `tests/faults/test_stream_stores.py::test_an_old_copy_of_the_store_that_is_mounted_under_a_running_node_takes_no_record`, `crates/storage/src/streams/tests.rs::a_file_is_not_listed_if_the_store_was_swapped_while_it_was_written`
 
 **How it showed.** A node was frozen as it raised the count of heartbeats, and an old copy took the store's place. The
 table was committed to the copy. Once the real store was back, a query of the stream failed for a missing file, which
@@ -14,8 +14,9 @@ writes to the metadata store, and then writes its marker, by path. A copy that i
 and passes from then on. A copy that is mounted between a commit's check and its writes gets that commit's file in the
 same way.
 
-**Tried.** No fix yet. Two were weighed, by reading. The check could demand the previous marker too, but overlapping
-heartbeats can delete that one, and every table would then stop for good. Or a node could write through a handle on the
-folder that it checked, which the library for stores does not offer. A third, also not built, is to make each marker a hard link to the
-last, and to check again between a commit's files and its manifest. Stop the nodes before mounting anything at
-`--store`: a start is checked.
+**Fix.** A store must have the last marker that was seen in it, or two later ones. The real store always has, since a heartbeat deletes
+only those below the last that it saw, and only after it has written its own. The copy has just the one stray marker, and so
+gets no other. The table's writer also checks again between writing a file and listing it in the manifest.
+
+**Cost.** Each commit and each merge makes one more listing of a small folder, and one more read of the metadata store. A copy that is both
+mounted and taken away again during one write is still not noticed.

@@ -120,13 +120,15 @@ impl RollbackDetector {
 
     async fn beat(&self) -> Result<(), Failure> {
         // The previous marker stays too, since a listing that is under way may miss the new one.
-        for stale in self.mark().await?.iter().rev().skip(1) {
-            self.store.delete(stale).await?;
+        let markers = self.mark().await?;
+        let previous = last_of(&markers);
+        for stale in counts_of(&markers).filter(|&count| count < previous) {
+            self.store.delete(&marker_key(stale)).await?;
         }
         Ok(())
     }
 
-    /// Fails if a marker is ahead of the count, or one that was seen has gone with no successor. The markers are read
+    /// Fails if a marker is ahead of the count, or one that was seen has gone without successors. The markers are read
     /// first, so a heartbeat between the two reads cannot make the count seem to be behind.
     async fn check(&self) -> Result<(Vec<String>, StoredCluster), Failure> {
         let markers = self.store.list(MARKERS).await?;
@@ -137,9 +139,9 @@ impl RollbackDetector {
             let how = format!("it is at heartbeat {count}, and the shared store has seen heartbeat {last}");
             return Err(self.meta.report_rollback(&how));
         }
-        if last < seen && last_of(&self.store.list(MARKERS).await?) < seen {
+        if !has_reached(&markers, seen) && !has_reached(&self.store.list(MARKERS).await?, seen) {
             return Err(Failure::Transient(format!(
-                "the shared store has gone back in time: it is at heartbeat {last}, and was once at {seen}. Put the \
+                "the shared store has gone back in time: it lacks heartbeat {seen}, which it once had. Put the \
                  current one back; or, to go on without all that was stored since, create the empty file {}",
                 self.store.location_of(&marker_key(seen))
             )));
@@ -165,8 +167,19 @@ fn marker_key(heartbeat: u64) -> String {
     format!("{MARKERS}/{heartbeat:020}")
 }
 
+fn counts_of(markers: &[String]) -> impl Iterator<Item = u64> {
+    markers.iter().filter_map(|key| key.rsplit('/').next()?.parse().ok())
+}
+
 fn last_of(markers: &[String]) -> u64 {
-    markers.iter().filter_map(|key| key.rsplit('/').next()?.parse().ok()).max().unwrap_or(0)
+    counts_of(markers).max().unwrap_or(0)
+}
+
+/// Whether the store with these `markers` has had that of `heartbeat`. A marker is deleted only once there are two later
+/// ones. A single later one proves nothing, since an old copy that is mounted in the middle of a heartbeat gets it.
+fn has_reached(markers: &[String], heartbeat: u64) -> bool {
+    let is_kept = heartbeat == 0 || counts_of(markers).any(|count| count == heartbeat);
+    is_kept || counts_of(markers).filter(|&count| count > heartbeat).count() >= 2
 }
 
 async fn read(meta: &MetaStore) -> Result<Option<StoredCluster>, Failure> {

@@ -118,7 +118,7 @@ fn a_chunk_reads_the_same_from_memory_from_the_log_and_from_the_table() {
         assert_eq!(first_reads.last(), Some(&shown(&fixture.elsewhere(), &decision)));
         fixture.add(&mut writer, &decision);
         if !decision.from.seq.is_multiple_of(3) || decision.to.seq == 40 {
-            writer.commit(0).unwrap();
+            writer.commit(0, || Ok(())).unwrap();
         }
     }
     assert!(first_reads[39].contains("late") && first_reads[39].contains("on_time"));
@@ -138,11 +138,23 @@ fn a_deposed_writer_adds_nothing() {
     let decision = fixture.decide();
     let mut writers = [(); 2].map(|()| TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap());
     writers.iter_mut().for_each(|writer| fixture.add(writer, &decision));
-    assert!(writers[1].commit(0).is_ok() && writers[0].commit(0).is_err());
+    assert!(writers[1].commit(0, || Ok(())).is_ok() && writers[0].commit(0, || Ok(())).is_err());
     writers[1].collect_garbage(YEAR, &HashSet::new()).unwrap();
     assert_eq!(fixture.count_rows(&fixture.table_snapshot()), Ok(2));
     let folder = fixture.dir.path().join(format!("store/streams/{}/table", fixture.stream.id()));
     assert_eq!(std::fs::read_dir(folder).unwrap().count(), 2, "the deposed writer's file was left");
+}
+
+#[test]
+fn a_file_is_not_listed_if_the_store_was_swapped_while_it_was_written() {
+    let mut fixture = StreamFixture::new();
+    let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
+    let decision = fixture.decide();
+    fixture.add(&mut writer, &decision);
+    let folder = fixture.dir.path().join(format!("store/streams/{}/table", fixture.stream.id()));
+    let check_store = || if folder.exists() { Err(Failure::Transient("an old copy".to_owned())) } else { Ok(()) };
+    assert!(writer.commit(0, check_store).is_err() && folder.exists());
+    assert_eq!(TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap().committed(), decision.from);
 }
 
 #[test]
@@ -153,7 +165,7 @@ fn a_file_that_was_merged_away_stays_while_it_is_fresh_or_pinned() {
     for _ in 0..8 {
         let decision = fixture.decide();
         fixture.add(&mut writer, &decision);
-        writer.commit(0).unwrap();
+        writer.commit(0, || Ok(())).unwrap();
         versions.push(fixture.table_snapshot());
     }
     writer.collect_garbage(SECOND, &HashSet::new()).unwrap();
@@ -296,7 +308,7 @@ fn a_stream_can_be_recovered_whenever_its_metadata_is_lost() {
     for step in 1..=108 {
         let decision = fixture.decide();
         fixture.add(&mut writer, &decision);
-        writer.commit(0).unwrap();
+        writer.commit(0, || Ok(())).unwrap();
         if step % 20 == 0 {
             let (stream, first_needed) = (&fixture.stream, writer.checkpoint().unwrap());
             fixture.runtime.block_on(stream.log(0).trim(writer.committed().offset)).unwrap();

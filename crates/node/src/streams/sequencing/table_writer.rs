@@ -76,8 +76,7 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         // Chunks without rows still advance the position, but committing only that is not urgent.
         let is_due = if writer.has_rows() { committed.elapsed() > period } else { is_gc_due };
         if writer.is_full() || (is_due && writer.position() != writer.committed()) {
-            owned.wait(node.rollback_detector.check_mount())?;
-            writer.commit(now()?)?;
+            writer.commit(now()?, || owned.wait(node.rollback_detector.check_mount()))?;
             committed = Instant::now();
         }
         if is_gc_due {
@@ -132,8 +131,7 @@ fn salvage(owned: &OwnedPartition, writer: &mut TableWriter) -> Result<(), Failu
             writer.add_salvaged(rows, *offset)?;
         }
         if (next.is_none() || writer.is_full()) && writer.position() != writer.committed() {
-            owned.wait(node.rollback_detector.check_mount())?;
-            writer.commit(now)?;
+            writer.commit(now, || owned.wait(node.rollback_detector.check_mount()))?;
         }
         if next.is_none() {
             owned.wait(tokio::time::sleep(COMMIT_PERIOD).map(Ok))?;

@@ -138,8 +138,10 @@ impl TableWriter {
         Ok(())
     }
 
-    /// Commits all added chunks to the tables, and then runs the merges that are due.
-    pub fn commit(&mut self, now: Micros) -> Result<(), Failure> {
+    /// Commits all added chunks to the tables, and then runs the merges that are due. `check_store` must pass both before
+    /// and after a file is written, or the manifest does not list it.
+    pub fn commit(&mut self, now: Micros, check_store: impl Fn() -> Result<(), Failure>) -> Result<(), Failure> {
+        check_store()?;
         for kind in StreamTable::BOTH {
             let Some(buffer) = self.buffers[kind as usize].take() else { continue };
             let (name, rows) = (self.next_name("parquet"), buffer.rows);
@@ -150,6 +152,7 @@ impl TableWriter {
             let is_full = bytes >= full_bytes && parts.iter().all(|part| part.is_full);
             parts.push(TablePart { name, rows, bytes, is_full, level: 0 });
         }
+        check_store()?;
         self.manifest.position = self.position;
         self.store_manifest()?;
         let held_from =
@@ -157,7 +160,7 @@ impl TableWriter {
         self.stream.stores.cache.forget_before(self.stream.id(), self.partition, held_from);
         for kind in StreamTable::BOTH {
             while let Some(merge) = next_merge(&self.manifest.parts[kind as usize], self.full_bytes()) {
-                match self.merge(kind, &merge, now) {
+                match self.merge(kind, &merge, now, &check_store) {
                     Err(Failure::Permanent(why)) => {
                         tracing::error!(stream = self.stream.name(), why, "cannot merge some of the table's files");
                         self.leave_unmerged(kind, &merge)?;
@@ -220,7 +223,13 @@ impl TableWriter {
         self.store_manifest()
     }
 
-    fn merge(&mut self, kind: StreamTable, merge: &Merge, now: Micros) -> Result<(), Failure> {
+    fn merge(
+        &mut self,
+        kind: StreamTable,
+        merge: &Merge,
+        now: Micros,
+        check_store: impl Fn() -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
         let stream = self.stream.clone();
         let (Merge::Files(range) | Merge::Indexes(range)) = merge;
         let old = &self.manifest.parts[kind as usize][range.clone()];
@@ -245,6 +254,7 @@ impl TableWriter {
             stream.stores.runtime.block_on(stream.stores.store.put(&key, index))?;
             part
         };
+        check_store()?;
         // A full file is still referenced by the index that replaces it. Old indexes are tiny, and are kept for old
         // snapshots.
         let old = self.manifest.parts[kind as usize].splice(range.clone(), [new]);
