@@ -15,3 +15,6 @@ survey read blocks at a fixed stride, and so could miss all of them.
 
 **Cost.** The gap between two surveyed blocks may be twice as long. A key that is in no surveyed block, and is never among a block's eight
 largest, is still missed.
+
+**Attacked.** The test's table was run with the key in every 4th, 8th, 16th and 32nd block, at six offsets and with three seeds each: `unseen` always allowed
+for it. By reading, no part is empty, and a table of up to 256 blocks is surveyed as before. The test passed five times of five, and fails without the fix.

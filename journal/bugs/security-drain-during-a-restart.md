@@ -12,3 +12,7 @@
 **Fix.** An operator's request has its own signal, which calls the restart off at any time.
 
 **Cost.** None.
+
+**Attacked.** The test passed six times on a shared machine, and four times on one core beside four busy loops. It failed twice of twice without the fix.
+By reading, a request that comes too late drains the new process, so a lost race passes the test and cannot fail it. Only the operator's request
+cancels the new signal, so a node's own drain does not call its restart off.

@@ -12,3 +12,7 @@
 **Fix.** Only an infinite power gives 0. Otherwise the value is returned as it is, as in DuckDB.
 
 **Cost.** None.
+
+**Attacked.** Both functions were run on the greatest doubles of either sign, on infinity, NaN and the least double, at 14 counts of digits from -400
+to 309. `round` agrees with DuckDB to the bit. So does `trunc`, except below -308 digits, where it gives the true 0 and DuckDB returns the value.
+`round` of the greatest `FLOAT` to -35 digits is an error, where DuckDB gives infinity.

@@ -6,6 +6,7 @@ from datetime import datetime, timedelta
 import psycopg
 import pytest
 
+from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -166,3 +167,31 @@ def test_a_condition_on_the_sign_of_zero_stays_on_its_side_of_a_join(judge, sql)
 def test_a_set_operation_has_the_type_that_its_sides_have_in_common(judge, left, operation, right):
     rows = f"SELECT {left} AS v FROM t {operation} SELECT {right} FROM t"
     judge.check(f"SELECT replace(v::VARCHAR, 'T', ' ') FROM ({rows}) both_sides")
+
+
+@cases(
+    places="""SELECT v FROM (SELECT k v FROM t INTERSECT ALL SELECT (k / 2)::DECIMAL(9, 2) FROM u) s
+        WHERE EXISTS (SELECT 1 FROM u WHERE u.k = s.v)""",
+    dates="SELECT v FROM (SELECT dt v FROM t EXCEPT SELECT ts FROM t) s WHERE EXISTS (SELECT 1 FROM t WHERE dt = s.v)",
+    union="""SELECT v FROM (SELECT k::DECIMAL(9, 2) v FROM t UNION ALL SELECT k / 2 FROM u) s
+        WHERE NOT EXISTS (SELECT 1 FROM u WHERE u.k = s.v)""",
+    two_levels_out="""SELECT v FROM (SELECT coalesce(k::DECIMAL(9, 2), id / 2) v FROM t) o
+        WHERE EXISTS (SELECT 1 FROM t WHERE EXISTS (SELECT 1 FROM u WHERE u.id = t.id AND u.k > o.v + 2))""",
+)
+def test_a_subquery_reads_an_outer_column_that_was_widened(judge, sql):
+    judge.check(sql)
+
+
+@pytest.mark.parametrize("right", ["max(y)::HUGEINT", "max(y)::UBIGINT", "max(y)::DECIMAL(9, 2)", "avg(y)"])
+def test_integer_division_follows_the_type_of_a_set_operation(judge, right):
+    judge.check(f"SELECT v // 3 FROM (SELECT id v FROM t EXCEPT SELECT {right} FROM u) s")
+
+
+@known_bug("sql-set-operation-is-not-always-widened")
+@cases(
+    struct="SELECT v['a']::VARCHAR FROM (SELECT {'a': k} v FROM t EXCEPT SELECT {'a': k::DOUBLE} FROM u) s",
+    distinct="SELECT DISTINCT (16777216 + id % 2)::INTEGER FROM t EXCEPT ALL SELECT 16777216::FLOAT",
+    hugeint="SELECT v // 5 FROM (SELECT id::HUGEINT v FROM t EXCEPT SELECT 0.5) s",
+)
+def test_a_set_operation_is_widened_as_if_its_sides_had_been_cast(judge, sql):
+    judge.check(sql)

@@ -11,7 +11,7 @@ use arrow::datatypes::{
     TimeUnit,
 };
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, plan_err};
 use datafusion::functions::math::expr_fn::round;
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
@@ -23,11 +23,11 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::common_type::{
-    self, coerce_alternatives, coerce_key, item_type, literal_type, promote_to_float, widen_decimal,
+    self, coerce_alternatives, coerce_key, has_places, item_type, literal_type, promote_to_float, widen_decimal,
 };
 use super::functions::conform;
 use super::nanoseconds::{self, has_nanoseconds};
-use super::{casts, intervals, nested, set_operations, untyped_text};
+use super::{casts, correlation, intervals, nested, set_operations, untyped_text};
 use crate::semantics::floats::has_floats;
 use crate::semantics::rewrite::rewrite_expressions;
 
@@ -80,7 +80,11 @@ impl ExprPlanner for Division {
 
 /// Adds the casts that DuckDB would, before DataFusion adds its own.
 pub(super) fn coerce_like_duckdb(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let coerced = plan.transform_up_with_subqueries(|node| {
+    let coerced = plan.transform_up(|node| {
+        // Subqueries come after the inputs, whose columns they may read.
+        let inputs = Vec::from_iter(node.inputs().into_iter().map(|input| input.schema().clone()));
+        let coerce_subquery = |inner| coerce_like_duckdb(correlation::with_outer_types(inner, &inputs)?);
+        let node = node.map_subqueries(|inner| coerce_subquery(inner).map(Transformed::yes))?.data;
         let node = rewrite_expressions(node, |expr, schema| {
             conform(coerce(untyped_text::resolve(expr, schema)?, schema)?, schema)
         })?;
@@ -183,6 +187,13 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => {
             compare(vec![left, right]);
+        }
+        // `//` was planned for integers, which a set operation has widened since.
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right })
+            if [&**left, &**right].iter().all(|side| is(side, DataType::is_numeric))
+                && [&**left, &**right].iter().any(|side| is(side, has_places)) =>
+        {
+            [left, right].into_iter().for_each(|side| to_float(side));
         }
         Expr::BinaryExpr(BinaryExpr { left, right, .. }) => unify(vec![left, right]),
         // One bound may skip blocks, even if the other is far.

@@ -70,17 +70,23 @@ fn promoted(own: &DataType, peers: &[&DataType]) -> Option<DataType> {
 }
 
 /// The type to which numbers or times of type `own` are widened beside those of `other`. Times keep their own unit, in
-/// which they are sure to fit.
+/// which they are sure to fit. Integers do not become whole decimals, since `//` has been planned for them.
 pub(super) fn widened(own: &DataType, other: &DataType) -> Option<DataType> {
     let leaf = match (leaf_of(own), leaf_of(other)) {
         (DataType::Date32, DataType::Timestamp(_, zone)) => DataType::Timestamp(TimeUnit::Microsecond, zone.clone()),
         (DataType::Timestamp(unit, None), DataType::Timestamp(_, zone)) => DataType::Timestamp(*unit, zone.clone()),
         (own, other) if own.is_decimal() && other.is_floating() => other.clone(),
         (own, other) if own.is_floating() && other.is_decimal() => own.clone(),
-        (own, other) if own.is_numeric() && other.is_numeric() => comparison_coercion(own, other)?,
+        (own, other) if own.is_numeric() && other.is_numeric() => comparison_coercion(own, other)
+            .filter(|common| !own.is_integer() || !common.is_decimal() || has_places(common))?,
         _ => return None,
     };
     (leaf != *leaf_of(own)).then(|| with_leaf(own, leaf))
+}
+
+/// Whether this is a decimal with digits after its point.
+pub(super) fn has_places(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..))
 }
 
 /// Coerces `value`, and the one column of the subquery with which it is compared.

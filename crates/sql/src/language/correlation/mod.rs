@@ -30,7 +30,7 @@ use firstlight_compute::budget::check_or_unwind;
 use self::conditions::{Conditions, has_one_row_at_most, is_plain};
 use self::domain::Domain;
 pub(super) use self::places::below_their_nodes;
-pub(super) use self::references::has_subquery;
+pub(super) use self::references::{has_subquery, with_outer_types};
 use self::references::{is_correlated, outer_columns};
 use super::build::{Names, columns_of, project, renamed};
 use super::ordering;

@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchemaRef, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::find_out_reference_exprs;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
 pub(in crate::language) fn has_subquery(expr: &Expr) -> bool {
@@ -38,6 +39,28 @@ pub(super) fn outer_columns(plan: &LogicalPlan) -> Result<Vec<Column>> {
         None
     })?;
     Ok(columns)
+}
+
+/// Gives a subquery's references the types that their columns now have in `inputs`. Each keeps a copy of its type, which
+/// coercion may have changed since.
+pub(in crate::language) fn with_outer_types(subquery: LogicalPlan, inputs: &[DFSchemaRef]) -> Result<LogicalPlan> {
+    let current = |column: &Column| inputs.iter().find_map(|input| reference(column, input));
+    let mut stale = Vec::new();
+    subquery.apply_with_subqueries(|node| {
+        for read in node.expressions().iter().flat_map(find_out_reference_exprs) {
+            if let Expr::OuterReferenceColumn(old, column) = read
+                && let Some(Expr::OuterReferenceColumn(new, _)) = current(&column)
+                && old.data_type() != new.data_type()
+            {
+                stale.push(column);
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if stale.is_empty() {
+        return Ok(subquery);
+    }
+    replace_outer(subquery, &mut |column| current(column).filter(|_| stale.contains(column)))
 }
 
 /// Offers `replace` each reference of `plan` to an enclosing query. Columns keep their names.
