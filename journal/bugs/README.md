@@ -3,15 +3,16 @@
 | Class | Fixed | Open |
 | --- | ---: | ---: |
 | Lost data | 22 | 0 |
-| Wrong answers | 113 | 2 |
-| Crashes and hangs | 43 | 0 |
+| Wrong answers | 113 | 3 |
+| Crashes and hangs | 44 | 0 |
 | Security | 16 | 1 |
 | Other broken promises | 79 | 18 |
-| **All** | 273 | 21 |
+| **All** | 274 | 22 |
 
 ## Open, and losing data or giving a wrong answer
 
 - A send that is resumed after an hour can count one batch twice, if its machine's clock was set back meanwhile. ([More](clients-resumed-after-clock-set-back.md))
+- In three rare forms, `INTERSECT` and `EXCEPT` of unlike numbers still differ from DuckDB's. ([More](sql-set-operation-is-not-always-widened.md))
 - Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
 
 The counts leave out the README's [issues that no test shows](../../README.md#known-issues-that-no-test-shows). Four of those
@@ -119,6 +120,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`ORDER BY` an expression of two columns that are not selected gives random rows on a cluster](sql-plans-differ-between-nodes.md) | fixed | sql 1 |
 | [On the PostgreSQL port, some parameters and patterns change their meaning](sql-postgres-parameters.md) | fixed | sql 15 |
 | [A `RANGE` frame has rows from outside it if its offset is finer than the sort key](sql-range-offset-rounded.md) | fixed | new |
+| [In three rare forms, `INTERSECT` and `EXCEPT` of unlike numbers still differ from DuckDB's](sql-set-operation-is-not-always-widened.md) | **open** | new |
 | [`INTERSECT` and `EXCEPT` keep the left side's type, so a value's text can be wrong, and a row can come twice](sql-set-operation-keeps-left-type.md) | fixed | new |
 | [A value changes silently when it is converted, as in `WHERE dt > 2024-01-01`](sql-silent-conversions.md) | fixed | sql 12 |
 | [A subquery in `ORDER BY` is taken for a selected column that has its name](sql-sort-subquery-taken-for-a-column.md) | fixed | new |
@@ -211,6 +213,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [One acknowledged batch of sparse records kills each node that sequences it](security-sparse-batches.md) | fixed | security 2 |
 | [Some functions, `unnest`s and long lists take a node's memory or thread in one step](security-underestimated-steps.md) | fixed | security 6, security 16, sql 6, sql 7 |
 | [Clients that do not read their replies hold unlimited memory](security-unread-replies.md) | fixed | security 12 |
+| [A correlated subquery fails on an outer column whose type coercion has changed](sql-subquery-reads-a-widened-column.md) | fixed | new |
 | [`lpad` with a negative length, a join on two functions of one column, or a huge frame fails inside the engine](sql-valid-query-fails.md) | fixed | sql 19 |
 | [A damaged page of decisions stops a partition for ever, with no warning](streams-damaged-page-of-decisions.md) | fixed | streams 12 |
 | [A Kafka fetch that takes over 2 s is abandoned and repeated for ever](streams-slow-kafka-fetch.md) | fixed | streams 11 |

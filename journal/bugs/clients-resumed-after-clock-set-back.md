@@ -13,4 +13,4 @@ over ten minutes, or if the send is resumed on a machine whose clock is that far
 
 **Tried.** No fix yet. Taking the larger of the wall and monotonic ages does not help: both senders already give up
 after 150 s of monotonic time, that clock stops in sleep, and a resumed send is usually another process. The age must
-come from the cluster's clock, so a node must tell senders its time, which changes the API.
+come from the cluster's clock, so a node must tell senders its time, which changes the API. Nothing was built, for lack of time.
