@@ -14,3 +14,6 @@ first name hides the comma that follows it, and the second reads as a field `wei
 **Fix.** The page takes the names from the column's values, and puts numbers in their place before it splits the type.
 
 **Cost.** One more pass over a column's values for each sort.
+
+**Attacked.** By running the page's comparison on 24,822 random nested types, with 25 awkward names, empty lists and NULLs. Five
+were sorted wrongly. Each had an unmatched parenthesis in [a field that no value shows](clients-page-sort-unseen-field.md), and that is open.

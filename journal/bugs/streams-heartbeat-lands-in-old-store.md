@@ -18,5 +18,13 @@ same way.
 only those below the last that it saw, and only after it has written its own. The copy has just the one stray marker, and so
 gets no other. The table's writer also checks again between writing a file and listing it in the manifest.
 
-**Cost.** Each commit and each merge makes one more listing of a small folder, and one more read of the metadata store. A copy that is both
-mounted and taken away again during one write is still not noticed.
+**Cost.** Each commit and each merge makes one more listing of a small folder, and one more read of the metadata store.
+The build of c8e72822 kept too few markers if the `heartbeats` folder held a stray file that sorts last, such as `Thumbs.db`.
+This build refuses such a store until the marker that its message names is created, which in that case loses nothing.
+
+**Attacked.** For false alarms, by a model of every order of the steps of up to three heartbeats at a time, over a few counts, with a crash
+at any step. With two at a time, it also had listings that miss markers, and a node of 96875c7. The real store was never refused. By running: three
+nodes on etcd, with six continuous queries, went through 20 pauses and four restarts, two of them after every node was
+killed. None reported an old store, and all 80 records were tabled. The tests of full and absent stores, of backups and
+of the handover pass. Stray files did no harm, but for the cost above. S3 was only read. The same model
+[broke the fix with two heartbeats](streams-two-heartbeats-land-in-old-store.md), and that is open.

@@ -16,6 +16,7 @@ import pytest
 from faults.chaos import sandbox
 from support.api import Api, RefusedError
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
 from support.machines import SMALL, Nodes, away, run_in_sandbox
@@ -109,18 +110,31 @@ def test_a_store_that_is_unmounted_under_a_running_node_takes_no_record_and_ends
         assert api.json("GET", f"/v1/jobs/{job}")["state"] == "running"
 
 
-@pytest.mark.parametrize("when", ["between_heartbeats", "in_a_heartbeat"])
+@pytest.mark.parametrize(
+    "when",
+    [
+        "between_heartbeats",
+        "in_a_heartbeat",
+        pytest.param("in_two_heartbeats", marks=known_bug("streams-two-heartbeats-land-in-old-store")),
+    ],
+)
 def test_an_old_copy_of_the_store_that_is_mounted_under_a_running_node_takes_no_record(tmp_path, when):
-    """`in_a_heartbeat` stands in for a heartbeat that checks the real store, and then writes to the copy."""
+    """`in_a_heartbeat` stands in for a heartbeat that checks the real store, and then writes to the copy. For
+    `in_two_heartbeats`, folders block every other marker, so the last two counts have not been seen marked."""
     with Nodes(tmp_path) as nodes:
         api, store = nodes.start("a"), tmp_path / "shared" / "store"
         create(api, partitions=1)
         nodes.stop("a")
         backup = shutil.copytree(store, tmp_path / "backup")
-        api, node = nodes.start("a"), nodes.running["a"]
 
         def last_heartbeat(folder: Path) -> int:
-            return max([0, *(int(it.name) for it in folder.glob("*/heartbeats/*") if it.name.isdigit())])
+            markers = (it for it in folder.glob("*/heartbeats/*") if it.name.isdigit() and not it.is_dir())
+            return max([0, *(int(it.name) for it in markers)])
+
+        if when == "in_two_heartbeats":
+            for count in range(last_heartbeat(backup) + 1, 1000, 2):
+                (next(store.glob("cluster-*")) / "heartbeats" / f"{count:020}").mkdir(parents=True)
+        api, node = nodes.start("a"), nodes.running["a"]
 
         def freeze_between_heartbeats() -> Path | None:
             """The last heartbeat's marker. The next heartbeat begins at least a second after that was written."""
@@ -135,9 +149,11 @@ def test_an_old_copy_of_the_store_that_is_mounted_under_a_running_node_takes_no_
         marker = wait_until(freeze_between_heartbeats, "no heartbeat is under way")
         mounted = store.rename(tmp_path / "elsewhere")
         backup.rename(store)
-        if when == "in_a_heartbeat":
+        if when != "between_heartbeats":
             marker.parent.mkdir(exist_ok=True)
             marker.touch()
+        if when == "in_two_heartbeats":
+            marker.with_name(f"{int(marker.name) - 1:020}").touch()
         node.send_signal(signal.SIGCONT)
         post(api, "scans", [scan(0, time.time() - 3600), scan(1, time.time())])
         wait_until(
