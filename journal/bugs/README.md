@@ -2,17 +2,19 @@
 
 | Class | Fixed | Open |
 | --- | ---: | ---: |
-| Lost data | 22 | 0 |
-| Wrong answers | 113 | 3 |
+| Lost data | 22 | 1 |
+| Wrong answers | 113 | 4 |
 | Crashes and hangs | 44 | 0 |
 | Security | 16 | 1 |
 | Other broken promises | 79 | 18 |
-| **All** | 274 | 22 |
+| **All** | 274 | 24 |
 
 ## Open, and losing data or giving a wrong answer
 
+- The page does not sort structs past an inner struct that is always NULL, if one of its fields has an unmatched parenthesis in its name. ([More](clients-page-sort-unseen-field.md))
 - A send that is resumed after an hour can count one batch twice, if its machine's clock was set back meanwhile. ([More](clients-resumed-after-clock-set-back.md))
 - In three rare forms, `INTERSECT` and `EXCEPT` of unlike numbers still differ from DuckDB's. ([More](sql-set-operation-is-not-always-widened.md))
+- An old copy of the `--store` folder takes a stream's records if it is mounted under a running cluster while two heartbeats are under way. ([More](streams-two-heartbeats-land-in-old-store.md))
 - Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
 
 The counts leave out the README's [issues that no test shows](../../README.md#known-issues-that-no-test-shows). Four of those
@@ -42,6 +44,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [After a long outage a stream's table never takes another record](streams-manifest-outgrows-etcd.md) | fixed | streams 9 |
 | [An old copy of the shared store that is mounted under a running node takes records, and the log is trimmed](streams-old-store-under-running-node.md) | fixed | new |
 | [A stream that is created while only one broker is up has one replica for good](streams-one-replica-while-brokers-are-down.md) | fixed | streams (by reading) |
+| [An old copy of the `--store` folder takes a stream's records if it is mounted under a running cluster while two heartbeats are under way](streams-two-heartbeats-land-in-old-store.md) | **open** | new |
 | [After days in which the shared store refuses deletions, a stream's table never takes another record](streams-undeleted-files-outgrow-manifest.md) | fixed | new |
 | [A large stream is unreadable once its stopped cluster is restored from a backup, or moved](streams-unreadable-after-move.md) | fixed | streams 8 |
 | [An upgrade that changes the stored format abandons every stream](streams-upgrade-abandons-records.md) | fixed | streams (by hand) |
@@ -69,6 +72,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The page shows an open window's count as if it were final](clients-open-window-bare.md) | fixed | clients 12 |
 | [With no rows, the page hides that records were skipped](clients-page-hides-skipped.md) | fixed | clients 13 |
 | [The page does not sort structs by a field whose name has an unmatched parenthesis, or capitals before a comma](clients-page-sort-ambiguous-field.md) | fixed | new |
+| [The page does not sort structs past an inner struct that is always NULL, if one of its fields has an unmatched parenthesis in its name](clients-page-sort-unseen-field.md) | **open** | new |
 | [The page misplaces emoji when it sorts, and ignores a struct's field that has a comma in its name](clients-page-sort-unusual.md) | fixed | new |
 | [The page sorts lengths of time, lists and structs as text](clients-page-sort.md) | fixed | clients 11 |
 | [Python alters periods, missing values and NumPy's times on their way in](clients-python-values-in.md) | fixed | clients 7 |
