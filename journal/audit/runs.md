@@ -587,3 +587,36 @@ provisional answer, it was found.
 - Commits after 5cdc591, a quiet machine, and a node of our own Kafka topics whose clock is over an hour fast.
 - The kinds of fault that these seeds did not reach. No broken case was run again.
 - All that the first audit lists after its first item, except for hostile statements on etcd.
+
+## 11. The build of b4008e8, after the round's last fixes
+
+**No promise was broken.** An eleventh auditor, who wrote neither the engine nor the recorders, ran each seed once and left nothing
+out. Two runs went at a time, each on six cores. The machine's load was 49 to 112.
+
+| Run | Recorder and options | Seed | Faults | Took | Broken |
+| --- | --- | --- | --- | --- | --- |
+| t11 | `streams --setup topic --seconds 140 --fault-seconds 8` | 17301 | 7 | 307 s | none |
+| b24 | `batch --seconds 180` | 17302 | 10 | 312 s | none |
+| k14 | `streams --setup kafka --seconds 140 --fault-seconds 8` | 17303 | 7 | 285 s | none |
+| e22 | `streams --setup embedded --seconds 110 --fault-seconds 4 --faults missing_mount,fill_log_disk,lone_fast_clock,lone_slow_clock` | 17304 | 5 | 220 s | none |
+
+### Held
+
+| Promise | Checks in b24 | | Promise | Checks in t11, k14 and e22 |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 76 | | P7 the same window for every reader | 21,684 |
+| P2 a refresh in 10 s | 705 | | P8 no acknowledged record is lost | 306,812 |
+| P4 exact answers of the main load | 97 | | P43 none that came in time is late | 275,354 |
+| P4 sort keys, subqueries, everyday SQL | 302 | | P44 a window equals DuckDB's | 4,872 |
+| P5 receipts recompute | 660 | | P51 just the topic's committed messages | 153,557 |
+| P6 never backward | 878 | | P62 just the impossible windows fail | 123 |
+
+The fixes since the tenth audit met five wrong clocks, two missing mounts, a paused store, and the death of one broker and of all.
+Queries run by hand beside the audit [did find differences from DuckDB](../bugs/sql-subquery-reads-a-widened-column.md), against P67.
+
+### Not exercised
+
+- `storm`, `slow_node` and `kill_all`, behind the tenth audit's longest waits. Its open bugs are not fixed; this seed did not meet them.
+- An old copy of the store under a running node, and a deposed Kafka leader that goes on answering. Two of the fixes were for those.
+- The other kinds of fault that these seeds did not reach, `batch --embedded`, `--wrong-clock`, `--plant` and `--corrupt`.
+- All that the first audit lists after its first item, except for hostile statements on etcd.
