@@ -254,8 +254,7 @@ impl CoordinatorDriver {
     /// least every few seconds.
     fn enforce_stop_timeout(&mut self) {
         let now = self.runner.clock.now();
-        let steps = self.coordinator.job_state().costs.values().map(|it| it.chunks_recomputed + it.fetches).sum();
-        if self.is_cancelled && self.stop_timer.get_or_insert(StopTimer::new(now)).has_expired(now, steps) {
+        if self.is_cancelled && self.stop_timer.get_or_insert(StopTimer::new(now)).has_expired(now) {
             self.coordinator.stop_without_waiting();
         }
     }
