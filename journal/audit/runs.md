@@ -620,3 +620,22 @@ Queries run by hand beside the audit [did find differences from DuckDB](../bugs/
 - An old copy of the store under a running node, and a deposed Kafka leader that goes on answering. Two of the fixes were for those.
 - The other kinds of fault that these seeds did not reach, `batch --embedded`, `--wrong-clock`, `--plant` and `--corrupt`.
 - All that the first audit lists after its first item, except for hostile statements on etcd.
+
+## make chaos
+
+**It has not passed on any build of this round, and no run of all its 950 faults has ended.** On the build of 5cdc591, its first and third
+parts were begun side by side, at a load of 130 to 210 on 32 cores, with a quarter of the machine's time stolen.
+
+- Seed 27030, with Kafka, **failed** at its 27th fault: a job with large state had no refresh for 120 s, and finished later. The other
+  problems that it lists follow from that early end. No answer or window was wrong, and no record was lost.
+- Seeds 27010 to 27013 and 27031 were stopped after half an hour, and left no record to judge.
+
+On the build of b4008e8, a shorter run of its first part passed: seeds 27110 and 27111, with 54 faults in all, on two cores each.
+
+One change came after that run and the eleventh audit: [a cancelled job's longer wait](../bugs/jobs-cancel-gives-up-on-a-slow-recovery.md).
+
+## The fuzzer
+
+About 19,000 fresh queries ran on the build of 5cdc591, and found [one bug](../bugs/sql-set-operation-keeps-left-type.md). Another 18,000 ran
+on 80d8012. One differed from DuckDB, in the sign of `greatest(-0.0, 0.0)`, which are equal; [the guide](../../docs/sql.md) now says which we
+give. The last change to SQL met 2,200 more, which all agreed.

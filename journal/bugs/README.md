@@ -6,14 +6,14 @@
 | Wrong answers | 113 | 4 |
 | Crashes and hangs | 44 | 0 |
 | Security | 16 | 1 |
-| Other broken promises | 79 | 18 |
-| **All** | 274 | 24 |
+| Other broken promises | 79 | 19 |
+| **All** | 274 | 25 |
 
 ## Open, and losing data or giving a wrong answer
 
 - The page does not sort structs past an inner struct that is always NULL, if one of its fields has an unmatched parenthesis in its name. ([More](clients-page-sort-unseen-field.md))
 - A send that is resumed after an hour can count one batch twice, if its machine's clock was set back meanwhile. ([More](clients-resumed-after-clock-set-back.md))
-- In three rare forms, `INTERSECT` and `EXCEPT` of unlike numbers still differ from DuckDB's. ([More](sql-set-operation-is-not-always-widened.md))
+- In some rare forms, `INTERSECT` and `EXCEPT` of unlike numbers still differ from DuckDB's. ([More](sql-set-operation-is-not-always-widened.md))
 - An old copy of the `--store` folder takes a stream's records if it is mounted under a running cluster while two heartbeats are under way. ([More](streams-two-heartbeats-land-in-old-store.md))
 - Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
 
@@ -124,7 +124,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`ORDER BY` an expression of two columns that are not selected gives random rows on a cluster](sql-plans-differ-between-nodes.md) | fixed | sql 1 |
 | [On the PostgreSQL port, some parameters and patterns change their meaning](sql-postgres-parameters.md) | fixed | sql 15 |
 | [A `RANGE` frame has rows from outside it if its offset is finer than the sort key](sql-range-offset-rounded.md) | fixed | new |
-| [In three rare forms, `INTERSECT` and `EXCEPT` of unlike numbers still differ from DuckDB's](sql-set-operation-is-not-always-widened.md) | **open** | new |
+| [In some rare forms, `INTERSECT` and `EXCEPT` of unlike numbers still differ from DuckDB's](sql-set-operation-is-not-always-widened.md) | **open** | new |
 | [`INTERSECT` and `EXCEPT` keep the left side's type, so a value's text can be wrong, and a row can come twice](sql-set-operation-keeps-left-type.md) | fixed | new |
 | [A value changes silently when it is converted, as in `WHERE dt > 2024-01-01`](sql-silent-conversions.md) | fixed | sql 12 |
 | [A subquery in `ORDER BY` is taken for a selected column that has its name](sql-sort-subquery-taken-for-a-column.md) | fixed | new |
@@ -311,6 +311,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A query that fits fails as out of memory, because another user's state is not spilled for it](security-spill-before-failing.md) | fixed | security 7 |
 | [`coalesce` of a time or a date with bare text is refused in a select list](sql-coalesce-of-time-and-text-refused.md) | fixed | new |
 | [`SELECT DISTINCT year(t) ... ORDER BY year(t)` is refused](sql-distinct-sort-refused.md) | fixed | new |
+| [`//` of a fraction by zero is infinity where DuckDB fails, and `//` of a `HUGEINT` of over 35 digits fails needlessly](sql-integer-division-at-its-edges.md) | **open** | new |
 | [A list that is nested over 60 deep fails its job as damaged data](sql-list-too-deep-to-send.md) | fixed | new |
 | [A query fails if a `UNION` or `coalesce` combines a column of nanoseconds with times before 1678 or after 2261](sql-nanoseconds-meet-far-dates.md) | **open** | new |
 | [On the PostgreSQL port, a cast to a bare `numeric` fails for a float below 1e-24 or above 1e38, or below 0.000001 in a product of two floats](sql-numeric-float-refused.md) | **open** | new |

@@ -192,6 +192,15 @@ def test_integer_division_follows_the_type_of_a_set_operation(judge, right):
     struct="SELECT v['a']::VARCHAR FROM (SELECT {'a': k} v FROM t EXCEPT SELECT {'a': k::DOUBLE} FROM u) s",
     distinct="SELECT DISTINCT (16777216 + id % 2)::INTEGER FROM t EXCEPT ALL SELECT 16777216::FLOAT",
     hugeint="SELECT v // 5 FROM (SELECT id::HUGEINT v FROM t EXCEPT SELECT 0.5) s",
+    whole_decimal="SELECT v // 2 FROM (SELECT id v FROM t EXCEPT SELECT k::DECIMAL(9, 0) FROM u) s",
+    by_a_hugeint="SELECT v // 2::HUGEINT FROM (SELECT id v FROM t EXCEPT SELECT 0.5) s",
+    days="SELECT epoch(v - DATE '2020-01-01') FROM (SELECT dt v FROM t EXCEPT SELECT ts FROM t) s",
 )
 def test_a_set_operation_is_widened_as_if_its_sides_had_been_cast(judge, sql):
     judge.check(sql)
+
+
+@known_bug("sql-integer-division-at-its-edges")
+@cases(by_zero="SELECT 1.5 // 0", huge="SELECT 1000000000000000000000000000000000000::HUGEINT // 7")
+def test_integer_division_fails_just_when_it_must(judge, sql):
+    judge.check(sql, may_refuse=sql.endswith("// 0"))
