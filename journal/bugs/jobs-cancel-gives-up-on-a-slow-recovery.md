@@ -25,3 +25,4 @@ node was frozen for 36 s. But with etcd frozen for 125 s it stopped with no rows
 fixed, and the same steps now give the rows. Reading showed that fetches did not count as progress; they now do. A single
 step of over 30 s still looked like a computation that never ends, and that is what failed later.
 A second reading found nothing more: a coordinator stores its state every 3 s, so ordinary gaps count in full.
+The end of the 30 s limit was attacked by reading only. No test or guide relied on it, and only a successor ever waits.
