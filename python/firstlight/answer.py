@@ -102,6 +102,7 @@ class Answer:
         """A Python job's keys and values."""
         return [(decode_key(row["key"]), decode_value(row["value"])) for row in self.event["rows"]]
 
+    # `intervals=True` only fixes the columns, so no gain was measured: see journal/53-the-python-package.md.
     def to_arrow(self, *, intervals: bool | None = None) -> pa.Table:
         """The rows, in their columns' types. The schema's metadata has `exact` and `coverage`.
 

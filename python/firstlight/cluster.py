@@ -27,6 +27,7 @@ class Options(TypedDict, total=False):
 
     #: The refresh period, such as "500ms".
     every: str
+    # Off by default: see `Options::until_error` in crates/model/src/plan.rs.
     #: Stop once the intervals are this tight: "2%", or 0.02.
     until_error: str | float
     #: A new folder for the exact answer.
@@ -39,7 +40,9 @@ class Options(TypedDict, total=False):
     reducers: int
     small_rows: int
     seed: int
+    # Off by default: see `Options::blocking` in crates/model/src/plan.rs.
     blocking: bool
+    # Off by default: see `Options::receipt` in crates/model/src/plan.rs.
     receipt: bool
 
 
@@ -116,6 +119,7 @@ class Cluster:
         source: Location | Frame,
         *,
         schema: str | None = None,
+        # Off by default: see `TableDefinition::skip_bad_records` in crates/model/src/api.rs.
         skip_bad_records: bool = False,
         header: str | None = None,
         delimiter: str | None = None,
@@ -123,6 +127,7 @@ class Cluster:
         folder: Location | None = None,
         sample: str | None = None,
         sample_seed: int | None = None,
+        # Off by default: see `SampleOptions::sample_by` in crates/model/src/sampling.rs.
         sample_by: str | None = None,
     ) -> TableSummary:
         """Gives a name to a file, a folder or a data frame, in place of any table that had it.
@@ -188,6 +193,9 @@ class Cluster:
         If the call raises anything, the exception says how many records are stored, and has a `resume_key`. Send the
         same records with that as the `key`, and those that are stored are left out.
         """
+        # A caller's `key` makes a repeated call add nothing (journal/23-logs-and-sequencers.md); the gain was
+        # not measured. Off because a key that is reused for other records drops them. Give one if the call may be
+        # repeated.
         return send(self._nodes, stream, records, key or uuid.uuid4().hex)
 
     def run(

@@ -27,6 +27,10 @@ const LEAST_BUDGET_FOR_HUGE_PAGES: ByteSize = ByteSize::gib(2);
 const LEAST_BUDGET_FOR_THREAD_HEAPS: ByteSize = ByteSize::mib(256);
 
 /// The allocator reads this before `main` begins, and never again.
+// Huge pages are off by default below `LEAST_BUDGET_FOR_HUGE_PAGES`, since they took an idle node to 109 MiB against 48
+// (journal/17-memory-and-backpressure.md). They are meant to save time, but a quiet host showed no clear gain
+// (journal/41-fresh-memory.md), and none was measured on a small node. Set this to 1 there only if the node may pass
+// its budget.
 const HUGE_PAGES_VARIABLE: &str = "MIMALLOC_ALLOW_THP";
 
 /// The purge delay, chosen to outlast the gap between two bursts of queries. On a virtual machine whose host reclaims

@@ -37,6 +37,7 @@ pub enum TableCommand {
         #[arg(long, value_name = "\"col TYPE, ...\"")]
         schema: Option<String>,
         /// Count and skip text records that cannot be parsed, instead of failing the job
+        // Off by default: see `TableDefinition::skip_bad_records` in crates/model/src/api.rs.
         #[arg(long)]
         skip_bad_records: bool,
         #[command(flatten)]
@@ -48,6 +49,7 @@ pub enum TableCommand {
         #[arg(long, value_name = "N")]
         sample_seed: Option<u64>,
         /// Keep all the rows of an id or none, for estimates of its distinct counts and of aggregates by it
+        // Off by default: see `SampleOptions::sample_by` in crates/model/src/sampling.rs.
         #[arg(long, value_name = "COLUMN")]
         sample_by: Option<String>,
     },

@@ -161,6 +161,8 @@ enum Command {
         #[arg(long, value_name = "N")]
         rows: Option<u64>,
         /// Then keep the nodes and their web page running, with a live stream and a continuous query, until Ctrl-C
+        // Leaves a cluster to explore; the gain was not measured, and no journal entry covers it. Off so that the demo
+        // ends and cleans up by itself. Turn it on to try the web page or a stream.
         #[arg(long)]
         stay: bool,
     },

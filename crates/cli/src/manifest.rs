@@ -76,9 +76,11 @@ pub struct ClusterSettings {
     #[arg(long, value_name = "FILE", value_parser = absolute)]
     pub kafka_properties: Option<String>,
     /// A place below which jobs may write. May be repeated
+    // Off by default: see `Settings::allow_output` in crates/node/src/settings.rs.
     #[arg(long, value_name = "DIR", value_parser = absolute)]
     pub allow_output: Vec<String>,
     /// Use TLS for clients and mutual TLS between nodes, with certificates that are made in DIR/secrets
+    // Off by default: see `Settings::tls` in crates/node/src/settings.rs.
     #[arg(long)]
     #[serde(default)]
     pub tls: bool,

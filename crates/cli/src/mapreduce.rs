@@ -35,6 +35,7 @@ pub struct MapReduce {
     #[arg(long, value_name = "CMD")]
     mapper: String,
     /// Pre-aggregates each mapper's sorted lines before they are shuffled
+    // Off by default: see `Step::combiner` in crates/model/src/programs.rs.
     #[arg(long, value_name = "CMD")]
     combiner: Option<String>,
     /// Reads a partition's lines, sorted by key, and writes the result

@@ -37,6 +37,7 @@ pub struct QueryArguments {
     #[arg(long, value_name = "PERIOD", default_value = "1s", value_parser = humantime::parse_duration)]
     every: Duration,
     /// Stop once the intervals are this tight, such as 2%
+    // Off by default: see `Options::until_error` in crates/model/src/plan.rs.
     #[arg(long, value_name = "SHARE", conflicts_with = "blocking")]
     until_error: Option<Fraction>,
     /// Write the exact answer into this new folder, which appears whole or not at all
@@ -64,6 +65,7 @@ pub struct LocalTables {
     #[arg(long, value_name = "NAME=\"col TYPE, ...\"", value_parser = parse_named_value, requires = "table")]
     schema: Vec<(String, String)>,
     /// Count and skip text records that cannot be parsed, instead of failing
+    // Off by default: see `TableDefinition::skip_bad_records` in crates/model/src/api.rs.
     #[arg(long, requires = "table")]
     skip_bad_records: bool,
     #[command(flatten)]
@@ -106,9 +108,11 @@ pub struct Tuning {
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
     /// The classic batch run: combine once per map, send when the map ends, no early answers
+    // Off by default: see `Options::blocking` in crates/model/src/plan.rs.
     #[arg(long)]
     blocking: bool,
     /// With --format jsonl, add what an outsider needs to recompute each early answer
+    // Off by default: see `Options::receipt` in crates/model/src/plan.rs.
     #[arg(long)]
     receipt: bool,
 }

@@ -56,6 +56,9 @@ pub enum StreamCommand {
         #[command(flatten)]
         remote: Remote,
         /// Go on from where a send of the same input was cut short. That send printed the position
+        // Stores the rest of an input without doubling its start (journal/bugs/clients-stream-send-stopped.md); the
+        // time saved was not measured. Off because it needs an earlier send's position. Give it after a send is cut
+        // short.
         #[arg(long, value_name = "POSITION")]
         resume: Option<Position>,
     },

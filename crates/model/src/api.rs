@@ -491,6 +491,8 @@ pub struct TableDefinition {
     #[serde(default)]
     pub schema: Option<String>,
     /// Count and skip text records that cannot be parsed, instead of failing the job.
+    // Gets an answer from text that has some bad records (journal/03-reading-blocks.md); the gain was not measured. Off
+    // because the answer then lacks those records. Turn it on for untidy files, if a count of them is enough.
     #[serde(default)]
     pub skip_bad_records: bool,
     /// For CSV, what cannot be told from the files.

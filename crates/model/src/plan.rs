@@ -156,6 +156,9 @@ pub struct Options {
     #[schema(value_type = String, default = "1s")]
     pub every: Duration,
     /// Stop once the intervals are this tight.
+    // Saves reading the rest of the table: at 10%, counts by service stopped at 1.6% of a sampled table of 16 million
+    // rows in 12 runs of 12, but from blocks never stopped early (journal/80-saying-what-is-not-known.md). Off because
+    // the job then ends with an estimate. Turn it on when an estimate will do.
     #[schema(value_type = Option<String>)]
     pub until_error: Option<Fraction>,
     /// Overrides the planner's number of maps.
@@ -167,8 +170,14 @@ pub struct Options {
     /// Overrides the random seed of the scan's order.
     pub seed: Option<u64>,
     /// The classic batch run: combine once per map, send when the map ends, no early answers.
+    // Saves the work of early answers, with which a job with large state takes 1.1 to 1.3 times as long
+    // (journal/57-large-state.md); four of the six reference queries gained little or nothing (docs/performance.md).
+    // Off because nothing is shown until the end. Turn it on when nobody reads the estimates.
     pub blocking: bool,
     /// Add what an outsider needs to recompute each early answer.
+    // Lets an outsider recompute each early answer (journal/12-the-fault-test.md); neither that gain nor its cost was
+    // measured. Off because it enlarges every early answer, and a percentile that is sorted in stages then has no
+    // estimate (journal/79-percentiles-and-the-handover.md). Turn it on to test or audit estimates.
     pub receipt: bool,
     /// Write the exact answer into this new folder, instead of sending it.
     pub output: Option<String>,

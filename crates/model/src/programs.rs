@@ -83,6 +83,9 @@ pub struct Commands {
     #[schema(value_type = String)]
     pub timeout: Duration,
     /// Whether a process serves task after task, in frames, rather than one on a plain standard input.
+    // Saves starting a process for each task. Python's start took 0.14 s of CPU, which would add 35 s to a job whose
+    // programs took 31 s (journal/14-programs-and-output.md). Off because an ordinary command does not read frames.
+    // Turn it on for one that does and is slow to start, as the Python package does for its worker.
     #[serde(default)]
     pub resident: bool,
     /// A digest of the files that were sent with the job. The node that takes the submit sets it.
@@ -97,6 +100,9 @@ pub struct Step {
     /// Reads lines, and writes a key, a tab and a value on each of its own.
     pub mapper: String,
     /// Reads and writes such lines. It runs once on each chunk's, sorted.
+    // Can shrink the shuffle, but no gain was measured: a blocking word count shuffled 2.7 million rows with one and
+    // 2.3 million without, and took more CPU (journal/14-programs-and-output.md). Off because only the user can write
+    // one, and equal pairs collapse anyway. Give one when a key has many different values that it can merge.
     #[serde(default)]
     pub combiner: Option<String>,
     /// Reads all of a partition's such lines, sorted, and writes the result.

@@ -16,6 +16,9 @@ pub struct SampleOptions {
     pub sample_seed: Option<u64>,
     /// A column of ids. The sample then holds all the rows of an id or none, which gives estimates of distinct counts of
     /// that column, and of aggregates of aggregates by it.
+    // Gives intervals where a sample of rows has none: `transit_by_service` was usable in 20 runs of 20, in the median
+    // at 1.6% of the rows. Off because the exact answer to an ordinary query then takes about twice the processor time.
+    // Turn it on if a table is mostly asked about its ids (journal/83-sampling-by-a-column.md).
     pub sample_by: Option<String>,
 }
 

@@ -49,10 +49,16 @@ pub struct Settings {
     pub secrets: Option<PathBuf>,
 
     /// Use TLS for clients, and mutual TLS between nodes, even on loopback. Off loopback it is always on.
+    // Encrypts traffic on loopback too; that gain was not measured. Off because such traffic stays on the machine, and
+    // TLS needs certificates and some CPU: a median of 1.23 s against 1.09 for one job, on a very busy machine
+    // (journal/31-tokens-and-tls.md). Turn it on if others can watch loopback, or to try a cluster's certificates.
     #[arg(long)]
     pub tls: bool,
 
     /// Go without TLS off loopback. Anyone on the network can then read tokens and data, and change them.
+    // Saves making certificates, and TLS's CPU. That gain was not measured off loopback; on it, one job took a median
+    // of 1.09 s against 1.23, on a very busy machine (journal/31-tokens-and-tls.md). Off because it exposes tokens and
+    // data. Turn it on only on a network that is private or already encrypted, such as a test's.
     #[arg(long)]
     pub allow_plain_text: bool,
 
@@ -77,6 +83,8 @@ pub struct Settings {
     pub kafka_properties: Option<PathBuf>,
 
     /// A place below which jobs may write. Every node must see the same folder there. May be repeated.
+    // Lets jobs write their answers as files (journal/14-programs-and-output.md); the gain was not measured. Empty by
+    // default because jobs write with the node's permissions. Name a place when users need `--output`.
     #[arg(long, value_name = "DIR")]
     pub allow_output: Vec<PathBuf>,
 

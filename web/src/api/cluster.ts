@@ -41,6 +41,8 @@ export async function signIn(candidate: string, remember = false) {
     const [who] = await Promise.all([get<Holder>("me", signal), learnMembers(signal)]);
     if (who.role === "ingest")
       throw new Refusal("That token can only send records. Ask for one with the analyst role.");
+    // `remember` saves signing in again in each tab; the gain was not measured, and no journal entry covers it. Off
+    // because the token then stays in the browser for its next user. Turn it on only on a computer of one's own.
     (remember ? localStorage : sessionStorage).setItem("token", token);
     holder.value = who;
     void repeat(MEMBERS_PERIOD_MS, signal, () => learnMembers(signal));

@@ -46,6 +46,7 @@ pub struct Shell {
     #[command(flatten)]
     remote: Remote,
     /// Stop each query once its intervals are this tight, such as 2%
+    // Off by default: see `Options::until_error` in crates/model/src/plan.rs.
     #[arg(long, value_name = "SHARE")]
     until_error: Option<Fraction>,
     /// Where to keep what was typed [default: ~/.firstlight_history]

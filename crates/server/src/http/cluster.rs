@@ -14,6 +14,8 @@ use crate::refusal::Refused;
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(super) struct NodesParameters {
+    // Adds how busy each node is; neither that gain nor its cost was measured, and no journal entry covers it. Off
+    // because every member must then be asked. Turn it on to show a cluster's status, and not just to find its nodes.
     load: bool,
 }
 

@@ -40,8 +40,13 @@ const PROGRAM_BYTES_MAX: usize = 64 << 20;
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(super) struct EventParameters {
+    // Saves the second request, for a new job's events; the gain was not measured, and no journal entry covers it. Off
+    // because a plain submit replies with just the id. Turn it on in a client that reads the events at once.
     follow: bool,
     after: u64,
+    // Lets a client fetch a large result as Arrow: a million rows became a Python table in 0.5 s, against 2.1 to 2.3
+    // from JSON (journal/65-results-stay-arrow.md). Off because the rows then need a second request. Turn it on in a
+    // client that reads Arrow.
     omit_large: bool,
 }
 

@@ -30,6 +30,7 @@ const REPORTED: [(&str, &str); 11] = [
 ];
 
 const DEFAULTS: [(&str, &str); 11] = [
+    // Off by default: see `Options::until_error` in crates/model/src/plan.rs.
     (UNTIL_ERROR, "off"),
     (STATEMENT_TIMEOUT, "0"),
     ("application_name", ""),

@@ -70,6 +70,8 @@ fn builder_from_environment() -> Result<AmazonS3Builder, Box<dyn Error>> {
     // This does what `from_env` does, but after our options, which would otherwise overwrite those from the
     // environment.
     let mut builder = AmazonS3Builder::new().with_client_options(options).with_retry(credentials_retry);
+    // Among these, `AWS_ALLOW_HTTP=true` reaches a store that has no TLS; no gain was measured, and no journal entry
+    // covers it. Off because it exposes the data. Turn it on only for such a store on a private network.
     for (name, value) in env::vars_os() {
         let key = name.to_str().filter(|name| name.starts_with("AWS_")).map(str::to_ascii_lowercase);
         if let (Some(Ok(key)), Some(value)) = (key.map(|key| key.parse::<AmazonS3ConfigKey>()), value.to_str()) {
