@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** clients 15, streams (by hand)
+- **Found by:** the authors of the `clients` and `streams` reports on `96875c7`
 - **Tests:** `tests/streams/test_senders.py::test_stream_send_keeps_its_batches_within_the_limit`, `tests/streams/test_senders.py::test_stream_send_halves_a_batch_that_is_too_large_and_names_a_line_that_is`, `tests/streams/test_senders.py::test_python_halves_a_batch_that_is_too_large_and_resumes_within_it`, `tests/streams/test_senders.py::test_stream_send_names_a_line_that_no_node_takes`
 
 **How it showed.** 100 lines of 600 kB ended with "over the 16.0 MiB".

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** tables 24, tables 25, clients 5
+- **Found by:** the authors of the `tables` and `clients` reports on `96875c7`
 - **Tests:** `tests/api/test_cluster_options.py::test_cluster_up_does_not_discard_new_options_silently`, `tests/api/test_cluster_options.py::test_a_mistyped_option_does_not_stop_later_cluster_ups`, `tests/api/test_cluster_options.py::test_a_running_cluster_stores_a_new_option_and_refuses_a_bad_one`, `tests/external/test_ray_control.py::test_a_mistyped_option_on_a_running_ray_cluster_does_not_keep_restarted_nodes_down`
 
 **How it showed.** `--retention 30d` on a running cluster did nothing, in silence. After `-- --mistyped`, every later

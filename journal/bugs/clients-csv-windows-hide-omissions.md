@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](tables-windows-hide-skipped-records.md)
 - **Tests:** `tests/sql/test_file_values.py::test_windows_that_are_printed_as_csv_mention_skipped_records`
 
 **How it showed.** `watch --format csv` of a query that joins a table with a bad record said nothing of it, although a

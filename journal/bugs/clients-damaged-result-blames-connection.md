@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** tables, seen once
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/faults/test_damaged_results.py::test_a_damaged_large_result_is_named_until_it_is_restored`, `tests/faults/test_damaged_results.py::test_a_damaged_index_is_named_and_adding_the_table_again_mends_it`
 
 **How it showed.** With one bit flipped in a stored result, `watch` retried for 151 s and ended with "the connection closed".

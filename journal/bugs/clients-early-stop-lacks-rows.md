@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** clients 10
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/api/test_early_endings.py::test_a_frame_of_an_early_stop_has_every_group_or_says_that_it_does_not`, `tests/api/test_early_endings.py::test_the_frame_of_an_estimate_says_that_it_lacks_rows`
 
 **How it showed.** `until_error="1%"` gave 10,000 rows of 20,000.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the review of two other fixes ([one](clients-python-values-in.md), [the other](tables-polars-categorical.md))
 - **Tests:** `tests/api/test_python_values.py::test_no_part_of_a_frame_is_dropped_or_narrowed`, `tests/api/test_python_values.py::test_a_frame_may_have_the_bins_of_pandas_or_the_intervals_of_duckdb`
 
 **How it showed.** A frame as `read_csv(header=None, index_col=0)` makes it lost its first column. A datetime after a

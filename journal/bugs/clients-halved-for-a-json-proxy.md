@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](clients-halved-for-a-proxy.md)
 - **Tests:** `tests/streams/test_senders.py::test_a_proxy_that_refuses_in_json_is_not_taken_for_a_node`, `tests/streams/test_senders.py::test_both_senders_halve_a_batch_with_too_many_lines_for_a_wide_stream`
 
 **How it showed.** A batch was stored, and its retry got 413 from a proxy, with `{"message": "Request size limit

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](clients-batch-size.md)
 - **Tests:** `tests/streams/test_senders.py::test_a_batch_that_a_node_has_stored_is_not_halved_for_a_proxys_limit`
 
 **How it showed.** A second reader lost the reply to a batch, and had a proxy refuse the retry with 413. Both senders

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](programs-hidden-folder-after-sigterm.md)
 - **Tests:** `tests/programs/test_output_contents.py::test_a_hang_up_is_cleaned_up_after_although_the_output_is_no_terminal`
 
 **How it showed.** After SIGHUP, `mapreduce --output out > log` left its hidden folder. `stream send` listens in the

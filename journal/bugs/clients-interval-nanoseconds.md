@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** clients 21
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/api/test_python_values.py::test_a_small_answer_keeps_the_nanoseconds_of_an_interval`
 
 **How it showed.** 1,500 ns came back as 1,000.

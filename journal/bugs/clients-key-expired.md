@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** clients (by reading)
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/streams/test_senders.py::test_a_batch_is_not_sent_again_once_its_key_may_be_forgotten`, `tests/streams/test_senders.py::test_python_stops_retrying_a_batch_after_its_machine_has_slept`
 
 **How it showed.** Python's advice to repeat a call ignored how long ago it began, and both senders timed their retries

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](clients-stream-send-stopped.md)
 - **Tests:** `tests/streams/test_senders.py::test_a_long_run_of_bad_lines_does_not_stop_a_send`
 
 **How it showed.** `stream send` of three million lines of `{}` ended with "send fewer lines at a time", which its user

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** clients 14, clients 19
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/api/test_python_values.py::test_a_pandas_frame_keeps_the_digits_of_nested_integers`, `tests/api/test_web_answers.py::test_the_page_saves_a_nested_integer_as_a_number`
 
 **How it showed.** 9007199254740993 became ...992 beside a NULL, and the page saved `[1,"1234567890123456"]`.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](clients-struct-with-map.md)
 - **Tests:** `tests/sql/test_file_types.py::test_different_maps_are_sent_as_different_text`, `tests/sql/test_file_types.py::test_a_struct_that_repeats_a_name_does_not_lose_a_field`, `tests/api/test_python_values.py::test_an_answer_keeps_a_field_whose_name_looks_like_two`
 
 **How it showed.** The string `NULL` in a map looked like a NULL, and the one value `1, b: 2` like two entries. `{'a':

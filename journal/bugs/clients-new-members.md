@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** clients 1
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/faults/test_changing_members.py::test_stream_send_carries_on_at_a_node_that_joined_after_it_started`, `tests/faults/test_changing_members.py::test_a_reader_of_windows_carries_on_at_a_node_that_joined_after_it_started`, `tests/faults/test_changing_members.py::test_idle_clients_hear_of_a_node_that_joined_just_before_theirs_was_drained`
 
 **How it showed.** `stream send`, `watch` and Python's `windows()` were stuck after the only node that they knew was

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** clients 12
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/api/test_web_answers.py::test_the_page_marks_every_number_of_an_open_window_as_so_far`, `tests/api/test_web_answers.py::test_the_page_marks_the_aggregates_of_an_open_window_whatever_their_types`
 
 **How it showed.** The count had no "so far".

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** clients 13
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/api/test_web_answers.py::test_the_page_mentions_skipped_records_when_no_row_matched`
 
 **How it showed.** It said "every record counted once" and "nothing matched".

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](clients-page-sort.md)
 - **Tests:** `tests/api/test_web_answers.py::test_the_page_sorts_unusual_text_and_structs_as_sql_does`
 
 **How it showed.** An emoji came before a full-width letter, unlike in `ORDER BY`. Structs that differed only in a field

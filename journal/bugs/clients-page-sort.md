@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** clients 11
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/api/test_web_answers.py::test_the_page_sorts_a_column_by_its_values`
 
 **How it showed.** `10 days` came before `2 days` and `3 hours`.

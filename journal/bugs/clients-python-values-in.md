@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** clients 7
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/api/test_python_values.py::test_send_does_not_store_a_missing_value_as_text`, `tests/api/test_python_values.py::test_send_takes_a_pandas_column_of_integers_that_has_a_gap`, `tests/api/test_python_values.py::test_a_pandas_period_is_not_stored_as_its_ordinal`, `tests/api/test_python_values.py::test_send_writes_each_value_as_its_column_needs_even_with_a_token_that_may_only_send`, `tests/api/test_python_values.py::test_a_frame_keeps_its_periods_and_is_refused_if_arrow_would_narrow_it`
 
 **How it showed.** The month 2026-01 became 672, `NaN` and `NaT` became text, and a column of integers with a gap was

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** clients 2
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/external/test_ray_control.py::test_cluster_down_ends_a_node_whose_machine_was_away_for_a_while`, `tests/external/test_ray_control.py::test_cluster_down_without_ray_ends_a_node_that_is_between_two_starts`, `tests/external/test_ray_control.py::test_cluster_down_names_a_machine_that_it_cannot_reach`
 
 **How it showed.** A machine dropped out of Ray while its node was frozen. The node rejoined, and `down` did not end it.

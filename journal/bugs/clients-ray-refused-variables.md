@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
+- **Found by:** the review of two other fixes ([one](clients-ray-unusable-option.md), [the other](clients-ray-variables.md))
 - **Tests:** `tests/external/test_ray_control.py::test_a_cluster_up_whose_options_are_refused_leaves_the_stores_keys_as_they_were`
 
 **How it showed.** `cluster up` was run with a bad option and other `AWS_` keys. It failed and put the old options back,

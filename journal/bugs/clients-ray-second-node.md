@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** clients 6
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/external/test_ray_control.py::test_the_monitor_finds_the_node_that_runs_when_ray_is_started_again`
 
 **How it showed.** The cluster had `127.0.0.3` and `127.0.0.3-2`.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](clients-cluster-up-options.md)
 - **Tests:** `tests/external/test_ray_control.py::test_a_mistyped_option_on_a_running_ray_cluster_does_not_keep_restarted_nodes_down`, `tests/external/test_ray_control.py::test_options_for_a_running_ray_cluster_are_stored_only_if_a_node_could_start_with_them`
 
 **How it showed.** `cluster up -- --config=/missing` succeeded, with a note that the option was stored. A node that was

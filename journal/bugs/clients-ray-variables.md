@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** clients 5
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/external/test_ray_control.py::test_cluster_up_from_another_shell_does_not_silently_drop_the_stores_keys`
 
 **How it showed.** A node that was drained afterwards came back with no `AWS_*` variables.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** clients 3
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/streams/test_senders.py::test_a_send_that_fails_midway_says_what_it_stored`, `tests/streams/test_senders.py::test_python_halves_a_batch_that_is_too_large_and_resumes_within_it`
 
 **How it showed.** After 20,000 good records and one that cannot be encoded, 19,368 were stored, and the error said

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** clients 9
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/api/test_web_answers.py::test_the_page_loads_while_other_tabs_follow_jobs`, `tests/api/test_web_answers.py::test_a_tab_that_has_given_up_its_connection_still_gets_every_window`
 
 **How it showed.** With six tabs following jobs at one node, the next did not load.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** clients 18
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/api/test_web_answers.py::test_the_page_shows_the_query_that_was_run_last`
 
 **How it showed.** A query that was run in the frame in which the last one started was lost.

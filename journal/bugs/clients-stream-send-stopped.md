@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** clients 4
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/streams/test_senders.py::test_stream_send_stores_or_reports_the_lines_that_it_has_read_when_it_is_stopped`, `tests/streams/test_senders.py::test_stream_send_resumes_exactly_after_a_batch_whose_reply_never_came`
 
 **How it showed.** At SIGTERM it had taken 11 lines from its pipe, stored one, and printed nothing. After a failure, the

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** clients 20
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/api/test_python_values.py::test_python_reads_a_struct_that_has_a_map_before_another_field`
 
 **How it showed.** `.rows` raised `KeyError`.

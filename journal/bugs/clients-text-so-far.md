@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** clients 17
+- **Found by:** the author of the `clients` report on `96875c7`
 - **Tests:** `tests/api/test_terminal.py::test_the_terminal_marks_a_maximum_of_text_or_time_as_so_far`
 
 **How it showed.** `max(timestamp)` was bare beside `9.999 so far`.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** samples 1
+- **Found by:** the author of the `samples` report on `96875c7`
 - **Tests:** `tests/sql/test_unseen_rows.py::test_blocks_do_not_replace_an_interval_that_the_rows_contradict`, `tests/sql/test_unseen_rows.py::test_no_interval_of_a_count_lies_below_what_has_been_counted`
 
 **How it showed.** One depot of 200 had a late rate of 0.283. The sample gave 0.29 ± 0.02, and the blocks then 0.085 ±

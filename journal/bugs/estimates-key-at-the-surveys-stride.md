@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](estimates-large-key.md)
 - **Tests:** `tests/sql/test_unseen_rows.py::test_unseen_allows_for_a_large_key_that_recurs_at_a_fixed_stride`
 
 **How it showed.** One key had 30 rows in every eighth block, 150 in all, and 0.43% of the table. With three seeds of four, an estimate lacked its

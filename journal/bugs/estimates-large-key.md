@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** samples 9
+- **Found by:** the author of the `samples` report on `96875c7`
 - **Tests:** `tests/sql/test_unseen_rows.py::test_unseen_allows_for_a_large_key_wherever_it_is_stored`
 
 **How it showed.** One key filled 7 of 2,048 blocks. Nine of ten jobs stopped without its group, and said `unseen: 0.0001`.

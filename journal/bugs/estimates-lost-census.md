@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](estimates-unread-rows.md)
 - **Tests:** `tests/sql/test_true_bounds.py::test_tiny_files_that_extend_a_sample_of_text_do_not_end_its_intervals`
 
 **How it showed.** After a file of two rows was appended, sums said that nothing bounded them, and `--until-error` read the whole

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** samples 10
+- **Found by:** the author of the `samples` report on `96875c7`
 - **Tests:** `tests/sql/test_unseen_blocks.py::test_a_nan_in_a_table_with_too_many_floats_to_read_at_once_leaves_no_finite_interval`, `tests/sql/test_unseen_blocks.py::test_a_nan_in_an_unread_block_leaves_no_finite_interval`, `tests/sql/test_unseen_blocks.py::test_a_nan_among_nulls_withholds_only_its_own_columns_intervals`, `tests/sql/test_unseen_blocks.py::test_a_nan_leaves_no_interval_on_what_is_computed_from_it`, `tests/sql/test_unseen_blocks.py::test_floats_that_nothing_has_read_for_nans_get_no_interval`, `tests/sql/test_unseen_blocks.py::test_duckdbs_floats_get_intervals_without_being_read_for_nans`, `tests/sql/test_unseen_blocks.py::test_a_samples_build_tells_which_floats_have_no_nan`, `tests/external/test_remote_nans.py::test_a_nan_in_a_remote_table_withholds_only_its_own_columns_intervals`, `tests/external/test_remote_nans.py::test_indexing_gives_up_reading_floats_from_a_slow_store`
 
 **How it showed.** One NaN in a million values, with `--sample off`: the job stopped at the sum of the numbers, where the

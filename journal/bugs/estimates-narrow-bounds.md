@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](estimates-unread-rows.md)
 - **Tests:** `tests/sql/test_true_bounds.py::test_three_rare_rows_do_not_leave_a_narrow_interval`, `tests/sql/test_true_bounds.py::test_a_giant_value_that_a_crowded_block_cannot_offer_is_still_allowed_for`
 
 **How it showed.** With three rare rows in a million, intervals missed by 16 half-widths for

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** samples 10
+- **Found by:** the author of the `samples` report on `96875c7`
 - **Tests:** `tests/sql/test_unseen_rows.py::test_a_sum_that_is_not_finite_gets_no_narrow_interval`, `tests/sql/test_unseen_rows.py::test_a_sample_of_keys_gives_no_interval_for_a_sum_with_a_nan`
 
 **How it showed.** With one such value in a million, 8 of 10 jobs stopped at a finite sum.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** samples 3
+- **Found by:** the author of the `samples` report on `96875c7`
 - **Tests:** `tests/sql/test_unseen_rows.py::test_until_error_does_not_stop_while_a_cell_is_null_for_lack_of_rows`
 
 **How it showed.** `sum(refund)`, where three rows have one, was NULL in the stopped answer. It is 3,000,000.

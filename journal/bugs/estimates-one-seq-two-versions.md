@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** suite 5
+- **Found by:** the author of the `suite` report on `96875c7`
 - **Tests:** `crates/compute/src/aggregate/tests/edges.rs::observations_do_not_depend_on_the_order_of_the_merges`
 
 **How it showed.** Once, in [the second audit](../54-the-audit.md), before estimates were rounded to 24 bits and margins to 16.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** samples 13
+- **Found by:** the author of the `samples` report on `96875c7`
 - **Tests:** `tests/sql/test_harmless_samples.py::test_rows_of_a_skipped_block_that_is_wholly_in_the_sample_cannot_fail_a_query`
 
 **How it showed.** A cast failed on text in files that the filter rules out, only with `--sample-by`.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** samples (by reading)
+- **Found by:** the author of the `samples` report on `96875c7`
 - **Tests:** `tests/external/test_store_overload.py::test_builds_whose_table_is_out_of_reach_hold_up_no_other`
 
 **How it showed.** With four tables on a store that refused reads, a table on a disk got no sample until that store was back.

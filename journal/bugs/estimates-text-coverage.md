@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** suite 3
+- **Found by:** the author of the `suite` report on `96875c7`
 - **Tests:** `tests/sql/test_harmless_samples.py::test_the_coverage_of_a_small_text_table_follows_its_sampled_rows`
 
 **How it showed.** The fuzzer's seeds 770004 and 770013 found a coverage that was over ten points from the cut's share.

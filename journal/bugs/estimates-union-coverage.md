@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** samples 11, batch 6
+- **Found by:** the authors of the `samples` and `batch` reports on `96875c7`
 - **Tests:** `tests/sql/test_union_coverage.py::test_the_coverage_of_a_union_counts_every_branch`, `tests/sql/test_union_coverage.py::test_a_unions_coverage_is_the_share_of_its_input`
 
 **How it showed.** An answer that held 46% of the rows said 0.2%.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** samples 4, batch 4
+- **Found by:** the authors of the `samples` and `batch` reports on `96875c7`
 - **Tests:** `tests/sql/test_unseen_blocks.py::test_intervals_from_blocks_are_honest_when_only_some_files_are_sorted_by_the_key`, `tests/sql/test_unseen_blocks.py::test_intervals_hold_when_only_some_files_are_sorted_by_the_key`, `tests/sql/test_unseen_blocks.py::test_a_burst_between_the_blocks_that_were_read_does_not_leave_a_narrow_interval`, `tests/sql/test_unseen_blocks.py::test_until_error_does_not_stop_without_a_group_that_is_confined_to_a_burst`, `tests/sql/test_unseen_blocks.py::test_intervals_from_blocks_are_honest_on_a_tail_with_no_mean`, `tests/sql/test_unseen_blocks.py::test_a_group_with_one_odd_block_gets_no_narrow_interval`, `tests/sql/test_unseen_blocks.py::test_a_sum_and_a_rate_of_a_well_mixed_table_tighten_and_stop`
 
 **How it showed.** With one file in eight sorted by the key, 45% of first intervals held. A burst in 1% of the blocks made

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** samples 2, samples 5, samples 7
+- **Found by:** the author of the `samples` report on `96875c7`
 - **Tests:** `tests/sql/test_unseen_rows.py::test_rare_rows_that_are_not_kept_as_extreme_do_not_leave_narrow_intervals`, `tests/sql/test_unseen_rows.py::test_one_key_with_large_values_does_not_leave_a_narrow_interval`, `tests/sql/test_unseen_rows.py::test_giant_values_in_a_file_that_extends_the_sample_are_extreme_rows_too`, `tests/sql/test_unseen_rows.py::test_bounded_arguments_stop_early_from_a_sample`, `tests/sql/test_unseen_rows.py::test_an_argument_with_no_bound_has_no_interval_and_forbids_stopping`, `tests/sql/test_unseen_rows.py::test_a_median_leaves_room_for_a_rare_row_that_a_join_repeats`
 
 **How it showed.** Half or more of first intervals were far off for a mean delay with a few clocks at 1970, a ratio, text

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** samples 8
+- **Found by:** the author of the `samples` report on `96875c7`
 - **Tests:** `tests/sql/test_unseen_rows.py::test_counts_of_keys_that_are_not_in_the_sample_are_scaled_up_or_marked_so_far`
 
 **How it showed.** Grouped by the sample's key, 747 of 1,000 counts were under half the truth, and `so_far` did not name the

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** samples 6
+- **Found by:** the author of the `samples` report on `96875c7`
 - **Tests:** `tests/sql/test_harmless_samples.py::test_a_sample_of_wide_rows_does_not_make_a_query_run_out_of_memory`
 
 **How it showed.** Documents of 30 KB could be summed with `--sample off` on nodes of 512 MiB, but needed 904 MiB with the

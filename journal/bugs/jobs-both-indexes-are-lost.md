@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** batch 2
+- **Found by:** the author of the `batch` report on `96875c7`
 - **Tests:** `tests/faults/test_lost_sample_index.py::test_a_running_job_outlives_the_index_of_its_sample`
 
 **How it showed.** With the sample's index deleted from both `indexes/` and `pinned-indexes/`, and the nodes restarted, a

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the fourth auditor
 - **Tests:** `tests/faults/test_waits_around_faults.py::test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time`, `crates/protocol/src/health/tests.rs::a_stream_ends_soon_on_a_node_that_is_cut_off_from_most_however_late_that_runs`
 
 **How it showed.** In [the fourth audit](../audit/runs.md), the command waited 10.3 s on the smaller side of a partition,

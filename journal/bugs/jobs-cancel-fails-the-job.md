@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** protocol 10
+- **Found by:** the author of the `protocol` report on `96875c7`
 - **Tests:** `tests/faults/test_job_endings.py::test_a_cancelled_job_stops_after_its_coordinator_has_died`
 
 **How it showed.** The cancel got 503, and the job ended in `error`.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the fault test
 - **Tests:** `crates/node/src/coordinator/stop_timer.rs::a_cancelled_job_waits_for_a_slow_recovery_but_not_for_ever`, `crates/node/src/coordinator/stop_timer.rs::an_outage_of_the_metadata_store_does_not_use_up_the_wait`, `tests/faults/test_faults.py::test_every_promise_holds_while_samples_are_read_and_built`
 
 **How it showed.** At a load of about 140 on 32 cores, the fault test failed with "answer 4 has no cut of this plan". A job was

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** batch 9
+- **Found by:** the author of the `batch` report on `96875c7`
 - **Tests:** `tests/faults/test_waits_around_faults.py::test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time`
 
 **How it showed.** With four of nine nodes cut off from the rest, refreshes came up to 16 s apart.

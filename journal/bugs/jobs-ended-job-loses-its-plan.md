@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the seventh auditor
 - **Tests:** `tests/api/test_stored_answers.py::test_an_ended_jobs_receipt_outlives_the_index_of_its_table`, `tests/api/test_stored_answers.py::test_a_plan_that_is_lost_with_its_copy_is_said_to_be`, `tests/api/test_stored_answers.py::test_the_copy_of_a_plan_is_deleted_with_its_job`
 
 **How it showed.** In [the seventh audit](../audit/runs.md), one job had a `plan` while it ran, and none when it was read

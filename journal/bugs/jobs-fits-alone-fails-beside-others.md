@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/faults/test_limits.py::test_a_query_that_fits_a_node_alone_does_not_fail_beside_others`
 
 **How it showed.** On a node of 256 MiB, two long queries each joined to 40 MB of names. A third like them was refused with 400,

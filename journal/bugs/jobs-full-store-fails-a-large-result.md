@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the fourth auditor
 - **Tests:** `tests/faults/test_full_store.py::test_a_large_result_waits_until_the_store_has_room_again`
 
 **How it showed.** In [the fourth audit](../audit/runs.md), the store was full for 38 s, and one query failed with "No

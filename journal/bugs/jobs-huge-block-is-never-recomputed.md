@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** suite 1
+- **Found by:** the author of the `suite` report on `96875c7`
 - **Tests:** `crates/sim/tests/seeds.rs::a_huge_block_that_must_be_mapped_again_is_not_taken_from_node_after_node`
 
 **How it showed.** Six of 2.5 million seeds of the simulator failed `Progress`.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the simulator
 - **Tests:** `crates/sim/tests/seeds.rs::a_huge_block_does_not_start_again_for_each_map_that_shares_its_task`
 
 **How it showed.** One of 3.5 million fresh seeds of the simulator failed `Progress`. A block of 75 s was begun on four

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** protocol 5
+- **Found by:** the author of the `protocol` report on `96875c7`
 - **Tests:** `tests/faults/test_job_endings.py::test_a_job_with_many_reducers_recovers_on_many_nodes`, `tests/faults/test_job_endings.py::test_a_job_whose_state_etcd_will_never_take_fails`, `tests/faults/test_job_endings.py::test_a_job_whose_error_quotes_a_long_value_fails_and_does_not_hang`
 
 **How it showed.** A recovery of 2,000 reducers on 72 nodes, or an error that quoted 2 MB, left a job running for ever.

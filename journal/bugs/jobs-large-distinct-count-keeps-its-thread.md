@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the eighth auditor
 - **Tests:** `tests/faults/test_long_merges.py::test_a_large_distinct_count_gives_up_its_thread`
 
 **How it showed.** In [the eighth audit](../audit/runs.md), most late refreshes came while the hostile

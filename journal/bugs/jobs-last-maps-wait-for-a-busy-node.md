@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the fault test
 - **Tests:** `crates/sim/tests/stories/overload.rs::a_jobs_last_maps_do_not_wait_a_minute_for_a_busy_node_while_the_others_are_idle`, `crates/node/src/scheduler/pool.rs::a_preempted_task_does_not_run_other_jobs_on_its_permit`, `crates/node/src/scheduler/pool.rs::a_preempted_task_that_only_yields_still_makes_way_for_a_new_query`
 
 **How it showed.** In three runs of the stream's fault test that were short of processor time, a job with large state passed

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** protocol (by reading)
+- **Found by:** the author of the `protocol` report on `96875c7`
 - **Tests:** `tests/faults/test_deadlines.py::test_a_client_is_told_within_10_s_that_an_answer_takes_longer`
 
 **How it showed.** A job whose last step takes 12 s was silent between its answers.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** protocol 1, protocol 4
+- **Found by:** the author of the `protocol` report on `96875c7`
 - **Tests:** `tests/faults/test_deadlines.py::test_a_query_that_takes_a_second_to_plan_is_answered_beside_80_other_users`, `tests/faults/test_deadlines.py::test_a_query_that_takes_a_while_to_plan_is_answered_beside_one_long_job`, `tests/faults/test_deadlines.py::test_a_blocking_query_gets_its_share_beside_one_long_job`, `tests/faults/test_deadlines.py::test_a_sample_is_built_beside_one_long_job`, `tests/faults/test_deadlines.py::test_a_job_that_asks_for_a_refresh_every_9_s_gets_one_within_10`, `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load`, `tests/faults/test_deadlines.py::test_a_continuous_query_that_has_fallen_behind_catches_up_beside_other_users_jobs`
 
 **How it showed.** Beside a query whose last stage took minutes, another user's planning, a blocking query and a

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** suite 2
+- **Found by:** the author of the `suite` report on `96875c7`
 - **Tests:** `crates/storage/src/meta/embedded/tests.rs::a_reader_that_was_paused_does_not_expire_a_lease_that_was_renewed_meanwhile`
 
 **How it showed.** On a starved machine, in the test of a dead reducer where a survivor pauses, a live coordinator lost

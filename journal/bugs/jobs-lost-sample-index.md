@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** batch 2, samples 12
+- **Found by:** the authors of the `batch` and `samples` reports on `96875c7`
 - **Tests:** `tests/faults/test_lost_sample_index.py::test_a_running_job_outlives_the_tables_sample`, `tests/faults/test_lost_sample_index.py::test_a_sample_that_was_lost_from_s3_is_built_again`, `tests/faults/test_lost_sample_index.py::test_a_running_job_outlives_the_index_of_its_sample`
 
 **How it showed.** With the sample deleted and the nodes restarted, a job ended in an error. On S3, its events and

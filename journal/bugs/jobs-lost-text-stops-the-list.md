@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](jobs-refused-plan-keeps-its-slot.md)
 - **Tests:** `tests/faults/test_long_query_texts.py::test_a_lost_text_fails_only_its_own_running_job`, `tests/faults/test_long_query_texts.py::test_jobs_are_listed_while_a_long_query_runs_and_the_store_is_away`
 
 **How it showed.** While a query of over 8 KiB ran and S3 was away, `GET /v1/jobs` took 45 s and gave 503. If the text was

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** protocol 2
+- **Found by:** the author of the `protocol` report on `96875c7`
 - **Tests:** `tests/faults/test_deadlines.py::test_refreshes_resume_after_a_node_pauses_in_the_middle_of_an_estimate`, `tests/faults/test_deadlines.py::test_a_jobs_own_mapping_does_not_starve_its_estimate`
 
 **How it showed.** After a pause of 3.5 s during an evaluation, or with an evaluation of 3 s, a job mapped hundreds of

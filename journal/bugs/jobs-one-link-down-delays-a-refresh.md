@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the eighth auditor; the fourth had seen such a wait
 - **Tests:** `crates/sim/tests/stories/stages.rs::one_link_that_is_down_does_not_hold_up_a_refresh_for_ten_seconds`
 
 **How it showed.** In [the eighth audit](../audit/runs.md), on busy cores, a union in stages waited 11.1 s. The link between

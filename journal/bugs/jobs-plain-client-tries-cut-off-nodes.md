@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the fourth auditor
 - **Tests:** `tests/faults/test_waits_around_faults.py::test_a_client_on_the_smaller_side_of_a_partition_is_refreshed_in_time`, `crates/protocol/src/health/tests.rs::a_stream_stays_while_half_the_peers_answer_or_all_may_be_frozen`
 
 **How it showed.** In [the fourth audit](../audit/runs.md), such a client waited 12.5 s, while its job made four more

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the test suite, on a busy machine
 - **Tests:** `tests/faults/test_cancellation.py::test_a_costly_join_is_left_to_the_job_where_it_can_be_cancelled`
 
 **How it showed.** That test failed in three of four runs of 96875c7 on a busy machine, with a refusal for lack of

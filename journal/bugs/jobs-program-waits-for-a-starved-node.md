@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the simulator
 - **Tests:** `crates/sim/tests/stories/starvation.rs::a_programs_rebuild_does_not_wait_long_for_a_starved_node`
 
 **How it showed.** Only in the simulator. It is what remains of [the same wait in a query](jobs-rebuild-waits-for-a-starved-node.md).

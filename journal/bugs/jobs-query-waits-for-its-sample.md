@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** batch 7
+- **Found by:** the author of the `batch` report on `96875c7`
 - **Tests:** `tests/faults/test_store_outages.py::test_a_query_does_without_a_sample_that_is_out_of_reach`
 
 **How it showed.** With the table on a disk, its sample in an S3 that had stalled, and cold caches, a query was not even

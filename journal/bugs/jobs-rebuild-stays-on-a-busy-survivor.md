@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the tenth auditor
 - **Tests:** `crates/sim/tests/stories/deaths.rs::nodes_that_come_back_relieve_a_busy_survivor_of_a_rebuild`
 
 **How it showed.** In [the tenth audit](../audit/runs.md), on busy cores, a storm of faults left one node of five, with one

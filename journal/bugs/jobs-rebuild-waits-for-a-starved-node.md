@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the sixth auditor
 - **Tests:** `crates/sim/tests/stories/starvation.rs::a_rebuild_on_a_busy_node_does_not_wait_long_for_the_starved_node_that_it_left`,
   `crates/sim/tests/stories/digests.rs::a_nondeterministic_job_waits_for_a_starved_nodes_parcels_rather_than_fail`
 

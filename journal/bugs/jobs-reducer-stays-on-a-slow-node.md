@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the test suite, in `make test`
 - **Tests:** `tests/faults/test_limits.py::test_a_single_reducer_with_large_state_is_moved_off_a_slow_node`, `crates/protocol/src/health/vitals.rs::other_threads_do_not_hide_that_the_work_stands_still`, `crates/node/src/cluster/health.rs::a_process_that_stands_still_for_a_tick_is_seen_to`
 
 **How it showed.** That test failed once in `make test` with "the reducer was not moved". Run apart from the suite, it failed

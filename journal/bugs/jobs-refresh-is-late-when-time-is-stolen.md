@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the test suite, on a busy machine
 - **Tests:** `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load`, `crates/node/src/scheduler/pool.rs::a_task_that_is_preempted_on_top_of_another_inherits_its_priority`, `crates/node/src/scheduler/pool.rs::a_task_that_keeps_yielding_is_still_preempted`, `crates/node/src/scheduler/run_queue/tests.rs::an_answer_does_not_become_costly_because_its_node_is_short_of_processor_time`
 
 **How it showed.** That test failed three times, with the builds of two commits, while the kernel reported 10 to 22% of its time

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** protocol 8, batch 8
+- **Found by:** the authors of the `protocol` and `batch` reports on `96875c7`
 - **Tests:** `tests/faults/test_deadlines.py::test_refreshes_resume_once_etcd_is_back`, `tests/faults/test_deadlines.py::test_a_job_whose_stages_take_4_s_is_refreshed_every_10`, `tests/faults/test_deadlines.py::test_a_chain_whose_last_step_takes_seconds_is_refreshed_in_time`
 
 **How it showed.** A job whose stages took 4 s was refreshed every 12.5 s. After etcd was away for 18 s, one estimate

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** protocol (by reading)
+- **Found by:** the author of the `protocol` report on `96875c7`
 - **Tests:** `tests/faults/test_job_endings.py::test_submits_whose_plans_etcd_refuses_take_no_job_slots`
 
 **How it showed.** As many such submits as `--max-jobs` had every later query refused with 429.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** protocol (by reading)
+- **Found by:** the author of the `protocol` report on `96875c7`
 - **Tests:** `tests/faults/test_job_endings.py::test_a_submit_whose_hint_alone_is_not_written_starts_once_the_store_takes_it`
 
 **How it showed.** The metadata store took a submit's plan, and refused its hint. Two minutes after the store was mended,

@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** batch, by reading
+- **Found by:** the author of the `batch` report on `96875c7`
 - **Tests:** `tests/sql/test_subquery_first_estimate.py::test_a_scalar_subquery_beside_a_from_is_sampled`
 
 **How it showed.** It is what is left of [a query of scalar subqueries](jobs-scalar-subquery-has-no-early-answer.md).

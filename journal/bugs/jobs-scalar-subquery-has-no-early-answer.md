@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** batch, by reading
+- **Found by:** the author of the `batch` report on `96875c7`
 - **Tests:** `tests/sql/test_subquery_first_estimate.py::test_a_query_of_a_scalar_subquery_has_early_answers[two]`, `tests/sql/test_subquery_first_estimate.py::test_the_early_answers_of_a_scalar_subquery_have_true_receipts`, `tests/sql/test_union_first_estimate.py::test_a_ratio_of_subqueries_has_a_first_estimate_in_time`, `tests/sql/test_union_scans.py::test_every_answer_is_the_result_over_the_blocks_of_each_branch`, `tests/sql/test_union_scans.py::test_a_total_beside_a_far_larger_one_is_not_sampled_with_it`
 
 **How it showed.** `SELECT (SELECT count(*) FROM t WHERE ...)` gave nothing until its exact answer, however long that took.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** batch 10
+- **Found by:** the author of the `batch` report on `96875c7`
 - **Tests:** `tests/faults/test_waits_around_faults.py::test_a_join_is_refreshed_in_time_while_its_coordinator_is_slow`
 
 **How it showed.** With its coordinator running for 50 ms in each second, a join was refreshed up to 16.7 s apart.

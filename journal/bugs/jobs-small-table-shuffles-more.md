@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** suite 9
+- **Found by:** the author of the `suite` report on `96875c7`
 - **Tests:** `tests/faults/test_limits.py::test_early_answers_shuffle_little_more_than_a_blocking_run_on_a_small_table`
 
 **How it showed.** `top_customers` on a million rows shuffles 3.0 MB, and 1.2 MB with `--blocking`. The promise is 1.25 times. With

@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the sixth auditor
 - **Tests:** `crates/protocol/src/health/tests.rs::a_node_that_runs_for_a_twentieth_of_each_second_is_found_starved_in_the_time_left_for_a_fault`
 
 **How it showed.** In [the sixth audit](../audit/runs.md) a job's coordinator ran for 50 ms of each second, and a refresh

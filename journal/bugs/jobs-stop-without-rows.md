@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the simulator
 - **Tests:** `crates/sim/tests/seeds.rs::a_cancelled_job_stops_with_rows_if_only_an_earlier_cut_had_no_answer`, `crates/protocol/src/coordinator/termination.rs::a_cut_with_no_answer_does_not_excuse_a_successor_from_trying_the_next`
 
 **How it showed.** 9 of a million fresh seeds of the simulator failed `RisingCoverage`: a client that had seen an estimate

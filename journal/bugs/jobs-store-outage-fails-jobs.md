@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** protocol 7, batch 11
+- **Found by:** the authors of the `protocol` and `batch` reports on `96875c7`
 - **Tests:** `tests/faults/test_store_outages.py::test_a_temporary_fault_of_the_store_fails_no_job`, `tests/faults/test_store_outages.py::test_a_job_outlives_a_shared_folder_that_takes_no_result_for_a_while`, `tests/faults/test_store_outages.py::test_a_join_outlives_a_long_outage_of_the_store`
 
 **How it showed.** A store that took no writes for a minute, or was away for six, failed jobs with large results,

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the test suite, on a busy machine
 - **Tests:** `crates/protocol/src/health/tests.rs::a_stream_waits_for_a_successor_that_is_in_reach_and_has_yet_to_start`, `tests/faults/test_limits.py::test_a_job_is_not_left_with_a_slow_node_that_coordinates_and_reduces_it`
 
 **How it showed.** At a load of over 100, the second test failed once with "the job did not end". The client's node had logged

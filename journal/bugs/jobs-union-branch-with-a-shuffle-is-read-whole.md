@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** batch 5
+- **Found by:** the author of the `batch` report on `96875c7`
 - **Tests:** `tests/sql/test_union_scans.py::test_every_large_branch_is_sampled`
 
 **How it showed.** It is what is left of [a union of unlike aggregates](jobs-union-of-unlike-branches.md). A branch that joins two

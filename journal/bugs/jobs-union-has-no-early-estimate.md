@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** batch 5
+- **Found by:** the author of the `batch` report on `96875c7`
 - **Tests:** `tests/sql/test_union_first_estimate.py::test_a_union_has_a_first_estimate_in_time`, `tests/sql/test_union_scans.py::test_every_answer_is_the_result_over_the_blocks_of_each_branch`, `tests/sql/test_union_scans.py::test_the_honesty_gate`, `tests/faults/test_faults.py::test_every_promise_holds_while_unions_are_sampled`
 
 **How it showed.** An aggregate over the union of two tables with a costly filter gave nothing in 20 s. One branch alone

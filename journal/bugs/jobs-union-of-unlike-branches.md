@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** batch 5
+- **Found by:** the author of the `batch` report on `96875c7`
 - **Tests:** `tests/sql/test_union_first_estimate.py::test_a_union_of_unlike_aggregates_has_a_first_estimate_in_time`, `tests/sql/test_union_scans.py::test_a_cell_has_an_interval_whatever_the_other_branches_compute`, `tests/sql/test_union_scans.py::test_every_answer_is_the_result_over_the_blocks_of_each_branch`, `tests/sql/test_union_scans.py::test_a_total_beside_a_far_larger_one_is_not_sampled_with_it`
 
 **How it showed.** A count of one large table, united with a sum of another, gave nothing in 20 s under a costly filter. No answer was wrong.

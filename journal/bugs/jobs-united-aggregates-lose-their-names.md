@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** found by random queries, while mending [unlike aggregates](jobs-union-of-unlike-branches.md)
+- **Found by:** the fuzzer, run by the developer who fixed [another bug](jobs-union-of-unlike-branches.md)
 - **Tests:** `tests/sql/test_union_scans.py::test_a_union_of_aggregates_may_be_sorted_by_a_column_beside_a_subquery`
 
 **How it showed.** Two branches that each select `count(*) - (SELECT count(*) FROM small)`, under an `ORDER BY`, gave an error.

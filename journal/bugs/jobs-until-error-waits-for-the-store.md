@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
+- **Found by:** the test suite, on a busy machine
 - **Tests:** `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`
 
 **How it showed.** That test hung once on a starved machine. Since intervals from blocks became wider, a job with

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** protocol 3, batch 3
+- **Found by:** the authors of the `protocol` and `batch` reports on `96875c7`
 - **Tests:** `tests/faults/test_store_outages.py::test_a_warm_query_is_answered_while_another_job_waits_for_the_store`, `tests/faults/test_store_outages.py::test_a_job_that_waits_for_the_store_holds_up_no_other`
 
 **How it showed.** With S3 refusing or stalling, a large result, an `--output` or a sample's build kept a query of 0.1 s

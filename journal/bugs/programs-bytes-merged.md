@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 21
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/programs/test_program_values.py::test_a_python_job_does_not_merge_words_that_are_not_utf8`, `tests/programs/test_program_values.py::test_a_commands_keys_that_are_not_utf8_are_not_sent_as_one`
 
 **How it showed.** Latin-1 `Müller` and `Möller` were one word.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** tables 28
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/programs/test_program_values.py::test_a_python_job_over_a_table_gives_the_same_result_with_and_without_its_sample`
 
 **How it showed.** A mean of means was 13,689,658,468 with the sample and 13,333,233,333 without.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 27
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/programs/test_program_values.py::test_a_python_counter_survives_a_print_with_no_newline`
 
 **How it showed.** After `print(".", end="")` the job had no counters.

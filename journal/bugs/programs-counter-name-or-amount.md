@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](programs-counter-after-print.md)
 - **Tests:** `tests/programs/test_program_values.py::test_a_python_counter_is_not_lost_for_its_name_or_the_type_of_its_amount`
 
 **How it showed.** `count("input", "rows", 2.0)` left the answer with no such counter.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** tables 11, tables (by reading), tables (seen once)
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/programs/test_output.py::test_a_job_stays_finished_if_its_output_is_moved_and_its_node_dies_at_once`, `tests/programs/test_output.py::test_of_submits_that_race_for_one_output_exactly_one_is_admitted`, `tests/programs/test_output_contents.py::test_an_s3_output_is_whole_or_absent_after_a_short_refusal`, `tests/programs/test_output_contents.py::test_of_two_jobs_that_commit_to_one_output_only_one_is_finished`, `crates/storage/src/output/tests.rs::a_node_that_sees_no_staging_folder_does_not_take_the_output_for_published`
 
 **How it showed.** After three seconds of 403, an S3 target kept three parts of four for good. Two jobs that committed

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** tables (seen once)
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/programs/test_output_contents.py::test_a_command_with_no_cluster_leaves_no_hidden_folder_when_it_is_terminated`
 
 **How it showed.** After SIGTERM, `mapreduce --output` left `.out.TAG` beside its target.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](programs-late-output-lost.md)
 - **Tests:** `tests/programs/test_program_values.py::test_a_counter_that_passes_through_a_filter_of_standard_error_is_not_lost`
 
 **How it showed.** A mapper that began with `exec 2> >(tee log >&2)` counted 24 of 30 files.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 15
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/programs/test_program_values.py::test_what_a_commands_child_writes_after_the_command_exits_is_not_lost`, `tests/programs/test_program_values.py::test_a_child_that_keeps_the_output_open_fails_the_job_unless_it_is_redirected`
 
 **How it showed.** `bash -c 'exec > >(sort); cat'` gave an exact answer with no rows.

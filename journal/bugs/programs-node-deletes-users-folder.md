@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** tables 26
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/programs/test_program_values.py::test_a_node_does_not_delete_files_that_it_did_not_make`
 
 **How it showed.** `firstlight node --dir X` removed the user's `X/programs/`.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](programs-node-deletes-users-folder.md)
 - **Tests:** `tests/programs/test_program_values.py::test_a_node_does_not_delete_files_that_it_did_not_make`
 
 **How it showed.** `firstlight node --dir X` removed the user's `X/spills/my.spill`.

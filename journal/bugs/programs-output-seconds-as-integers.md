@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](programs-output-writes-null.md)
 - **Tests:** `tests/sql/test_file_types.py::test_a_parquet_output_keeps_timestamps_that_are_in_seconds`
 
 **How it showed.** 2026-01-05 08:00 was read back as 1767600000, by Firstlight and by DuckDB.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 5
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/programs/test_program_values.py::test_a_python_job_does_not_turn_numbers_into_text`, `tests/programs/test_program_values.py::test_decimals_keep_their_digits_at_any_depth_and_what_json_cannot_hold_fails`
 
 **How it showed.** The largest of 9.50, 100.25 and 20.00 was "9.50".

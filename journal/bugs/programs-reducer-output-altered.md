@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** tables 23
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/programs/test_program_values.py::test_a_reducers_output_is_written_as_it_is`
 
 **How it showed.** CRLF became LF in part files, which would corrupt binary output.

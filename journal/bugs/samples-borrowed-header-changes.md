@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** samples, by reading
+- **Found by:** the author of the `samples` report on `96875c7`
 - **Tests:** `tests/sql/test_csv.py::test_a_sample_is_not_kept_for_a_file_whose_borrowed_header_has_changed`
 
 **How it showed.** A file with no header came after one with `a,b`. A new file with `b,a` arrived between them, and the table

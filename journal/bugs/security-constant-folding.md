@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** security 3
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_costly_steps.py::test_folding_a_constant_stays_within_memory`, `tests/faults/test_costly_steps.py::test_abandoned_statements_do_not_wedge_a_node`
 
 **How it showed.** `levenshtein` of two folded 3 MB constants held a thread for hours, with no job to cancel. Nested

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the third auditor
 - **Tests:** `tests/faults/test_costly_steps.py::test_a_distinct_count_over_a_cross_join_stays_within_a_quarter_over_the_budget`
 
 **How it showed.** In [the third audit](../audit/runs.md), 5 of 67 processes reached 1.27 to 1.52 times their budget, where

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** tables 9
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/faults/test_large_values.py::test_a_deeply_nested_parquet_file_kills_no_node`
 
 **How it showed.** A struct nested 2,000 deep overflowed the stack of each node that the client tried.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](security-restart-at-the-wrong-time.md)
 - **Tests:** `tests/faults/test_runaway_threads.py::test_a_node_that_an_operator_drains_while_it_drains_to_restart_stays_stopped`
 
 **How it showed.** `POST /v1/nodes/NAME/drain` succeeded while the node was draining to be rid of a runaway thread. The node then joined the cluster again.

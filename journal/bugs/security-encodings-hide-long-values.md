@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](security-long-parquet-values.md)
 - **Tests:** `tests/faults/test_large_values.py::test_long_values_that_an_encoding_hides_are_read_within_memory`, `tests/faults/test_large_values.py::test_the_nulls_of_a_wide_column_that_a_file_lacks_stay_within_memory`
 
 **How it showed.** Lists of 20,000 zeros, a struct of long strings from DuckDB, strings with shared prefixes, and fixed-length

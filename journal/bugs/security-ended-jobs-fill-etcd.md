@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** security 13, by reading
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_fair_shares.py::test_one_users_small_answers_do_not_fill_etcd`, `tests/faults/test_fair_shares.py::test_a_user_whose_jobs_have_used_up_the_metadata_store_is_refused_alone`, `tests/faults/test_fair_shares.py::test_new_names_count_against_a_users_records`, `tests/faults/test_fair_shares.py::test_a_users_room_for_jobs_comes_back_after_the_retention`
 
 **How it showed.** Under 160 answers of 60 KB filled an etcd of 8 MiB, and then every submit got 503. At that rate, 35,000 would fill

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](security-terminal-escapes.md)
 - **Tests:** `tests/api/test_terminal.py::test_an_explanation_does_not_pass_a_columns_escapes_to_the_terminal`
 
 **How it showed.** A key of a JSON file that held `ESC ]52` reached the terminal from `explain SELECT *`, and from the shell's `EXPLAIN`.

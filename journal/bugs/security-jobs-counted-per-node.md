@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** security 18
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_fair_shares.py::test_one_user_cannot_take_every_place_for_a_job`
 
 **How it showed.** With `--max-jobs 8` on six nodes, one user had 12 running, and another got 429.

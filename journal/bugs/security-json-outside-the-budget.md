@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** security 1
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_large_values.py::test_sending_a_small_answer_stays_within_memory`, `tests/faults/test_large_values.py::test_a_client_does_not_carry_a_fatal_answer_to_every_node`, `tests/faults/test_large_values.py::test_a_line_that_is_far_longer_than_its_rows_comes_whole`
 
 **How it showed.** A column with no alias, named by a list of 30,000 ids, made gigabytes of JSON from under a megabyte

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** security 17
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_fair_shares.py::test_an_abandoned_select_does_not_fill_the_shared_store`
 
 **How it showed.** `SELECT *` of 25 MiB held 403 MiB at its peak, and a query of repeated text passed 2 GiB.

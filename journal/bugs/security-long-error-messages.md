@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** security 5
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_large_values.py::test_a_job_whose_error_quotes_a_long_value_fails`
 
 **How it showed.** A failed cast of a 2 MB value left its job running for ever on etcd, where even a cancel failed. With

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](security-refusals-show-files.md)
 - **Tests:** `tests/api/test_overreach.py::test_an_output_with_a_very_long_path_is_refused_before_it_is_walked`
 
 **How it showed.** An analyst's `output` of 100,000 folders took 5 s to refuse. One of 300,000 had no reply in 30 s, and a body has room

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** security 9
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_large_values.py::test_reading_long_values_from_parquet_stays_within_memory`
 
 **How it showed.** 9,000 values of 200 KB, in a file of 132 KB, took over 1.5 GiB.

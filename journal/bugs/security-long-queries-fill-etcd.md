@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** security 13, protocol 6
+- **Found by:** the authors of the `security` and `protocol` reports on `96875c7`
 - **Tests:** `tests/faults/test_fair_shares.py::test_one_users_queries_do_not_fill_etcd`, `tests/faults/test_fair_shares.py::test_jobs_can_be_listed_after_many_long_queries`
 
 **How it showed.** After 200 queries of 500 KB the list was 503 for everybody, and after about 2,000 so was every

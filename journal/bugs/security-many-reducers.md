@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** security 10
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_fair_shares.py::test_a_job_with_many_reducers_does_not_freeze_its_node`
 
 **How it showed.** Beside a join of 20,000 rows with `reducers: 2000, small_rows: 0`, another user's `SELECT 1` took

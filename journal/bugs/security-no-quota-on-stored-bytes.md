@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** security 17
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_fair_shares.py::test_one_users_unread_answers_take_only_a_share_of_the_store`, `tests/faults/test_fair_shares.py::test_a_user_who_has_used_up_the_store_is_refused_only_large_answers`, `tests/faults/test_fair_shares.py::test_a_users_room_in_the_store_comes_back_after_the_retention`
 
 **How it showed.** Each large answer is kept for `--retention`, whether or not anybody reads it. Eight small queries of

@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 4
 - **Reported as:** security 4
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_large_values.py::test_a_command_cannot_signal_a_nodes_thread_on_a_kernel_without_landlock`, `tests/faults/test_large_values.py::test_a_command_can_signal_what_it_has_started_on_a_kernel_without_landlock`, `tests/faults/test_large_values.py::test_a_command_cannot_kill_its_node_on_a_kernel_without_landlock`
 
 **How it showed.** This is what is left of [a fixed bug](security-programs-that-seek-out-their-node.md) where Landlock is

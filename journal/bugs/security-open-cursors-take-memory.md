@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/faults/test_fair_shares.py::test_one_users_open_cursors_stay_within_memory`, `tests/faults/test_fair_shares.py::test_cursors_that_had_no_room_to_read_ahead_give_each_row_once`
 
 **How it showed.** 200 cursors, from each of which one row had been fetched, took a node past its budget of 512 MiB.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** security, by reading
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/programs/test_output_contents.py::test_an_output_goes_into_a_tables_folder_only_if_that_folder_is_itself_allowed`, `tests/external/test_hdfs_changes.py::test_an_output_that_was_a_table_is_written_again_once_it_is_deleted`
 
 **How it showed.** With `--allow-output data` and a table at `data/scans`, a job wrote to `data/scans/day=2/more`. The next `table add`

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** security 11
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/api/test_overreach.py::test_an_output_cannot_close_the_allowed_folder_to_everybody`
 
 **How it showed.** After one such job, every output was refused as lying inside a finished one.

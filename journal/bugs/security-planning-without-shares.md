@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** security 14, protocol 9
+- **Found by:** the authors of the `security` and `protocol` reports on `96875c7`
 - **Tests:** `tests/faults/test_fair_shares.py::test_one_users_submits_do_not_keep_out_anothers`, `tests/faults/test_fair_shares.py::test_one_users_planning_does_not_stop_all_mapping`
 
 **How it showed.** Behind 200 slow submits, another user's `SELECT 1` had no reply in 40 s. Sixteen loops of

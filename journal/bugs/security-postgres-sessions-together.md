@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/faults/test_fair_shares.py::test_one_users_postgres_sessions_together_stay_within_memory`
 
 **How it showed.** 475 sessions that each sent most of a 2 MB message took a node of 512 MiB past twice its budget.

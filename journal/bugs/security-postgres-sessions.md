@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** security 8, security 15
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/api/test_postgres_limits.py::test_one_postgres_session_stays_within_memory`, `tests/api/test_postgres_limits.py::test_abandoned_catalog_queries_do_not_lock_others_out_of_the_catalog`
 
 **How it showed.** Statements with long names or 65,535 parameters, binary numerics of 10^131068, and catalog queries

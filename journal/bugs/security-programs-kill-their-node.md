@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** security 4
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_large_values.py::test_a_program_that_kills_nodes_does_not_kill_them_after_every_restart`
 
 **How it showed.** With `kill -9 $PPID`, or 1.1 GB in a container of 1 GiB, each node that took the job up died, and

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** security 4
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_large_values.py::test_a_program_that_kills_nodes_does_not_kill_them_after_every_restart[kills_its_grandparent]`
 
 **How it showed.** A mapper that reads its node's process id from `/proc` and kills it. It needs the programmer role,

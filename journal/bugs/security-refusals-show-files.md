@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** security 21
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/api/test_overreach.py::test_a_refused_output_does_not_say_which_files_exist`
 
 **How it showed.** `/etc/passwd/x` gave "Not a directory", and a missing path another message.

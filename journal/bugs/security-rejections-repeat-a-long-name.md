@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](security-sparse-batches.md)
 - **Tests:** `tests/faults/test_large_values.py::test_rejected_lines_do_not_each_repeat_a_long_name`
 
 **How it showed.** 90,000 lines of `{}`, sent to a stream whose time has a name of 30 KB, took a node past twice its budget.

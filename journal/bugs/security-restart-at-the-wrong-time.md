@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](security-runaway-threads.md)
 - **Tests:** `tests/faults/test_runaway_threads.py::test_a_node_that_is_told_to_stop_while_it_drains_to_restart_stays_stopped`, `tests/faults/test_runaway_threads.py::test_a_node_restarts_though_an_upgrade_has_replaced_its_file`
 
 **How it showed.** A second reader found both in the backstop for runaway threads. 96875c7 had neither.

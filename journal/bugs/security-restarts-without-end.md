@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** security 6, security 16
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_runaway_threads.py::test_another_spelling_of_a_runaway_query_restarts_no_node`, `tests/faults/test_runaway_threads.py::test_a_runaway_query_bars_its_functions_only_for_its_user_however_they_are_spelled`, `tests/faults/test_runaway_threads.py::test_three_runaway_queries_bar_all_costly_functions_but_no_plain_query`
 
 **How it showed.** A query whose step cannot be stopped is refused for an hour, but the same query with one more condition

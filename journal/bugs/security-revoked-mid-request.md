@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** security 19
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/api/test_overreach.py::test_a_revoked_token_cannot_finish_a_request_that_it_held_open`
 
 **How it showed.** The head of `POST /v1/tokens` was sent, the token revoked, and the body sent 5 s later. It made an

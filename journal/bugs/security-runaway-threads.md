@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** security 6, security 16
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_runaway_threads.py::test_a_node_gets_back_a_thread_that_ignores_its_cancel`, `tests/faults/test_runaway_threads.py::test_a_node_outlives_a_step_that_ignores_the_memory_alarm`, `tests/faults/test_costly_steps.py::test_a_cancelled_job_gives_its_thread_back`
 
 **How it showed.** The client was told that its query "was stopped", and the thread went on until the kernel killed the

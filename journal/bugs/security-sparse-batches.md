@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** security 2
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_large_values.py::test_parsing_a_batch_of_sparse_records_stays_within_memory`, `tests/faults/test_large_values.py::test_a_logged_batch_does_not_kill_each_sequencer_in_turn`, `crates/storage/src/streams/tests.rs::a_huge_batch_of_sparse_records_that_is_already_logged_is_held_in_little_memory`
 
 **How it showed.** 880,000 lines with only a time, sent to a stream of 100 decimals, took 1.4 GiB to decode, again after

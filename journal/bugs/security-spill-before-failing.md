@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** security 7
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_fair_shares.py::test_another_users_state_is_spilled_before_a_query_fails`
 
 **How it showed.** On a node of 512 MiB, a window over a million rows ran alone. Beside another user's `GROUP BY` of 16

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 4
 - **Reported as:** security 20
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/api/test_terminal.py::test_an_error_does_not_pass_a_records_escapes_to_the_terminal`
 
 **How it showed.** An ingested `ESC ]52` reached the terminal in a cast error, from `sql` and from `progress`.

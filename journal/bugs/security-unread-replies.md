@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** security 12
+- **Found by:** the author of the `security` report on `96875c7`
 - **Tests:** `tests/faults/test_fair_shares.py::test_readers_that_stall_stay_within_memory`, `tests/faults/test_fair_shares.py::test_senders_that_stall_stay_within_memory`
 
 **How it showed.** 600 unread large answers held 1.4 GiB, and each unread reply to a batch of bad lines 8.5 MiB.

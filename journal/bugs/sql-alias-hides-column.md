@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 13
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_row_order.py::test_a_column_wins_over_an_alias_inside_an_order_by_expression`
 
 **How it showed.** `SELECT id % 3 AS id FROM t ORDER BY abs(id) DESC LIMIT 2` sorted by the remainder.

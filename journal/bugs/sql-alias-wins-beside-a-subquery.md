@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_row_order.py::test_a_column_wins_over_an_alias_inside_an_order_by_expression`
 
 **How it showed.** `SELECT -id AS x, (SELECT count(*) FROM u) FROM t ORDER BY x + 0` was sorted by the alias, and not by `t.x`.

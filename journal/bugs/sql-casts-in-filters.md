@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 17
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_values.py::test_a_cast_in_a_filter_is_honoured`, `tests/sql/test_conversions.py::test_casts_have_their_usual_values`, `tests/sql/test_conversions.py::test_a_compared_value_must_fit_its_cast`
 
 **How it showed.** `WHERE i::BOOLEAN IS FALSE` skipped a block from -170 to 170 that held zeros. `TRY_CAST(i AS

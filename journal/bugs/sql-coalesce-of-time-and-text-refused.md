@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_conversions.py::test_coalesce_takes_text_for_a_time_in_a_select_list`
 
 **How it showed.** `SELECT coalesce(ts, '2024-01-01') FROM t` fails with "user-defined coercion failed", as in 96875c7. It works

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 8
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_subqueries.py::test_other_correlated_subqueries`, `tests/sql/test_fuzz.py::test_nested_queries_agree_with_duckdb_from_any_node`
 
 **How it showed.** `x > ALL (SELECT max(y) FROM u WHERE u.k = t.k)` was true where nothing matched, a scalar subquery's

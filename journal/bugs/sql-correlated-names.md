@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 2
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_subqueries.py::test_correlated_subquery_over_a_join_keeps_its_tables_apart`, `tests/sql/test_fuzz.py::test_nested_queries_agree_with_duckdb_from_any_node`
 
 **How it showed.** `EXISTS (SELECT * FROM u JOIN t v ON v.id = u.id + 2 WHERE v.id = t.id)` tested `u.id`. So did `IN`,

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_conversions.py::test_date_diff_reads_text_as_the_other_time_s_type`
 
 **How it showed.** `date_diff('hour', DATE '2024-01-01', '2024-01-02 05:00:00')` was 29. In DuckDB it is 24, as it was here if the

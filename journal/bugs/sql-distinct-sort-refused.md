@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_lookalikes.py::test_distinct_rows_are_sorted_by_a_selected_expression`
 
 **How it showed.** The error said that `t` must appear in the select list.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the fuzzer
 - **Tests:** `tests/sql/test_subqueries.py::test_key_of_a_subquery_is_not_unique_after_a_join_and_more_keys`
 
 **How it showed.** The fuzzer's nested queries found a `GROUP BY` that had lost a key. It needs no correlation: `...

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 3
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_subqueries.py::test_filter_above_a_total_stays_above_it`
 
 **How it showed.** Picking one branch of `SELECT 't' tag, count(*) FROM t UNION ALL ...` by its tag also gave `('t',

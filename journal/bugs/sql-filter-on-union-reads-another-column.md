@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](sql-nanoseconds-meet-far-dates.md)
 - **Tests:** `tests/sql/test_subqueries.py::test_a_filter_on_a_union_of_three_reads_each_branch_s_own_column`
 
 **How it showed.** `WHERE k > 1` kept rows with 1 and NULL from a branch that selects `b.k` of a join in which `a` has a `k` too.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 14
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_values.py::test_functions_give_their_usual_values`, `tests/sql/test_conversions.py::test_functions_of_times_have_their_usual_values`, `tests/sql/test_conversions.py::test_other_functions_have_their_usual_values`, `tests/sql/test_conversions.py::test_a_null_inside_a_list_sorts_as_the_greatest_item`
 
 **How it showed.** The minutes of 2 days 05:30:10 were 3210. `$5` in a replacement vanished. `x ISNULL` and `lag(x, NULL)`

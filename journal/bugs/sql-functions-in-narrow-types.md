@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_values.py::test_a_function_computes_in_a_type_that_holds_its_result`
 
 **How it showed.** `ln`, `exp`, `sin` and their like differed from DuckDB's in the eighth digit, and `exp` overflowed from 89 up.

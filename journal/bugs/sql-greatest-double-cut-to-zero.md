@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](sql-trunc-to-negative-digits.md)
 - **Tests:** `tests/sql/test_values.py::test_the_greatest_double_is_not_cut_to_zero`
 
 **How it showed.** `round(1.7976931348623157e308, -6)` was 0. So was its `trunc`, since [that shares the code](sql-trunc-to-negative-digits.md).

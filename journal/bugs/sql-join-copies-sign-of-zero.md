@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_values.py::test_a_condition_on_the_sign_of_zero_stays_on_its_side_of_a_join`
 
 **How it showed.** `a JOIN b ON a.f = b.f WHERE 1 / a.f < 0` lost the rows in which `-0.0` had matched `0.0`.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the fuzzer
 - **Tests:** `tests/sql/test_subqueries.py::test_conditions_inside_a_derived_table_keep_their_columns`
 
 **How it showed.** Seed 1001005 of the nested fuzzer. In `(SELECT count(*) FROM (SELECT 1 FROM u WHERE u.k = t.k AND u.id =

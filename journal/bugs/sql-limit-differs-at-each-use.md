@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 9
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_row_order.py::test_a_limited_subquery_is_one_set_of_rows`
 
 **How it showed.** A top three with ties, joined to itself, gave one row. So did `QUALIFY row_number() ... <= 3`. A

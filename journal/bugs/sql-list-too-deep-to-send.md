@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/api/test_containment.py::test_a_list_that_is_too_deep_to_send_is_refused_at_once`
 
 **How it showed.** A large `GROUP BY` on a list 70 deep failed after 51 s with "a page was damaged". A small one fails at once.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](sql-sort-subquery-taken-for-a-column.md)
 - **Tests:** `tests/sql/test_lookalikes.py::test_a_sort_key_is_not_taken_for_a_group_s_key_that_looks_like_it`, `tests/sql/test_lookalikes.py::test_lists_that_look_alike_are_each_unnested`
 
 **How it showed.** `SELECT m::VARCHAR, count(*) FROM t GROUP BY 1, m ORDER BY m` was sorted as text. `unnest([d::INT]), unnest([d])` gave the

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql (seen, with no test)
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_subqueries.py::test_key_of_a_map_is_not_folded_to_lower_case`, `tests/sql/test_subqueries.py::test_count_if_counts_the_numbers_that_are_not_zero`, `tests/sql/test_subqueries.py::test_edge_of_the_syntax_is_answered_or_refused_as_in_duckdb`
 
 **How it showed.** Each was seen by hand. The last needs a column that is computed from the alias of a constant.

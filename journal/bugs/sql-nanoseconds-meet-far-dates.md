@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](tables-text-loses-nanoseconds.md)
 - **Tests:** `tests/sql/test_text_times.py::test_nanoseconds_are_combined_with_a_far_date`, `tests/sql/test_text_times.py::test_nanoseconds_are_joined_with_a_column_that_has_a_far_date`, `tests/sql/test_conversions.py::test_a_far_date_is_united_and_matched_with_timestamps`
 
 **How it showed.** A join, `IN`, `UNION` or `coalesce` of a column of nanoseconds with a `TIMESTAMP` that holds 9999-12-31 failed with

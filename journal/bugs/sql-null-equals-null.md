@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 4
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_subqueries.py::test_null_does_not_equal_null`
 
 **How it showed.** `WHERE x = (SELECT max(y) FROM u WHERE u.id > t.id)` kept a row that was NULL on both sides.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_postgres_dialect.py::test_a_column_cast_to_numeric_keeps_its_digits`, `tests/sql/test_postgres_dialect.py::test_a_cast_to_numeric_fails_rather_than_round`
 
 **How it showed.** `f::numeric` of the double 4e-13 is 0, where PostgreSQL keeps the value.

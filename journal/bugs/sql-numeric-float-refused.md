@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_postgres_dialect.py::test_any_float_can_be_cast_to_numeric`
 
 **How it showed.** `round(sum(f::numeric), 2)` failed if one `f` was a residue such as 5.55e-17, and `f::numeric * g::numeric`

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_conversions.py::test_the_text_of_a_records_time_is_that_time_outside_comparisons`, `tests/sql/test_conversions.py::test_computed_text_with_an_offset_is_refused_beside_both_kinds_of_time`
 
 **How it showed.** `SELECT ts FROM t UNION SELECT '2024-01-01T23:00:00-05:00'` has two rows for the record that has that very

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_conversions.py::test_the_text_of_a_records_time_finds_it_or_is_refused`
 
 **How it showed.** `WHERE ts > '2024-01-01T23:00:00-05:00'` was refused in any query that read a stream or a text file.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](sql-correlated-forms.md)
 - **Tests:** `tests/sql/test_subqueries.py::test_subquery_sees_the_sign_of_an_outer_zero`
 
 **How it showed.** `(SELECT max(b.id + sign(1 / zeros.f)) FROM zeros b)` gave the same value for `-0.0` as for `0.0`. Only

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](sql-subquery-in-join-condition.md)
 - **Tests:** `tests/sql/test_lookalikes.py::test_an_outer_table_may_have_the_name_of_a_subquery_s_column`
 
 **How it showed.** `SELECT (SELECT count(*) FROM scans WHERE depot = depot.name) FROM depot` failed with "Cannot access field".

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 16
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_values.py::test_overflow_is_an_error`, `tests/sql/test_conversions.py::test_arithmetic_does_not_wrap`, `tests/sql/test_conversions.py::test_a_window_over_lengths_of_time_does_not_wrap`, `tests/sql/test_conversions.py::test_python_reads_a_sum_of_39_digits`
 
 **How it showed.** `SELECT x * 2 FROM (SELECT 9223372036854775807 x)` gave -2, and a window's sum of two 38-digit decimals

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 1
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_row_order.py::test_order_by_an_expression_of_two_hidden_columns`, `crates/sql/src/tests/repeatable.rs`
 
 **How it showed.** `SELECT id FROM scans ORDER BY arrived - due DESC LIMIT 3` was wrong in 25 of 40 runs on three nodes.

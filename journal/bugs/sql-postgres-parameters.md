@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 15
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_values.py::test_postgres_parameter_keeps_its_meaning`, `tests/sql/test_postgres_dialect.py::test_a_parameter_selects_postgresqls_rows`, `tests/sql/test_postgres_dialect.py::test_a_constant_cast_to_numeric_keeps_its_digits`, `tests/sql/test_postgres_dialect.py::test_a_uuid_has_one_spelling`, `tests/sql/test_postgres_dialect.py::test_an_escape_in_similar_to_is_not_taken_for_a_letter`
 
 **How it showed.** `x > ANY($1)` ranked `{8,100}` as text. `LIKE $1` took a driver's `\_` for two characters. `$1::numeric`

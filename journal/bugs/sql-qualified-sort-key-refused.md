@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the fuzzer
 - **Tests:** `tests/sql/test_row_order.py::test_a_column_wins_over_an_alias_inside_an_order_by_expression`
 
 **How it showed.** Among random queries, `SELECT id + 1 AS k FROM t ORDER BY t.x - t.k` failed with "Schema contains qualified

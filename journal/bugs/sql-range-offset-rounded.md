@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_window_values.py::test_a_range_has_the_rows_within_its_offsets`
 
 **How it showed.** Over a `DECIMAL(9,2)`, `0.099 PRECEDING` reached back 0.10. Over dates, a frame that ended `INTERVAL '12 hours' PRECEDING`

@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the review of two other fixes ([one](sql-range-offset-rounded.md), [the other](sql-distinct-sort-refused.md))
 - **Tests:** `tests/sql/test_refused_forms.py::test_a_valid_query_is_answered`
 
 **How it showed.** DuckDB answers each of these. Here each is an error, and none gives a wrong value.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the fuzzer
 - **Tests:** `tests/sql/test_values.py::test_a_set_operation_has_the_type_that_its_sides_have_in_common`,
   `tests/sql/test_values.py::test_integer_division_follows_the_type_of_a_set_operation`
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_postgres_dialect.py::test_the_statements_of_one_message_are_one_transaction`
 
 **How it showed.** After `SET firstlight.until_error = '5%'; SELECT 1 // 0`, the session went on giving estimates.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 12
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_values.py::test_conversions_do_not_change_a_value_silently`, `tests/sql/test_conversions.py::test_a_number_is_not_a_time`, `tests/sql/test_conversions.py::test_a_string_literal_takes_the_type_of_its_peers`, `tests/sql/test_conversions.py::test_a_float_does_not_become_a_decimal`, `tests/sql/test_conversions.py::test_casts_have_their_usual_values`, `tests/sql/test_conversions.py::test_the_text_of_a_records_time_finds_it_or_is_refused`, `tests/sql/test_conversions.py::test_a_records_date_is_the_day_that_is_written`
 
 **How it showed.** A date with its quotes forgotten was a day in 1975. `max(CASE ... THEN x ELSE '5' END)` ranked numbers as

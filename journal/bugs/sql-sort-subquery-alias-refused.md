@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](sql-subqueries-refused.md)
 - **Tests:** `tests/sql/test_subqueries.py::test_subquery_is_answered_through_an_alias`
 
 **How it showed.** `SELECT id AS z FROM t ORDER BY (SELECT -z)` fails with "No field named z", though `u.id = z` works there. It

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](sql-subqueries-refused.md)
 - **Tests:** `tests/sql/test_row_order.py::test_a_subquery_in_a_sort_key_is_not_taken_for_a_column_of_its_name`
 
 **How it showed.** `SELECT k, max(t.x) FROM t GROUP BY k ORDER BY max(t.x) > (SELECT max(t.x) FROM t WHERE k = 3)` compared each

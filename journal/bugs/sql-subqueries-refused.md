@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the fuzzer, and queries by hand whose author is not recorded
 - **Tests:** `tests/sql/test_subqueries.py::test_subquery_is_answered_wherever_it_stands`
 
 **How it showed.** The fuzzer's nested queries, and some written by hand, get an error where DuckDB has an answer. None

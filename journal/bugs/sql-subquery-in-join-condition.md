@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](sql-correlated-names.md)
 - **Tests:** `tests/sql/test_subqueries.py::test_correlated_subquery_in_a_join_s_condition`
 
 **How it showed.** A second reader's `t u LEFT JOIN u a ON a.k = 1 AND EXISTS (SELECT 1 FROM zeros z WHERE z.id = u.id -

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 5
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_row_order.py::test_order_by_in_a_subquery_is_not_dropped`, `tests/sql/test_row_order.py::test_order_of_a_subquery_outlasts_the_joins_that_other_subqueries_become`, `tests/sql/test_row_order.py::test_order_that_nothing_can_see_is_not_sorted`
 
 **How it showed.** `SELECT * FROM (SELECT id FROM t ORDER BY id DESC) q LIMIT 3` gave 1, 2, 3.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](sql-set-operation-keeps-left-type.md)
 - **Tests:** `tests/sql/test_values.py::test_a_subquery_reads_an_outer_column_that_was_widened`
 
 **How it showed.** An `EXISTS` that read a date `EXCEPT` a timestamp failed with "Can't compare arrays of different types", once

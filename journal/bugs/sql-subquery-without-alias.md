@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_subqueries.py::test_subquery_without_an_alias_may_share_a_column_s_name`
 
 **How it showed.** `SELECT * FROM (SELECT k FROM a UNION ALL SELECT k FROM b) WHERE k IN (SELECT k FROM c)` got "Ambiguous

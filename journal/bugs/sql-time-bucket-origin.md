@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 11
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_values.py::test_time_bucket_of_a_parameter_starts_weeks_on_monday`, `tests/sql/test_conversions.py::test_functions_of_times_have_their_usual_values`
 
 **How it showed.** With `timedelta(days=7)` as a parameter, weeks began on Saturday. With `INTERVAL '1 yr'`, or a month

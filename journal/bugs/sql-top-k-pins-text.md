@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** suite 4
+- **Found by:** the author of the `suite` report on `96875c7`
 - **Tests:** `tests/faults/test_large_values.py::test_an_early_answer_does_not_hold_the_text_of_the_rows_that_it_leaves_out`
 
 **How it showed.** On three nodes of 512 MiB with one reducer, `SELECT id, md5(a), md5(b) FROM t ORDER BY id` over 1.5

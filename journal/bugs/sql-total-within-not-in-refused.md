@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the fuzzer
 - **Tests:** `tests/sql/test_subqueries.py::test_a_total_in_a_correlated_subquery_may_be_within_not_in`
 
 **How it showed.** Query 74 of the fuzzer's nested seed 1015016 got "Physical plan does not support logical expression InSubquery".

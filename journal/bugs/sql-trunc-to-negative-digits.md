@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](sql-functions-in-narrow-types.md)
 - **Tests:** `tests/sql/test_values.py::test_a_float_is_truncated_to_negative_digits`
 
 **How it showed.** `trunc(123456.7::DOUBLE, -5)` is 99999.99999999999, `trunc(3000::FLOAT, -3)` is 2999.9998, `trunc(1e11::DOUBLE, -11)` is 0, and

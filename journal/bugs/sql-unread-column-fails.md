@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](sql-limit-differs-at-each-use.md)
 - **Tests:** `tests/sql/test_row_order.py::test_a_limited_subquery_computes_no_column_that_is_never_read`
 
 **How it showed.** `WITH few AS (SELECT id, 1 // x AS bad FROM t LIMIT 3)`, joined to itself on `id`, failed with a division

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](sql-subquery-without-alias.md)
 - **Tests:** `tests/sql/test_subqueries.py::test_using_column_of_a_subquery_without_an_alias_can_be_filtered`
 
 **How it showed.** `SELECT id, y FROM (SELECT id + 1 AS id FROM t) JOIN u USING (id) WHERE id > 5` is refused, as in 96875c7.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 10
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_subqueries.py::test_star_keeps_a_using_column_in_its_place`
 
 **How it showed.** `z JOIN a USING (k)` gave `id, k, x` for `k, id, x`, so that under `UNION ALL` values landed in the

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** sql 19
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_subqueries.py::test_valid_query_does_not_fail_inside_the_engine`, `tests/sql/test_subqueries.py::test_edge_of_the_syntax_is_answered_or_refused_as_in_duckdb`
 
 **How it showed.** The first and the last panicked. The join failed with "Projections require unique expression names".

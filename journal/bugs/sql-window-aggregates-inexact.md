@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_window_values.py::test_a_percentile_over_a_window_is_exact`, `tests/sql/test_window_values.py::test_a_mean_over_a_window_is_of_the_exact_sum`, `tests/sql/test_window_values.py::test_a_regression_forgets_the_rows_that_have_left_its_frame`
 
 **How it showed.** `quantile_cont(x, 0.9) OVER (PARTITION BY k)` gave 5.162498875 for 5.1625, and the median of wide decimals had 16 right

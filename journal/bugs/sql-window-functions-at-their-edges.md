@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](sql-window-aggregates-inexact.md)
 - **Tests:** `tests/sql/test_window_values.py::test_nth_value_counts_only_from_the_frame_s_start`, `tests/sql/test_window_values.py::test_a_regression_s_mean_is_of_the_whole_pairs_even_if_one_is_infinite`
 
 **How it showed.** DuckDB gives NULL for the first, and infinity for the second.

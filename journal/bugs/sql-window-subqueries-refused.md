@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](sql-correlated-forms.md)
 - **Tests:** `tests/streams/test_window_subqueries.py::test_other_correlated_subquery_reads_the_windows_once`
 
 **How it showed.** A second reader compared what 96875c7 and this build accept over `TUMBLE`. Eleven forms had become "A

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** sql 18
+- **Found by:** the author of the `sql` report on `96875c7`
 - **Tests:** `tests/sql/test_values.py::test_zeros_and_nans_keep_their_meaning`, `tests/sql/test_conversions.py::test_floats_inside_lists_compare_as_floats`
 
 **How it showed.** `[-0.0]` and `[0.0]` were two groups and did not join, and `[NaN] = [0/0]` was false. A stored -0.0

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** streams 12
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/faults/test_stream_damage.py::test_one_damaged_batch_in_the_log_does_not_take_the_later_ones_with_it`, `tests/faults/test_stream_damage.py::test_what_is_left_in_a_stopped_partitions_log_reaches_the_table_once`
 
 **How it showed.** Five batches were acknowledged and the first was damaged. The stream stopped, and the other four

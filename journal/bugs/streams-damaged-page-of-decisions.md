@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** streams 12
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/faults/test_stream_damage.py::test_a_damaged_page_of_decisions_does_not_silently_stop_a_stream_for_ever`
 
 **How it showed.** After a restart, batches got 200 and never reached the table.

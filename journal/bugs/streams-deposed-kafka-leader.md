@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** streams 7
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/external/test_log_outages.py::test_a_deposed_kafka_leader_harms_no_stream_on_an_existing_topic`
 
 **How it showed.** A node that reached only the old leader called 21 of 56 timely records late. After a restart there,

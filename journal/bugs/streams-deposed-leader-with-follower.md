@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](streams-deposed-kafka-leader.md)
 - **Tests:** `tests/external/test_log_outages.py::test_a_deposed_kafka_leader_is_not_believed_because_a_follower_is_cut_off_with_it`
 
 **How it showed.** A node, a leader and one follower were cut off from the controller and the third replica, which was elected and

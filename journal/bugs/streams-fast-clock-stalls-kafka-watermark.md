@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** a reviewer of other fixes; which one is not recorded
 - **Tests:** `tests/faults/test_stream_clocks.py::test_a_node_whose_clock_is_over_an_hour_fast_can_still_write_to_kafka`, which shows the refusals and not the watermark
 
 **How it showed.** One node of three was 70 minutes ahead of the broker, and was the sequencer of three partitions of eight. It answered all 30 of its batches with 503,

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** streams 6
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/faults/test_stream_damage.py::test_a_flipped_bit_in_a_table_of_records_or_of_windows_is_never_shown`, `tests/faults/test_stream_damage.py::test_a_damaged_file_is_not_merged_and_does_not_stop_other_merges`, `crates/storage/src/tables/seal.rs::no_flipped_bit_gives_another_value_or_other_statistics`
 
 **How it showed.** With one bit flipped in a file, a query gave another id as `final`.

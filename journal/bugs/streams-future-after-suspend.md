@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** streams 13a
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/faults/test_stream_clocks.py::test_records_that_are_sent_just_after_a_machine_wakes_are_on_time`
 
 **How it showed.** The date moved by 600 s while the monotonic clock stood still, and the next record was in no window.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](streams-future-after-suspend.md)
 - **Tests:** `tests/faults/test_stream_clocks.py::test_a_node_that_wakes_before_its_peer_soon_asks_the_time_again`
 
 **How it showed.** The dates of three nodes moved by 600 s, and two of them were silent for a second. All 13 records

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](streams-old-store-under-running-node.md)
 - **Tests:** `tests/faults/test_stream_stores.py::test_an_old_copy_of_the_store_that_is_mounted_under_a_running_node_takes_no_record`, `crates/storage/src/streams/tests.rs::a_file_is_not_listed_if_the_store_was_swapped_while_it_was_written`
 
 **How it showed.** A node was frozen as it raised the count of heartbeats, and an old copy took the store's place. The

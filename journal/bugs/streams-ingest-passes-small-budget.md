@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** windows 6
+- **Found by:** the author of the `windows` report on `96875c7`
 - **Tests:** `tests/streams/test_ingest_memory.py::test_a_node_stays_within_its_memory_however_many_records_it_has_taken`
 
 **How it showed.** A node of 128 MiB, with no query, held over 160 MiB after 75 to 85 million records. Four nodes of 256

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** streams, by hand
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `crates/storage/src/streams/shared_read.rs::a_read_from_before_a_suspend_is_not_used`
 
 **How it showed.** With a suspend emulated across a drop and a creation, a batch that was sent after the creation got

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** streams 2, windows 5
+- **Found by:** the authors of the `streams` and `windows` reports on `96875c7`
 - **Tests:** `tests/faults/test_stream_clocks.py::test_one_fast_clock_of_three_changes_nothing_when_its_node_is_alone_for_a_moment`, `tests/faults/test_stream_clocks.py::test_one_wrong_clock_changes_nothing_when_its_node_starts_first`, `tests/faults/test_stream_clocks.py::test_a_node_with_a_right_clock_needs_no_peer_to_agree_with_it`
 
 **How it showed.** The first of three nodes to start was two hours fast. The watermark leapt two hours, and a batch that

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](streams-wrong-date-cuts-retention.md)
 - **Tests:** `tests/faults/test_stream_clocks.py::test_a_lone_node_with_a_slow_date_does_not_cut_the_retention_of_windows`
 
 **How it showed.** A query was cancelled while the only node that was up had a date two days behind. Its windows were

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** streams (by hand)
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/faults/test_stream_recovery.py`, `crates/storage/src/streams/tests.rs::a_stream_can_be_recovered_whenever_its_metadata_is_lost`
 
 **How it showed.** The guide's salvage read the stream's folder as a table, and gave 754 rows for 454 records. That

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** streams 9
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/faults/test_stream_stores.py::test_a_streams_table_carries_on_after_a_long_outage`
 
 **How it showed.** Batches were acknowledged and never tabled, and the log said `request is too large`.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/faults/test_stream_stores.py::test_a_sender_whose_batch_does_not_fit_on_the_logs_disk_is_not_taken_to_be_silent`
 
 **How it showed.** With 150 KB free, a sender tried a larger batch every second for 15 s. Once there was room, the batch

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](streams-wrong-shared-store.md)
 - **Tests:** `tests/faults/test_stream_stores.py::test_an_old_copy_of_the_store_that_is_mounted_under_a_running_node_takes_no_record`
 
 **How it showed.** A copy of the `--store` folder took its place for 25 s, while 50 batches were acknowledged. Once the real one was

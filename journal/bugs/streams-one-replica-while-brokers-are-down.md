@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** streams (by reading)
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/external/test_log_outages.py::test_a_stream_that_is_created_while_one_broker_is_up_has_a_replica_on_every_broker`
 
 **How it showed.** With two of three brokers down and the controller up, a new stream's topic had one replica. It

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** streams (by hand)
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/faults/test_stream_stores.py::test_a_node_that_spells_the_store_otherwise_founds_no_second_cluster`
 
 **How it showed.** After a mount point was renamed, the nodes came up with no table and no stream. Nothing was deleted.

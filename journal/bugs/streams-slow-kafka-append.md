@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](streams-slow-kafka-fetch.md)
 - **Tests:** `tests/external/test_log_outages.py::test_a_large_batch_is_written_to_kafka_over_a_slow_link`
 
 **How it showed.** A batch of 12 MB, on a link of 10 Mbit/s to the broker, got 503 five times running, each after about 6 s.

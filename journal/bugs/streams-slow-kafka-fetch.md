@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** streams 11
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/external/test_log_outages.py::test_a_large_batch_is_read_from_kafka_over_a_slow_link`
 
 **How it showed.** A batch of 12 MB on a link of 30 Mbit/s was acknowledged, and never reached the table.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** streams 1
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/faults/test_stream_stores.py::test_a_stream_carries_on_once_a_full_disk_has_room_again`, `crates/model/src/vital.rs::a_panic_in_a_vital_task_ends_the_process`
 
 **How it showed.** After the disk that held a node's log had been full, batches were acknowledged and never tabled, no

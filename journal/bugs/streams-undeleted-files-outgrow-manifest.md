@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](streams-manifest-outgrows-etcd.md)
 - **Tests:** `tests/faults/test_stream_stores.py::test_a_streams_table_carries_on_after_days_in_which_no_file_could_be_deleted`
 
 **How it showed.** It was found by reading. With a manifest that was filled by hand to etcd's limit, an acknowledged batch never reached

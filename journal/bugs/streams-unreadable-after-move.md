@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** streams 8
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/faults/test_stream_stores.py::test_a_large_stream_survives_a_backup_or_a_move_of_its_stopped_cluster`
 
 **How it showed.** After `tar c` and `tar x`, or a rename of the folder, every query failed with "has changed since its

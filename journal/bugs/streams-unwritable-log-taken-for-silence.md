@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](streams-outage-taken-for-silence.md)
 - **Tests:** `tests/external/test_log_outages.py::test_a_load_of_old_records_survives_an_outage_of_a_few_seconds`
 
 **How it showed.** A second reader made one partition refuse appends for 8 s, as a full or read-only disk would, while

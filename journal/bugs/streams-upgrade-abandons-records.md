@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** streams (by hand)
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/faults/test_handover.py::test_a_cluster_that_96875c7_stopped_hands_over_each_record_and_window_once`
 
 **How it showed.** A build refused records of another format, and the documented salvage gave 754 rows for 454 records,

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** streams 15
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/streams/test_published_windows.py::test_an_accepted_value_does_not_make_its_window_and_all_later_ones_unreadable`
 
 **How it showed.** Every reader of a query got "could not write the answer" at that window, and none of the later ones.

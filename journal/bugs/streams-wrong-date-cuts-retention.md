@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** streams 13b
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/faults/test_stream_clocks.py::test_one_wrong_date_does_not_cut_the_retention_of_windows_to_an_hour`
 
 **How it showed.** With the collector's node two days ahead, a cancelled query's windows were deleted after an hour's

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** streams 4
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/faults/test_stream_stores.py::test_a_node_whose_shared_store_is_not_mounted_loses_no_acknowledged_record`, `tests/faults/test_stream_stores.py::test_a_store_that_is_unmounted_under_a_running_node_takes_no_record_and_ends_no_query`, `tests/faults/test_stream_stores.py::test_no_node_starts_on_an_old_copy_of_the_shared_store_until_it_is_told_to`
 
 **How it showed.** A node restarted before its `--store` was mounted. It tabled 39 acknowledged records on its local

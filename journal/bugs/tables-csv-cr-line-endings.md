@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 14
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/sql/test_csv.py::test_a_csv_file_with_cr_line_endings`, `tests/sql/test_file_values.py::test_json_with_too_many_keys_is_refused_and_can_be_given_a_schema`
 
 **How it showed.** Three rows counted as none, and 8,000 got no answer. JSON with 150,000 distinct keys failed with

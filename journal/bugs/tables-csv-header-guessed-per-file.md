@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 3
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/sql/test_csv.py::test_a_csv_files_first_record_is_not_mistaken_for_a_header`, `tests/sql/test_csv.py::test_headers_and_delimiters_are_decided_for_the_whole_table`, `tests/sql/test_csv.py::test_what_cannot_be_told_is_refused_with_the_option_that_settles_it`, `tests/sql/test_csv.py::test_the_numbers_that_pandas_gives_as_names_are_not_counted_as_a_record`
 
 **How it showed.** A later part that began `C,` lost that record, and its other rows went into made-up columns. One that

@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 2
 - **Reported as:** tables 3
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/sql/test_csv.py::test_the_first_line_of_a_lone_file_is_not_guessed_wrongly`
 
 **How it showed.** `Ann,Leeds` above `Bob,York` is taken for a header, and so is `Ann,absent` above `Bob,3`. The header

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 4
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/sql/test_csv.py::test_text_after_a_closing_quote_is_not_glued_to_the_field`, `tests/sql/test_csv.py::test_skipping_bad_records_accounts_for_all_that_a_stray_quote_swallowed`, `tests/sql/test_csv.py::test_csv_as_spark_writes_it`, `tests/sql/test_csv.py::test_csv_as_duckdb_writes_it`
 
 **How it showed.** `"5\" pipe"` was read as `5\ pipe"`, and a value that ended in `\"` took the following lines with it.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](tables-declared-schema-changes-values.md)
 - **Tests:** `tests/sql/test_file_types.py::test_a_declared_schema_does_not_match_by_position_against_the_headers`, `tests/sql/test_file_types.py::test_a_declared_schema_still_renames_columns_by_position`
 
 **How it showed.** With the schema `id INT, kg INT`, the pounds of a file headed `id,lb` were added to the kilograms of

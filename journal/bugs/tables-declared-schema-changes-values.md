@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 20
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/sql/test_file_values.py::test_a_declared_schema_does_not_change_values`
 
 **How it showed.** `{"id":1,"ID":99}` gave 99, a declared column that no header had was all NULL, and a Parquet 1.9 read

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](tables-declared-schema-changes-values.md)
 - **Tests:** `tests/sql/test_file_types.py::test_a_declared_type_refuses_a_value_that_it_would_turn_into_another`, `tests/sql/test_file_types.py::test_text_that_is_declared_a_date_keeps_the_day_that_is_written`, `tests/sql/test_file_types.py::test_a_column_of_times_may_be_numbers_in_a_file_that_has_only_nulls`, `tests/sql/test_file_types.py::test_durations_may_be_declared_numbers_if_they_are_in_one_unit`
 
 **How it showed.** In Parquet, 20260105 as a `DATE` was in the year 57440, seconds since 1970 as a `TIMESTAMP` were in

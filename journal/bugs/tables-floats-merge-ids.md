@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](tables-values-beyond-inference.md)
 - **Tests:** `tests/sql/test_file_types.py::test_text_is_not_inferred_as_floats_that_would_merge_its_values`, `tests/sql/test_file_types.py::test_a_long_integer_beyond_the_inference_sample_is_not_rounded`, `tests/sql/test_file_types.py::test_long_integers_are_not_rounded_because_another_parquet_file_has_floats`
 
 **How it showed.** 9007199254740993 became ...992 if its CSV column also had a `NaN`, or if another Parquet file had

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 17
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/external/test_hdfs_changes.py::test_an_hdfs_file_that_is_overwritten_with_the_same_size_and_time`
 
 **How it showed.** The sum stayed 3 where the file now gave 15, also after adding the table again, since the cache had

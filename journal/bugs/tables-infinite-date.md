@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** tables 30
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/sql/test_file_values.py::test_duckdbs_infinite_date_is_read_as_a_very_distant_one`
 
 **How it showed.** It failed with "could not write the answer".

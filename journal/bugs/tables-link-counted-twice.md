@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 18
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/sql/test_file_values.py::test_a_link_to_a_folder_of_the_same_table_does_not_count_it_twice`, `tests/sql/test_file_values.py::test_two_links_to_one_folder_outside_the_table_are_refused`
 
 **How it showed.** With `latest -> day=2`, that day's rows counted twice.

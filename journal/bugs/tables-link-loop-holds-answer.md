@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** tables (by reading)
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `crates/storage/src/tables/files.rs::only_faults_of_the_file_itself_are_permanent`
 
 **How it showed.** By reading: the check of a table's files retries a transient error without end.

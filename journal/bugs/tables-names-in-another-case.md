@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 1
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/sql/test_file_values.py::test_a_column_whose_name_differs_in_case_between_files_is_one_column`, `tests/sql/test_file_values.py::test_names_in_another_case_are_matched_when_blocks_are_pruned_and_files_are_added`
 
 **How it showed.** With `kg` in one file and `KG` in another, `sum(kg)` left out the second file. So with CSV headers,

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](tables-nested-int96-and-interval.md)
 - **Tests:** `tests/sql/test_file_types.py::test_a_uuid_inside_a_struct_a_list_or_a_map_is_text`, `tests/sql/test_file_types.py::test_an_enum_as_avro_writes_it_is_text`, `tests/sql/test_file_types.py::test_durations_stay_durations_in_any_layout_and_unit`
 
 **How it showed.** A nested UUID was 16 bytes, so it did not equal its own text. Avro's enums came back in hexadecimal.

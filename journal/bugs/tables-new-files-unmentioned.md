@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 19
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/api/test_stale_tables.py::test_a_file_added_after_the_table_is_counted_or_mentioned`, `tests/api/test_stale_tables.py::test_every_client_names_the_files_that_an_answer_leaves_out`, `tests/api/test_stale_tables.py::test_an_answer_names_an_object_that_has_joined_the_only_one_of_its_folder`
 
 **How it showed.** The sum lacked `tuesday.csv`, with no sign.

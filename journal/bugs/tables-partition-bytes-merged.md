@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](programs-bytes-merged.md)
 - **Tests:** `tests/sql/test_file_types.py::test_partition_values_that_are_not_utf8_stay_apart`
 
 **How it showed.** The folders `name=M%FCller` and `name=M%F6ller` were one group.

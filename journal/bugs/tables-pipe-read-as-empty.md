@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 13
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/sql/test_file_values.py::test_a_pipe_is_not_read_as_an_empty_file`
 
 **How it showed.** `seq 5 | firstlight mapreduce --input /dev/stdin` counted no lines.

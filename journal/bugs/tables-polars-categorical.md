@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** tables 29
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/sql/test_file_values.py::test_python_adds_a_polars_frame_with_a_categorical_column`
 
 **How it showed.** `add_table` raised `ArrowNotImplementedError`.

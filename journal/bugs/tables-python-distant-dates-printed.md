@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](tables-python-distant-dates.md)
 - **Tests:** `tests/sql/test_file_values.py::test_python_prints_a_large_answer_with_dates_beyond_four_digit_years`
 
 **How it showed.** `repr`, and so a notebook's cell, raised `OverflowError`. A small answer with the same date was

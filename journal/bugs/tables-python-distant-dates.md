@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** tables (seen once)
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/sql/test_file_values.py::test_python_gives_dates_beyond_four_digit_years_as_arrow`
 
 **How it showed.** An answer with such a date could not be decoded, even as Arrow.

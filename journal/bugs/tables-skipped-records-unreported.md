@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 8
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/sql/test_file_values.py::test_records_skipped_in_the_smaller_table_are_reported`
 
 **How it showed.** One bad line in `depots` took a third of a join's rows, and the answer had no `skipped_records`.

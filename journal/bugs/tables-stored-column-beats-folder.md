@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 22
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/sql/test_file_values.py::test_a_partition_folder_wins_over_a_stored_column_in_every_format`
 
 **How it showed.** The stored value won in Parquet and CSV, even a NULL, but not in JSON.

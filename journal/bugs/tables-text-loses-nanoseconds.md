@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_csv.py::test_times_that_differ_in_their_nanoseconds_stay_different`, `tests/sql/test_text_times.py::test_the_inferred_type_holds_every_time`, `tests/sql/test_text_times.py::test_a_declared_type_keeps_as_many_digits_as_it_holds`, `tests/sql/test_text_times.py::test_nanoseconds_are_compared_exactly_with_a_written_time`, `tests/sql/test_text_times.py::test_a_time_beyond_the_inference_sample_is_not_altered`, `tests/sql/test_text_times.py::test_a_stream_accepts_nanoseconds_and_keeps_them_if_it_is_told_to`
 
 **How it showed.** Two times that pandas wrote, one nanosecond apart, counted as one distinct value. So did two partition

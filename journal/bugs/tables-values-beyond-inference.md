@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 7
+- **Found by:** the author of the `tables` report on `96875c7`
 - **Tests:** `tests/sql/test_file_values.py::test_a_value_beyond_the_inference_sample_is_not_altered`, `tests/sql/test_file_values.py::test_a_json_key_beyond_the_inference_sample_is_not_dropped`
 
 **How it showed.** A late `00501` became 501, a late timestamp in a DATE column lost its time, and a late key was

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/sql/test_file_values.py::test_records_skipped_in_a_table_that_windows_join_are_reported`
 
 **How it showed.** With `--skip-bad-records` on `depots`, a bad line there takes its depot's rows from every window, and

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** windows 4
+- **Found by:** the author of the `windows` report on `96875c7`
 - **Tests:** `tests/streams/test_failed_windows.py::test_one_value_that_cannot_be_cast_does_not_end_a_query`, `tests/streams/test_failed_windows.py::test_one_bad_value_does_not_get_the_published_windows_deleted`, `tests/streams/test_failed_windows.py::test_a_failure_at_any_step_is_the_result_of_just_the_windows_that_hold_its_record`, `tests/streams/test_failed_windows.py::test_a_program_that_fails_on_one_windows_records_goes_on`, `tests/streams/test_failed_windows.py::test_no_client_shows_a_failed_window_as_an_empty_one`, `tests/streams/test_published_windows.py::test_the_windows_of_a_query_that_failed_are_kept_until_it_is_cancelled`, `tests/api/test_web.py::test_a_window_that_could_not_be_computed_shows_its_error`
 
 **How it showed.** One record with `"n/a"` where the query cast to a number failed the job at once. Earlier windows that

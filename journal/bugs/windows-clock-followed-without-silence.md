@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** windows 3
+- **Found by:** the author of the `windows` report on `96875c7`
 - **Tests:** `tests/streams/test_watermarks.py::test_a_backlog_is_on_time_within_the_idle_period`, `tests/streams/test_watermarks.py::test_an_upstream_that_has_fallen_behind_is_not_late_for_ever`
 
 **How it showed.** With `--idle 1h`, 7 of 10 records of a 10 s backlog were late. A sender that stalled for 6 s and went

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
+- **Found by:** not recorded; it was found by reading
 - **Tests:** `tests/faults/test_stream_damage.py::test_a_damaged_window_gives_its_readers_an_error_and_later_ones_can_be_read`
 
 **How it showed.** Found by reading, beside the damaged page of decisions.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](windows-bad-value-ends-query.md)
 - **Tests:** `crates/compute/src/windows/panes.rs::a_failure_reaches_every_partition_that_loses_rows_by_it`
 
 **How it showed.** By reading. Killing nodes just after such a failure did not show it, in seven runs.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](windows-left-out-for-having.md)
 - **Tests:** `tests/streams/test_window_names.py::test_a_having_that_is_never_true_leaves_a_query_its_windows`
 
 **How it showed.** `HAVING 1 = 0` got "Windows must be read in FROM, and aggregated before any UNION".

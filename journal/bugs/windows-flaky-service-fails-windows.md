@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](windows-program-outage-fails-windows.md)
 - **Tests:** `tests/streams/test_failed_windows.py::test_a_service_that_fails_only_some_calls_only_delays_a_window`
 
 **How it showed.** For 22 s, a mapper failed half of its calls at random. Of 42 windows, 4 had an `error`.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/streams/test_failed_windows.py::test_records_with_huge_keys_do_not_end_a_query`
 
 **How it showed.** Five records with a key of 15 MB failed a continuous `GROUP BY` for good, on a node of 256 MiB.

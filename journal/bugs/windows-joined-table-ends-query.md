@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** windows 2, tables 2
+- **Found by:** the authors of the `windows` and `tables` reports on `96875c7`
 - **Tests:** `tests/streams/test_joined_tables.py::test_a_join_outlives_a_restart_after_its_table_has_changed`, `tests/streams/test_joined_tables.py::test_a_continuous_query_outlives_a_restart_after_its_joined_table_was_refreshed`, `tests/streams/test_joined_tables.py::test_a_table_may_be_deleted_as_soon_as_the_submit_is_answered_and_its_copy_goes_with_the_job`
 
 **How it showed.** After a joined file was overwritten, or only had its mode changed, the next node to load the query

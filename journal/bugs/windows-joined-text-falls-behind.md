@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 3
 - **Reported as:** security 7, when its case was run again
+- **Found by:** whoever ran the case of `security` 7 again; who that was is not recorded
 - **Tests:** `crates/compute/src/aggregate/tests/types.rs::a_chunk_of_few_rows_does_not_read_all_of_a_large_dictionary`, `crates/compute/src/aggregate/tests/types.rs::a_long_entry_of_a_large_dictionary_is_not_copied_for_each_row`
 
 **How it showed.** The case of security 7 sometimes failed before its rival had begun. With ten records a second, `max(name)` of a joined

@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](windows-huge-keys-end-a-query.md)
 - **Tests:** `tests/streams/test_failed_windows.py::test_a_group_that_outgrows_a_merge_fails_only_its_window`
 
 **How it showed.** On a node of 256 MiB, two records of 15 MB in one window failed a continuous `max`, and a continuous

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** windows 3
+- **Found by:** the author of the `windows` report on `96875c7`
 - **Tests:** `tests/streams/test_watermarks.py::test_a_window_says_how_many_records_came_late`, `tests/streams/test_watermarks.py::test_late_records_are_reported_once_across_a_restart_and_windows_that_are_left_out`
 
 **How it showed.** Seven late records under a running query left no trace in its windows.

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** windows 8
+- **Found by:** the author of the `windows` report on `96875c7`
 - **Tests:** `tests/streams/test_window_names.py::test_a_window_with_records_is_not_left_out_for_its_having`
 
 **How it showed.** A count over such groups never said 0.

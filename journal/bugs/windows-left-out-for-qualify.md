@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](windows-left-out-for-having.md)
 - **Tests:** `tests/streams/test_window_names.py::test_a_window_with_records_is_not_left_out_for_its_qualify`
 
 **How it showed.** A count over such rows never said 0, and its window took no number.

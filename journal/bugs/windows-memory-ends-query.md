@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** security 7, windows 4
+- **Found by:** the authors of the `security` and `windows` reports on `96875c7`
 - **Tests:** `tests/streams/test_failed_windows.py::test_a_continuous_query_outlives_another_users_large_job`, `tests/streams/test_failed_windows.py::test_a_window_that_is_too_large_for_a_node_fails_alone`
 
 **How it showed.** A query that joined to a million rows failed with "ran out of memory" when another user ran a large

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** windows 3
+- **Found by:** the author of the `windows` report on `96875c7`
 - **Tests:** `tests/streams/test_watermarks.py::test_one_misdated_record_does_not_make_a_backfill_late`, `tests/streams/test_watermarks.py::test_misdated_batches_make_no_record_late_and_hold_no_window_open`
 
 **How it showed.** Among 1,000 records of two hours ago, one was dated now. The 200 or so that followed it into its

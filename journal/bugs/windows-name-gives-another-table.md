@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](windows-name-unknown-while-reused.md)
 - **Tests:** `tests/streams/test_window_names.py::test_a_querys_name_always_gives_its_own_windows`
 
 **How it showed.** A query named `windows_2027` had no table. A new stream `q` hid the windows of a query named `q_rejected`, and a

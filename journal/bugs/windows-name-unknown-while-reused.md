@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** windows 7
+- **Found by:** the author of the `windows` report on `96875c7`
 - **Tests:** `tests/streams/test_window_names.py::test_a_name_is_never_unknown_while_it_is_used_again`, `tests/streams/test_window_names.py::test_no_table_or_stream_hides_the_windows_of_a_running_query`
 
 **How it showed.** Readers that attached by name during a new submit were told that there was no such job. If the

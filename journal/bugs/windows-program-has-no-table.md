@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** windows 8
+- **Found by:** the author of the `windows` report on `96875c7`
 - **Tests:** `tests/streams/test_window_names.py::test_a_programs_windows_are_a_table_under_its_id`
 
 **How it showed.** There was no such table, so an unnamed program's windows could not be queried.

@@ -3,6 +3,7 @@
 - **Status:** open
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/streams/test_failed_windows.py::test_a_long_outage_only_delays_the_windows_of_a_program_that_has_yet_to_succeed_on_its_node`
 
 **How it showed.** It is what [the last fix](windows-program-outage-on-new-node.md) leaves: a job that is submitted during

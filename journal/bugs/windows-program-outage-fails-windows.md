@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](windows-bad-value-ends-query.md)
 - **Tests:** `tests/streams/test_failed_windows.py::test_an_outage_of_what_a_program_calls_only_delays_its_windows`
 
 **How it showed.** On three nodes, a mapper failed on every input for 25 s. Of 38 windows, 29 had an `error`. A reducer

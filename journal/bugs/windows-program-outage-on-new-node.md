@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
+- **Found by:** not recorded
 - **Tests:** `tests/streams/test_failed_windows.py::test_a_long_outage_only_delays_the_windows_of_a_program_that_has_ever_succeeded`
 
 **How it showed.** It is what the fix for `windows-program-outage-fails-windows` left: a node that had restarted or

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** streams 14
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/faults/test_stream_stores.py::test_a_restore_of_etcd_that_loses_under_a_second_does_not_change_a_published_window`
 
 **How it showed.** Window 1 had n = 1 before the restore, and n = 2 after it.

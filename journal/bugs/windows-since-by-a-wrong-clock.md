@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](streams-lone-clock-believed.md)
 - **Tests:** `tests/faults/test_stream_clocks.py::test_since_is_counted_back_from_the_clusters_time`
 
 **How it showed.** One node of five was two hours fast. A query that was submitted there with `--since 1m` published

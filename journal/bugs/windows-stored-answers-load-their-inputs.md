@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 1
 - **Reported as:** streams 5, windows 1, batch 1
+- **Found by:** the authors of the `streams`, `windows` and `batch` reports on `96875c7`
 - **Tests:** `tests/streams/test_published_windows.py::test_published_windows_stay_readable_for_their_retention`, `tests/streams/test_joined_tables.py::test_published_windows_can_be_read_whatever_becomes_of_the_inputs`, `tests/api/test_stored_answers.py::test_a_finished_answer_outlives_the_tables_sample`
 
 **How it showed.** After `stream drop`, a change to a joined file, or the loss of a sample's index, a reader of an ended

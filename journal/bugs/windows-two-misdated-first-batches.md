@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](windows-misdated-first-record.md)
 - **Tests:** `tests/streams/test_watermarks.py::test_a_misdated_first_record_is_not_vouched_for_by_another_partitions_misdated_one`
 
 **How it showed.** On two partitions, the second and third of 30 old batches were dated now, and 17 of the others were

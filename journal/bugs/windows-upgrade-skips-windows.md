@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** streams 10
+- **Found by:** the author of the `streams` report on `96875c7`
 - **Tests:** `tests/streams/test_published_windows.py::test_an_upgrade_leaves_out_no_window_of_a_named_query`, `tests/streams/test_published_windows.py::test_a_query_that_failed_goes_on_from_its_first_unpublished_window_when_it_is_submitted_again`
 
 **How it showed.** Window 1 was second 0, and after an upgrade window 2 was second 6.
