@@ -16,4 +16,4 @@ first name hides the comma that follows it, and the second reads as a field `wei
 **Cost.** One more pass over a column's values for each sort.
 
 **Attacked.** By running the page's comparison on 24,822 random nested types, with 25 awkward names, empty lists and NULLs. Five
-were sorted wrongly. Each had an unmatched parenthesis in [a field that no value shows](clients-page-sort-unseen-field.md), and that is open.
+were sorted wrongly. Each had an unmatched parenthesis in [a field that no value shows](clients-page-sort-unseen-field.md), which has since been fixed.

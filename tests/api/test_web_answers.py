@@ -8,7 +8,6 @@ import pytest
 
 from support.binary import Firstlight
 from support.browser import Tab, running_chromium
-from support.bugs import known_bug
 from support.clients import SMALL, create_stream, eventually, line
 from support.cluster import running_cluster
 
@@ -54,14 +53,17 @@ def test_the_page_sorts_a_column_by_its_values(tab, values, order):
         "('😀', 'c'), ('\uff21', 'b'), ('', 'a')",
         "({'kg, net': 10}, 'c'), ({'kg, net': 9}, 'b'), ({'kg, net': 1}, 'a')",
         "({'a(': 10, 'z': 0}, 'c'), ({'a(': 9, 'z': 0}, 'b'), ({'a(': 1, 'z': 0}, 'a')",
-        pytest.param(
+        (
             "({'n': CASE WHEN false THEN {'a(': 0} END, 'z': 10}, 'c'), "
             "({'n': CASE WHEN false THEN {'a(': 0} END, 'z': 9}, 'b'), "
-            "({'n': CASE WHEN false THEN {'a(': 0} END, 'z': 1}, 'a')",
-            marks=known_bug("clients-page-sort-unseen-field"),
+            "({'n': CASE WHEN false THEN {'a(': 0} END, 'z': 1}, 'a')"
+        ),
+        ", ".join(
+            f"({{'n': CASE WHEN false THEN [{{'a)': 0, 'z': ''}}] END, 'z': INTERVAL '{z} days'}}, '{name}')"
+            for z, name in [(10, "c"), (9, "b"), (1, "a")]
         ),
     ],
-    ids=["beyond-16-bits", "comma-in-a-name", "unmatched-parenthesis", "unseen-parenthesis"],
+    ids=["beyond-16-bits", "comma-in-a-name", "unmatched-parenthesis", "unseen-parenthesis", "unseen-in-a-list"],
 )
 def test_the_page_sorts_unusual_text_and_structs_as_sql_does(tab, values):
     tab.run(f"SELECT * FROM (VALUES {values}) AS t(x, name)")

@@ -2,7 +2,7 @@
 //
 // Invariant: values sort as `ORDER BY` would sort them, and not as their text does.
 
-import type { Value } from "../api/types";
+import type { Row, Value } from "../api/types";
 
 type Compare = (a: any, b: any) => number;
 
@@ -12,35 +12,80 @@ const UNIT_SECONDS = { year: 360 * 86_400, mon: 30 * 86_400, day: 86_400, hour: 
 export const isNumericType = (type: string) =>
   /^(U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?( UNSIGNED)?|(DECIMAL|DOUBLE|FLOAT|REAL)[^[]*)$/i.test(type);
 
+/**
+ * One way to read a type within a column's type: where it ends, and the order of its values. The names of fields are not
+ * quoted and may hold any text, so there may be several. The right one fits the values, and lets the rest be read.
+ */
+type Reading = { end: number; order: Compare };
+
+const STRUCT = "STRUCT(";
+const SCALAR = /^(?!STRUCT\()[A-Z]+(\(\d+,-?\d+\)| UNSIGNED| WITH TIME ZONE)?/;
+
 /** Compares two of a column's `values`, neither of which is NULL. */
 export function orderOf(type: string, values: Value[]): Compare {
-  // A type does not quote its fields' names, which may hold any text. So they are taken from the values, and numbered.
-  const names = [...new Set(values.flatMap(namesIn))].sort((a, b) => b.length - a.length);
-  const anyName = names.map((name) => name.replace(/\W/g, "\\$&")).join("|");
-  const field = new RegExp(`(?<=STRUCT\\(|, )(?:${anyName}) (?=[A-Z])`, "g");
-  const numbered = type.replace(field, (found) => `#${names.indexOf(found.slice(0, -1))} `);
-  return orderOfNumbered(numbered, names);
+  for (const { end, order } of readType(type, 0, values)) if (end === type.length) return order;
+  return compare;
 }
 
-function namesIn(value: Value): string[] {
-  if (value === null || typeof value !== "object") return [];
-  const inner = Object.values(value).flatMap(namesIn);
-  return Array.isArray(value) ? inner : [...Object.keys(value), ...inner];
+function* readType(text: string, start: number, values: Value[]): Generator<Reading> {
+  const scalar = SCALAR.exec(text.slice(start))?.[0];
+  if (scalar) yield withLists(text, { end: start + scalar.length, order: orderOfScalar(scalar) });
+  if (!text.startsWith(STRUCT, start)) return;
+  const structs = (values as unknown[]).flat(Infinity).filter((it) => it && typeof it === "object") as Row[];
+  const names = [...new Set(structs.flatMap(Object.keys))];
+
+  /** Reads the rest of the struct, which must have each of the `unread` names once. */
+  function* readFields(from: number, unread: string[]): Generator<Reading> {
+    for (const name of unread.filter((it) => text.startsWith(`${it} `, from))) {
+      const [inner, others] = [structs.map((it) => it[name] ?? null), unread.filter((it) => it !== name)];
+      for (const field of readType(text, from + name.length + 1, inner)) {
+        const byValue = nullsLast(field.order);
+        const byField: Compare = (a, b) => byValue(a[name], b[name]);
+        if (text[field.end] === ")" && others.length === 0) yield { end: field.end + 1, order: byField };
+        if (!text.startsWith(", ", field.end)) continue;
+        for (const { end, order } of readFields(field.end + 2, others))
+          yield { end, order: (a, b) => byField(a, b) || order(a, b) };
+      }
+    }
+  }
+
+  const first = start + STRUCT.length;
+  for (const reading of names.length > 0 ? readFields(first, names) : skipFields(text, first)) {
+    const whole = withLists(text, reading);
+    if (values.every((it) => isInLists(it, (whole.end - reading.end) / "[]".length))) yield whole;
+  }
 }
 
-function orderOfNumbered(type: string, names: string[]): Compare {
-  if (type.endsWith("[]")) {
-    const item = nullsLast(orderOfNumbered(type.slice(0, -2), names));
-    return (a: Value[], b: Value[]) =>
-      a.slice(0, b.length).reduce((order: number, it, place) => order || item(it, b[place]), 0) || a.length - b.length;
+const isInLists = (value: Value, depth: number): boolean =>
+  Array.isArray(value) ? depth > 0 && value.every((it) => isInLists(it, depth - 1)) : value === null || depth === 0;
+
+/** Finds where a struct may end if no value shows its fields, trying shorter names first. It has nothing to order. */
+function* skipFields(text: string, start: number, depth = 1, tried = new Set<string>()): Generator<Reading> {
+  function* afterType(typeEnd: number, depth: number): Generator<Reading> {
+    const { end } = withLists(text, { end: typeEnd, order: compare });
+    if (text.startsWith(", ", end)) yield* skipFields(text, end + 2, depth, tried);
+    else if (text[end] === ")") yield* depth > 1 ? afterType(end + 1, depth - 1) : [{ end: end + 1, order: () => 0 }];
   }
-  if (type.startsWith("STRUCT(")) {
-    const fields = fieldsOf(type.slice("STRUCT(".length, -1)).map(([number, type]) => ({
-      name: names[number]!,
-      compare: nullsLast(orderOfNumbered(type, names)),
-    }));
-    return (a, b) => fields.reduce((order, { name, compare }) => order || compare(a[name], b[name]), 0);
+  if (text[start] === ")" && text[start - 1] === "(") yield* afterType(start, depth);
+  for (let space = text.indexOf(" ", start); space >= 0; space = text.indexOf(" ", space + 1)) {
+    if (tried.has(`${space} ${depth}`)) return;
+    tried.add(`${space} ${depth}`);
+    const scalar = SCALAR.exec(text.slice(space + 1))?.[0];
+    if (scalar) yield* afterType(space + 1 + scalar.length, depth);
+    else if (text.startsWith(STRUCT, space + 1)) yield* skipFields(text, space + 1 + STRUCT.length, depth + 1, tried);
   }
+}
+
+/** Extends a reading over each `[]` that follows it. */
+function withLists(text: string, reading: Reading): Reading {
+  if (!text.startsWith("[]", reading.end)) return reading;
+  const item = nullsLast(reading.order);
+  const order = (a: Value[], b: Value[]) =>
+    a.slice(0, b.length).reduce((order: number, it, place) => order || item(it, b[place]), 0) || a.length - b.length;
+  return withLists(text, { end: reading.end + 2, order });
+}
+
+function orderOfScalar(type: string): Compare {
   if (isNumericType(type)) return compareNumbers;
   if (type === "INTERVAL") return (a, b) => compare(nanoseconds(a), nanoseconds(b));
   if (/^(DATE|TIMESTAMP)/.test(type)) return (a, b) => parseInt(a) - parseInt(b) || compare(afterYear(a), afterYear(b));
@@ -81,19 +126,4 @@ function nanoseconds(interval: string) {
     total += billionths * BigInt(UNIT_SECONDS[unit as keyof typeof UNIT_SECONDS]);
   }
   return total;
-}
-
-/** Splits `#0 TYPE, #1 TYPE` at the commas outside parentheses. */
-function fieldsOf(list: string): [number, string][] {
-  const pieces = [""];
-  let depth = 0;
-  for (const letter of list) {
-    depth += Number(letter === "(") - Number(letter === ")");
-    if (letter === "," && depth === 0) pieces.push("");
-    else pieces[pieces.length - 1] += letter;
-  }
-  return pieces.map((piece) => {
-    const [, number, type = ""] = /^ ?#(\d+) (.*)$/s.exec(piece) ?? [];
-    return [Number(number), type];
-  });
 }
