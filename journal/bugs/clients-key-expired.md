@@ -15,6 +15,6 @@ records that are in doubt and sends nothing.
 
 **Attacked.** By reading only: both senders check the time before every try, hedges included, and a resumed batch keeps
 its first time, as do Python's halves. A wall clock that is set back by over ten minutes
-[still defeats the check](clients-resumed-after-clock-set-back.md), as a run has shown.
+[defeated the check](clients-resumed-after-clock-set-back.md), as a run showed. That has since been fixed.
 
 **Cost.** None.

@@ -6,7 +6,6 @@ is not made to start again.
 """
 
 import json
-import math
 import os
 import random
 import ssl
@@ -55,6 +54,20 @@ class TooLargeError(FirstlightError):
     """The request is larger than any node takes."""
 
 
+class ExpiredError(UnavailableError):
+    """The cluster may have forgotten the request's key. An earlier try may have taken effect."""
+
+
+@dataclass(frozen=True)
+class Expiry:
+    """When the cluster may forget a key."""
+
+    #: By the cluster's clock. A node refuses the request from then on.
+    cluster_s: int
+    #: By this machine's wall clock, which runs on in sleep. A proxy may hide the other from the node.
+    local_s: float
+
+
 @dataclass(frozen=True)
 class Timeouts:
     """How long to wait: before hedging at another node, while no node accepts a connection, and in all."""
@@ -84,8 +97,7 @@ class Request:
     key: str | None = None
     follows: bool = False
     accept: str = "*/*"
-    #: When the cluster may forget `key`. It is by the wall clock, which runs on while the machine sleeps.
-    expires_at: float = math.inf
+    expiry: Expiry | None = None
 
 
 def route(*segments: str) -> str:
@@ -99,6 +111,7 @@ class Reply:
         self.url, self._connection = url, connection
         headers = {"Authorization": f"Bearer {token}", "Accept": request.accept}
         headers |= {"Idempotency-Key": request.key} if request.key else {}
+        headers |= {"Firstlight-Expires": str(request.expiry.cluster_s)} if request.expiry else {}
         socket = connection.sock
         socket.settimeout(timeout_s)
         # A node may refuse a body without reading it all. Its reply then says why.
@@ -123,6 +136,10 @@ class Reply:
         with suppress(OSError, HTTPException):
             return self._response.read()
         return None
+
+    def cluster_time_s(self) -> int:
+        """The cluster's time, in a reply that has it. If a proxy has removed it, this machine's clock stands in."""
+        return int(self._response.getheader("Firstlight-Time") or time.time())
 
     def message(self) -> str | None:
         """Why the request was refused, unless the reply is in another form than a node's."""
@@ -219,8 +236,8 @@ class Nodes:
             while time.monotonic() - began < timeouts.total_s:
                 if self.has_ended():
                     raise FirstlightError("the local engine has ended. `connect()` starts another")
-                if time.time() > request.expires_at:
-                    raise UnavailableError(f"no node confirmed the request in time ({last_error})")
+                if request.expiry and time.time() > request.expiry.local_s:
+                    raise ExpiredError(f"no node confirmed the request in time ({last_error})")
                 if url := next((url for url in self._queue if url not in tries.values()), None):
                     tries[self._start_try(url, request, timeouts)] = url
                 done, _ = wait(tries, timeouts.hedge_s, FIRST_COMPLETED)
@@ -235,6 +252,8 @@ class Nodes:
                         # A proxy's limit says nothing of another try, which may have gone to a node and been stored.
                         if reply.status == 413 and (reply.message() or "").endswith(TOO_LARGE_ENDING):
                             raise TooLargeError(reply.refusal())
+                        if reply.status == 410 and request.expiry:
+                            raise ExpiredError(reply.refusal())
                         if reply.status < 500 and reply.status != 429:
                             raise FirstlightError(reply.refusal())
                         last_error, reached_at = f"{url}: {reply.refusal()}", time.monotonic()

@@ -19,7 +19,7 @@ from typing import Any, NamedTuple, Protocol, runtime_checkable
 from urllib.parse import quote
 from uuid import UUID
 
-from firstlight.nodes import RESTART, FirstlightError, Nodes, Request, TooLargeError, route
+from firstlight.nodes import RESTART, ExpiredError, Expiry, FirstlightError, Nodes, Request, TooLargeError, route
 
 BATCH_BYTES = 1 << 20
 
@@ -62,18 +62,19 @@ class _Progress(NamedTuple):
 
     stored: int = 0
     accepted: int = 0
-    #: How many of the next records are in a batch that may be stored too, and when that was first sent.
+    #: How many of the next records are in a batch that may be stored too, and the cluster's time at its first try.
     in_flight: int = 0
     sent_at: int = 0
 
 
 class _Sender:
     def __init__(self, nodes: Nodes, stream: str, key: str) -> None:
-        self._nodes, self._path = nodes, route("streams", stream, "records")
+        self._nodes, self._stream = nodes, stream
         resumed = re.fullmatch(r"(.*)@resume:(\d+):(\d+):(\d+):(\d+)", key, re.DOTALL)
         self._key = resumed[1] if resumed else key
         self.progress = _Progress(*map(int, resumed.groups()[1:])) if resumed else _Progress()
         self.rejected: list[Rejection] = []
+        self._has_expired = False
 
     def store(self, number: int, first: int, lines: list[bytes], is_whole: bool = True) -> None:
         """Stores batch `number`, or a part of it, whose first record is the call's `first`."""
@@ -93,9 +94,16 @@ class _Sender:
 
     def _post(self, batch: str, lines: list[bytes]) -> None:
         stored, accepted, _, sent_at = self.progress
-        self.progress = _Progress(stored, accepted, len(lines), sent_at or int(time.time()))
-        key, expires_at = f"{quote(self._key)}/{batch}", self.progress.sent_at + KEY_LIFETIME_S
-        reply = self._nodes.fetch(Request("POST", self._path, b"\n".join(lines), key, expires_at=expires_at), RESTART)
+        now_s = self._nodes.send(Request("GET", route("streams", self._stream, "columns")), RESTART).cluster_time_s()
+        self.progress = _Progress(stored, accepted, len(lines), sent_at or now_s)
+        expires_s = self.progress.sent_at + KEY_LIFETIME_S
+        expiry = Expiry(expires_s, time.time() + expires_s - now_s)
+        path, key = route("streams", self._stream, "records"), f"{quote(self._key)}/{batch}"
+        try:
+            reply = self._nodes.fetch(Request("POST", path, b"\n".join(lines), key, expiry=expiry), RESTART)
+        except ExpiredError:
+            self._has_expired = True
+            raise
         self.rejected += [Rejection(stored + each["line"] - 1, each["why"]) for each in reply["rejected"]]
         self.progress = _Progress(stored + len(lines), accepted + reply["accepted"])
 
@@ -103,15 +111,11 @@ class _Sender:
     def resume_key(self) -> str:
         return f"{self._key}@resume:{':'.join(map(str, self.progress))}"
 
-    @property
-    def has_expired(self) -> bool:
-        return self.progress.in_flight > 0 and time.time() > self.progress.sent_at + KEY_LIFETIME_S
-
     def advice(self) -> str:
         stored, accepted, in_flight, _ = self.progress
         said = f"The first {stored} records are stored"
         said += f", {stored - accepted} of them as rejected." if stored > accepted else "."
-        if self.has_expired:
+        if self._has_expired:
             return (
                 f"{said} The next {in_flight} were sent too long ago to be sent again safely. The stream has all of "
                 "them or none: look, and send just those that it lacks, with a new key"
@@ -122,8 +126,6 @@ class _Sender:
 
 def send(nodes: Nodes, stream: str, records: Iterable[Record] | Frame, key: str) -> Sent:
     sender, first = _Sender(nodes, stream, key), 0
-    if sender.has_expired:
-        raise FirstlightError(sender.advice())
 
     @cache
     def column_types() -> dict[str, str]:

@@ -15,7 +15,6 @@ import pytest
 from faults.chaos.rigs import FAKETIME
 from support import streams
 from support.api import Api, RefusedError
-from support.bugs import known_bug
 from support.kafka import running_kafka
 from support.live_stream import (
     eventually,
@@ -157,7 +156,6 @@ def test_a_copy_that_reaches_the_log_after_its_key_has_expired_counts_once(tmp_p
         assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": 0}, {"id": 1}]
 
 
-@known_bug("clients-resumed-after-clock-set-back")
 def test_a_send_that_is_resumed_after_its_machines_clock_was_set_back_counts_once(tmp_path):
     """Eighty minutes pass for the cluster, and the sender's clock is set back by as much."""
     variables, set_offset = settable_clock(tmp_path / "clock")

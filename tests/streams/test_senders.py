@@ -11,7 +11,7 @@ import termios
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, nullcontext
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -23,6 +23,7 @@ from support.api import Api, RefusedError
 from support.binary import Firstlight
 from support.clients import SMALL, create_stream, eventually, line, started, stored
 from support.cluster import running_cluster
+from support.machines import Nodes, settable_clock, wrong_clock
 from support.processes import wait_until
 
 
@@ -113,9 +114,9 @@ def test_stream_send_keeps_its_batches_within_the_limit(cluster, tmp_path, size)
 
 
 @contextmanager
-def gateway(api: Api, verdict) -> Iterator[str]:
+def gateway(api: Api, verdict, passed=()) -> Iterator[str]:
     """The URL of a proxy that hides the cluster's members. `verdict(body)` may give a status with which to refuse a
-    batch, or "lose" to store it and never reply."""
+    batch, or "lose" to store it and never reply. Of a batch's headers, it forwards the key and those in `passed`."""
     has_ended = threading.Event()
 
     class Handler(BaseHTTPRequestHandler):
@@ -131,7 +132,8 @@ def gateway(api: Api, verdict) -> Iterator[str]:
             if outcome == "over the proxy's limit":
                 return self.reply(413, "<html>Request Entity Too Large</html>")
             try:
-                reply = 200, api.text("POST", self.path, body, {"Idempotency-Key": self.headers["Idempotency-Key"]})
+                headers = {name: self.headers[name] for name in ["Idempotency-Key", *passed] if name in self.headers}
+                reply = 200, api.text("POST", self.path, body, headers)
             except RefusedError as refused:
                 reply = refused.status, refused.body
             return has_ended.wait() if outcome == "lose" else self.reply(*reply)
@@ -217,6 +219,64 @@ def test_python_stops_retrying_a_batch_after_its_machine_has_slept(cluster, monk
     with gateway(cluster.api, fall_asleep) as url, pytest.raises(firstlight.FirstlightError, match="too long ago"):
         firstlight.connect(url, cluster.api.token).send("s", [json.loads(line(0))])
     assert len(tries) == 1
+
+
+@pytest.mark.parametrize("age_s", [0, 3600])
+@pytest.mark.parametrize("error_s", [-7200, 7200], ids=["slow", "fast"])
+def test_a_resumed_batch_is_as_old_as_the_clusters_clock_says(cluster, db, monkeypatch, error_s, age_s):
+    create_stream(cluster)
+    now, sent_s = time.time, int(time.time()) - age_s
+    command = cluster.firstlight.command("stream", "send", "s", cluster=cluster.urls, resume=f"0:1:{sent_s}-{'0' * 32}")
+    variables = cluster.firstlight.environment() | wrong_clock(f"{error_s:+}")
+    done = subprocess.run(command, input=line(0), env=variables, capture_output=True)
+    assert (done.returncode, b"too long ago" in done.stderr) == ((1, True) if age_s else (0, False)), done.stderr
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: now() + error_s)
+        with pytest.raises(firstlight.FirstlightError, match="too long ago") if age_s else nullcontext():
+            db.send("s", [json.loads(line(1))], key=f"k@resume:0:0:1:{sent_s}")
+    assert_each_once(cluster, 0 if age_s else 2)
+
+
+@pytest.mark.parametrize("sender", ["command", "python"])
+def test_a_node_refuses_a_retry_that_is_too_old_though_the_senders_clocks_stood_still(tmp_path, sender):
+    """The first try gets 503. Before the second, 55 minutes pass for the cluster alone, as in a paused sender."""
+    variables, set_offset = settable_clock(tmp_path / "clock")
+    tries = []
+
+    def pause(body):
+        tries.append(body)
+        set_offset(3300)
+        return 503 if len(tries) == 1 else None
+
+    with Nodes(tmp_path) as nodes:
+        api = nodes.start("a", variables)
+        api.json("PUT", "/v1/streams/s", {"schema": "at TIMESTAMP", "time": "at", "lateness": "1s", "partitions": 1})
+        with gateway(api, pause, passed=["Firstlight-Expires"]) as url:
+            if sender == "command":
+                command = nodes.firstlight.command("stream", "send", "s", cluster=url)
+                environment = nodes.firstlight.environment()
+                said = subprocess.run(command, input="{}\n", env=environment, capture_output=True, text=True).stderr
+            else:
+                with pytest.raises(firstlight.FirstlightError) as failure:
+                    firstlight.connect(url, api.token).send("s", [{}])
+                said = str(failure.value)
+    assert "too long ago to be sent again safely" in said
+
+
+def test_a_sender_with_a_wrong_clock_dates_its_batch_by_the_clusters(cluster, db, monkeypatch):
+    """A batch that was dated by a fast clock would seem young for hours. Here the key's reuse leaves it in flight."""
+    create_stream(cluster)
+    now = time.time
+    db.send("s", [json.loads(line(0))], key="k")
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time", lambda: now() + 7200)
+        with pytest.raises(firstlight.FirstlightError) as failure:
+            db.send("s", [json.loads(line(1))], key="k")
+    assert abs(int(failure.value.resume_key.split(":")[-1]) - now()) < 600
+    command = cluster.firstlight.command("stream", "send", "s", cluster=cluster.urls)
+    variables = cluster.firstlight.environment() | wrong_clock("-2h")
+    assert subprocess.run(command, input=line(1), env=variables).returncode == 0
+    assert_each_once(cluster, 2)
 
 
 def refuse_large_batches(body: bytes) -> int | None:

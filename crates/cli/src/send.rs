@@ -70,16 +70,21 @@ struct BacklogState {
     /// How the reader ended, once it has.
     end: Option<Result<()>>,
     is_all_stored: bool,
+    /// Whether the batch in flight has been found too old to be sent again.
+    has_expired: bool,
 }
 
 /// Sends standard input from `start` on. At a first signal it stops reading, and still sends what it has read.
 pub async fn send(client: &Client, stream: &str, start: Position) -> Result<ExitCode> {
-    if let Some(advice) = start.advice_if_expired() {
-        bail!("{advice}");
-    }
     // Discover the other nodes first, so that a batch can fail over to them.
     client.nodes().await?;
     client.follow_members();
+    // This check comes before the input is read, so that a refusal takes nothing from a pipe.
+    if let Some((lines, key)) = start.in_flight
+        && key.has_expired(client.time(stream).await?)
+    {
+        bail!("{}", start.advice_once_expired(lines));
+    }
     let input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
     let can_be_read_again = input.metadata()?.is_file();
     let (signals, backlog) = (Signals::listen_for_any_stop()?, Arc::new(Backlog::default()));
@@ -94,9 +99,11 @@ pub async fn send(client: &Client, stream: &str, start: Position) -> Result<Exit
 
     let (mut accepted, mut rejected) = (0, 0);
     let mut lines_max = BATCH_LINES_MAX;
-    while let Some((key, lines, body)) = backlog.next_batch(lines_max, &signals).await? {
+    while let Some((lines, body)) = backlog.next_batch(lines_max, &signals).await? {
         let (bytes, before) = (body.len(), backlog.state.lock().position.stored_lines);
-        match client.send_batch(stream, key, body).await {
+        let time = client.time(stream).await?;
+        let (_, key) = *backlog.state.lock().position.in_flight.get_or_insert_with(|| (lines, BatchKey::random(time)));
+        match client.send_batch(stream, key, time, body).await {
             Ok(reply) => {
                 backlog.confirm(lines, bytes);
                 for (rejection, _) in reply.rejected.iter().zip(rejected..SHOWN_REJECTIONS) {
@@ -112,7 +119,10 @@ pub async fn send(client: &Client, stream: &str, start: Position) -> Result<Exit
                 ensure!(lines > 1, "line {0} is too large: {why}. `--resume {0}` leaves it out", before + 1);
                 lines_max = lines / 2;
             }
-            Err(error) => return Err(error.into()),
+            Err(error) => {
+                backlog.state.lock().has_expired = matches!(error, Error::Expired);
+                return Err(error.into());
+            }
         }
     }
     backlog.state.lock().is_all_stored = !signals.is_interrupted();
@@ -153,9 +163,9 @@ impl Backlog {
         }
     }
 
-    /// Waits for the next batch, and records it as in flight. Returns its key, its number of lines and its bytes, or
-    /// `None` once all that will be read is stored.
-    async fn next_batch(&self, lines_max: usize, signals: &Signals) -> Result<Option<(BatchKey, usize, Vec<u8>)>> {
+    /// Waits for the next batch. Returns its number of lines and its bytes, or `None` once all that will be read is
+    /// stored.
+    async fn next_batch(&self, lines_max: usize, signals: &Signals) -> Result<Option<(usize, Vec<u8>)>> {
         loop {
             {
                 let mut state = self.state.lock();
@@ -200,21 +210,20 @@ impl BacklogState {
     }
 
     /// The batch that an earlier send left in flight, or else a new one. `None` if its lines have yet to be read.
-    fn cut_batch(&mut self, lines_max: usize) -> Option<(BatchKey, usize, Vec<u8>)> {
+    fn cut_batch(&self, lines_max: usize) -> Option<(usize, Vec<u8>)> {
         let lines = self.bytes[..self.whole_bytes].split_inclusive(|&byte| byte == b'\n');
         let mut ends = (1..).zip(lines.scan(0, |end, line| {
             *end += line.len();
             Some(*end)
         }));
-        let (key, (lines, end)) = match self.position.in_flight {
-            Some((lines, key)) => (key, ends.nth(lines - 1)?),
+        let (lines, end) = match self.position.in_flight {
+            Some((lines, _)) => ends.nth(lines - 1)?,
             None => {
                 let fitting = ends.take_while(|&(lines, end)| lines == 1 || lines <= lines_max && end <= BATCH_BYTES);
-                (BatchKey::random(), fitting.last()?)
+                fitting.last()?
             }
         };
-        self.position.in_flight = Some((lines, key));
-        Some((key, lines, self.bytes[..end].to_vec()))
+        Some((lines, self.bytes[..end].to_vec()))
     }
 
     /// Says how to go on, and saves the lines that exist nowhere else, since they were taken from a pipe.
@@ -225,9 +234,10 @@ impl BacklogState {
         let position = self.position;
         let known =
             format!("Only the first {} of the input are known to be stored.", counted(position.stored_lines, "line"));
-        let advice = position.advice_if_expired();
-        let advice =
-            advice.unwrap_or_else(|| format!("To store the rest once, send the same input with `--resume {position}`"));
+        let advice = match position.in_flight {
+            Some((lines, _)) if self.has_expired => position.advice_once_expired(lines),
+            _ => format!("To store the rest once, send the same input with `--resume {position}`"),
+        };
         output::note(format!("{known} {advice}."));
         if !can_be_read_again && self.whole_bytes > 0 {
             let position = Position { stored_lines: 0, ..position };
@@ -249,15 +259,14 @@ fn save(lines: &[u8]) -> Result<String> {
 }
 
 impl Position {
-    /// What to do if the stream may have forgotten the key of the batch in flight.
-    fn advice_if_expired(&self) -> Option<String> {
-        let (lines, _) = self.in_flight.filter(|(_, key)| key.has_expired())?;
+    /// What to do if the stream may have forgotten the key of the `lines` in flight.
+    fn advice_once_expired(&self, lines: usize) -> String {
         let (stored, last) = (self.stored_lines, self.stored_lines + lines as u64);
-        Some(format!(
+        format!(
             "Lines {} to {last} were sent too long ago to be sent again safely. The stream has all of them or none: look, \
              and give `--resume {last}` if it has them, or `--resume {stored}` if not",
             stored + 1
-        ))
+        )
     }
 }
 

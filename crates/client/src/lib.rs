@@ -38,7 +38,7 @@ use futures::future::ready;
 use reqwest::{Method, Response};
 use serde::de::DeserializeOwned;
 
-pub use crate::batch_key::BatchKey;
+pub use crate::batch_key::{BatchKey, ClusterTime};
 pub use crate::events::Events;
 use crate::events::JobTarget;
 pub use crate::lines::{Kind, Line};
@@ -62,6 +62,9 @@ pub enum Error {
     /// The request is larger than any node takes. A batch of records may be sent as smaller ones.
     #[error("{0}")]
     TooLarge(String),
+    /// The stream may have forgotten the batch's key. An earlier attempt may have stored the batch.
+    #[error("the batch was first sent too long ago to be sent again: it could count twice")]
+    Expired,
     /// The job failed.
     #[error("{0}")]
     Failed(String),
@@ -188,13 +191,32 @@ impl Client {
 
     /// Appends a batch of JSON lines to a stream. An idempotency key makes it count once, despite retries.
     pub async fn send_records(&self, stream: &str, lines: Vec<u8>) -> Result<Ingested, Error> {
-        self.send_batch(stream, BatchKey::random(), lines).await
+        let time = self.time(stream).await?;
+        self.send_batch(stream, BatchKey::random(time), time, lines).await
+    }
+
+    /// Reads the clock by which a stream's keys expire.
+    pub async fn time(&self, stream: &str) -> Result<ClusterTime, Error> {
+        self.follow_members();
+        let request = ApiRequest::new(Method::GET, &["streams", stream, "columns"]);
+        let read = |reply: Response| async {
+            let time = ClusterTime::of(&reply);
+            // Reading the body frees the connection for the batch.
+            reply.bytes().await.map(|_| time)
+        };
+        Ok(self.nodes.send(&request, Timeouts::RESTART, read).await?.1)
     }
 
     /// Like [`Client::send_records`], but a call that failed or was dropped can be repeated, with the same key and lines.
-    pub async fn send_batch(&self, stream: &str, key: BatchKey, lines: Vec<u8>) -> Result<Ingested, Error> {
+    pub async fn send_batch(
+        &self,
+        stream: &str,
+        key: BatchKey,
+        time: ClusterTime,
+        lines: Vec<u8>,
+    ) -> Result<Ingested, Error> {
         self.follow_members();
-        let request = ApiRequest::new(Method::POST, &["streams", stream, "records"]).batch(key, lines);
+        let request = ApiRequest::new(Method::POST, &["streams", stream, "records"]).batch(key, time, lines);
         self.fetch(request, Timeouts::RESTART).await
     }
 

@@ -22,7 +22,7 @@ use serde::Serialize;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{BatchKey, Error};
+use crate::{BatchKey, ClusterTime, Error};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -79,7 +79,7 @@ pub(crate) struct ApiRequest {
     query: Option<String>,
     idempotency_key: Option<String>,
     /// Present if the request may be sent only until this key expires.
-    batch_key: Option<BatchKey>,
+    batch_key: Option<(BatchKey, ClusterTime)>,
     /// The content type and the bytes of the body.
     body: Option<(&'static str, Bytes)>,
 }
@@ -104,9 +104,9 @@ impl ApiRequest {
         Ok(ApiRequest { body: Some(("application/json", json.into())), ..self })
     }
 
-    pub(crate) fn batch(self, key: BatchKey, lines: Vec<u8>) -> ApiRequest {
+    pub(crate) fn batch(self, key: BatchKey, time: ClusterTime, lines: Vec<u8>) -> ApiRequest {
         let body = Some(("application/jsonl", lines.into()));
-        ApiRequest { body, batch_key: Some(key), ..self.idempotency_key(&key.to_string()) }
+        ApiRequest { body, batch_key: Some((key, time)), ..self.idempotency_key(&key.to_string()) }
     }
 }
 
@@ -275,9 +275,8 @@ impl NodePool {
         request: &ApiRequest,
         read: &impl Fn(Response) -> Reading,
     ) -> Result<T, AttemptError> {
-        if request.batch_key.is_some_and(|key| key.has_expired()) {
-            let why = "the batch was first sent too long ago to be sent again: it could count twice";
-            return Err(AttemptError::Refused(Error::Invalid(why.into())));
+        if request.batch_key.is_some_and(|(key, time)| key.has_expired(time)) {
+            return Err(AttemptError::Refused(Error::Expired));
         }
         let mut url = node.clone();
         if let Ok(mut segments) = url.path_segments_mut() {
@@ -287,6 +286,9 @@ impl NodePool {
         let mut builder = self.http.request(request.method.clone(), url).bearer_auth(&self.token);
         if let Some(key) = &request.idempotency_key {
             builder = builder.header("Idempotency-Key", key);
+        }
+        if let Some((key, _)) = request.batch_key {
+            builder = builder.header("Firstlight-Expires", key.expires_s());
         }
         if let Some((content_type, bytes)) = &request.body {
             builder = builder.header(CONTENT_TYPE, *content_type).body(bytes.clone());
@@ -319,6 +321,7 @@ impl NodePool {
             | StatusCode::SERVICE_UNAVAILABLE
             | StatusCode::GATEWAY_TIMEOUT => AttemptError::Interrupted(message),
             StatusCode::PAYLOAD_TOO_LARGE if is_nodes_limit => AttemptError::Refused(Error::TooLarge(message)),
+            StatusCode::GONE if request.batch_key.is_some() => AttemptError::Refused(Error::Expired),
             _ => AttemptError::Refused(Error::Refused(message)),
         })
     }

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use firstlight_model::Failure;
 use firstlight_model::api::Column;
-use firstlight_model::stream::{StreamDefinition, StreamId, StreamStatus};
+use firstlight_model::stream::{Micros, StreamDefinition, StreamId, StreamStatus};
 use firstlight_storage::streams::Streams;
 use futures::future::try_join_all;
 
@@ -69,6 +69,11 @@ impl StreamsApi {
         Ok(self.streams.for_ingest(&name.to_lowercase()).await?.map(|stream| columns_of(&stream)))
     }
 
+    /// The cluster's time, by which batches arrive and their keys expire.
+    pub async fn now(&self) -> Result<Micros, Failure> {
+        self.ingest.cluster_clock.now().await
+    }
+
     /// Drops a stream, and says whether it existed. Given an `id`, a later stream of the same name is left alone.
     pub async fn drop_stream(&self, name: &str, id: Option<&str>) -> Result<bool, Failure> {
         self.streams.drop_stream(&name.to_lowercase(), id).await
@@ -76,16 +81,17 @@ impl StreamsApi {
 
     /// Appends JSON lines under an idempotency `key`, and returns once they are durable. The caller's `reservation` of
     /// memory is held for as long as the lines are, even if this future is dropped. `received` is when the request
-    /// began, by this machine's clock.
+    /// began, by this machine's clock. The lines are left out if [`StreamsApi::now`] is past `expires`.
     pub async fn append(
         &self,
         name: &str,
         key: Option<Vec<u8>>,
+        expires: Option<Micros>,
         lines: Vec<u8>,
         received: SystemTime,
         reservation: impl Send + 'static,
     ) -> Result<Appended, Failure> {
-        self.ingest.clone().append(name.to_lowercase(), key, lines, received, reservation).await
+        self.ingest.clone().append(name.to_lowercase(), key, expires, lines, received, reservation).await
     }
 
     /// Counts, in the node's metrics, a batch that was refused for lack of memory.

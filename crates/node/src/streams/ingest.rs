@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use firstlight_model::Failure;
-use firstlight_model::stream::Ingested;
+use firstlight_model::stream::{Ingested, Micros};
 use firstlight_storage::streams::Streams;
 use firstlight_transport::Exchange;
 use tokio::sync::Semaphore;
@@ -38,17 +38,20 @@ pub enum Appended {
     NoSuchStream,
     /// The idempotency key was first used with a different body, so this batch does not count.
     KeyReused,
+    /// The batch arrived after the expiry that its sender gave it, so this copy does not count. An earlier one may.
+    Expired,
     /// The batch has more lines than this, and would take too much memory to decode. None of it counts.
     TooManyLines(usize),
 }
 
 impl Ingest {
     /// Parses `lines`, and appends them to the partition that `key` selects. `reservation` accounts for the batch's
-    /// memory, and is dropped once the batch is in the log.
+    /// memory, and is dropped once the batch is in the log. `expires` is by the cluster's clock.
     pub(crate) async fn append(
         self: Arc<Self>,
         name: String,
         key: Option<Vec<u8>>,
+        expires: Option<Micros>,
         lines: Vec<u8>,
         received: SystemTime,
         reservation: impl Send + 'static,
@@ -65,6 +68,9 @@ impl Ingest {
             }
             let parser = self.parsers.acquire().await;
             let (arrival, parsed) = (self.cluster_clock.now().await?, stream.clone());
+            if expires.is_some_and(|expires| arrival > expires) {
+                return Ok(Appended::Expired);
+            }
             if has_key && self.freezes.may_have_held_up(received) {
                 return Err(Failure::Transient(format!(
                     "{} has just woken from a long freeze, and cannot tell how old the batch is; send it again, with the same key",

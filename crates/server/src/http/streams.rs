@@ -7,9 +7,10 @@ use std::time::SystemTime;
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query, State};
 use axum::http::{HeaderMap, StatusCode};
+use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use firstlight_model::api::Column;
-use firstlight_model::stream::{Ingested, StreamDefinition, StreamStatus};
+use firstlight_model::stream::{Ingested, Micros, StreamDefinition, StreamStatus};
 use firstlight_node::api::{Appended, StreamsApi};
 use serde::Deserialize;
 
@@ -19,6 +20,8 @@ use crate::refusal::{Refused, parse};
 
 /// The largest body of a batch of records.
 const BATCH_BYTES_MAX: usize = 16 << 20;
+
+const MICROS_PER_SECOND: Micros = 1_000_000;
 
 const BATCH_LIMITS: BodyLimits = BodyLimits {
     bytes_max: BATCH_BYTES_MAX,
@@ -98,19 +101,26 @@ pub(super) async fn show(
     Ok(Json(streams.status(&name).await?.ok_or_else(|| unknown(&name))?))
 }
 
-/// A stream's columns, by which a sender can tell how to write a value.
+/// A stream's columns, by which a sender can tell how to write a value, and the time by which to date a batch.
 #[utoipa::path(
     get,
     path = "/v1/streams/{name}/columns",
     operation_id = "stream_columns",
     params(("name" = String, Path)),
-    responses((status = OK, body = Vec<Column>))
+    responses((
+        status = OK,
+        body = Vec<Column>,
+        headers(("Firstlight-Time" = i64, description = "The cluster's time, in seconds since 1970."))
+    ))
 )]
 pub(super) async fn columns(
     State(streams): State<StreamsApi>,
     Path(name): Path<String>,
-) -> Result<Json<Vec<Column>>, Refused> {
-    Ok(Json(streams.columns(&name).await?.ok_or_else(|| unknown(&name))?))
+) -> Result<impl IntoResponse, Refused> {
+    let columns = streams.columns(&name).await?.ok_or_else(|| unknown(&name))?;
+    let now_s = streams.now().await? / MICROS_PER_SECOND;
+    // A time from a proxy's cache would make a new batch seem old.
+    Ok(([("Firstlight-Time", now_s.to_string()), ("Cache-Control", "no-store".to_owned())], Json(columns)))
 }
 
 #[derive(Deserialize)]
@@ -150,6 +160,11 @@ pub(super) async fn remove(
             "Idempotency-Key" = Option<String>,
             Header,
             description = "A repeat with this key, at any node, adds nothing. With another body, it gets 409."
+        ),
+        (
+            "Firstlight-Expires" = Option<i64>,
+            Header,
+            description = "A batch that arrives after this `Firstlight-Time` gets 410, and is not stored."
         )
     ),
     responses((status = OK, body = Ingested))
@@ -169,9 +184,13 @@ pub(super) async fn ingest(
     }
     let (lines, reservation) = read?;
     let key = headers.get("Idempotency-Key").filter(|key| !key.is_empty()).map(|key| key.as_bytes().to_vec());
-    match streams.append(&name, key, lines, received, reservation).await? {
+    match streams.append(&name, key, expiry(&headers)?, lines, received, reservation).await? {
         Appended::Accepted(reply) => Ok(Json(reply)),
         Appended::NoSuchStream => Err(unknown(&name)),
+        Appended::Expired => Err(Refused::new(
+            StatusCode::GONE,
+            "the batch was first sent too long ago to be sent again: it could count twice. See if it is stored",
+        )),
         Appended::TooManyLines(lines_max) => Err(Refused::new(
             StatusCode::PAYLOAD_TOO_LARGE,
             format!("with as many columns as {name} has, a batch may have {lines_max} lines; send fewer at a time"),
@@ -181,6 +200,15 @@ pub(super) async fn ingest(
             "that Idempotency-Key was used for another batch, so this one does not count; send it with a new key",
         )),
     }
+}
+
+/// The cluster's time after which the sender wants its batch refused, since the batch's key may be forgotten.
+fn expiry(headers: &HeaderMap) -> Result<Option<Micros>, Refused> {
+    let Some(given) = headers.get("Firstlight-Expires") else { return Ok(None) };
+    let seconds = given.to_str().ok().and_then(|text| text.parse::<i64>().ok()).ok_or_else(|| {
+        Refused::new(StatusCode::BAD_REQUEST, "give Firstlight-Expires as a whole number of seconds since 1970")
+    })?;
+    Ok(Some(seconds.saturating_mul(MICROS_PER_SECOND)))
 }
 
 fn unknown(name: &str) -> Refused {
