@@ -27,4 +27,4 @@ at any step. With two at a time, it also had listings that miss markers, and a n
 nodes on etcd, with six continuous queries, went through 20 pauses and four restarts, two of them after every node was
 killed. None reported an old store, and all 80 records were tabled. The tests of full and absent stores, of backups and
 of the handover pass. Stray files did no harm, but for the cost above. S3 was only read. The same model
-[broke the fix with two heartbeats](streams-two-heartbeats-land-in-old-store.md), and that is open.
+[broke the fix with two heartbeats](streams-two-heartbeats-land-in-old-store.md), and that is mended by a stricter rule.

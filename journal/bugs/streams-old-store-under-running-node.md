@@ -22,5 +22,5 @@ moved. A batch job's writes are not checked in this way.
 a store that was away for 8 s, and the death of the node that sends heartbeats. No node stopped or reported an old
 store, and all 1,417 records were tabled once. By reading, a full store passes the check, and a listing that races with
 a heartbeat at worst restarts the writer. A copy that is mounted in the middle of a heartbeat [broke
-it](streams-heartbeat-lands-in-old-store.md), and that is mended, unless [two heartbeats are under
+it](streams-heartbeat-lands-in-old-store.md), and that is mended, even if [two heartbeats are under
 way](streams-two-heartbeats-land-in-old-store.md).

@@ -16,7 +16,6 @@ import pytest
 from faults.chaos import sandbox
 from support.api import Api, RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
 from support.machines import SMALL, Nodes, away, run_in_sandbox
@@ -110,14 +109,7 @@ def test_a_store_that_is_unmounted_under_a_running_node_takes_no_record_and_ends
         assert api.json("GET", f"/v1/jobs/{job}")["state"] == "running"
 
 
-@pytest.mark.parametrize(
-    "when",
-    [
-        "between_heartbeats",
-        "in_a_heartbeat",
-        pytest.param("in_two_heartbeats", marks=known_bug("streams-two-heartbeats-land-in-old-store")),
-    ],
-)
+@pytest.mark.parametrize("when", ["between_heartbeats", "in_a_heartbeat", "in_two_heartbeats"])
 def test_an_old_copy_of_the_store_that_is_mounted_under_a_running_node_takes_no_record(tmp_path, when):
     """`in_a_heartbeat` stands in for a heartbeat that checks the real store, and then writes to the copy. For
     `in_two_heartbeats`, folders block every other marker, so the last two counts have not been seen marked."""

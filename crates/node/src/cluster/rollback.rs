@@ -10,9 +10,13 @@
 //! | shared | `cluster-ID/` | everything that this cluster stores, so clusters may share a `--store` |
 //! | shared | `cluster-ID/id` | the `--store` that the cluster began with. It is written before the id is, so every node must find it |
 //! | shared | `cluster-ID/heartbeats/COUNT` | nothing: the key is a marker that the count has been reached |
+//! | shared | `cluster-ID/heartbeats/COUNT.again` | the same, from a heartbeat that found the count raised by another |
 //!
 //! Invariant: a marker is written only after its count is durable in the metadata store, and the count is raised only
 //! while no marker is ahead of it. So a marker that is ahead proves a rollback, and it stays ahead for good.
+//!
+//! Invariant: the marker that the record names as seen was written once, to the real store, and is not deleted until the
+//! record names a later one. So the real store always has it, and an old copy lacks it, whatever other markers it gets.
 
 use std::time::Duration;
 
@@ -30,6 +34,7 @@ use crate::cluster::wire::{decode, decode_with_rest, encode};
 
 const CLUSTER_KEY: &str = "cluster";
 const MARKERS: &str = "heartbeats";
+const AGAIN: &str = ".again";
 
 /// A restore that loses less history than this may go unnoticed, unless a window was published meanwhile.
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
@@ -45,6 +50,8 @@ struct StoredCluster {
     record: ClusterRecord,
     /// A heartbeat whose marker has been seen. It follows the record in the same value, unless an older release wrote that.
     marked: Option<u64>,
+    /// Whether that marker is sure to be kept. This follows `marked`, unless a release that might delete it wrote the value.
+    is_marker_kept: bool,
     version: Version,
 }
 
@@ -109,44 +116,72 @@ impl RollbackDetector {
     }
 
     /// Marks all that the metadata store holds now, so that no backup which lacks any of it passes for the present.
-    /// Returns the markers that there were before.
-    pub(crate) async fn mark(&self) -> Result<Vec<String>, Failure> {
-        let (markers, StoredCluster { mut record, version, .. }) = self.check().await?;
-        record.heartbeats += 1;
-        // A conflict means that another node has raised the count since it was read here, which serves as well.
-        let _raised = self.meta.put_if(CLUSTER_KEY, Some(version), encode(&(&record, last_of(&markers)))).await?;
-        self.store.put_file(&marker_key(record.heartbeats), Bytes::new()).await.map(|()| markers)
+    pub(crate) async fn mark(&self) -> Result<(), Failure> {
+        let (markers, cluster) = self.check().await?;
+        self.raise(&markers, cluster).await.map(drop)
     }
 
     async fn beat(&self) -> Result<(), Failure> {
-        // The previous marker stays too, since a listing that is under way may miss the new one.
-        let markers = self.mark().await?;
-        let previous = last_of(&markers);
-        for stale in counts_of(&markers).filter(|&count| count < previous) {
-            self.store.delete(&marker_key(stale)).await?;
+        let (markers, cluster) = self.check().await?;
+        self.raise_and_prune(&markers, cluster).await
+    }
+
+    async fn raise_and_prune(&self, markers: &[String], cluster: StoredCluster) -> Result<(), Failure> {
+        let seen = self.raise(markers, cluster).await?;
+        for stale in markers.iter().filter(|key| count_of(key).is_some_and(|count| count < seen)) {
+            self.store.delete(stale).await?;
         }
         Ok(())
     }
 
-    /// Fails if a marker is ahead of the count, or one that was seen has gone without successors. The markers are read
-    /// first, so a heartbeat between the two reads cannot make the count seem to be behind.
+    /// Raises the count, and writes its marker. Returns a heartbeat that the stored record has named as seen.
+    async fn raise(&self, markers: &[String], cluster: StoredCluster) -> Result<u64, Failure> {
+        let StoredCluster { mut record, marked, version, .. } = cluster;
+        record.heartbeats += 1;
+        let (key, seen_before) = (marker_key(record.heartbeats), marked.unwrap_or(0));
+        let seen = first_markers(markers).fold(seen_before, u64::max);
+        let (key, seen) = match self.meta.put_if(CLUSTER_KEY, Some(version), encode(&(&record, seen, true))).await? {
+            Put::Written(_) => (key, seen),
+            // Another heartbeat has raised the count since it was read here, which serves as well. Its marker must have
+            // no twin, which could land in an old copy.
+            Put::Conflict => (key + AGAIN, seen_before),
+        };
+        self.store.put_file(&key, Bytes::new()).await.map(|()| seen)
+    }
+
+    /// Fails if a marker is ahead of the count, or the one that was last seen is missing. The markers are read first, so
+    /// a heartbeat between the two reads cannot make the count seem to be behind.
     async fn check(&self) -> Result<(Vec<String>, StoredCluster), Failure> {
-        let markers = self.store.list(MARKERS).await?;
-        let lost = || self.meta.report_rollback("it has lost the cluster's id");
-        let cluster = read(&self.meta).await?.ok_or_else(lost)?;
-        let (last, count, seen) = (last_of(&markers), cluster.record.heartbeats, cluster.marked.unwrap_or(0));
-        if last > count {
-            let how = format!("it is at heartbeat {count}, and the shared store has seen heartbeat {last}");
-            return Err(self.meta.report_rollback(&how));
+        let mut seen_before_listing = None;
+        loop {
+            let markers = self.store.list(MARKERS).await?;
+            let lost = || self.meta.report_rollback("it has lost the cluster's id");
+            let cluster = read(&self.meta).await?.ok_or_else(lost)?;
+            let last = markers.iter().filter_map(|key| count_of(key)).max().unwrap_or(0);
+            let (count, seen) = (cluster.record.heartbeats, cluster.marked.unwrap_or(0));
+            if last > count {
+                let how = format!("it is at heartbeat {count}, and the shared store has seen heartbeat {last}");
+                return Err(self.meta.report_rollback(&how));
+            }
+            // An object store cannot be swapped, so its later markers are proof too, and spare a slow one more listings.
+            let takes_later_markers = !cluster.is_marker_kept || self.store.address().is_some();
+            let has_reached = |heartbeat: u64| {
+                heartbeat == 0
+                    || first_markers(&markers).any(|count| count == heartbeat)
+                    || takes_later_markers && first_markers(&markers).filter(|&count| count > heartbeat).count() >= 2
+            };
+            if has_reached(seen) || seen_before_listing.is_some_and(has_reached) {
+                return Ok((markers, cluster));
+            }
+            // Only a marker that the record named both before and after the listing must be in it.
+            if seen_before_listing.replace(seen) == Some(seen) {
+                return Err(Failure::Transient(format!(
+                    "the shared store has gone back in time: it lacks heartbeat {seen}, which it once had. Put the \
+                     current one back; or, to go on without all that was stored since, create the empty file {}",
+                    self.store.location_of(&marker_key(seen))
+                )));
+            }
         }
-        if !has_reached(&markers, seen) && !has_reached(&self.store.list(MARKERS).await?, seen) {
-            return Err(Failure::Transient(format!(
-                "the shared store has gone back in time: it lacks heartbeat {seen}, which it once had. Put the \
-                 current one back; or, to go on without all that was stored since, create the empty file {}",
-                self.store.location_of(&marker_key(seen))
-            )));
-        }
-        Ok((markers, cluster))
     }
 }
 
@@ -167,25 +202,21 @@ fn marker_key(heartbeat: u64) -> String {
     format!("{MARKERS}/{heartbeat:020}")
 }
 
-fn counts_of(markers: &[String]) -> impl Iterator<Item = u64> {
-    markers.iter().filter_map(|key| key.rsplit('/').next()?.parse().ok())
+/// The count that a marker of either kind stands for. `None` for a stray file.
+fn count_of(key: &str) -> Option<u64> {
+    key.strip_suffix(AGAIN).unwrap_or(key).rsplit('/').next()?.parse().ok()
 }
 
-fn last_of(markers: &[String]) -> u64 {
-    counts_of(markers).max().unwrap_or(0)
-}
-
-/// Whether the store with these `markers` has had that of `heartbeat`. A marker is deleted only once there are two later
-/// ones. A single later one proves nothing, since an old copy that is mounted in the middle of a heartbeat gets it.
-fn has_reached(markers: &[String], heartbeat: u64) -> bool {
-    let is_kept = heartbeat == 0 || counts_of(markers).any(|count| count == heartbeat);
-    is_kept || counts_of(markers).filter(|&count| count > heartbeat).count() >= 2
+/// The counts of the markers that have only one writer, the heartbeat that raised the count.
+fn first_markers(markers: &[String]) -> impl Iterator<Item = u64> {
+    markers.iter().filter(|key| !key.ends_with(AGAIN)).filter_map(|key| count_of(key))
 }
 
 async fn read(meta: &MetaStore) -> Result<Option<StoredCluster>, Failure> {
     let Some(entry) = meta.get(CLUSTER_KEY).await? else { return Ok(None) };
     let (record, rest) = decode_with_rest(&entry.value)?;
-    Ok(Some(StoredCluster { record, marked: decode(rest).ok(), version: entry.version }))
+    let is_marker_kept = decode(rest).is_ok_and(|(_, is_kept): (u64, bool)| is_kept);
+    Ok(Some(StoredCluster { record, marked: decode(rest).ok(), is_marker_kept, version: entry.version }))
 }
 
 /// Reads the cluster's record. If there is none, founds a cluster with `drawn_id`, unless another node is quicker.
@@ -206,5 +237,72 @@ async fn read_or_create(
         {
             root.delete_prefix(&folder_of(drawn_id)).await?;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tempfile::TempDir;
+
+    use super::*;
+
+    async fn new_cluster() -> (TempDir, RollbackDetector) {
+        let dir = tempfile::tempdir().unwrap();
+        let meta = MetaStore::embedded(dir.path().join("meta")).unwrap();
+        let root = SharedStore::open(&dir.path().join("store").to_string_lossy()).unwrap();
+        let detector = RollbackDetector::open(&meta, &root, "store").await.unwrap();
+        detector.beat().await.unwrap();
+        (dir, detector)
+    }
+
+    #[tokio::test]
+    async fn an_old_copy_is_refused_though_a_slow_heartbeat_marks_the_last_count_seen_in_it() {
+        let (dir, real) = new_cluster().await;
+        let root = SharedStore::open(&dir.path().join("copy").to_string_lossy()).unwrap();
+        let copy = RollbackDetector { meta: real.meta.clone(), store: root };
+        copy.store.write_identity("store").await.unwrap();
+        let (markers, cluster) = real.check().await.unwrap();
+        real.beat().await.unwrap();
+        real.beat().await.unwrap();
+        copy.raise(&markers, cluster).await.unwrap();
+        assert!(copy.check_mount().await.is_err());
+        real.check_mount().await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_heartbeat_that_loses_to_one_with_an_older_listing_leaves_the_marker_last_seen() {
+        let (_dir, detector) = new_cluster().await;
+        let (old_markers, _) = detector.check().await.unwrap();
+        detector.mark().await.unwrap();
+        let ((_, winner), (markers, loser)) = (detector.check().await.unwrap(), detector.check().await.unwrap());
+        detector.raise(&old_markers, winner).await.unwrap();
+        detector.raise_and_prune(&markers, loser).await.unwrap();
+        detector.check_mount().await.unwrap();
+        detector.beat().await.unwrap();
+        detector.beat().await.unwrap();
+        assert_eq!(detector.store.list(MARKERS).await.unwrap(), [marker_key(4), marker_key(5)]);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn the_real_store_is_never_refused_while_heartbeats_overlap() {
+        let (_dir, detector) = new_cluster().await;
+        let beat_often = async || {
+            for _ in 0..20 {
+                let checked = detector.beat().await.and(detector.check_mount().await);
+                assert!(!checked.is_err_and(|failure| failure.to_string().contains("gone back in time")));
+            }
+        };
+        futures::future::join_all((0..6).map(|_| beat_often())).await;
+    }
+
+    #[tokio::test]
+    async fn a_store_passes_if_an_older_release_deleted_the_marker_last_seen() {
+        let (_dir, detector) = new_cluster().await;
+        detector.beat().await.unwrap();
+        detector.beat().await.unwrap();
+        let (_, StoredCluster { record, version, .. }) = detector.check().await.unwrap();
+        let _ = detector.meta.put_if(CLUSTER_KEY, Some(version), encode(&(record, 1_u64))).await.unwrap();
+        detector.beat().await.unwrap();
+        assert!(detector.check().await.unwrap().1.is_marker_kept);
     }
 }

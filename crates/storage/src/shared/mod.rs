@@ -112,6 +112,18 @@ impl SharedStore {
         if self.is_identified && self.address().is_none() { self.check_identity().await } else { Ok(()) }
     }
 
+    /// Fails if a folder lacks an object that has just been written. Call it after checking that the folder is the real
+    /// store: the object may have gone to a copy that was mounted only during the write.
+    pub async fn check_landed(&self, key: &str) -> Result<(), Failure> {
+        if self.address().is_some() || self.size_of(key).await? > 0 {
+            return Ok(());
+        }
+        Err(Failure::Transient(format!(
+            "{} has just been written, and is not there: check what is mounted at --store",
+            self.location_of(key)
+        )))
+    }
+
     /// Where the store is, unless it is a folder.
     pub fn address(&self) -> Option<&Address> {
         match &self.root {

@@ -132,10 +132,14 @@ impl Stream {
         self.stores.store.put(&definition_key(self.id(), self.name()), encode(&self.entry)).await
     }
 
+    pub(super) fn checkpoint_key(&self, partition: u32, serial: u64) -> String {
+        format!("{}{serial:020}", checkpoints_prefix(self.id(), partition))
+    }
+
     /// Stores a checkpoint, and deletes the earlier ones. A deposed writer's has a lower serial, and so never counts.
     pub(super) async fn store_checkpoint(&self, partition: u32, checkpoint: &Checkpoint) -> Result<(), Failure> {
         let (store, prefix) = (&self.stores.store, checkpoints_prefix(self.id(), partition));
-        let key = format!("{prefix}{:020}", checkpoint.manifest.serial);
+        let key = self.checkpoint_key(partition, checkpoint.manifest.serial);
         store.put(&key, encode(checkpoint)).await?;
         for earlier in store.list(&prefix).await?.iter().filter(|&other| *other < key) {
             store.delete(earlier).await?;

@@ -152,9 +152,38 @@ fn a_file_is_not_listed_if_the_store_was_swapped_while_it_was_written() {
     let decision = fixture.decide();
     fixture.add(&mut writer, &decision);
     let folder = fixture.dir.path().join(format!("store/streams/{}/table", fixture.stream.id()));
-    let check_store = || if folder.exists() { Err(Failure::Transient("an old copy".to_owned())) } else { Ok(()) };
-    assert!(writer.commit(0, check_store).is_err() && folder.exists());
+    let count_files = || std::fs::read_dir(&folder).unwrap().count();
+    let at_first = count_files();
+    let check_store =
+        || if count_files() > at_first { Err(Failure::Transient("an old copy".to_owned())) } else { Ok(()) };
+    assert!(writer.commit(0, check_store).is_err() && count_files() > at_first);
     assert_eq!(TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap().committed(), decision.from);
+}
+
+#[test]
+fn nothing_counts_as_stored_if_the_store_was_swapped_only_while_it_was_written() {
+    let mut fixture = StreamFixture::new();
+    let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
+    let decision = fixture.decide();
+    let folder = fixture.dir.path().join(format!("store/streams/{}", fixture.stream.id()));
+    // By the time of the check the real store is back, without what was written to the copy.
+    let swap_back = |part: &str| {
+        let _may_not_exist = std::fs::remove_dir_all(folder.join(part));
+        Ok(())
+    };
+    fixture.add(&mut writer, &decision);
+    assert!(writer.commit(0, || swap_back("table")).is_err());
+
+    let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
+    assert_eq!(writer.committed(), decision.from);
+    writer.checkpoint().unwrap();
+    assert!(
+        writer.check_checkpoint(|| Ok(())).is_ok() && writer.check_checkpoint(|| swap_back("checkpoints")).is_err()
+    );
+
+    (1..PAGE_DECISIONS).for_each(|_| drop(fixture.decide()));
+    let check_page = || fixture.runtime.block_on(fixture.stream.check_page_landed(0, &fixture.head));
+    assert!(check_page().is_ok() && swap_back("decisions").and_then(|()| check_page()).is_err());
 }
 
 #[test]

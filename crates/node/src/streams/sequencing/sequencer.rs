@@ -96,7 +96,11 @@ async fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), Failu
 /// A head that is stored with a full page writes that page to the shared store, and the next head drops it. So the
 /// sequencer must not go on if the page went to an old copy of the store.
 async fn check_page(owned: &OwnedPartition, head: &Head) -> Result<(), Failure> {
-    if head.page.len() as u64 == PAGE_DECISIONS { owned.node.rollback_detector.check_mount().await } else { Ok(()) }
+    if head.page.len() as u64 == PAGE_DECISIONS {
+        owned.node.rollback_detector.check_mount().await?;
+        owned.stream.check_page_landed(owned.partition, head).await?;
+    }
+    Ok(())
 }
 
 /// Whether the batch in `message` counts. If it was held up on its way to the log, expired keys are searched too.

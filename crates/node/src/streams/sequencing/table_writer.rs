@@ -84,6 +84,7 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
             let now = now()?;
             owned.wait(node.rollback_detector.check_mount())?;
             let first_needed = writer.checkpoint()?;
+            writer.check_checkpoint(|| owned.wait(node.rollback_detector.check_mount()))?;
             if writer.has_garbage(now) {
                 writer.collect_garbage(now, &owned.wait(node.pinned_parts(stream.id()))?)?;
             }

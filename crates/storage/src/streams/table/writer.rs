@@ -139,13 +139,15 @@ impl TableWriter {
     }
 
     /// Commits all added chunks to the tables, and then runs the merges that are due. `check_store` must pass both before
-    /// and after a file is written, or the manifest does not list it.
+    /// and after a file is written, and the file must then be there, or the manifest does not list it.
     pub fn commit(&mut self, now: Micros, check_store: impl Fn() -> Result<(), Failure>) -> Result<(), Failure> {
         check_store()?;
+        let mut written = Vec::new();
         for kind in StreamTable::BOTH {
             let Some(buffer) = self.buffers[kind as usize].take() else { continue };
             let (name, rows) = (self.next_name("parquet"), buffer.rows);
             let bytes = self.store_file(kind, &name, buffer)?;
+            written.push(kind.key(self.stream.id(), &name));
             let full_bytes = self.full_bytes();
             let parts = &mut self.manifest.parts[kind as usize];
             // Full parts must stay a prefix of the list, so a large file after small ones waits to be merged with them.
@@ -153,6 +155,7 @@ impl TableWriter {
             parts.push(TablePart { name, rows, bytes, is_full, level: 0 });
         }
         check_store()?;
+        written.iter().try_for_each(|key| self.check_landed(key))?;
         self.manifest.position = self.position;
         self.store_manifest()?;
         let held_from =
@@ -190,6 +193,13 @@ impl TableWriter {
         stream.stores.runtime.block_on(stream.store_checkpoint(self.partition, &checkpoint))?;
         self.checkpointed = Some((self.manifest.serial, checkpoint.first_needed()));
         Ok(checkpoint.first_needed())
+    }
+
+    /// Fails unless `check_store` passes, and the store then holds this writer's last checkpoint.
+    pub fn check_checkpoint(&self, check_store: impl Fn() -> Result<(), Failure>) -> Result<(), Failure> {
+        check_store()?;
+        let Some((serial, _)) = self.checkpointed else { return Ok(()) };
+        self.check_landed(&self.stream.checkpoint_key(self.partition, serial))
     }
 
     /// Whether [`TableWriter::collect_garbage`] might find something to delete.
@@ -255,6 +265,7 @@ impl TableWriter {
             part
         };
         check_store()?;
+        self.check_landed(&kind.key(stream.id(), &new.name))?;
         // A full file is still referenced by the index that replaces it. Old indexes are tiny, and are kept for old
         // snapshots.
         let old = self.manifest.parts[kind as usize].splice(range.clone(), [new]);
@@ -275,6 +286,10 @@ impl TableWriter {
         let (stores, bytes) = (&self.stream.stores, buffer.finish()?);
         stores.runtime.block_on(stores.store.put_file(&kind.key(self.stream.id(), name), bytes.clone()))?;
         Ok(bytes.len() as u64)
+    }
+
+    fn check_landed(&self, key: &str) -> Result<(), Failure> {
+        self.stream.stores.runtime.block_on(self.stream.stores.store.check_landed(key))
     }
 
     fn store_manifest(&mut self) -> Result<(), Failure> {
