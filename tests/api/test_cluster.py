@@ -120,3 +120,14 @@ def test_a_node_whose_pid_file_cannot_be_written_is_not_left_running(firstlight,
     with open(tmp_path / "logs" / "node0.log") as log:
         # The kernel grants a lease only on a file that no process has open for writing.
         fcntl.fcntl(log, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+
+
+@pytest.mark.parametrize("tls", [False, True])
+def test_a_stopped_cluster_starts_in_the_place_to_which_it_was_moved(firstlight, tmp_path, tls):
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=1, tls=tls) as cluster:
+        cluster.down()
+        old = cluster.folder
+        cluster.folder, cluster.firstlight = old.rename(tmp_path / "moved"), firstlight
+        cluster.up()
+        assert final(cluster.api.run("SELECT 1 AS n"))["rows"] == [{"n": 1}]
+        assert not old.exists()

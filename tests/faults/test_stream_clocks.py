@@ -358,3 +358,13 @@ def test_a_node_with_a_right_clock_needs_no_peer_to_agree_with_it(tmp_path, besi
         assert answer(api, "SELECT DISTINCT _timing FROM scans") == [{"_timing": "on_time"}]
         streams.wait_for_watermark(api, "scans")
         assert streams.watermark_s(api, "scans") < time.time()
+
+
+@pytest.mark.parametrize("offset", ["+2h", pytest.param("+0", id="control")])
+def test_now_is_the_clusters_time(tmp_path, offset):
+    with Nodes(tmp_path) as nodes:
+        _, _, fast = nodes.start("a"), nodes.start("b"), nodes.start("c", wrong_clock(offset))
+        wait_until(lambda: len(fast.json("GET", "/v1/nodes")) == 3, "the fast node knows its peers")
+        for function in ("now()", "CURRENT_TIMESTAMP"):
+            (row,) = answer(fast, f"SELECT epoch({function}) AS seconds")
+            assert abs(row["seconds"] - time.time()) < 600

@@ -10,7 +10,9 @@ from pathlib import Path
 import pytest
 
 from support import streams
+from support.api import RefusedError
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.etcd import Etcd, running_etcd
 from support.kafka import running_kafka
@@ -148,3 +150,26 @@ def test_a_large_stream_is_recovered_with_the_files_that_its_indexes_name(tmp_pa
         cluster.run("stream", "recover", "scans", folder.name)
         assert answer(cluster.api, "SELECT count(*) AS n FROM scans WHERE depot > ''") == [{"n": sent}]
     shutil.rmtree(tmp_path)
+
+
+@pytest.mark.parametrize("new_windows", [0, pytest.param(3, marks=known_bug("windows-numbers-repeat-after-recovery"))])
+def test_a_reader_that_resumes_by_name_skips_no_window_of_a_recovered_stream(tmp_path, new_windows):
+    """A reader has had two windows of `busy` when the metadata is lost. It resumes once the new one has had some."""
+    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
+
+        def publish(count: int) -> None:
+            job, now = cluster.api.submit(PER_SECOND, name="busy"), time.time()
+            if count:
+                deliver(cluster.api, [scan(number, now + number) for number in range(1, count + 1)], job)
+                windows(cluster.api, job, count, seconds=60)
+
+        create(cluster.api, "1s", partitions=1, idle="1s")
+        publish(2)
+        cluster.down()
+        cluster.run("stream", "recover", "scans", start_anew(cluster).name)
+        publish(new_windows)
+        with (
+            pytest.raises(RefusedError, match="has had only"),
+            cluster.api.open("GET", "/v1/jobs/busy/events?after=2"),
+        ):
+            pass

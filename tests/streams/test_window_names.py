@@ -1,12 +1,15 @@
 """How a continuous job and its windows are found: by name, by id, as a table, and with none left out."""
 
 import threading
+import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from support.api import RefusedError
 from support.live_stream import SECONDS, eventually, record, send, send_live, state, stream, windows
+from support.processes import wait_until
 from support.streams import rows
 
 
@@ -102,3 +105,52 @@ def test_a_querys_name_always_gives_its_own_windows(tmp_path):
         assert "running query" in cluster.fail("table", "add", f"windows_{job}", path)
         cluster.api.submit(sql, name="q_rejected")
         assert "running query" in cluster.fail("stream", "create", "q", schema="ts TIMESTAMP", time="ts", lateness="1s")
+
+
+def test_of_a_table_a_stream_and_a_query_that_race_for_a_name_at_most_one_gets_it(tmp_path):
+    """A stream's creation takes over 0.6 s, so the later starts fall inside it."""
+    (path := tmp_path / "t.csv").write_text("n\n1\n")
+    with stream(tmp_path, cluster_options={"nodes": 1}) as cluster, ThreadPoolExecutor(3) as pool:
+
+        def succeeds(delay_s: float, method: str, route: str, body: dict) -> bool:
+            time.sleep(delay_s)
+            try:
+                cluster.api.json(method, route, body)
+            except RefusedError:
+                return False
+            return True
+
+        for turn, delay_s in enumerate([0, 0.3, 0.6, 0.63, 0.66]):
+            for rivals in ("ts", "qs", "tq"):
+                name = f"{rivals}{turn}"
+                definition = {"schema": "ts TIMESTAMP", "time": "ts", "lateness": "1s", "partitions": 1}
+                requests = {
+                    "s": (0, "PUT", f"/v1/streams/{name}", definition),
+                    "t": (delay_s, "PUT", f"/v1/tables/{name}", {"path": str(path), "sample": "off"}),
+                    "q": (delay_s, "POST", "/v1/jobs", {"sql": f"SELECT count(*) AS n FROM {SECONDS}", "name": name}),
+                }
+                races = [pool.submit(succeeds, *requests[rival]) for rival in rivals]
+                assert sum(race.result() for race in races) <= 1, name
+        assert succeeds(0, "PUT", "/v1/tables/alone", requests["t"][3])
+        assert succeeds(0, "PUT", "/v1/streams/alone_too", definition)
+
+
+def test_a_named_query_runs_again_on_a_stream_that_was_made_again(tmp_path):
+    """The old job notices the drop only at its next refresh. Until then it must not be given out as the new one."""
+    with stream(tmp_path, lateness="1s", cluster_options={"nodes": 1}, idle="1s") as cluster:
+        sql, options = f"SELECT count(*) AS n FROM {SECONDS}", {"name": "q", "since": "start", "every": "10s"}
+        send(cluster, record(time.time()))
+        first = cluster.api.submit(sql, **options)
+        assert eventually(lambda: windows(cluster, first))
+        cluster.run("stream", "drop", "s")
+        cluster.run("stream", "create", "s", schema="ts TIMESTAMP", time="ts", lateness="1s")
+
+        def submit() -> str | None:
+            try:
+                return cluster.api.submit(sql, **options)
+            except RefusedError as refusal:
+                if refusal.status != 503:
+                    raise
+                return None
+
+        assert wait_until(submit, "the query is accepted") != first

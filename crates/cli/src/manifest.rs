@@ -20,6 +20,8 @@ use crate::paths::absolute;
 
 /// The subfolder of a cluster's folder that jobs cannot read.
 pub const SECRETS: &str = "secrets";
+/// The subfolder that holds each node's own folder.
+pub const NODES: &str = "nodes";
 pub const FILE_NAME: &str = "cluster.json";
 
 /// One cluster, on this machine or on Ray.
@@ -125,7 +127,15 @@ impl ClusterManifest {
         let path = dir.join(FILE_NAME);
         ensure!(Self::exists(dir), "{} holds no cluster. Start one with `firstlight cluster up`", dir.display());
         let json = fs::read(&path).with_context(|| format!("could not read {}", path.display()))?;
-        serde_json::from_slice(&json).with_context(|| format!("{} is damaged", path.display()))
+        let mut manifest: ClusterManifest =
+            serde_json::from_slice(&json).with_context(|| format!("{} is damaged", path.display()))?;
+        // The folder may have been moved or copied since these paths were written. On Ray, a node's is on its machine.
+        let dir = dir.canonicalize()?;
+        manifest.ca = manifest.ca.map(|ca| dir.join(SECRETS).join(ca.file_name().unwrap_or_default()));
+        for node in manifest.nodes.iter_mut().filter(|_| manifest.settings.ray.is_none()) {
+            node.dir = dir.join(NODES).join(&node.id);
+        }
+        Ok(manifest)
     }
 
     pub fn write(&self, dir: &Path) -> Result<()> {

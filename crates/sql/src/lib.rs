@@ -89,6 +89,14 @@ pub fn sources(sql: &str) -> Result<(Vec<String>, Option<WindowCall>)> {
     Ok((syntax.mentioned.into_keys().collect(), syntax.window_call))
 }
 
+/// Whether a query's answer may depend on when it is submitted. Any word that names a function of the clock counts.
+pub fn may_read_the_clock(sql: &str) -> bool {
+    const FUNCTIONS: [&str; 7] =
+        ["now", "today", "current_date", "current_time", "current_timestamp", "localtime", "localtimestamp"];
+    let mut words = sql.split(|character: char| !character.is_ascii_alphabetic() && character != '_');
+    words.any(|word| FUNCTIONS.iter().any(|function| word.eq_ignore_ascii_case(function)))
+}
+
 /// Parses a single query in another SQL dialect, under the same size limits as our own queries.
 pub fn parse(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Query>> {
     language::parse_query(dialect, sql).map_err(|error| error.pointing_into(sql))

@@ -25,7 +25,7 @@ use anyhow::{Context, Result, bail};
 use sysinfo::Signal;
 
 use crate::machine;
-use crate::manifest::{ClusterManifest, NodeEntry, SECRETS};
+use crate::manifest::{ClusterManifest, NODES, NodeEntry, SECRETS};
 
 /// How long a node has to end after each signal.
 const GRACE: Duration = Duration::from_secs(10);
@@ -43,7 +43,7 @@ impl ClusterFolder {
     pub fn create(path: &Path) -> Result<ClusterFolder> {
         let create = || {
             fs::create_dir_all(path)?;
-            for part in [SECRETS, "shared", "nodes", "logs", "run"] {
+            for part in [SECRETS, "shared", NODES, "logs", "run"] {
                 fs::DirBuilder::new().recursive(true).mode(0o700).create(path.join(part))?;
             }
             path.canonicalize()
@@ -66,7 +66,7 @@ impl ClusterFolder {
     }
 
     pub fn node_dir(&self, id: &str) -> PathBuf {
-        self.root.join("nodes").join(id)
+        self.root.join(NODES).join(id)
     }
 
     /// Takes the lock that serializes `up` and `down`. Dropping the file releases it.

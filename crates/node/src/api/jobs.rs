@@ -189,6 +189,12 @@ impl JobHandle {
         Ok(self.api.followers.follow(self.job.clone(), Start::After(after, Box::new(job_state))))
     }
 
+    /// How many windows the job has published, read linearizably.
+    pub async fn windows_published(&self) -> Result<u64, Failure> {
+        let job_state = self.api.followers.current_job_state(&self.job).await?;
+        Ok(job_state.window_progress.map_or(0, |progress| progress.published.count()))
+    }
+
     /// Reads the job's stored result, if it has one.
     pub async fn outcome(&self) -> Result<JobOutcome, Failure> {
         let job_state = self.poll().await?;

@@ -32,7 +32,7 @@ impl StreamsApi {
     /// Creates a stream, unless the same one exists.
     pub async fn create(&self, name: &str, definition: StreamDefinition) -> Result<StreamStatus, Failure> {
         self.refuse_names_in_use(name).await?;
-        let stream = self.catalog.add_stream(name, definition).await?;
+        let stream = self.streams.create(&name.to_lowercase(), definition, || self.refuse_names_in_use(name)).await?;
         status_of(&self.membership, &stream).await
     }
 
@@ -42,12 +42,13 @@ impl StreamsApi {
             |_| Failure::Permanent(format!("{id:?} is no stream's id: give the name of its folder in streams/"));
         let id = StreamId(u64::from_str_radix(id, 16).map_err(no_id)?);
         self.refuse_names_in_use(name).await?;
-        let stream = self.catalog.recover_stream(name, id).await?;
+        let stream = self.streams.recover(&name.to_lowercase(), id, || self.refuse_names_in_use(name)).await?;
         status_of(&self.membership, &stream).await
     }
 
-    /// Neither of a stream's tables may hide the windows of a running query.
+    /// Neither of a stream's tables may have the name of an added table, or of a running query.
     async fn refuse_names_in_use(&self, name: &str) -> Result<(), Failure> {
+        self.catalog.check_name_for_stream(name).await?;
         refuse_name_in_use(&self.records, name).await?;
         refuse_name_in_use(&self.records, &format!("{name}{REJECTED_SUFFIX}")).await
     }

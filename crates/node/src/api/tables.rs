@@ -21,8 +21,7 @@ pub struct CatalogApi {
 impl CatalogApi {
     /// Indexes a table's files, and registers it under `name`. Its sample is built afterwards.
     pub async fn add_table(&self, name: &str, table: NewTable) -> Result<TableSummary, Failure> {
-        refuse_name_in_use(&self.records, name).await?;
-        self.catalog.add(name, table).await
+        self.catalog.add(name, table, || refuse_name_in_use(&self.records, name)).await
     }
 
     /// Every table, with its columns.

@@ -94,7 +94,12 @@ impl Planner {
         }
         let (mut planned, windows) = match submission {
             Submission { sql: Some(sql), program: None, options, .. } => {
-                self.with_tables(self.request(user, sql, options)?, sql::plan_in_full).await?
+                let mut request = self.request(user, sql, options)?;
+                // Checking the clock can wait for a peer, or fail, so other queries make do with this node's.
+                if sql::may_read_the_clock(&request.sql) {
+                    request.submitted = self.continuous.cluster_clock.date().await?;
+                }
+                self.with_tables(request, sql::plan_in_full).await?
             }
             Submission { sql: None, program: Some(program), files, options } => {
                 let request = self.request(user, String::new(), options)?;

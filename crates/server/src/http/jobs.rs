@@ -127,13 +127,25 @@ pub(super) async fn events(
     // Under a name, window numbers continue from one job to the next, while each job counts its own from one. A reader
     // that resumes by name may have left off among the windows of an earlier job.
     let before = job.plan().continuous.as_ref().map_or(0, |continuous| continuous.windows_before);
-    if id != job.id().to_string() && (1..before).contains(&parameters.after) {
+    let is_by_name = id != job.id().to_string();
+    if is_by_name && (1..before).contains(&parameters.after) {
         let why = format!(
             "windows {} to {before} of {id} were published by earlier jobs of that name. Follow those by their ids, \
              which `firstlight jobs` lists, or resume after {before}",
             parameters.after + 1
         );
         return Err(Refused::new(StatusCode::CONFLICT, why));
+    }
+    if is_by_name && parameters.after > before {
+        let last = before + job.windows_published().await?;
+        if parameters.after > last {
+            let why = format!(
+                "{id} has had only {last} windows, so window {} was another cluster's, or one of a cluster that has \
+                 been recovered since. Follow the query from its start",
+                parameters.after
+            );
+            return Err(Refused::new(StatusCode::CONFLICT, why));
+        }
     }
     let events = job.follow_after(parameters.after.saturating_sub(before)).await?;
     Ok(event_stream(json_lines::write(events, parameters.omit_large, quotas, caller.user)))

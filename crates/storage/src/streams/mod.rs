@@ -126,8 +126,14 @@ impl Streams {
         Streams { stores: Arc::new(stores), logs, open: Mutex::default(), leased: SharedRead::default() }
     }
 
-    /// Creates a stream, unless there is one of this name and definition already.
-    pub async fn create(&self, name: &str, definition: StreamDefinition) -> Result<Arc<Stream>, Failure> {
+    /// Creates a stream, unless there is one of this name and definition already. `check_name` is asked while the name
+    /// is reserved, so a rival for the name that it does not see can still [revoke](Self::revoke_reservation) that.
+    pub async fn create<Check: Future<Output = Result<(), Failure>>>(
+        &self,
+        name: &str,
+        definition: StreamDefinition,
+        check_name: impl Fn() -> Check,
+    ) -> Result<Arc<Stream>, Failure> {
         loop {
             match self.named(name).await? {
                 Some(stream) if stream.definition() == &definition => return Ok(stream),
@@ -139,6 +145,7 @@ impl Streams {
                     if let Some((entry, reservation)) = self.prepare(name, definition.clone()).await? {
                         // Wait out the leases, in which the name may still refer to a stream that was just dropped.
                         tokio::time::sleep(LEASE_EXPIRY).await;
+                        check_name().await?;
                         self.give_name(&entry, reservation).await?;
                     }
                 }
@@ -252,7 +259,7 @@ impl Streams {
 
     /// Revokes any reservation of `name`, so that no creation in progress can take it, and returns the stream that has
     /// it.
-    async fn revoke_reservation(&self, name: &str) -> Result<Option<StreamId>, Failure> {
+    pub async fn revoke_reservation(&self, name: &str) -> Result<Option<StreamId>, Failure> {
         while let Some(stored) = self.stores.meta.get(&key_of(name)).await? {
             if is_stream(&stored) {
                 return Ok(Some(decode::<StreamEntry>(&stored.value)?.id));

@@ -38,7 +38,13 @@ impl Checkpoint {
 impl Streams {
     /// Takes over the stream whose folder, `streams/ID`, has been moved here from a cluster that lost its metadata
     /// store. A repeat changes nothing, and nor does a failure: it writes no tombstone, so no purge follows.
-    pub async fn recover(&self, name: &str, id: StreamId) -> Result<Arc<Stream>, Failure> {
+    /// `check_name` is as for [`Streams::create`].
+    pub async fn recover<Check: Future<Output = Result<(), Failure>>>(
+        &self,
+        name: &str,
+        id: StreamId,
+        check_name: impl Fn() -> Check,
+    ) -> Result<Arc<Stream>, Failure> {
         let (meta, store) = (&self.stores.meta, &self.stores.store);
         loop {
             if let Some(stream) = self.named(name).await? {
@@ -49,6 +55,7 @@ impl Streams {
             let stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
             // The reservation comes before the check, since a purge revokes it before it deletes anything.
             let Some(reservation) = self.reserve(name).await? else { continue };
+            check_name().await?;
             if meta.get(&format!("{DROPPED_PREFIX}{id}")).await?.is_some() {
                 return Err(dropped(name));
             }

@@ -4,6 +4,9 @@
 //!
 //! Invariant: an index is immutable, and is stored before the catalog points at it. So a job that has pinned a version
 //! can always load it, and a node's cached copy never goes stale.
+//!
+//! Tables, streams and continuous queries share their names, under different keys. Each writes its own key before it
+//! looks for a rival's, so of two that race for a name, at least one sees the other.
 
 mod pinned_indexes;
 mod preload;
@@ -16,7 +19,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::api::{NewTable, TableSummary};
-use firstlight_model::stream::{StreamDefinition, StreamId};
 use firstlight_model::{Failure, PinnedTable, SegmentId, TableVersion};
 use firstlight_sql::Tables;
 use firstlight_storage::meta::{MetaStore, Put};
@@ -117,16 +119,26 @@ impl Catalog {
 
     /// Indexes a table's files as they are now, in place of any table of that name. Running jobs keep their version.
     /// The table keeps the sample of those files that have not changed, unless the sample's options have.
-    pub(crate) async fn add(&self, name: &str, table: NewTable) -> Result<TableSummary, Failure> {
+    /// `check_queries` refuses the name if a continuous query has it.
+    pub(crate) async fn add<Check: Future<Output = Result<(), Failure>>>(
+        &self,
+        name: &str,
+        table: NewTable,
+        check_queries: impl Fn() -> Check,
+    ) -> Result<TableSummary, Failure> {
         let (name, NewTable { definition, sampling }) = (normalised_name(name)?, table);
         if sampling.sample_by.is_some() && sampling.sample == Some(firstlight_model::api::SampleShare::Off) {
             return Err(Failure::Permanent(
                 "--sample-by needs a sample; leave out either it or --sample off".to_owned(),
             ));
         }
-        if self.of_stream(&name).await?.is_some() {
-            return Err(Failure::Permanent(format!("{name} is a stream's table: choose another name")));
-        }
+        let check_name = || async {
+            if self.forestall_stream(&name).await? {
+                return Err(Failure::Permanent(format!("{name} is a stream's table: choose another name")));
+            }
+            check_queries().await
+        };
+        check_name().await?;
         // The former index saves work on files that have not changed. If it is lost, or of an older release, that is no
         // error: it may be just why the table is being added again.
         let former = self.latest(vec![name.clone()]).await.unwrap_or_default().into_values().next();
@@ -145,10 +157,26 @@ impl Catalog {
             let stored = self.meta.get(&key).await?;
             let former = stored.as_ref().and_then(|stored| decode(&stored.value).ok());
             let entry = self.entry_for(&name, &table, &sampling, sample_key.clone(), former).await?;
-            if let Put::Written(_) = self.meta.put_if(&key, stored.map(|it| it.version), encode(&entry)).await? {
-                return Ok(entry.into_summary());
+            // Indexing may have taken minutes. This check spares a rival from being hidden until the next one.
+            check_name().await?;
+            if let Put::Written(version) = self.meta.put_if(&key, stored.map(|it| it.version), encode(&entry)).await? {
+                let checked = check_name().await;
+                if let Err(Failure::Permanent(_)) = checked {
+                    self.meta.delete_if(&key, version).await?;
+                }
+                return checked.map(|()| entry.into_summary());
             }
         }
+    }
+
+    /// Whether a stream has a table of this name. If none has, any creation that is under way must check its name again.
+    async fn forestall_stream(&self, table: &str) -> Result<bool, Failure> {
+        Ok(self.streams.revoke_reservation(table.strip_suffix(REJECTED_SUFFIX).unwrap_or(table)).await?.is_some())
+    }
+
+    /// Whether a table has this name. If none has, one that is being made will see what the caller has written.
+    pub(crate) async fn is_taken(&self, name: &str) -> Result<bool, Failure> {
+        Ok(self.meta.get(&format!("{PREFIX}{name}")).await?.is_some() || self.forestall_stream(name).await?)
     }
 
     /// Deletes a table's entry, and says whether it had one. Garbage collection deletes its index and its sample.
@@ -201,24 +229,15 @@ impl Catalog {
         self.streams.table(&stream.table_snapshot(side).await?).await
     }
 
-    /// Creates a stream, which is also the tables `NAME` and `NAME_rejected`.
-    pub(crate) async fn add_stream(&self, name: &str, definition: StreamDefinition) -> Result<Arc<Stream>, Failure> {
-        self.streams.create(&self.name_for_stream(name).await?, definition).await
-    }
-
-    /// Takes over a stream of a cluster that lost its metadata store, unless a table has either of its names.
-    pub(crate) async fn recover_stream(&self, name: &str, id: StreamId) -> Result<Arc<Stream>, Failure> {
-        self.streams.recover(&self.name_for_stream(name).await?, id).await
-    }
-
-    async fn name_for_stream(&self, name: &str) -> Result<String, Failure> {
+    /// Refuses a name for a stream if an added table has either of the names `NAME` and `NAME_rejected`.
+    pub(crate) async fn check_name_for_stream(&self, name: &str) -> Result<(), Failure> {
         let name = normalised_name(name)?;
         for table in [name.clone(), normalised_name(&format!("{name}{REJECTED_SUFFIX}"))?] {
             if name.ends_with(REJECTED_SUFFIX) || self.meta.get(&format!("{PREFIX}{table}")).await?.is_some() {
                 return Err(Failure::Permanent(format!("the name {table} is taken by a table: choose another")));
             }
         }
-        Ok(name)
+        Ok(())
     }
 
     /// Which of a stream's files and chunks a version is made of. `None` if it is not a version of a stream's table.

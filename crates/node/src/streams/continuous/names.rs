@@ -43,13 +43,20 @@ pub(crate) async fn job_named(records: &JobRecords, name: &str) -> Result<Option
 
 /// Refuses to give a table the name of a running query, whose windows the table would hide.
 pub(crate) async fn refuse_name_in_use(records: &JobRecords, name: &str) -> Result<(), Failure> {
-    let Some(job) = job_behind(records, &name.to_lowercase()).await? else { return Ok(()) };
-    match records.job_state(job).await? {
-        Some(job_state) if job_state.value.ending.is_none() => Err(Failure::Permanent(format!(
+    let name = name.to_lowercase();
+    let claim = if is_plain(&name) { records.name(&name).await? } else { None };
+    let (job, plan) = match (job_in(&name), claim.and_then(|claim| claim.value.job)) {
+        (Some(job), _) => (job, records.plan(job).await?),
+        // The tombstone keeps a submit that has only claimed the name from starting its job behind the table.
+        (None, Some(job)) => (job, records.plan_or_tombstone(job).await?),
+        (None, None) => return Ok(()),
+    };
+    if plan.is_some() && records.job_state(job).await?.is_none_or(|job_state| job_state.value.ending.is_none()) {
+        return Err(Failure::Permanent(format!(
             "{name} is the table of a running query's windows: choose another name, or run `firstlight cancel {job}`"
-        ))),
-        _ => Ok(()),
+        )));
     }
+    Ok(())
 }
 
 impl ContinuousPlanner {
@@ -57,10 +64,14 @@ impl ContinuousPlanner {
     /// before. If the same user already runs the same work under that name, returns that job instead.
     pub(crate) async fn claim_name(&self, job: JobId, plan: &mut Plan) -> Result<Option<(JobId, Plan)>, Failure> {
         let Some(name) = plan.options.name.as_deref().map(str::to_lowercase) else { return Ok(None) };
-        if !is_plain(&name) || !self.catalog.latest(vec![name.clone()]).await?.is_empty() {
-            let rule = "use letters, digits and underscores, and no table's name, since its windows become a table";
-            return Err(Failure::Permanent(format!("{name:?} cannot name a query: {rule}")));
-        }
+        let check_name = || async {
+            if !is_plain(&name) || self.catalog.is_taken(&name).await? {
+                let rule = "use letters, digits and underscores, and no table's name, since its windows become a table";
+                return Err(Failure::Permanent(format!("{name:?} cannot name a query: {rule}")));
+            }
+            Ok(())
+        };
+        check_name().await?;
         if as_job_id(&name).or(job_in(&name)).is_some() {
             return Err(Failure::Permanent(format!("{name:?} cannot name a query: it would be taken for a job's id")));
         }
@@ -89,6 +100,13 @@ impl ContinuousPlanner {
                 Some(holder_plan)
                     if !has_ended && (&holder_plan.work, &holder_plan.user) == (&plan.work, &plan.user) =>
                 {
+                    let stream_of = |plan: &Plan| plan.continuous.as_ref().map(|continuous| continuous.stream);
+                    if stream_of(&holder_plan) != stream_of(plan) {
+                        return Err(Failure::Transient(format!(
+                            "the query {name} is about to end, since its stream was dropped; try again, or run \
+                             `firstlight cancel {name}` first"
+                        )));
+                    }
                     return Ok(Some((*holder, holder_plan)));
                 }
                 Some(_) if !has_ended => {
@@ -112,6 +130,7 @@ impl ContinuousPlanner {
         if is_claimed && stored.is_none() {
             records.quota.note(plan, RecordQuota::NAME_BYTES);
         }
-        if is_claimed { Ok(None) } else { Err(busy()) }
+        // A table that was being made meanwhile may have looked for the claim before it was there.
+        if is_claimed { check_name().await.map(|()| None) } else { Err(busy()) }
     }
 }
