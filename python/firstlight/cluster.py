@@ -168,7 +168,7 @@ class Cluster:
 
     def drop_table(self, name: str) -> None:
         """Forgets a table and its sample. The table's own files are not touched."""
-        self._nodes.send(Request("DELETE", route("tables", name)), PLANNING)
+        self._nodes.send_once(Request("DELETE", route("tables", name)))
 
     def tables(self) -> dict[str, TableSummary]:
         """The catalog, by name."""
@@ -182,7 +182,7 @@ class Cluster:
         `docs/streams.md` explains these arguments, and `topic`, `ahead`, `idle` and `history`.
         """
         body = json.dumps({"schema": schema, "time": time, "lateness": lateness, "partitions": partitions} | more)
-        self._nodes.send(Request("PUT", route("streams", name), body.encode()), PLANNING)
+        self._nodes.send_once(Request("PUT", route("streams", name), body.encode()))
 
     def send(self, stream: str, records: Iterable[Record] | Frame, *, key: str | None = None) -> Sent:
         """Stores each record once, whatever fails meanwhile, and returns when all are on disk.

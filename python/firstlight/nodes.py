@@ -9,6 +9,7 @@ import json
 import math
 import os
 import random
+import socket
 import ssl
 import threading
 import time
@@ -16,7 +17,7 @@ import weakref
 from collections.abc import Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from typing import TYPE_CHECKING, Any
@@ -70,6 +71,8 @@ BRIEF = Timeouts(1, 3, 15)
 PLANNING = Timeouts(2, 30, 120)
 #: For work that is too heavy to start twice.
 INDEXING = Timeouts(3600, 3, 3600)
+#: For changes that a late copy of the request could make again.
+UNHEDGED = Timeouts(120, 3, 120)
 #: For following a running job, and for sending records: long enough for every node to restart.
 RESTART = Timeouts(1, 150, 150)
 
@@ -99,15 +102,15 @@ class Reply:
         self.url, self._connection = url, connection
         headers = {"Authorization": f"Bearer {token}", "Accept": request.accept}
         headers |= {"Idempotency-Key": request.key} if request.key else {}
-        socket = connection.sock
-        socket.settimeout(timeout_s)
+        opened = connection.sock
+        opened.settimeout(timeout_s)
         # A node may refuse a body without reading it all. Its reply then says why.
         with suppress(BrokenPipeError, ConnectionResetError):
             connection.request(request.method, urlsplit(url).path + request.path, request.body, headers)
         self._response = connection.getresponse()
         self.status = self._response.status
         if request.follows and self.status == 200:
-            socket.settimeout(SILENCE_S)
+            opened.settimeout(SILENCE_S)
         else:
             self.text = self._response.read().decode(errors="replace")
             self.close()
@@ -140,6 +143,22 @@ class Reply:
 
 class _UnreachableError(Exception):
     """No connection could be made, so the request was never sent."""
+
+
+class _Try(Future[Reply]):
+    """One attempt at one node."""
+
+    is_abandoned = False
+    opened: socket.socket | None = None
+
+    def abandon(self) -> None:
+        """Hangs up, so that a frozen node that wakes finds nobody waiting, and drops the request."""
+        self.is_abandoned = True
+        if self.opened:
+            # Below any TLS, whose state belongs to the attempt's own thread.
+            with suppress(OSError):
+                socket.socket.shutdown(self.opened, socket.SHUT_RDWR)
+        self.add_done_callback(_discard)
 
 
 class Nodes:
@@ -210,10 +229,18 @@ class Nodes:
     def fetch(self, request: Request, timeouts: Timeouts) -> Any:
         return json.loads(self.send(request, timeouts).text)
 
+    def send_once(self, request: Request) -> Reply:
+        """Sends a request that must not outlive its call, to one node at a time, starting with one that responds.
+
+        A frozen node would run a hedged copy when it woke, on whatever had the name by then.
+        """
+        self.fetch(Request("GET", route("nodes")), replace(PLANNING, unreachable_s=BRIEF.unreachable_s))
+        return self.send(request, UNHEDGED)
+
     def send(self, request: Request, timeouts: Timeouts) -> Reply:
         """Sends a request, with hedging and failover, and returns the first successful reply."""
         began = reached_at = time.monotonic()
-        tries: dict[Future[Reply], str] = {}
+        tries: dict[_Try, str] = {}
         last_error, failures = "none replied", 0
         try:
             while time.monotonic() - began < timeouts.total_s:
@@ -223,7 +250,8 @@ class Nodes:
                     raise UnavailableError(f"no node confirmed the request in time ({last_error})")
                 if url := next((url for url in self._queue if url not in tries.values()), None):
                     tries[self._start_try(url, request, timeouts)] = url
-                done, _ = wait(tries, timeouts.hedge_s, FIRST_COMPLETED)
+                wait(tries, timeouts.hedge_s, FIRST_COMPLETED)
+                done = [attempt for attempt in tries if attempt.done()]
                 if url and not done:
                     self.demote(url)
                 for finished in done:
@@ -252,22 +280,22 @@ class Nodes:
             raise _unavailable(last_error)
         finally:
             for loser in tries:
-                loser.add_done_callback(_discard)
+                loser.abandon()
 
-    def _start_try(self, url: str, request: Request, timeouts: Timeouts) -> Future[Reply]:
+    def _start_try(self, url: str, request: Request, timeouts: Timeouts) -> _Try:
         """Starts one attempt on a daemon thread. A pool's thread, held by a frozen node, would block exit."""
-        outcome: Future[Reply] = Future()
+        outcome = _Try()
 
         def run() -> None:
             try:
-                outcome.set_result(self._try(url, request, timeouts))
+                outcome.set_result(self._try(outcome, url, request, timeouts))
             except Exception as error:
                 outcome.set_exception(error)
 
         threading.Thread(target=run, daemon=True).start()
         return outcome
 
-    def _try(self, url: str, request: Request, timeouts: Timeouts) -> Reply:
+    def _try(self, attempt: _Try, url: str, request: Request, timeouts: Timeouts) -> Reply:
         scheme, host = urlsplit(url)[:2]
         # `http.client` ignores proxies that the environment names, so the token goes only to the node.
         connection = HTTPSConnection(host, context=self._tls_context) if scheme == "https" else HTTPConnection(host)
@@ -278,7 +306,10 @@ class Nodes:
             raise FirstlightError(f"{error}; give `ca` the cluster's secrets/ca.pem") from None
         except OSError as error:
             raise _UnreachableError(error) from None
+        attempt.opened = connection.sock
         try:
+            if attempt.is_abandoned:
+                raise _UnreachableError("another node has replied")
             return Reply(url, connection, request, self._token, timeouts.total_s)
         except Exception:
             connection.close()

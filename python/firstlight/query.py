@@ -7,6 +7,7 @@ here is stopped when its reader leaves or is interrupted, unless it is continuou
 from __future__ import annotations
 
 import json
+import re
 import sys
 import uuid
 import warnings
@@ -175,4 +176,9 @@ class Query:
 
 
 def cancel(nodes: Nodes, job: str) -> None:
-    nodes.send(Request("DELETE", route("jobs", job)), replace(PLANNING, unreachable_s=BRIEF.unreachable_s))
+    request = Request("DELETE", route("jobs", job))
+    # An id means one job for ever, but a name passes to the next.
+    if re.fullmatch("[0-9a-f]{16}", job):
+        nodes.send(request, replace(PLANNING, unreachable_s=BRIEF.unreachable_s))
+    else:
+        nodes.send_once(request)

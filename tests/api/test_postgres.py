@@ -333,3 +333,28 @@ def test_a_query_outlives_its_coordinator_and_a_node_keeps_its_port(firstlight, 
                 stranger.sendall(junk)
         with connect(cluster, 2) as db:
             assert db.execute(endless.QUICK_SQL).fetchall() == exact
+
+
+@pytest.mark.parametrize(
+    ("sql", "later", "kg"),
+    [("SELECT sum(kg) AS kg FROM t", "id,kg\n1,2.5\n", b"2.5\n"), ("SELECT * FROM t", "kg,id\n3,1\n", b"3.0\n")],
+    ids=["type", "order"],
+)
+def test_jdbc_prepares_again_when_a_tables_columns_change(firstlight, tmp_path, sql, later, kg):
+    """From its fifth run on, the driver keeps a statement on the server, and no longer asks for its columns."""
+    (table := tmp_path / "t.csv").write_text("id,kg\n1,2\n")
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=1) as cluster:
+        cluster.add_table("t", table)
+        url = f"jdbc:postgresql://{cluster.nodes[0].postgres.split('@')[-1]}"
+        java = ["java", "-cp", ROOT / ".cache/jdbc/postgresql.jar", ROOT / "tests/api/clients/Prepared.java"]
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "bufsize": 0}
+        with subprocess.Popen([*java, url, cluster.api.token, sql], **pipes) as client:
+
+            def execute() -> bytes:
+                client.stdin.write(b"x")
+                return client.stdout.readline()
+
+            assert [execute() for _ in range(8)] == [b"2.0\n"] * 8
+            table.write_text(later)
+            cluster.add_table("t", table)
+            assert execute() == kg

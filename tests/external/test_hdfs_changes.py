@@ -1,10 +1,13 @@
 """A file on HDFS that has been replaced is never read as it was."""
 
+import subprocess
+from contextlib import contextmanager
+
 import pytest
 
 from support.cluster import running_cluster
 from support.files import FIRSTLIGHT, SMALL, last_event
-from support.hdfs import running_hdfs
+from support.hdfs import JARS, JAVA, running_hdfs
 from support.processes import free_ports, wait_until
 
 
@@ -86,3 +89,49 @@ def test_an_output_that_was_a_table_is_written_again_once_it_is_deleted(tmp_path
             cluster.add_table("daily", f"{place}/daily")
             assert cluster.sql("SELECT n FROM daily")[-1]["rows"] == [{"n": number}]
             hdfs._call("DELETE", "reports/daily", "DELETE&recursive=true")
+
+
+WRITER = """
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.*;
+
+public class Writer {
+    public static void main(String[] given) throws Exception {
+        var file = FileSystem.get(new Configuration()).create(new Path(given[0]));
+        file.write("n\\n".getBytes());
+        file.write("1000000\\n".repeat(Integer.parseInt(given[1])).getBytes());
+        if (given[2].equals("synced")) file.hsync();
+        if (given[2].equals("closed")) file.close();
+        System.out.println("written");
+        System.in.read();
+    }
+}
+"""
+
+
+@contextmanager
+def written(hdfs, folder, path, records, state):
+    (folder / "Writer.java").write_text(WRITER)
+    command = [*JAVA, "-cp", f"{hdfs.variables['HADOOP_CONF_DIR']}:{JARS}/*", folder / "Writer.java"]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "stderr": subprocess.DEVNULL}
+    with subprocess.Popen([*command, path, str(records), state], **pipes) as writer:
+        try:
+            assert writer.stdout.readline() == b"written\n"
+            yield
+        finally:
+            writer.kill()
+
+
+@pytest.mark.parametrize(("records", "state"), [(100, "synced"), (700_000, "streaming"), (700_000, "closed")])
+def test_a_file_that_is_still_open_is_refused_by_name(hdfs, tmp_path, records, state):
+    folder = f"open-{state}"
+    hdfs.write(f"{folder}/a.csv", b"n\n1000000\n")
+    with (
+        written(hdfs, tmp_path, f"/{folder}/b.csv", records, state),
+        running_cluster(FIRSTLIGHT.with_variables(**hdfs.variables), tmp_path, nodes=1, **SMALL) as cluster,
+    ):
+        if state == "closed":
+            cluster.add_table("t", f"{hdfs.url}/{folder}")
+            assert cluster.api.run("SELECT count(*) AS n FROM t")[-1]["rows"] == [{"n": records + 1}]
+        else:
+            assert "b.csv is still being written" in cluster.fail("table", "add", "t", f"{hdfs.url}/{folder}")

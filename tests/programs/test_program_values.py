@@ -30,6 +30,7 @@ def decimal(row): yield "k", row["charge"]
 def numpy_integer(row): yield "k", numpy.int64(row["cents"])
 def control(row): yield "k", row["cents"]
 def nested(row): yield (row["charge"], "x"), {"c": [row["charge"]], "n": numpy.float32(0.5)}
+def zeros(line): return ((key, 1) for zero in (0, 0.0, -0.0, numpy.float32(0)) for key in (zero, ("k", zero, 0.05)))
 def a_set(row): yield "k", {1}
 def each(key, values): return ((key, value) for value in values)
 def largest(key, values): yield key, max(values)
@@ -202,3 +203,10 @@ def test_a_node_does_not_delete_files_that_it_did_not_make(tmp_path):
         node.wait()
     assert (home / "programs" / "mine.py").exists()
     assert (home / "spills" / "oil.spill").exists()
+
+
+def test_equal_numbers_are_one_key(tmp_path, monkeypatch):
+    jobs = module_of(tmp_path, monkeypatch, JOBS)
+    with firstlight.connect() as db:
+        answer = db.run(firstlight.Job(map=jobs.zeros, reduce=jobs.total), folder_of(tmp_path / "in", {"a.txt": "x\n"}))
+    assert answer.pairs == [(0, 4), (("k", 0, 0.05), 4)]

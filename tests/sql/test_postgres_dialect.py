@@ -1,5 +1,6 @@
 """On the PostgreSQL port, parameters, patterns and settings mean what they do in PostgreSQL."""
 
+from contextlib import suppress
 from decimal import Decimal
 from uuid import UUID
 
@@ -137,3 +138,33 @@ def test_the_statements_of_one_message_are_one_transaction(judge, after, wanted)
             except psycopg.Error:
                 assert "// 0" in message
         assert connection.execute("SHOW firstlight.until_error").fetchone() == (wanted,)
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "dt + INTERVAL '12 hours' = %s",
+        "%s = INTERVAL '12 hours' + ts::date",
+        "dt + INTERVAL '12 hours' BETWEEN '2024-02-01' AND %s AND id < 5",
+        "id IN (SELECT id FROM t WHERE dt + INTERVAL '12 hours' IN (%s))",
+        "dt = %s",
+    ],
+)
+def test_a_parameter_beside_a_date_plus_an_interval_keeps_its_time_of_day(judge, condition):
+    with judge.postgres() as connection:
+        assert connection.execute(f"SELECT id FROM t WHERE {condition}", ["2024-02-29 12:00:00"]).fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    ("column", "text", "count"),
+    [
+        ("ts", "2024-03-31 01:00:00 PM", 6),
+        ("ts", "2024-03-31 12:10:00 AM", 5),
+        ("ts", "01-02-24 10:00:00", 3),
+        ("dt", "12-01-2024", 6),
+        ("ts - dt::timestamp", "1 hour 30", 3),
+    ],
+)
+def test_a_parameter_of_time_is_read_as_postgresql_reads_it_or_refused(judge, column, text, count):
+    with judge.postgres() as connection, suppress(psycopg.Error):
+        assert connection.execute(f"SELECT count(*) FROM t WHERE {column} <= %s", [text]).fetchone() == (count,)

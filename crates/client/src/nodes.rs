@@ -53,6 +53,8 @@ impl Timeouts {
     pub(crate) const PLANNING: Timeouts = Timeouts::seconds(2, 3, 60, 120);
     /// For work that is too expensive to hedge.
     pub(crate) const INDEXING: Timeouts = Timeouts::seconds(3600, 3, 15, 3600);
+    /// For changes that a late copy of the request could make again.
+    pub(crate) const UNHEDGED: Timeouts = Timeouts::seconds(120, 3, 60, 120);
     /// Long enough for every node to restart. For following an existing job, and for records that would be lost.
     pub(crate) const RESTART: Timeouts = Timeouts::seconds(1, 150, 150, 150);
 

@@ -15,9 +15,9 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::error::{Error, Result, code};
+use super::error::{COLUMNS_CHANGED, Error, Result, code};
 use super::rows::PendingRows;
-use super::types::{Field, Type};
+use super::types::Field;
 use super::values::Value;
 use crate::admission::Quotas;
 
@@ -49,7 +49,7 @@ pub(super) struct JobAnswer {
     runner: JobRunner,
     job: JobHandle,
     /// The column types that the client has been told to expect.
-    described_types: Vec<Type>,
+    described: Vec<Field>,
     events: mpsc::Receiver<Delivery>,
     /// Notices that are waiting to be sent. They go before the rows.
     notices: VecDeque<String>,
@@ -74,7 +74,7 @@ impl JobAnswer {
         user: String,
         sql: String,
         until_error: Option<Fraction>,
-        described_types: Vec<Type>,
+        described: Vec<Field>,
     ) -> Result<JobAnswer> {
         let options = Options { until_error, ..Options::default() };
         let submission = Submission { sql: Some(sql), options, ..Submission::default() };
@@ -90,7 +90,7 @@ impl JobAnswer {
             Ok(JobAnswer {
                 runner,
                 job,
-                described_types,
+                described,
                 events,
                 notices: VecDeque::new(),
                 rows: PendingRows::default(),
@@ -158,10 +158,7 @@ impl JobAnswer {
     async fn on_event(&mut self, Delivery { event, more_rows }: Delivery) -> Result<()> {
         let answer = match event.decode()? {
             Event::Started(started) => {
-                return check_types(
-                    started.columns.into_iter().map(|column| Field::from(column).pg_type),
-                    &self.described_types,
-                );
+                return check_columns(&Vec::from_iter(started.columns.into_iter().map(Field::from)), &self.described);
             }
             Event::Estimate(_) => {
                 self.lost_at = None;
@@ -226,13 +223,16 @@ impl Drop for JobAnswer {
     }
 }
 
-/// Fails if the columns differ from those that the client was told, as when a table has been replaced since. The
-/// message is PostgreSQL's own, on which drivers prepare the statement again.
-pub(super) fn check_types(found: impl Iterator<Item = Type>, described_types: &[Type]) -> Result<()> {
-    let is_same = found.map(Type::oid).eq(described_types.iter().map(|pg_type| pg_type.oid()));
-    is_same
+/// Fails if the columns differ from those that the client was told, as when a table has been replaced since.
+pub(super) fn check_columns(found: &[Field], described: &[Field]) -> Result<()> {
+    // A computed column's name may hold a parameter's value, so a name counts only if it has moved.
+    let is_same = |(new, old): (&Field, &Field)| {
+        let has_moved = new.name != old.name && found.iter().any(|other| other.name == old.name);
+        new.pg_type.oid() == old.pg_type.oid() && !has_moved
+    };
+    (found.len() == described.len() && found.iter().zip(described).all(is_same))
         .then_some(())
-        .ok_or_else(|| Error::new(code::FEATURE_NOT_SUPPORTED, "cached plan must not change result type"))
+        .ok_or_else(|| Error::new(code::FEATURE_NOT_SUPPORTED, COLUMNS_CHANGED))
 }
 
 /// The notice that tells a client that its rows are not exact.

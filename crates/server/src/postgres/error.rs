@@ -5,6 +5,9 @@ use firstlight_model::Failure;
 
 use crate::refusal::Refused;
 
+/// PostgreSQL's own message for a prepared statement that drivers must prepare again.
+pub(super) const COLUMNS_CHANGED: &str = "cached plan must not change result type";
+
 /// The SQLSTATEs that are used, under PostgreSQL's names.
 pub(crate) mod code {
     pub(crate) const SUCCESSFUL_COMPLETION: &str = "00000";

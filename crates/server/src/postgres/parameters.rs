@@ -60,14 +60,26 @@ fn scalar(text: &str, pg_type: Type) -> Option<String> {
         Scalar::Numeric => return decimal(word),
         Scalar::Int2 | Scalar::Int4 | Scalar::Int8 => word.parse::<i64>().ok()?.to_string(),
         // These types ignore an offset, and JDBC sends one.
-        Scalar::Date => NaiveDate::parse_and_remainder(word, "%Y-%m-%d").ok().filter(is_common_era)?.0.to_string(),
+        Scalar::Date => {
+            let (date, rest) = NaiveDate::parse_and_remainder(word, "%Y-%m-%d").ok().filter(|_| has_full_year(word))?;
+            (!rest.contains("BC") && !rest.starts_with(|next: char| next.is_ascii_digit())).then(|| date.to_string())?
+        }
         Scalar::Timestamp => {
             let spaced = word.replacen('T', " ", 1);
-            let moment = NaiveDateTime::parse_and_remainder(&spaced, "%Y-%m-%d %H:%M:%S%.f").ok().filter(is_common_era);
+            let moment = NaiveDateTime::parse_and_remainder(&spaced, "%Y-%m-%d %H:%M:%S%.f").ok();
+            // Anything else, such as `PM`, is left for the cast to read or refuse.
+            let moment = moment.filter(|(_, rest)| has_full_year(word) && is_offset(rest));
             moment.map_or_else(|| word.to_owned(), |(moment, _)| moment.to_string())
         }
         Scalar::Interval => Interval::parse(word).map_or_else(
-            || word.to_owned(),
+            // A last number with no unit is seconds, where the cast would take it for months.
+            || {
+                if word.rsplit(' ').next().is_some_and(|last| last.parse::<f64>().is_ok()) {
+                    format!("{word} seconds")
+                } else {
+                    word.to_owned()
+                }
+            },
             |Interval { months, days, micros }| format!("{months} months {days} days {micros} microseconds"),
         ),
         _ => word.to_owned(),
@@ -75,8 +87,18 @@ fn scalar(text: &str, pg_type: Type) -> Option<String> {
     Some(format!("CAST({} AS {})", quoted(&text), engine_type(pg_type)))
 }
 
-fn is_common_era<T>((_, rest): &(T, &str)) -> bool {
-    !rest.contains("BC")
+/// Whether a date starts with its year. PostgreSQL reads `12-01-26` month first.
+fn has_full_year(date: &str) -> bool {
+    date.trim_start_matches('+').bytes().take_while(u8::is_ascii_digit).count() >= 4
+}
+
+/// Whether `text` is empty, or just an offset from UTC.
+fn is_offset(text: &str) -> bool {
+    match text.trim_start().as_bytes() {
+        [] | [b'Z'] => true,
+        [b'+' | b'-', digits @ ..] => digits.iter().all(|&digit| digit.is_ascii_digit() || digit == b':'),
+        _ => false,
+    }
 }
 
 /// A UUID in its standard spelling, from any that PostgreSQL reads.

@@ -13,7 +13,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_util::either::Either;
 
-use super::error::{Error, Result, code};
+use super::error::{COLUMNS_CHANGED, Error, Result, code};
 use crate::admission::holdings::Holding;
 
 /// The largest message that a client may send: the same limit as for a query over HTTP.
@@ -134,7 +134,13 @@ impl Wire {
         let message = message.replace('\0', " ");
         let (message, hint) = message.split_once("\nHint: ").map_or((&*message, None), |(it, hint)| (it, Some(hint)));
         let fields = [(b'S', severity), (b'V', severity), (b'C', code), (b'M', message)];
-        let fields = fields.into_iter().chain(hint.map(|hint| (b'H', hint))).map(|(tag, text)| (tag, text.to_owned()));
+        // Drivers know this error by the name of the routine that raises it in PostgreSQL.
+        let routine = (message == COLUMNS_CHANGED).then_some((b'R', "RevalidateCachedQuery"));
+        let fields = fields
+            .into_iter()
+            .chain(routine)
+            .chain(hint.map(|hint| (b'H', hint)))
+            .map(|(tag, text)| (tag, text.to_owned()));
         let fields = fields.chain(position.map(|position| (b'P', position.to_string()))).collect();
         match severity {
             "ERROR" | "FATAL" => self.put(ErrorResponse::new(fields)),

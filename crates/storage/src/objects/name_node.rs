@@ -29,6 +29,9 @@ const SLOW_CALL: Duration = Duration::from_secs(2);
 /// Zero is never a stamp, so it can stand for none.
 pub(crate) type Stamp = u64;
 
+/// The stamp of a file that a writer has open. Its length is not settled, and its last record may be torn.
+pub(super) const OPEN: Stamp = Stamp::MAX - 1;
+
 /// The NameNodes of one name service, of which one is active.
 pub(super) struct NameNodes {
     configuration: Configuration,
@@ -85,9 +88,10 @@ impl NameNodes {
         let mut stamps = HashMap::new();
         while let Some(page) = self.list(&request).await?.page {
             for file in page.files {
-                let block = file.blocks.and_then(|blocks| blocks.last).unwrap_or_default().block;
+                let LocatedBlocks { is_open, last } = file.blocks.unwrap_or_default();
+                let block = last.unwrap_or_default().block;
                 let stamp = xxh3_64([block.id, block.generation_stamp].map(u64::to_le_bytes).as_flattened()).max(1);
-                stamps.insert(String::from_utf8_lossy(&file.name).into_owned(), stamp);
+                stamps.insert(String::from_utf8_lossy(&file.name).into_owned(), if is_open { OPEN } else { stamp });
                 request.start_after = file.name;
             }
             if page.remaining == 0 {
@@ -189,6 +193,8 @@ struct ListedFile {
 
 #[derive(Message)]
 struct LocatedBlocks {
+    #[prost(bool, required, tag = 3)]
+    is_open: bool,
     #[prost(message, optional, tag = 4)]
     last: Option<LocatedBlock>,
 }

@@ -13,6 +13,7 @@ use object_store::{GetOptions, ObjectMeta};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::cache::{DiskCache, RangeKey};
+use super::name_node::OPEN;
 use super::tasks::wait;
 use super::{Address, Priority, Stamp, with_urgency};
 
@@ -165,6 +166,12 @@ impl ObjectVersion {
     }
 
     async fn request(&self, range: Range<u64>) -> Result<Bytes, Failure> {
+        if self.address.has_folders() && stamp_in(self.fingerprint) == Some(OPEN) {
+            return Err(Failure::Permanent(format!(
+                "{} is still being written: wait until it is closed, or have its writer use a name that starts with . or _",
+                self.address
+            )));
+        }
         self.address.read_request(range.end - range.start, || self.attempt(range.clone())).await
     }
 

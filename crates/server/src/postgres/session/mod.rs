@@ -71,6 +71,8 @@ struct Prepared {
     parameters: Vec<Type>,
     /// The statement's columns, once the client has been told them. Every later execution must match.
     fields: Option<Vec<Field>>,
+    /// The columns of its portal that was last described. JDBC keeps those, and stops asking.
+    portal_fields: Option<Vec<Field>>,
 }
 
 impl<'a> Session<'a> {
@@ -150,10 +152,16 @@ impl<'a> Session<'a> {
             Request::Describe(describe) => {
                 let (name, mut portal) = self.take_portal(describe.name)?;
                 self.put_description(&mut portal).await?;
+                if let Some(prepared) = portal.bound_from.take().and_then(|name| self.statements.get_mut(&name)) {
+                    prepared.portal_fields = portal.fields.clone();
+                }
                 self.suspend(name, portal)?;
             }
             Request::Execute(execute) => {
                 let (name, mut portal) = self.take_portal(execute.name)?;
+                if let Some(prepared) = portal.bound_from.take().and_then(|name| self.statements.get(&name)) {
+                    portal.fields = portal.fields.or_else(|| prepared.portal_fields.clone());
+                }
                 self.execute(&mut portal, u64::try_from(execute.max_rows).ok().filter(|&rows| rows > 0)).await?;
                 self.suspend(name, portal)?;
             }
@@ -219,13 +227,14 @@ impl<'a> Session<'a> {
             let planned = planned.get(&format!("${}", index + 1)).map(|sql_type| Type::of(sql_type));
             *pg_type = given(index).or(planned).unwrap_or(*pg_type);
         }
-        self.statements.insert(name, Prepared { statement, bytes, parameters, fields: None });
+        self.statements.insert(name, Prepared { statement, bytes, parameters, fields: None, portal_fields: None });
         self.wire.put(ParseComplete::new());
         Ok(())
     }
 
     fn bind(&mut self, bind: Bind) -> Result<()> {
-        let Prepared { statement, parameters, fields, .. } = self.prepared(&bind.statement_name.unwrap_or_default())?;
+        let name = bind.statement_name.unwrap_or_default();
+        let Prepared { statement, parameters, fields, .. } = self.prepared(&name)?;
         if bind.parameters.len() != parameters.len() {
             let why = format!("{} values came for {} parameters", bind.parameters.len(), parameters.len());
             return Err(Error::new(code::PROTOCOL_VIOLATION, why));
@@ -236,6 +245,7 @@ impl<'a> Session<'a> {
         let mut portal =
             Portal::new(statement, &literals.collect::<Result<Vec<_>>>()?, bind.result_column_format_codes)?;
         portal.fields = fields.clone();
+        portal.bound_from = (statement.kind == StatementKind::Query).then_some(name);
         self.keep_portal(bind.portal_name.unwrap_or_default(), portal)?;
         self.wire.put(BindComplete::new());
         Ok(())

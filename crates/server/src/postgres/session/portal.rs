@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::Session;
 use crate::admission::holdings::Holding;
-use crate::postgres::answer::{AnswerItem, JobAnswer, check_types};
+use crate::postgres::answer::{AnswerItem, JobAnswer, check_columns};
 use crate::postgres::catalog;
 use crate::postgres::command::Command;
 use crate::postgres::error::{Error, Result, code};
@@ -28,6 +28,8 @@ pub(super) struct Portal {
     /// The client's format codes for the result's columns.
     formats: Vec<i16>,
     pub(super) fields: Option<Vec<Field>>,
+    /// The name of the prepared query that this was bound from, until it is first described or executed.
+    pub(super) bound_from: Option<String>,
     /// Where the rows come from, once the portal has begun to produce them.
     source: Option<RowSource>,
     /// The part of its user's quota that those rows take, while the portal waits for its client.
@@ -106,6 +108,7 @@ impl Session<'_> {
                     bound: portal.bound.clone(),
                     formats: Vec::new(),
                     fields: None,
+                    bound_from: None,
                     source: None,
                     holding: None,
                 };
@@ -115,8 +118,10 @@ impl Session<'_> {
             }
             StatementKind::Command(Command::Fetch(name, rows_max)) => {
                 let (name, mut cursor) = self.take_portal(Some(name))?;
-                let described_types: Vec<Type> = portal.fields.iter().flatten().map(|field| field.pg_type).collect();
-                check_types(cursor.fields.iter().flatten().map(|field| field.pg_type), &described_types)?;
+                check_columns(
+                    cursor.fields.as_deref().unwrap_or_default(),
+                    portal.fields.as_deref().unwrap_or_default(),
+                )?;
                 cursor.formats = portal.formats.clone();
                 let count = self.put_rows(&mut cursor, rows_max).await?;
                 self.suspend(name, cursor)?;
@@ -172,11 +177,12 @@ impl Session<'_> {
 
     /// Sends up to `rows_max` of a portal's next rows, and returns how many there were.
     async fn put_rows(&mut self, portal: &mut Portal, rows_max: Option<u64>) -> Result<u64> {
-        let types: Vec<Type> = self.fields_of(portal).await?.iter().map(|field| field.pg_type).collect();
+        let fields = self.fields_of(portal).await?;
+        let types: Vec<Type> = fields.iter().map(|field| field.pg_type).collect();
         let formats = WireFormat::each(&portal.formats, types.len())?;
         let source = match portal.source.take() {
             Some(source) => source,
-            None => self.open(portal, &types).await.map_err(|error| portal.bound.locate(error))?,
+            None => self.open(portal, fields).await.map_err(|error| portal.bound.locate(error))?,
         };
         let (source, mut count) = (portal.source.insert(source), 0);
         while Some(count) != rows_max {
@@ -200,20 +206,20 @@ impl Session<'_> {
         Ok(count)
     }
 
-    /// Starts to produce a portal's rows, which must be of the `types` that were described.
-    async fn open(&mut self, portal: &Portal, types: &[Type]) -> Result<RowSource> {
+    /// Starts to produce a portal's rows, which must have the columns that were `described`.
+    async fn open(&mut self, portal: &Portal, described: Vec<Field>) -> Result<RowSource> {
         let runner = &self.backend.runner;
         let user = &self.caller.user;
         let sql = portal.bound.sql.clone();
         let rows = match portal.kind {
             StatementKind::Query => {
                 let answer =
-                    JobAnswer::start(runner.clone(), user.clone(), sql, self.settings.until_error(), types.into());
+                    JobAnswer::start(runner.clone(), user.clone(), sql, self.settings.until_error(), described);
                 return Ok(RowSource::Job(Box::new(self.unless_cancelled(answer).await?)));
             }
             StatementKind::Catalog => {
                 let (fields, rows) = self.query_catalog(&portal.bound).await?;
-                check_types(fields.iter().map(|field| field.pg_type), types).map(|()| rows)?
+                check_columns(&fields, &described).map(|()| rows)?
             }
             StatementKind::Explain => {
                 let submission = Submission { sql: Some(sql), ..Submission::default() };
@@ -277,7 +283,7 @@ impl Portal {
 
     /// What the portal holds of its client's messages.
     pub(super) fn bytes(&self) -> usize {
-        self.bound.sql.len() + size_of_val(&self.formats[..])
+        self.bound.sql.len() + self.bound_from.as_ref().map_or(0, String::len) + size_of_val(&self.formats[..])
     }
 
     pub(super) fn new(statement: &Statement, literals: &[String], formats: Vec<i16>) -> Result<Portal> {
@@ -286,6 +292,7 @@ impl Portal {
             bound: statement.bind(literals)?,
             formats,
             fields: None,
+            bound_from: None,
             source: None,
             holding: None,
         })

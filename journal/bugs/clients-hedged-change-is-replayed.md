@@ -1,0 +1,19 @@
+# A node that wakes runs Python's hedged `drop_table` or `cancel`, on the table or query that has the name by then
+
+- **Status:** fixed
+- **Class:** 1
+- **Reported as:** new
+- **Found by:** the tester of the operator's tools, and that of clients and connectors
+- **Tests:** `tests/faults/test_late_requests.py`
+
+**How it showed.** With its first node frozen, a client dropped `rates` and added it again. The node woke, and the new table was gone.
+So a new query of a cancelled one's name was stopped, a dropped stream came back, and a batch that had been hedged was stored
+again, in a new stream of the same name.
+
+**Cause.** These requests were hedged as if they were idempotent, but they name only a name. Python also left the loser's connection
+open. The command closed it, which only made the race hard to lose.
+
+**Fix.** Both clients first find a node that responds, and then send such a request to one node at a time. A cancel by id is still hedged.
+So is a batch, but Python now hangs up on the losers, as the command does.
+
+**Cost.** One more request. If the node freezes just then, the call waits for it, and after 120 s fails with its outcome unknown.
