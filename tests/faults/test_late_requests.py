@@ -1,14 +1,16 @@
-"""A request that a frozen node was sent must not take effect once its call has returned."""
+"""A request must not take effect once its call has returned, or its token has been revoked."""
 
 import os
 import signal
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
+from dataclasses import replace
 
 import pytest
 
 import firstlight
+from support.api import RefusedError
 from support.binary import Firstlight
 from support.cluster import Cluster, running_cluster
 from support.machines import SMALL
@@ -72,3 +74,15 @@ def test_a_stream_that_is_made_again_does_not_get_the_old_ones_batch(cluster):
     deliver(api, [scan(1, time.time())], "new")
     wait_until(lambda: tabled(api) >= 1, "a record is in the table")
     assert answer(api, "SELECT id FROM scans") == [{"id": 1}]
+
+
+def test_a_revoked_token_makes_no_token_at_a_node_that_has_not_heard_yet(cluster):
+    """A node's watch lags: for a moment here, and until it reconnects after an outage."""
+    first, second = (node.api for node in cluster.nodes)
+    grant = {"user": "mallory", "role": "administrator"}
+    tokens = [first.json("POST", "/v1/tokens", grant) for _ in range(10)]
+    time.sleep(1)
+    for made in tokens:
+        first.json("DELETE", f"/v1/tokens/{made['id']}")
+        with pytest.raises(RefusedError, match="revoked"):
+            replace(second, token=made["token"]).json("POST", "/v1/tokens", grant)

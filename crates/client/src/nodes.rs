@@ -22,7 +22,7 @@ use serde::Serialize;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 
-use crate::{BatchKey, Error};
+use crate::{BatchKey, ClusterTime, Error};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -81,7 +81,7 @@ pub(crate) struct ApiRequest {
     query: Option<String>,
     idempotency_key: Option<String>,
     /// Present if the request may be sent only until this key expires.
-    batch_key: Option<BatchKey>,
+    batch_key: Option<(BatchKey, ClusterTime)>,
     /// The content type and the bytes of the body.
     body: Option<(&'static str, Bytes)>,
 }
@@ -106,9 +106,9 @@ impl ApiRequest {
         Ok(ApiRequest { body: Some(("application/json", json.into())), ..self })
     }
 
-    pub(crate) fn batch(self, key: BatchKey, lines: Vec<u8>) -> ApiRequest {
+    pub(crate) fn batch(self, key: BatchKey, time: ClusterTime, lines: Vec<u8>) -> ApiRequest {
         let body = Some(("application/jsonl", lines.into()));
-        ApiRequest { body, batch_key: Some(key), ..self.idempotency_key(&key.to_string()) }
+        ApiRequest { body, batch_key: Some((key, time)), ..self.idempotency_key(&key.to_string()) }
     }
 }
 
@@ -277,9 +277,8 @@ impl NodePool {
         request: &ApiRequest,
         read: &impl Fn(Response) -> Reading,
     ) -> Result<T, AttemptError> {
-        if request.batch_key.is_some_and(|key| key.has_expired()) {
-            let why = "the batch was first sent too long ago to be sent again: it could count twice";
-            return Err(AttemptError::Refused(Error::Invalid(why.into())));
+        if request.batch_key.is_some_and(|(key, time)| key.has_expired(time)) {
+            return Err(AttemptError::Refused(Error::Expired));
         }
         let mut url = node.clone();
         if let Ok(mut segments) = url.path_segments_mut() {
@@ -289,6 +288,12 @@ impl NodePool {
         let mut builder = self.http.request(request.method.clone(), url).bearer_auth(&self.token);
         if let Some(key) = &request.idempotency_key {
             builder = builder.header("Idempotency-Key", key);
+        }
+        if let Some((key, time)) = request.batch_key {
+            builder = builder.header("Firstlight-Expires", key.expires_s());
+            if let Some(stream) = time.stream {
+                builder = builder.header("Firstlight-Stream", format!("{stream:016x}"));
+            }
         }
         if let Some((content_type, bytes)) = &request.body {
             builder = builder.header(CONTENT_TYPE, *content_type).body(bytes.clone());
@@ -321,6 +326,7 @@ impl NodePool {
             | StatusCode::SERVICE_UNAVAILABLE
             | StatusCode::GATEWAY_TIMEOUT => AttemptError::Interrupted(message),
             StatusCode::PAYLOAD_TOO_LARGE if is_nodes_limit => AttemptError::Refused(Error::TooLarge(message)),
+            StatusCode::GONE if request.batch_key.is_some() => AttemptError::Refused(Error::Expired),
             _ => AttemptError::Refused(Error::Refused(message)),
         })
     }

@@ -25,7 +25,7 @@ use crate::cluster::records::JobRecords;
 pub use crate::jobs::event::{Delivery, EncodedEvent, MoreRows};
 pub use crate::operations::submit::SubmitError;
 use crate::scheduler::{Pool, Priority};
-pub use crate::streams::ingest::Appended;
+pub use crate::streams::ingest::{Appended, BatchLimits};
 
 /// The handles to one running node.
 #[derive(Clone)]

@@ -5,7 +5,7 @@ use std::time::SystemTime;
 
 use firstlight_model::Failure;
 use firstlight_model::api::Column;
-use firstlight_model::stream::{StreamDefinition, StreamId, StreamStatus};
+use firstlight_model::stream::{Micros, StreamDefinition, StreamId, StreamStatus};
 use firstlight_storage::streams::Streams;
 use futures::future::try_join_all;
 
@@ -14,7 +14,7 @@ use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
 use crate::metrics::Metrics;
 use crate::streams::continuous::refuse_name_in_use;
-use crate::streams::ingest::{Appended, Ingest};
+use crate::streams::ingest::{Appended, BatchLimits, Ingest};
 use crate::streams::status::{columns_of, status_of};
 
 /// The cluster's streams.
@@ -65,9 +65,14 @@ impl StreamsApi {
         status_of(&self.membership, &stream).await.map(Some)
     }
 
-    /// A stream's columns. `None` if there is no such stream.
-    pub async fn columns(&self, name: &str) -> Result<Option<Vec<Column>>, Failure> {
-        Ok(self.streams.for_ingest(&name.to_lowercase()).await?.map(|stream| columns_of(&stream)))
+    /// A stream's id and columns. `None` if there is no such stream.
+    pub async fn columns(&self, name: &str) -> Result<Option<(StreamId, Vec<Column>)>, Failure> {
+        Ok(self.streams.for_ingest(&name.to_lowercase()).await?.map(|stream| (stream.id(), columns_of(&stream))))
+    }
+
+    /// The cluster's time, by which batches arrive and their keys expire.
+    pub async fn now(&self) -> Result<Micros, Failure> {
+        self.ingest.cluster_clock.now().await
     }
 
     /// Drops a stream, and says whether it existed. Given an `id`, a later stream of the same name is left alone.
@@ -82,11 +87,12 @@ impl StreamsApi {
         &self,
         name: &str,
         key: Option<Vec<u8>>,
+        limits: BatchLimits,
         lines: Vec<u8>,
         received: SystemTime,
         reservation: impl Send + 'static,
     ) -> Result<Appended, Failure> {
-        self.ingest.clone().append(name.to_lowercase(), key, lines, received, reservation).await
+        self.ingest.clone().append(name.to_lowercase(), key, limits, lines, received, reservation).await
     }
 
     /// Counts, in the node's metrics, a batch that was refused for lack of memory.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use firstlight_model::Failure;
-use firstlight_model::stream::Ingested;
+use firstlight_model::stream::{Ingested, Micros, StreamId};
 use firstlight_storage::streams::Streams;
 use firstlight_transport::Exchange;
 use tokio::sync::Semaphore;
@@ -30,6 +30,14 @@ pub(crate) struct Ingest {
     pub(crate) parsers: Semaphore,
 }
 
+/// What a sender demands of each copy of a batch, so that a late one does no harm.
+pub struct BatchLimits {
+    /// The last moment at which it may arrive, by the cluster's clock.
+    pub expires: Option<Micros>,
+    /// The stream that must still have the name.
+    pub stream: Option<StreamId>,
+}
+
 /// The outcome of appending a batch.
 pub enum Appended {
     /// The batch counts, or an identical earlier one does.
@@ -38,6 +46,8 @@ pub enum Appended {
     NoSuchStream,
     /// The idempotency key was first used with a different body, so this batch does not count.
     KeyReused,
+    /// The batch arrived after the expiry that its sender gave it, so this copy does not count. An earlier one may.
+    Expired,
     /// The batch has more lines than this, and would take too much memory to decode. None of it counts.
     TooManyLines(usize),
 }
@@ -49,6 +59,7 @@ impl Ingest {
         self: Arc<Self>,
         name: String,
         key: Option<Vec<u8>>,
+        limits: BatchLimits,
         lines: Vec<u8>,
         received: SystemTime,
         reservation: impl Send + 'static,
@@ -58,13 +69,18 @@ impl Ingest {
         // A separate task is not cancelled if the sender disconnects. So the reservation lasts as long as the memory is
         // in use, and a read of the metadata store that other batches are waiting for is completed.
         let appending = tokio::spawn(async move {
-            let Some(stream) = self.streams.for_ingest(&name).await? else { return Ok(Appended::NoSuchStream) };
+            let stream =
+                self.streams.for_ingest(&name).await?.filter(|it| limits.stream.is_none_or(|id| id == it.id()));
+            let Some(stream) = stream else { return Ok(Appended::NoSuchStream) };
             let lines_max = stream.batch_records_max();
             if lines.trim_ascii_end().iter().filter(|&&byte| byte == b'\n').count() >= lines_max {
                 return Ok(Appended::TooManyLines(lines_max));
             }
             let parser = self.parsers.acquire().await;
             let (arrival, parsed) = (self.cluster_clock.now().await?, stream.clone());
+            if limits.expires.is_some_and(|expires| arrival > expires) {
+                return Ok(Appended::Expired);
+            }
             if has_key && self.freezes.may_have_held_up(received) {
                 return Err(Failure::Transient(format!(
                     "{} has just woken from a long freeze, and cannot tell how old the batch is; send it again, with the same key",

@@ -59,12 +59,17 @@ pub(super) async fn admit(
     if let Some(connection) = request.extensions().get::<Arc<Connection>>() {
         connection.authenticated_as(&quotas, &caller.user)?;
     }
+    let mut is_administration = false;
     if let Some(route) = request.extensions().get::<MatchedPath>()
         && let Some(role) = needed_role(request.method(), route.as_str())
     {
         caller.require(role, &format!("{} {}", request.method(), route.as_str()))?;
+        is_administration = role == Role::Administrator && request.method() != Method::GET;
     }
     let slot = quotas.admit_request(&caller.user)?;
+    if is_administration && tokens.is_revoked(&caller).await? {
+        return Ok(unauthorized());
+    }
     request.extensions_mut().insert(caller.clone());
     // The body may come minutes after the head, and the token must still be good then.
     let has_body = !request.body().is_end_stream();
@@ -106,7 +111,7 @@ fn bearer_token(request: &Request) -> Option<&[u8]> {
     scheme.eq_ignore_ascii_case(b"Bearer ").then_some(token)
 }
 
-fn unauthorized() -> Response {
+pub(super) fn unauthorized() -> Response {
     let advice = "the token is missing, wrong or revoked; set FIRSTLIGHT_TOKEN to one from `firstlight token create`, \
                   or to the one in the cluster's cluster.json";
     let challenge = [(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"))];

@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 use super::json_lines;
 use super::openapi::Rows;
 use crate::admission::Quotas;
-use crate::auth::Caller;
+use crate::auth::{Caller, Tokens};
 use crate::refusal::{Refused, parse};
 
 /// While there is no event, a space is sent this often. JSON parsers skip it, and it tells the client that the node is
@@ -69,6 +69,7 @@ pub(super) struct EventParameters {
 pub(super) async fn submit(
     State(jobs): State<JobsApi>,
     State(quotas): State<Arc<Quotas>>,
+    State(tokens): State<Arc<Tokens>>,
     Extension(caller): Extension<Caller>,
     Query(parameters): Query<EventParameters>,
     headers: HeaderMap,
@@ -81,6 +82,9 @@ pub(super) async fn submit(
     let submission: Submission = parse(&body)?;
     if submission.program.is_some() {
         caller.require(Role::Programmer, "running a program")?;
+        if tokens.is_revoked(&caller).await? {
+            return Ok(super::guard::unauthorized());
+        }
     }
     // If the client hangs up, this future is dropped. That must stop the planning, but not a submit that has begun to
     // store its job, which would then have no coordinator until a takeover.
