@@ -13,7 +13,7 @@ again, in a new stream of the same name.
 **Cause.** These requests were hedged as if they were idempotent, but they name only a name. Python also left the loser's connection
 open. The command closed it, and still dropped the new table in 4 tries of 12.
 
-**Fix.** Both clients first find a node that responds, and then send such a request to one node at a time. A cancel by id is still hedged.
+**Fix.** Both clients send such a request to one node at a time, and only to one that has just responded. A cancel by id is still hedged.
 So is a batch, which now carries its stream's id. Python also hangs up on the losers, though that alone did not pass the test.
 
 **Cost.** One more request, and the header `Firstlight-Stream`. If the node freezes just then, the call waits for it, and after 120 s fails with its outcome unknown.

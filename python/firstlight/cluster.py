@@ -13,7 +13,7 @@ from firstlight import program
 from firstlight.answer import Answer, Column, Window
 from firstlight.engine import Engine
 from firstlight.job import Job
-from firstlight.nodes import BRIEF, INDEXING, PLANNING, FirstlightError, Json, Location, Nodes, Request, route
+from firstlight.nodes import BRIEF, INDEXING, PLANNING, UNHEDGED, FirstlightError, Json, Location, Nodes, Request, route
 from firstlight.program import Table, Windows, absolute
 from firstlight.query import Query, cancel
 from firstlight.records import Frame, Record, Sent, send
@@ -168,7 +168,7 @@ class Cluster:
 
     def drop_table(self, name: str) -> None:
         """Forgets a table and its sample. The table's own files are not touched."""
-        self._nodes.send_once(Request("DELETE", route("tables", name)))
+        self._nodes.send(Request("DELETE", route("tables", name)), UNHEDGED)
 
     def tables(self) -> dict[str, TableSummary]:
         """The catalog, by name."""
@@ -182,7 +182,7 @@ class Cluster:
         `docs/streams.md` explains these arguments, and `topic`, `ahead`, `idle` and `history`.
         """
         body = json.dumps({"schema": schema, "time": time, "lateness": lateness, "partitions": partitions} | more)
-        self._nodes.send_once(Request("PUT", route("streams", name), body.encode()))
+        self._nodes.send(Request("PUT", route("streams", name), body.encode()), UNHEDGED)
 
     def send(self, stream: str, records: Iterable[Record] | Frame, *, key: str | None = None) -> Sent:
         """Stores each record once, whatever fails meanwhile, and returns when all are on disk.

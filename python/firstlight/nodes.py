@@ -16,7 +16,7 @@ import weakref
 from collections.abc import Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from typing import TYPE_CHECKING, Any
@@ -84,7 +84,8 @@ BRIEF = Timeouts(1, 3, 15)
 PLANNING = Timeouts(2, 30, 120)
 #: For work that is too heavy to start twice.
 INDEXING = Timeouts(3600, 3, 3600)
-#: For changes that a late copy of the request could make again.
+#: For a change to whatever has a name. A frozen node would make a hedged copy of it when it woke, so each try goes
+#: alone, to a node that has just responded.
 UNHEDGED = Timeouts(120, 3, 120)
 #: For following a running job, and for sending records: long enough for every node to restart.
 RESTART = Timeouts(1, 150, 150)
@@ -252,14 +253,6 @@ class Nodes:
     def fetch(self, request: Request, timeouts: Timeouts) -> Any:
         return json.loads(self.send(request, timeouts).text)
 
-    def send_once(self, request: Request) -> Reply:
-        """Sends a request that must not outlive its call, to one node at a time, starting with one that responds.
-
-        A frozen node would run a hedged copy when it woke, on whatever had the name by then.
-        """
-        self.fetch(Request("GET", route("nodes")), replace(PLANNING, unreachable_s=BRIEF.unreachable_s))
-        return self.send(request, UNHEDGED)
-
     def send(self, request: Request, timeouts: Timeouts) -> Reply:
         """Sends a request, with hedging and failover, and returns the first successful reply."""
         began = reached_at = time.monotonic()
@@ -271,7 +264,10 @@ class Nodes:
                     raise FirstlightError("the local engine has ended. `connect()` starts another")
                 if request.expiry and time.time() > request.expiry.local_s:
                     raise ExpiredError(f"no node confirmed the request in time ({last_error})")
-                if url := next((url for url in self._queue if url not in tries.values()), None):
+                url = next((url for url in self._queue if url not in tries.values()), None)
+                if timeouts is UNHEDGED:
+                    url = None if tries else self.send(Request("GET", route("nodes")), BRIEF).url
+                if url:
                     tries[self._start_try(url, request, timeouts)] = url
                 wait(tries, timeouts.hedge_s, FIRST_COMPLETED)
                 done = [attempt for attempt in tries if attempt.done()]

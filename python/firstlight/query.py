@@ -19,7 +19,7 @@ from typing import TYPE_CHECKING, Self
 from firstlight import display
 from firstlight.answer import Answer, Column, Window
 from firstlight.events import Events, events_of, fetch_result
-from firstlight.nodes import BRIEF, PLANNING, FirstlightError, Json, Nodes, Request, route
+from firstlight.nodes import BRIEF, PLANNING, UNHEDGED, FirstlightError, Json, Nodes, Request, route
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -181,4 +181,4 @@ def cancel(nodes: Nodes, job: str) -> None:
     if re.fullmatch("[0-9a-f]{16}", job):
         nodes.send(request, replace(PLANNING, unreachable_s=BRIEF.unreachable_s))
     else:
-        nodes.send_once(request)
+        nodes.send(request, UNHEDGED)

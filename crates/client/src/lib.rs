@@ -126,14 +126,8 @@ impl Client {
         let request = ApiRequest::new(Method::DELETE, &["jobs", job]);
         // An id means one job for ever, but a name passes to the next.
         let is_id = job.len() == 16 && job.bytes().all(|digit| digit.is_ascii_hexdigit());
-        let timeouts = if is_id { Timeouts::BRIEF } else { self.unhedged().await? };
+        let timeouts = if is_id { Timeouts::BRIEF } else { Timeouts::UNHEDGED };
         self.nodes.send(&request, timeouts, |_| ready(Ok(()))).await.map(drop)
-    }
-
-    /// Moves a node that responds to the front of the queue, for a request that must not outlive its call. A frozen
-    /// node would run a hedged copy when it woke, on whatever had the name by then.
-    async fn unhedged(&self) -> Result<Timeouts, Error> {
-        self.nodes().await.map(|_| Timeouts::UNHEDGED)
     }
 
     /// What a job's commands have written to standard error so far.
@@ -185,12 +179,12 @@ impl Client {
     /// Forgets a table and its sample. The table's own files are not touched.
     pub async fn drop_table(&self, name: &str) -> Result<(), Error> {
         let request = ApiRequest::new(Method::DELETE, &["tables", name]);
-        self.nodes.send(&request, self.unhedged().await?, |_| ready(Ok(()))).await.map(drop)
+        self.nodes.send(&request, Timeouts::UNHEDGED, |_| ready(Ok(()))).await.map(drop)
     }
 
     /// Creates a stream, unless there is one of this name and definition already.
     pub async fn create_stream(&self, name: &str, definition: &StreamDefinition) -> Result<StreamStatus, Error> {
-        self.fetch(ApiRequest::new(Method::PUT, &["streams", name]).json(definition)?, self.unhedged().await?).await
+        self.fetch(ApiRequest::new(Method::PUT, &["streams", name]).json(definition)?, Timeouts::UNHEDGED).await
     }
 
     /// Takes over a stream whose folder, `streams/ID`, has been moved from a cluster that lost its metadata store.

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_model::api::{NodeSummary, Refusal};
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
@@ -34,7 +35,7 @@ const BUSY_NODES_BEFORE_PAUSE: usize = 8;
 const TOO_LARGE_ENDING: &str = " at a time";
 
 /// When to hedge a request, and when to give up on it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Timeouts {
     /// How long to wait for a reply before asking another node as well.
     hedge: Duration,
@@ -53,7 +54,8 @@ impl Timeouts {
     pub(crate) const PLANNING: Timeouts = Timeouts::seconds(2, 3, 60, 120);
     /// For work that is too expensive to hedge.
     pub(crate) const INDEXING: Timeouts = Timeouts::seconds(3600, 3, 15, 3600);
-    /// For changes that a late copy of the request could make again.
+    /// For a change to whatever has a name. A frozen node would make a hedged copy of it when it woke, so each attempt
+    /// goes alone, to a node that has just responded.
     pub(crate) const UNHEDGED: Timeouts = Timeouts::seconds(120, 3, 60, 120);
     /// Long enough for every node to restart. For following an existing job, and for records that would be lost.
     pub(crate) const RESTART: Timeouts = Timeouts::seconds(1, 150, 150, 150);
@@ -219,7 +221,10 @@ impl NodePool {
             // millisecond.
             if Instant::now() >= next_attempt {
                 in_flight.iter().for_each(|slow| self.demote(slow));
-                let idle = self.queue.lock().iter().find(|node| !in_flight.contains(node)).cloned();
+                let idle = match timeouts == Timeouts::UNHEDGED && in_flight.is_empty() {
+                    true => Some(self.responsive_node().await?),
+                    false => self.queue.lock().iter().find(|node| !in_flight.contains(node)).cloned(),
+                };
                 if let Some(node) = idle {
                     in_flight.push(node.clone());
                     attempts.push(self.try_node(node.clone(), request, &read).map(|outcome| (outcome, node)));
@@ -256,6 +261,13 @@ impl NodePool {
         }
         let silent = in_flight.first().map(|node| format!("{} did not reply", name(node)));
         Err(Error::Unavailable(silent.or(last_error).unwrap_or_default()))
+    }
+
+    fn responsive_node(&self) -> BoxFuture<'_, Result<Url, Error>> {
+        Box::pin(async {
+            let request = ApiRequest::new(Method::GET, &["nodes"]);
+            Ok(self.send(&request, Timeouts::BRIEF, Response::bytes).await?.0)
+        })
     }
 
     /// Makes a single attempt at the node at `url`, with no failover and no deadline.
