@@ -8,6 +8,7 @@ is not made to start again.
 import json
 import os
 import random
+import socket
 import ssl
 import threading
 import time
@@ -83,6 +84,9 @@ BRIEF = Timeouts(1, 3, 15)
 PLANNING = Timeouts(2, 30, 120)
 #: For work that is too heavy to start twice.
 INDEXING = Timeouts(3600, 3, 3600)
+#: For a change to whatever has a name. A frozen node would make a hedged copy of it when it woke, so each try goes
+#: alone, to a node that has just responded.
+UNHEDGED = Timeouts(120, 3, 120)
 #: For following a running job, and for sending records: long enough for every node to restart.
 RESTART = Timeouts(1, 150, 150)
 
@@ -98,6 +102,8 @@ class Request:
     follows: bool = False
     accept: str = "*/*"
     expiry: Expiry | None = None
+    #: The id of the stream that a batch is for. A later stream of the same name refuses it.
+    stream_id: str | None = None
 
 
 def route(*segments: str) -> str:
@@ -112,15 +118,16 @@ class Reply:
         headers = {"Authorization": f"Bearer {token}", "Accept": request.accept}
         headers |= {"Idempotency-Key": request.key} if request.key else {}
         headers |= {"Firstlight-Expires": str(request.expiry.cluster_s)} if request.expiry else {}
-        socket = connection.sock
-        socket.settimeout(timeout_s)
+        headers |= {"Firstlight-Stream": request.stream_id} if request.stream_id else {}
+        opened = connection.sock
+        opened.settimeout(timeout_s)
         # A node may refuse a body without reading it all. Its reply then says why.
         with suppress(BrokenPipeError, ConnectionResetError):
             connection.request(request.method, urlsplit(url).path + request.path, request.body, headers)
         self._response = connection.getresponse()
         self.status = self._response.status
         if request.follows and self.status == 200:
-            socket.settimeout(SILENCE_S)
+            opened.settimeout(SILENCE_S)
         else:
             self.text = self._response.read().decode(errors="replace")
             self.close()
@@ -141,6 +148,9 @@ class Reply:
         """The cluster's time, in a reply that has it. If a proxy has removed it, this machine's clock stands in."""
         return int(self._response.getheader("Firstlight-Time") or time.time())
 
+    def stream_id(self) -> str | None:
+        return self._response.getheader("Firstlight-Stream")
+
     def message(self) -> str | None:
         """Why the request was refused, unless the reply is in another form than a node's."""
         with suppress(ValueError, KeyError, TypeError):
@@ -157,6 +167,22 @@ class Reply:
 
 class _UnreachableError(Exception):
     """No connection could be made, so the request was never sent."""
+
+
+class _Try(Future[Reply]):
+    """One attempt at one node."""
+
+    is_abandoned = False
+    opened: socket.socket | None = None
+
+    def abandon(self) -> None:
+        """Hangs up, so that a frozen node that wakes finds nobody waiting, and drops the request."""
+        self.is_abandoned = True
+        if self.opened:
+            # Below any TLS, whose state belongs to the attempt's own thread.
+            with suppress(OSError):
+                socket.socket.shutdown(self.opened, socket.SHUT_RDWR)
+        self.add_done_callback(_discard)
 
 
 class Nodes:
@@ -230,7 +256,7 @@ class Nodes:
     def send(self, request: Request, timeouts: Timeouts) -> Reply:
         """Sends a request, with hedging and failover, and returns the first successful reply."""
         began = reached_at = time.monotonic()
-        tries: dict[Future[Reply], str] = {}
+        tries: dict[_Try, str] = {}
         last_error, failures = "none replied", 0
         try:
             while time.monotonic() - began < timeouts.total_s:
@@ -238,9 +264,13 @@ class Nodes:
                     raise FirstlightError("the local engine has ended. `connect()` starts another")
                 if request.expiry and time.time() > request.expiry.local_s:
                     raise ExpiredError(f"no node confirmed the request in time ({last_error})")
-                if url := next((url for url in self._queue if url not in tries.values()), None):
+                url = next((url for url in self._queue if url not in tries.values()), None)
+                if timeouts is UNHEDGED:
+                    url = None if tries else self.send(Request("GET", route("nodes")), BRIEF).url
+                if url:
                     tries[self._start_try(url, request, timeouts)] = url
-                done, _ = wait(tries, timeouts.hedge_s, FIRST_COMPLETED)
+                wait(tries, timeouts.hedge_s, FIRST_COMPLETED)
+                done = [attempt for attempt in tries if attempt.done()]
                 if url and not done:
                     self.demote(url)
                 for finished in done:
@@ -271,22 +301,22 @@ class Nodes:
             raise _unavailable(last_error)
         finally:
             for loser in tries:
-                loser.add_done_callback(_discard)
+                loser.abandon()
 
-    def _start_try(self, url: str, request: Request, timeouts: Timeouts) -> Future[Reply]:
+    def _start_try(self, url: str, request: Request, timeouts: Timeouts) -> _Try:
         """Starts one attempt on a daemon thread. A pool's thread, held by a frozen node, would block exit."""
-        outcome: Future[Reply] = Future()
+        outcome = _Try()
 
         def run() -> None:
             try:
-                outcome.set_result(self._try(url, request, timeouts))
+                outcome.set_result(self._try(outcome, url, request, timeouts))
             except Exception as error:
                 outcome.set_exception(error)
 
         threading.Thread(target=run, daemon=True).start()
         return outcome
 
-    def _try(self, url: str, request: Request, timeouts: Timeouts) -> Reply:
+    def _try(self, attempt: _Try, url: str, request: Request, timeouts: Timeouts) -> Reply:
         scheme, host = urlsplit(url)[:2]
         # `http.client` ignores proxies that the environment names, so the token goes only to the node.
         connection = HTTPSConnection(host, context=self._tls_context) if scheme == "https" else HTTPConnection(host)
@@ -297,7 +327,10 @@ class Nodes:
             raise FirstlightError(f"{error}; give `ca` the cluster's secrets/ca.pem") from None
         except OSError as error:
             raise _UnreachableError(error) from None
+        attempt.opened = connection.sock
         try:
+            if attempt.is_abandoned:
+                raise _UnreachableError("another node has replied")
             return Reply(url, connection, request, self._token, timeouts.total_s)
         except Exception:
             connection.close()

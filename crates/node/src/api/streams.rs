@@ -14,7 +14,7 @@ use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
 use crate::metrics::Metrics;
 use crate::streams::continuous::refuse_name_in_use;
-use crate::streams::ingest::{Appended, Ingest};
+use crate::streams::ingest::{Appended, BatchLimits, Ingest};
 use crate::streams::status::{columns_of, status_of};
 
 /// The cluster's streams.
@@ -32,7 +32,7 @@ impl StreamsApi {
     /// Creates a stream, unless the same one exists.
     pub async fn create(&self, name: &str, definition: StreamDefinition) -> Result<StreamStatus, Failure> {
         self.refuse_names_in_use(name).await?;
-        let stream = self.catalog.add_stream(name, definition).await?;
+        let stream = self.streams.create(&name.to_lowercase(), definition, || self.refuse_names_in_use(name)).await?;
         status_of(&self.membership, &stream).await
     }
 
@@ -42,12 +42,13 @@ impl StreamsApi {
             |_| Failure::Permanent(format!("{id:?} is no stream's id: give the name of its folder in streams/"));
         let id = StreamId(u64::from_str_radix(id, 16).map_err(no_id)?);
         self.refuse_names_in_use(name).await?;
-        let stream = self.catalog.recover_stream(name, id).await?;
+        let stream = self.streams.recover(&name.to_lowercase(), id, || self.refuse_names_in_use(name)).await?;
         status_of(&self.membership, &stream).await
     }
 
-    /// Neither of a stream's tables may hide the windows of a running query.
+    /// Neither of a stream's tables may have the name of an added table, or of a running query.
     async fn refuse_names_in_use(&self, name: &str) -> Result<(), Failure> {
+        self.catalog.check_name_for_stream(name).await?;
         refuse_name_in_use(&self.records, name).await?;
         refuse_name_in_use(&self.records, &format!("{name}{REJECTED_SUFFIX}")).await
     }
@@ -64,9 +65,9 @@ impl StreamsApi {
         status_of(&self.membership, &stream).await.map(Some)
     }
 
-    /// A stream's columns. `None` if there is no such stream.
-    pub async fn columns(&self, name: &str) -> Result<Option<Vec<Column>>, Failure> {
-        Ok(self.streams.for_ingest(&name.to_lowercase()).await?.map(|stream| columns_of(&stream)))
+    /// A stream's id and columns. `None` if there is no such stream.
+    pub async fn columns(&self, name: &str) -> Result<Option<(StreamId, Vec<Column>)>, Failure> {
+        Ok(self.streams.for_ingest(&name.to_lowercase()).await?.map(|stream| (stream.id(), columns_of(&stream))))
     }
 
     /// The cluster's time, by which batches arrive and their keys expire.
@@ -81,17 +82,17 @@ impl StreamsApi {
 
     /// Appends JSON lines under an idempotency `key`, and returns once they are durable. The caller's `reservation` of
     /// memory is held for as long as the lines are, even if this future is dropped. `received` is when the request
-    /// began, by this machine's clock. The lines are left out if [`StreamsApi::now`] is past `expires`.
+    /// began, by this machine's clock.
     pub async fn append(
         &self,
         name: &str,
         key: Option<Vec<u8>>,
-        expires: Option<Micros>,
+        limits: BatchLimits,
         lines: Vec<u8>,
         received: SystemTime,
         reservation: impl Send + 'static,
     ) -> Result<Appended, Failure> {
-        self.ingest.clone().append(name.to_lowercase(), key, expires, lines, received, reservation).await
+        self.ingest.clone().append(name.to_lowercase(), key, limits, lines, received, reservation).await
     }
 
     /// Counts, in the node's metrics, a batch that was refused for lack of memory.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use firstlight_model::Failure;
-use firstlight_model::stream::{Ingested, Micros};
+use firstlight_model::stream::{Ingested, Micros, StreamId};
 use firstlight_storage::streams::Streams;
 use firstlight_transport::Exchange;
 use tokio::sync::Semaphore;
@@ -30,6 +30,14 @@ pub(crate) struct Ingest {
     pub(crate) parsers: Semaphore,
 }
 
+/// What a sender demands of each copy of a batch, so that a late one does no harm.
+pub struct BatchLimits {
+    /// The last moment at which it may arrive, by the cluster's clock.
+    pub expires: Option<Micros>,
+    /// The stream that must still have the name.
+    pub stream: Option<StreamId>,
+}
+
 /// The outcome of appending a batch.
 pub enum Appended {
     /// The batch counts, or an identical earlier one does.
@@ -46,12 +54,12 @@ pub enum Appended {
 
 impl Ingest {
     /// Parses `lines`, and appends them to the partition that `key` selects. `reservation` accounts for the batch's
-    /// memory, and is dropped once the batch is in the log. `expires` is by the cluster's clock.
+    /// memory, and is dropped once the batch is in the log.
     pub(crate) async fn append(
         self: Arc<Self>,
         name: String,
         key: Option<Vec<u8>>,
-        expires: Option<Micros>,
+        limits: BatchLimits,
         lines: Vec<u8>,
         received: SystemTime,
         reservation: impl Send + 'static,
@@ -61,14 +69,16 @@ impl Ingest {
         // A separate task is not cancelled if the sender disconnects. So the reservation lasts as long as the memory is
         // in use, and a read of the metadata store that other batches are waiting for is completed.
         let appending = tokio::spawn(async move {
-            let Some(stream) = self.streams.for_ingest(&name).await? else { return Ok(Appended::NoSuchStream) };
+            let stream =
+                self.streams.for_ingest(&name).await?.filter(|it| limits.stream.is_none_or(|id| id == it.id()));
+            let Some(stream) = stream else { return Ok(Appended::NoSuchStream) };
             let lines_max = stream.batch_records_max();
             if lines.trim_ascii_end().iter().filter(|&&byte| byte == b'\n').count() >= lines_max {
                 return Ok(Appended::TooManyLines(lines_max));
             }
             let parser = self.parsers.acquire().await;
             let (arrival, parsed) = (self.cluster_clock.now().await?, stream.clone());
-            if expires.is_some_and(|expires| arrival > expires) {
+            if limits.expires.is_some_and(|expires| arrival > expires) {
                 return Ok(Appended::Expired);
             }
             if has_key && self.freezes.may_have_held_up(received) {

@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 use super::json_lines;
 use super::openapi::Rows;
 use crate::admission::Quotas;
-use crate::auth::Caller;
+use crate::auth::{Caller, Tokens};
 use crate::refusal::{Refused, parse};
 
 /// While there is no event, a space is sent this often. JSON parsers skip it, and it tells the client that the node is
@@ -69,6 +69,7 @@ pub(super) struct EventParameters {
 pub(super) async fn submit(
     State(jobs): State<JobsApi>,
     State(quotas): State<Arc<Quotas>>,
+    State(tokens): State<Arc<Tokens>>,
     Extension(caller): Extension<Caller>,
     Query(parameters): Query<EventParameters>,
     headers: HeaderMap,
@@ -81,6 +82,9 @@ pub(super) async fn submit(
     let submission: Submission = parse(&body)?;
     if submission.program.is_some() {
         caller.require(Role::Programmer, "running a program")?;
+        if tokens.is_revoked(&caller).await? {
+            return Ok(super::guard::unauthorized());
+        }
     }
     // If the client hangs up, this future is dropped. That must stop the planning, but not a submit that has begun to
     // store its job, which would then have no coordinator until a takeover.
@@ -127,13 +131,25 @@ pub(super) async fn events(
     // Under a name, window numbers continue from one job to the next, while each job counts its own from one. A reader
     // that resumes by name may have left off among the windows of an earlier job.
     let before = job.plan().continuous.as_ref().map_or(0, |continuous| continuous.windows_before);
-    if id != job.id().to_string() && (1..before).contains(&parameters.after) {
+    let is_by_name = id != job.id().to_string();
+    if is_by_name && (1..before).contains(&parameters.after) {
         let why = format!(
             "windows {} to {before} of {id} were published by earlier jobs of that name. Follow those by their ids, \
              which `firstlight jobs` lists, or resume after {before}",
             parameters.after + 1
         );
         return Err(Refused::new(StatusCode::CONFLICT, why));
+    }
+    if is_by_name && parameters.after > before {
+        let last = before + job.windows_published().await?;
+        if parameters.after > last {
+            let why = format!(
+                "{id} has had only {last} windows, so window {} was another cluster's, or one of a cluster that has \
+                 been recovered since. Follow the query from its start",
+                parameters.after
+            );
+            return Err(Refused::new(StatusCode::CONFLICT, why));
+        }
     }
     let events = job.follow_after(parameters.after.saturating_sub(before)).await?;
     Ok(event_stream(json_lines::write(events, parameters.omit_large, quotas, caller.user)))

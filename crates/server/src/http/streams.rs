@@ -10,8 +10,8 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use firstlight_model::api::Column;
-use firstlight_model::stream::{Ingested, Micros, StreamDefinition, StreamStatus};
-use firstlight_node::api::{Appended, StreamsApi};
+use firstlight_model::stream::{Ingested, Micros, StreamDefinition, StreamId, StreamStatus};
+use firstlight_node::api::{Appended, BatchLimits, StreamsApi};
 use serde::Deserialize;
 
 use crate::admission::bodies::{BodyBudget, BodyError, BodyLimits};
@@ -110,17 +110,27 @@ pub(super) async fn show(
     responses((
         status = OK,
         body = Vec<Column>,
-        headers(("Firstlight-Time" = i64, description = "The cluster's time, in seconds since 1970."))
+        headers(
+            ("Firstlight-Time" = i64, description = "The cluster's time, in seconds since 1970."),
+            ("Firstlight-Stream" = String, description = "The stream's id.")
+        )
     ))
 )]
 pub(super) async fn columns(
     State(streams): State<StreamsApi>,
     Path(name): Path<String>,
 ) -> Result<impl IntoResponse, Refused> {
-    let columns = streams.columns(&name).await?.ok_or_else(|| unknown(&name))?;
+    let (id, columns) = streams.columns(&name).await?.ok_or_else(|| unknown(&name))?;
     let now_s = streams.now().await? / MICROS_PER_SECOND;
     // A time from a proxy's cache would make a new batch seem old.
-    Ok(([("Firstlight-Time", now_s.to_string()), ("Cache-Control", "no-store".to_owned())], Json(columns)))
+    Ok((
+        [
+            ("Firstlight-Time", now_s.to_string()),
+            ("Firstlight-Stream", id.to_string()),
+            ("Cache-Control", "no-store".to_owned()),
+        ],
+        Json(columns),
+    ))
 }
 
 #[derive(Deserialize)]
@@ -165,7 +175,8 @@ pub(super) async fn remove(
             "Firstlight-Expires" = Option<i64>,
             Header,
             description = "A batch that arrives after this `Firstlight-Time` gets 410, and is not stored."
-        )
+        ),
+        ("Firstlight-Stream" = Option<String>, Header, description = "If the stream has another id, the batch gets 404.")
     ),
     responses((status = OK, body = Ingested))
 )]
@@ -184,7 +195,8 @@ pub(super) async fn ingest(
     }
     let (lines, reservation) = read?;
     let key = headers.get("Idempotency-Key").filter(|key| !key.is_empty()).map(|key| key.as_bytes().to_vec());
-    match streams.append(&name, key, expiry(&headers)?, lines, received, reservation).await? {
+    let limits = BatchLimits { expires: expiry(&headers)?, stream: stream_id(&headers)? };
+    match streams.append(&name, key, limits, lines, received, reservation).await? {
         Appended::Accepted(reply) => Ok(Json(reply)),
         Appended::NoSuchStream => Err(unknown(&name)),
         Appended::Expired => Err(Refused::new(
@@ -209,6 +221,13 @@ fn expiry(headers: &HeaderMap) -> Result<Option<Micros>, Refused> {
         Refused::new(StatusCode::BAD_REQUEST, "give Firstlight-Expires as a whole number of seconds since 1970")
     })?;
     Ok(Some(seconds.saturating_mul(MICROS_PER_SECOND)))
+}
+
+fn stream_id(headers: &HeaderMap) -> Result<Option<StreamId>, Refused> {
+    let Some(given) = headers.get("Firstlight-Stream") else { return Ok(None) };
+    let id = given.to_str().ok().and_then(|text| u64::from_str_radix(text, 16).ok());
+    let malformed = || Refused::new(StatusCode::BAD_REQUEST, "give Firstlight-Stream as the stream's id");
+    Ok(Some(StreamId(id.ok_or_else(malformed)?)))
 }
 
 fn unknown(name: &str) -> Refused {
