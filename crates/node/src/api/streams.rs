@@ -12,6 +12,7 @@ use futures::future::try_join_all;
 use crate::cluster::catalog::{Catalog, REJECTED_SUFFIX};
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
+use crate::cluster::rollback::RollbackDetector;
 use crate::metrics::Metrics;
 use crate::streams::continuous::refuse_name_in_use;
 use crate::streams::ingest::{Appended, Ingest};
@@ -26,6 +27,7 @@ pub struct StreamsApi {
     pub(crate) ingest: Arc<Ingest>,
     pub(crate) membership: Membership,
     pub(crate) metrics: Arc<Metrics>,
+    pub(crate) rollback_detector: RollbackDetector,
 }
 
 impl StreamsApi {
@@ -33,6 +35,8 @@ impl StreamsApi {
     pub async fn create(&self, name: &str, definition: StreamDefinition) -> Result<StreamStatus, Failure> {
         self.refuse_names_in_use(name).await?;
         let stream = self.catalog.add_stream(name, definition).await?;
+        // A backup of the metadata store that lacks the stream would abandon its records, so it must be refused.
+        self.rollback_detector.mark().await?;
         status_of(&self.membership, &stream).await
     }
 
@@ -43,6 +47,7 @@ impl StreamsApi {
         let id = StreamId(u64::from_str_radix(id, 16).map_err(no_id)?);
         self.refuse_names_in_use(name).await?;
         let stream = self.catalog.recover_stream(name, id).await?;
+        self.rollback_detector.mark().await?;
         status_of(&self.membership, &stream).await
     }
 

@@ -31,8 +31,12 @@ use crate::cluster::wire::{decode, decode_with_rest, encode};
 const CLUSTER_KEY: &str = "cluster";
 const MARKERS: &str = "heartbeats";
 
-/// A restore that loses less history than this may go unnoticed, unless a window was published meanwhile.
+/// A restore that loses less history than this may go unnoticed, unless a window was published, a stream created or a
+/// log trimmed meanwhile.
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+
+/// How many periods to wait for a heartbeat. That is long enough for another node to become the first member.
+const PERIODS_AWAITED: u32 = 8;
 
 #[derive(Serialize, Deserialize)]
 struct ClusterRecord {
@@ -116,6 +120,18 @@ impl RollbackDetector {
         // A conflict means that another node has raised the count since it was read here, which serves as well.
         let _raised = self.meta.put_if(CLUSTER_KEY, Some(version), encode(&(&record, last_of(&markers)))).await?;
         self.store.put_file(&marker_key(record.heartbeats), Bytes::new()).await.map(|()| markers)
+    }
+
+    /// Like [`RollbackDetector::mark`], but waits for another's heartbeat, so that many callers cause no more writes.
+    pub(crate) async fn wait_until_marked(&self) -> Result<(), Failure> {
+        let count = read(&self.meta).await?.map_or(0, |cluster| cluster.record.heartbeats);
+        for _ in 0..PERIODS_AWAITED {
+            sleep(HEARTBEAT_PERIOD).await;
+            if last_of(&self.check().await?.0) > count {
+                return Ok(());
+            }
+        }
+        Err(Failure::Transient(format!("the shared store has had no heartbeat for {PERIODS_AWAITED} s")))
     }
 
     async fn beat(&self) -> Result<(), Failure> {

@@ -255,6 +255,7 @@ impl Wiring {
             ingest,
             membership: self.membership.clone(),
             metrics: self.metrics.clone(),
+            rollback_detector: self.rollback_detector.clone(),
         }
     }
 

@@ -2,8 +2,11 @@
 //! were compacted, and old decisions.
 //!
 //! Invariant: the log is trimmed only up to the table's last checkpoint, so every decided chunk is always in the log
-//! or in the table, even if the metadata store is lost.
+//! or in the table, even if the metadata store is lost. A heartbeat comes between the two, so no backup of the metadata
+//! store is accepted whose manifest needs what was trimmed.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
@@ -35,7 +38,7 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
     let mut committed = Instant::now();
     let mut collected_at = Instant::now();
     let mut period = COMMIT_PERIOD;
-    let mut trimmed = 0;
+    let trimmed = Arc::new(AtomicU64::new(0));
     loop {
         let next = writer.position().seq;
         let advanced = tokio::time::timeout(POLL_PERIOD, progress.wait_for(|progress| progress.position.seq > next));
@@ -89,18 +92,23 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
             }
             let in_table = writer.committed();
             let (node, stream, partition) = (node.clone(), stream.clone(), *partition);
-            let has_advanced = std::mem::replace(&mut trimmed, in_table.offset) < in_table.offset;
+            let trimmed = trimmed.clone();
             // Trim in the background, so that an unreachable broker does not hold up the table.
             node.lifecycle.clone().spawn(async move {
                 let trimming = async {
-                    if has_advanced {
+                    if trimmed.load(Ordering::Relaxed) < in_table.offset {
                         // The table's files are the only copy from here on, so the store must still be the cluster's.
                         node.records.store().check_identity().await?;
                         stream.log(partition).trim(in_table.offset).await?;
+                        trimmed.fetch_max(in_table.offset, Ordering::Relaxed);
                     }
                     Ok(())
                 };
-                if let Err(failure) = trimming.await.and(stream.forget(partition, first_needed, now).await) {
+                let deleting = async {
+                    node.rollback_detector.wait_until_marked().await?;
+                    trimming.await.and(stream.forget(partition, first_needed, now).await)
+                };
+                if let Err(failure) = deleting.await {
                     tracing::warn!(stream = stream.name(), partition, %failure, "cannot trim; will try again");
                 }
             });
