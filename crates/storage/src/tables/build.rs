@@ -2,6 +2,7 @@
 //!
 //! The work is spread over threads but collected in file order, so the result, or the failure, is deterministic.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
@@ -39,6 +40,7 @@ pub fn index(
     let listing = TableFiles {
         folder: &folder,
         files: &files,
+        is_one_file: matches!(&files[..], [only] if Path::new(path).ends_with(&only.path)),
         declared: declared.as_ref(),
         csv: &definition.csv,
         partitions: &partitions,

@@ -31,6 +31,8 @@ impl BlockSizes {
 pub struct TableFiles<'a> {
     pub folder: &'a Folder,
     pub files: &'a [FileEntry],
+    /// Whether the user named one file, and not a folder.
+    pub is_one_file: bool,
     /// The columns that the user gave, if any.
     pub declared: Option<&'a Schema>,
     pub csv: &'a CsvOptions,

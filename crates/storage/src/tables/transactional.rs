@@ -10,6 +10,7 @@ use std::path::Path;
 use firstlight_model::Failure;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
+use parquet::file::metadata::FileMetaData;
 
 use crate::objects::Address;
 
@@ -102,6 +103,19 @@ pub async fn check_above_in_store(folder: &Address) -> Result<(), Failure> {
         }
     });
     try_join_all(Vec::from_iter(checks)).await.map(drop)
+}
+
+/// Fails if the Parquet file at `path` says that it is Iceberg's, whose log may be anywhere. Not every writer says so.
+pub fn check_footer(path: &Path, footer: &FileMetaData) -> Result<(), Failure> {
+    if !footer.key_value_metadata().into_iter().flatten().any(|entry| entry.key == "iceberg.schema") {
+        return Ok(());
+    }
+    Err(Failure::Permanent(format!(
+        "{} was written for a table in the Iceberg format, which is not supported yet. Only that table's log says \
+         which of its files and rows count. Export it to a new folder of Parquet files, without the key \
+         `iceberg.schema` in their metadata, and add that",
+        path.display()
+    )))
 }
 
 fn refusal(format: &str, root: impl Display) -> Failure {

@@ -21,6 +21,7 @@ use crate::tables::conversion::needs_a_unit;
 use crate::tables::dialect::Dialects;
 use crate::tables::files::FileEntry;
 use crate::tables::inspection::{InspectedFile, InspectedTable, TableFiles, in_parallel};
+use crate::tables::transactional;
 use crate::tables::types::{sql_type_name, widen};
 
 /// The most files that one task inspects before it merges their statistics, which bounds the memory in small arrays.
@@ -134,6 +135,9 @@ fn inspect_entry(listing: &TableFiles, entry: &FileEntry, budget: &ReadBudget) -
         let may_split = footer.metadata().row_groups().iter().any(|group| wanted_parts(group, block_rows) >= 2);
         if may_split { footer::for_indexing(&file, true) } else { Ok(footer) }
     })?;
+    if !listing.is_one_file {
+        transactional::check_footer(&listing.folder.path_of(entry), footer.metadata().file_metadata())?;
+    }
     let nans = guarded(&file, || Ok(nans::find(&file, || listing.folder.open(entry), footer.metadata(), budget)))?;
     guarded(&file, || inspect_file(&footer, block_rows, &nans))
 }
