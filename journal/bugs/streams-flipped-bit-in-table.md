@@ -14,8 +14,8 @@
 over. They are checked whenever a column is decoded or a file indexed. A damaged file is kept out of merges, and the
 table goes on.
 
-**Cost.** Each column chunk that is decoded is also read and hashed once. Files that 96875c7 wrote have no checksums
-until they are merged.
+**Cost.** Each column chunk that is decoded is also read and hashed once. Files that 96875c7 wrote [have no
+checksums](streams-old-files-have-no-checksums.md) unless they are merged.
 
 **Attacked.** By running: a random bit was flipped in every file of the records, the rejected lines, the windows, their table, the sample
 and the indexes, one kind at a time and twice each at most. Each query gave the same answer or named a damaged file.

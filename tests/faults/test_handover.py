@@ -10,7 +10,10 @@ import tempfile
 from dataclasses import replace
 from pathlib import Path
 
-from support.machines import Nodes, away
+import pyarrow.parquet as pq
+
+from support.bugs import known_bug
+from support.machines import Nodes, away, flip_a_bit
 from support.scans import answer, create, deliver, tabled, windows, within
 from support.streams import reply_status, scan
 
@@ -60,6 +63,20 @@ def test_a_cluster_that_96875c7_stopped_hands_over_each_record_and_window_once(t
         assert answer(api, "SELECT n, ids FROM busy WHERE window_seq <= 10 ORDER BY window_seq") == expected
         *_, final = api.watch(api.submit("SELECT 42 AS n", idempotency_key="finished"))
         assert final["rows"] == [{"n": 42}]
+
+
+@known_bug("streams-old-files-have-no-checksums")
+def test_a_flipped_bit_in_a_file_that_96875c7_wrote_is_never_shown(tmp_path):
+    shutil.unpack_archive(ARCHIVE, tmp_path)
+    (file,) = tmp_path.glob("shared/store/*/streams/*/table/0-*.parquet")
+    # Snappy keeps the start of the ids' dictionary as it is, so this turns the id 1 into 17.
+    ids = next(it for it in pq.read_metadata(file).row_group(0).to_dict()["columns"] if it["path_in_schema"] == "id")
+    flip_a_bit(file, file.read_bytes().index(b"\1\0", ids["dictionary_page_offset"]))
+    with Nodes(tmp_path) as nodes:
+        api = nodes.start("a")
+        assert within(60, lambda: tabled(api) == LOGGED)
+        found = answer(api, "SELECT sum(id) AS ids FROM scans")
+        assert isinstance(found, str) or found == [{"ids": sum(range(LOGGED))}]
 
 
 if __name__ == "__main__":
