@@ -223,7 +223,8 @@ def test_a_stream_that_is_created_while_one_broker_is_up_has_a_replica_on_every_
         wait_until(survivor.is_whole, "only one broker is visible")
         with running_cluster(Firstlight(), tmp_path, nodes=1, kafka=survivor.addresses, **SMALL) as cluster:
             create(cluster.api, partitions=1)
-            (topic,) = survivor.admin().list_topics().topics.values()
+            # The broker makes its own topic once the sequencer's reader has connected.
+            (topic,) = (it for it in survivor.admin().list_topics().topics.values() if it.topic != "__consumer_offsets")
             assert len(topic.partitions[0].replicas) == brokers
             assert bool(status(cluster.api)["warnings"]) == (brokers == 1)
             for broker in kafka.brokers[1:]:
