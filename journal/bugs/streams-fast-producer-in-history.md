@@ -19,7 +19,7 @@ and 300 groups in each:
 | History | As it is | Trusting no timestamp |
 | --- | --- | --- |
 | A day, 432,000 records | first window after 0.7 s, last after 4.0 s | first after 6.2 s, last after 6.7 s |
-| A week, 3 million records | first after 1.2 s, and 3,319 of 10,080 within 102 s | no window and no error after three minutes, in two runs |
+| A week, 3 million records | first after 1.2 s, and 3,319 of 10,080 within 102 s | no window and no error within seven minutes |
 
 A week is Kafka's default retention, so that fix stalls an ordinary query whose producers' clocks are all right, and it was undone. Why
 the query stalls was not found. The fix can be taken once a query copes with that many open windows. Another, not built, is to read the
