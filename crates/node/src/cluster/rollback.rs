@@ -36,8 +36,12 @@ const CLUSTER_KEY: &str = "cluster";
 const MARKERS: &str = "heartbeats";
 const AGAIN: &str = ".again";
 
-/// A restore that loses less history than this may go unnoticed, unless a window was published meanwhile.
+/// A restore that loses less history than this may go unnoticed, unless a window was published, a stream created or a
+/// log trimmed meanwhile.
 const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+
+/// How many periods to wait for a heartbeat. That is long enough for another node to become the first member.
+const PERIODS_AWAITED: u32 = 8;
 
 #[derive(Serialize, Deserialize)]
 struct ClusterRecord {
@@ -119,6 +123,18 @@ impl RollbackDetector {
     pub(crate) async fn mark(&self) -> Result<(), Failure> {
         let (markers, cluster) = self.check().await?;
         self.raise(&markers, cluster).await.map(drop)
+    }
+
+    /// Like [`RollbackDetector::mark`], but waits for another's heartbeat, so that many callers cause no more writes.
+    pub(crate) async fn wait_until_marked(&self) -> Result<(), Failure> {
+        let count = read(&self.meta).await?.map_or(0, |cluster| cluster.record.heartbeats);
+        for _ in 0..PERIODS_AWAITED {
+            sleep(HEARTBEAT_PERIOD).await;
+            if self.check().await?.0.iter().any(|key| count_of(key) > Some(count)) {
+                return Ok(());
+            }
+        }
+        Err(Failure::Transient(format!("the shared store has had no heartbeat for {PERIODS_AWAITED} s")))
     }
 
     async fn beat(&self) -> Result<(), Failure> {
