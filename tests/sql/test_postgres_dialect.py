@@ -168,3 +168,20 @@ def test_a_parameter_beside_a_date_plus_an_interval_keeps_its_time_of_day(judge,
 def test_a_parameter_of_time_is_read_as_postgresql_reads_it_or_refused(judge, column, text, count):
     with judge.postgres() as connection, suppress(psycopg.Error):
         assert connection.execute(f"SELECT count(*) FROM t WHERE {column} <= %s", [text]).fetchone() == (count,)
+
+
+@pytest.mark.parametrize(
+    ("condition", "count"),
+    [
+        ("charge >= %(x)s AND kg < %(x)s", 0),
+        ("%(known)s >= %(x)s", 0),
+        ("greatest(charge, %(x)s) > charge", 1),
+        ("nullif(charge, %(x)s) IS NULL", 0),
+        ("CASE charge WHEN %(x)s THEN true END", 0),
+        ("coalesce(%(x)s, charge) > charge", 1),
+    ],
+)
+def test_a_parameter_of_no_stated_type_is_not_rounded_to_the_scale_beside_it(judge, condition, count):
+    sql = f"SELECT count(*) FROM (SELECT 1.25::numeric(10, 2) AS charge, 0.5::float8 AS kg) AS one WHERE {condition}"
+    with judge.postgres() as connection:
+        assert connection.execute(sql, {"x": "1.251", "known": Decimal("1.25")}).fetchone() == (count,)

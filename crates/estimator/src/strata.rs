@@ -14,7 +14,7 @@ use firstlight_compute::Result;
 use firstlight_model::BlockId;
 
 use super::block_statistics::ExpressionBounds;
-use super::stratum_keys::{StratumKeys, is_clustered_by};
+use super::stratum_keys::{StratumKeys, escapes_its_bounds, is_clustered_by};
 
 /// The most blocks that are probed one by one. A larger scan has strata only if most of it can be placed a range at a
 /// time.
@@ -96,8 +96,11 @@ impl Strata {
         if needed.is_empty() {
             return Ok(None);
         }
-        let expressions: Vec<&ExpressionBounds> =
-            expressions.iter().filter(|expression| is_clustered_by(expression, needed).unwrap_or(false)).collect();
+        let escapes = |expression: &ExpressionBounds, length| {
+            expression.is_time() && escapes_its_bounds(expression, needed, length).unwrap_or(true)
+        };
+        let stratifies = |it: &&ExpressionBounds| is_clustered_by(it, needed).unwrap_or(false) && !escapes(it, 1);
+        let expressions: Vec<&ExpressionBounds> = expressions.iter().filter(stratifies).collect();
         let is_by_time = expressions.iter().all(|expression| expression.is_time());
         if expressions.is_empty() || (!is_by_time && needed.len() > MAX_PROBED_BLOCKS) {
             return Ok(None);
@@ -106,14 +109,9 @@ impl Strata {
         let mut stretches = Vec::new();
         // Place whole ranges of blocks first, and then single blocks. Those left over straddle a boundary.
         let mut unplaced = needed.to_vec();
-        if is_by_time && needed.len() > COARSE_RANGES {
-            unplaced = place_whole(
-                &mut stratum_keys,
-                &expressions,
-                &unplaced,
-                needed.len().div_ceil(COARSE_RANGES),
-                &mut stretches,
-            )?;
+        let length = needed.len().div_ceil(COARSE_RANGES);
+        if is_by_time && length > 1 && !expressions.iter().any(|expression| escapes(expression, length)) {
+            unplaced = place_whole(&mut stratum_keys, &expressions, &unplaced, length, &mut stretches)?;
         }
         if unplaced.len() > MAX_PROBED_BLOCKS {
             return Ok(None);

@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 
-use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::compute::cast;
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array, new_null_array};
 use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::{cast, take};
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
 use firstlight_compute::Result;
@@ -15,6 +15,10 @@ use super::floats::failure;
 
 /// How many blocks are drawn to test whether the table is clustered by an expression.
 const TRIAL_BLOCKS: usize = 256;
+
+/// How many blocks or ranges are searched for changes that their ends and middle hide, and at how many points each.
+const SEARCHED_RANGES: usize = 1024;
+const SEARCH_POINTS: usize = 16;
 
 /// Numbers the strata by the values of their keys.
 pub(super) struct StratumKeys {
@@ -124,4 +128,28 @@ pub(super) fn is_clustered_by(expression: &ExpressionBounds, needed: &[BlockId])
     let separates_edges =
         expression.is_time() && 4 * within <= TRIAL_BLOCKS && (mostly_passes || expression.role != Role::Filter);
     Ok(separates_edges || between >= TRIAL_BLOCKS / 16 && 2 * within < between)
+}
+
+/// Whether an expression of time would put rows in a stratum to which the bounds do not lead. Rows whose time is NULL may
+/// be in any block, and a span such as one minute of each hour may lie between the ends and middle of `length` blocks.
+pub(super) fn escapes_its_bounds(expression: &ExpressionBounds, needed: &[BlockId], length: usize) -> Result<bool> {
+    let of_null = (expression.evaluate)(&new_null_array(expression.min.data_type(), 1))?;
+    let places_null = match of_null.as_boolean_opt().filter(|_| expression.role == Role::Filter) {
+        Some(passes) => passes.true_count() > 0,
+        None => of_null.logical_null_count() == 0,
+    };
+    if places_null {
+        return Ok(true);
+    }
+    let step = needed.len().div_ceil(length * SEARCHED_RANGES);
+    let blocks = Vec::from_iter(needed.chunks(length).step_by(step).flatten().copied());
+    // Multiples of the golden ratio fall in step with no period.
+    let scattered = (1..).map(|place| (f64::from(place) * 0.618_033_988_749_895).fract());
+    let fractions = Vec::from_iter([0.0, 0.5, 1.0].into_iter().chain(scattered).take(SEARCH_POINTS));
+    let values = expression.probe_ranges(&blocks, length, &fractions)?;
+    let starts = UInt32Array::from_iter_values((0..values.len()).map(|place| (place - place % SEARCH_POINTS) as u32));
+    let differs = distinct(&values, &take(&values, &starts, None).map_err(failure)?).map_err(failure)?;
+    let differs = Vec::from_iter(differs.values());
+    let hides_a_change = differs.chunks(SEARCH_POINTS).any(|range| !range[1] && !range[2] && range.contains(&true));
+    Ok(hides_a_change || (expression.role != Role::Filter && values.logical_null_count() > 0))
 }

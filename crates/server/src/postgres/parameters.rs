@@ -45,7 +45,7 @@ fn engine_type(pg_type: Type) -> &'static str {
     }
 }
 
-fn null(pg_type: Type) -> String {
+pub(crate) fn null(pg_type: Type) -> String {
     format!("CAST(NULL AS {}{})", engine_type(pg_type), if pg_type.is_array { "[]" } else { "" })
 }
 

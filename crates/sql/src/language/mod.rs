@@ -46,6 +46,7 @@ mod offsets;
 mod optimizer;
 mod ordering;
 mod overflow;
+mod parameters;
 mod plan_limits;
 mod replace;
 mod rows;
@@ -63,14 +64,13 @@ mod untyped_text;
 mod using;
 mod windows;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use chrono::{DateTime, SubsecRound, Utc};
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::execution::context::SQLOptions;
-use datafusion::logical_expr::{Cast, Expr, LogicalPlan};
+use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{Analyzer, OptimizerContext};
 use firstlight_compute::budget::check_or_unwind;
 use firstlight_model::Plan;
@@ -83,6 +83,7 @@ use self::catalog::Catalog;
 pub use self::catalog::Tables;
 pub use self::costly_calls::costly_calls;
 use self::optimizer::OPTIMIZER;
+pub(super) use self::parameters::parameter_types;
 pub use self::plan_limits::{check_inlining, type_limiter};
 pub(super) use self::syntax::{Syntax, parse_query};
 pub use self::windows::{WINDOWED, WindowCall};
@@ -203,27 +204,4 @@ impl Query {
         let fields = typed.map(|(column, field)| Field::new(&column.name, field.data_type().clone(), true));
         Arc::new(Schema::new(fields.collect::<Vec<_>>()))
     }
-}
-
-/// The SQL types of the parameters whose types can be inferred from their context, by name.
-pub(super) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<String, String>> {
-    let Syntax { statement, mentioned, .. } = Syntax::parse(sql)?;
-    let plan = aliases::plan(statement, &Catalog::new(&mentioned, tables)?)?;
-    let mut types = plan.get_parameter_types()?;
-    // DataFusion takes a date plus an interval for a date, and so the parameter beside it, whose time would be cut off.
-    if types.values().any(|found| *found == Some(DataType::Date32))
-        && let Ok(coerced) = arithmetic::coerce_like_duckdb(plan)
-    {
-        let mut note = |expr: &Expr| {
-            if let Expr::Cast(Cast { expr: value, field }) = expr
-                && let (Expr::Placeholder(parameter), DataType::Timestamp(..)) = (&**value, field.data_type())
-                && let Some(found @ Some(DataType::Date32)) = types.get_mut(&parameter.id)
-            {
-                *found = Some(field.data_type().clone());
-            }
-            Ok(TreeNodeRecursion::Continue)
-        };
-        coerced.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut note)))?;
-    }
-    Ok(types.into_iter().filter_map(|(name, data_type)| Some((name, sql_type_name(&data_type?)))).collect())
 }

@@ -23,7 +23,7 @@ use crate::admission::places::Places;
 use crate::auth::Caller;
 use crate::postgres::answer::JobRunner;
 use crate::postgres::error::{Error, Result, code};
-use crate::postgres::parameters::literal;
+use crate::postgres::parameters::{literal, null};
 use crate::postgres::settings::{SessionSettings, TransactionState};
 use crate::postgres::statement::{Statement, StatementKind};
 use crate::postgres::types::{Field, Type, WireFormat};
@@ -220,7 +220,8 @@ impl<'a> Session<'a> {
         let mut planned = HashMap::new();
         if statement.kind != StatementKind::Catalog && (0..parameters.len()).any(|index| given(index).is_none()) {
             // A planning error is ignored here. It is reported later, when the query has its values.
-            let sql = statement.bind(&[])?.sql;
+            let stand_in = |index| given(index).map_or_else(|| format!("${}", index + 1), null);
+            let sql = statement.bind(&Vec::from_iter((0..parameters.len()).map(stand_in)))?.sql;
             planned = self.backend.runner.jobs.parameter_types(&self.caller.user, sql).await.unwrap_or_default();
         }
         for (index, pg_type) in parameters.iter_mut().enumerate() {

@@ -1,0 +1,66 @@
+//! Infers the types of a prepared statement's parameters, such as `$1`, from their places.
+//!
+//! Invariant: a parameter's type holds any value that one of its places could use, so binding it drops no digit.
+
+use std::collections::HashMap;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::{Cast, Expr, LogicalPlan};
+use datafusion::optimizer::Analyzer;
+use firstlight_compute::budget::check_or_unwind;
+use firstlight_storage::tables::sql_type_name;
+
+use super::catalog::Catalog;
+use super::{Syntax, Tables, aliases, arithmetic};
+use crate::error::Result;
+use crate::semantics::CONFIG;
+
+/// The SQL types of the parameters whose types can be inferred from their context, by name.
+pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<String, String>> {
+    let Syntax { statement, mentioned, .. } = Syntax::parse(sql)?;
+    let plan = aliases::plan(statement, &Catalog::new(&mentioned, tables)?)?;
+    // `None` where two places disagree. Such a parameter is bound as text, which each place reads in its own way.
+    let mut types: HashMap<String, Option<DataType>> = HashMap::new();
+    let mut decimals = HashMap::new();
+    for_each_expr(&plan, |expr| {
+        if let Expr::Placeholder(parameter) = expr
+            && let Some(found) = parameter.field.as_ref().map(|field| field.data_type()).filter(|it| !it.is_null())
+        {
+            types.entry(parameter.id.clone()).or_insert(Some(found.clone())).take_if(|known| known != found);
+            decimals.extend(found.is_decimal().then(|| (parameter.id.clone(), found.clone())));
+        }
+    })?;
+
+    // DataFusion infers nothing inside a call or a CASE, and takes a date plus an interval for a date. The casts that
+    // coercion adds show what is really wanted there.
+    let mut note_cast = |expr: &Expr| {
+        let Expr::Cast(Cast { expr: value, field }) = expr else { return };
+        let (Expr::Placeholder(parameter), wanted) = (&**value, field.data_type()) else { return };
+        match (types.get_mut(&parameter.id), wanted) {
+            (Some(found @ Some(DataType::Date32)), DataType::Timestamp(..)) => *found = Some(wanted.clone()),
+            _ if wanted.is_decimal() => drop(decimals.insert(parameter.id.clone(), wanted.clone())),
+            _ => {}
+        }
+    };
+    if let Ok(coerced) = arithmetic::coerce_like_duckdb(plan) {
+        for_each_expr(&coerced, &mut note_cast)?;
+        if let Ok(analysed) = Analyzer::new().execute_and_check(coerced, &CONFIG, |_, _| check_or_unwind()) {
+            for_each_expr(&analysed, &mut note_cast)?;
+        }
+    }
+    // Text would be rounded to the scale of a decimal beside it, whereas a numeric parameter keeps its own.
+    for (name, decimal) in decimals {
+        types.entry(name).or_default().get_or_insert(decimal);
+    }
+    Ok(types.into_iter().filter_map(|(name, data_type)| Some((name, sql_type_name(&data_type?)))).collect())
+}
+
+fn for_each_expr(plan: &LogicalPlan, mut visit: impl FnMut(&Expr)) -> Result<()> {
+    let mut visit = |expr: &Expr| {
+        visit(expr);
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut visit)))?;
+    Ok(())
+}
