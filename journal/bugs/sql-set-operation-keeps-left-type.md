@@ -16,10 +16,10 @@ its text lacked the time. The integers 16777216 and 16777217 `EXCEPT` a `FLOAT` 
 
 **Cost.** Such a result's column has the wider type. Text beside a number keeps the left side's type, since DuckDB and PostgreSQL
 disagree there, and so does a timestamp beside one of a finer unit, which could not hold [far dates](sql-nanoseconds-meet-far-dates.md).
-An integer beside a decimal with no places, such as a `HUGEINT`, stays an integer, with the same value and text.
+An integer beside a decimal with no places, such as a `HUGEINT`, stayed an integer, until a later fix.
 
 **Attacked.** About 800 queries were run against DuckDB and the build before the fix: all four operations, nested, with repeated names, with
 ordered, limited and distinct sides, in and below subqueries, on lists, unsigned and huge numbers, zones and far dates. So were parameters on the
 PostgreSQL port and early answers; a continuous query was only submitted. Both seeds that showed it now agree. The fix had two new bugs, both mended:
 [a subquery failed on the widened column](sql-subquery-reads-a-widened-column.md), and `//` over integers that had become whole decimals kept a
-fraction. [Three rare forms](sql-set-operation-is-not-always-widened.md) still differ.
+fraction. [Three rare forms](sql-set-operation-is-not-always-widened.md) were mended later.

@@ -22,7 +22,7 @@ A second attacker ran 134 queries against DuckDB: four kinds of widened column, 
 tables hide, and through `LATERAL`; and `//` and `/` on decimals. No subquery read the wrong column. These differ from DuckDB:
 
 - `v // 2` still divides integers if `v` is an integer `EXCEPT` a `DECIMAL(9, 0)`, and so does `v // 2::HUGEINT` if a fraction widened `v`.
-  Both are cousins of [an open bug](sql-set-operation-is-not-always-widened.md), and were so before.
+  Both are cousins of [a bug that was fixed later](sql-set-operation-is-not-always-widened.md), and were so before.
 - `1.5 // 0` is infinity, where DuckDB fails, as it was before. So now is `v // 0` over integers that a fraction widened, which used to fail.
 - `epoch(v - DATE '2020-01-01')` is refused if `v` is a date `EXCEPT` a timestamp, in a subquery or not, as it was before.
 - `//` of a `HUGEINT` of 36 or 37 digits by 7 fails with an overflow, as it did before.

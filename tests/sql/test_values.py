@@ -6,7 +6,6 @@ from datetime import datetime, timedelta
 import psycopg
 import pytest
 
-from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -187,7 +186,6 @@ def test_integer_division_follows_the_type_of_a_set_operation(judge, right):
     judge.check(f"SELECT v // 3 FROM (SELECT id v FROM t EXCEPT SELECT {right} FROM u) s")
 
 
-@known_bug("sql-set-operation-is-not-always-widened")
 @cases(
     struct="SELECT v['a']::VARCHAR FROM (SELECT {'a': k} v FROM t EXCEPT SELECT {'a': k::DOUBLE} FROM u) s",
     distinct="SELECT DISTINCT (16777216 + id % 2)::INTEGER FROM t EXCEPT ALL SELECT 16777216::FLOAT",
@@ -195,12 +193,30 @@ def test_integer_division_follows_the_type_of_a_set_operation(judge, right):
     whole_decimal="SELECT v // 2 FROM (SELECT id v FROM t EXCEPT SELECT k::DECIMAL(9, 0) FROM u) s",
     by_a_hugeint="SELECT v // 2::HUGEINT FROM (SELECT id v FROM t EXCEPT SELECT 0.5) s",
     days="SELECT epoch(v - DATE '2020-01-01') FROM (SELECT dt v FROM t EXCEPT SELECT ts FROM t) s",
+    structs_in_a_list="""SELECT v[1]['a']['b']::VARCHAR
+        FROM (SELECT [{'a': {'b': k}}] v FROM t INTERSECT ALL SELECT [{'a': {'b': k::DOUBLE}}] FROM u) s""",
+    distinct_union="(SELECT 16777216::INT UNION SELECT 16777217::INT) INTERSECT ALL SELECT 16777216::FLOAT FROM u",
+    scalar_subquery="SELECT (SELECT 7::HUGEINT EXCEPT SELECT 0.5) // 2",
+    beside_a_hugeint="SELECT v // 4 FROM (SELECT id::DECIMAL(9, 0) v FROM t EXCEPT SELECT 1::HUGEINT) s",
+    union_of_unsigned="SELECT v // 5 FROM (SELECT id v FROM t UNION ALL SELECT 7::UBIGINT) s",
+    lists_of_unsigned="SELECT v[1] // 5 FROM (SELECT [id] v FROM t UNION ALL SELECT [7::UBIGINT]) s",
+    days_in_with="WITH s AS (SELECT dt v FROM t EXCEPT SELECT ts FROM t) SELECT epoch(v - DATE '2020-01-01') FROM s",
+    unsigned="SELECT id // 3::UBIGINT FROM t",
 )
 def test_a_set_operation_is_widened_as_if_its_sides_had_been_cast(judge, sql):
     judge.check(sql)
 
 
-@known_bug("sql-integer-division-at-its-edges")
-@cases(by_zero="SELECT 1.5 // 0", huge="SELECT 1000000000000000000000000000000000000::HUGEINT // 7")
+@cases(
+    by_zero="SELECT 1.5 // 0",
+    by_a_column="SELECT 1.5 // x FROM t",
+    by_negative_zero="SELECT 1 // f FROM zeros WHERE id = 1",
+    widened="SELECT v // 0 FROM (SELECT id v FROM t EXCEPT SELECT 0.5) s",
+    null_by_zero="SELECT (x / 2) // (id - 3) FROM t",
+    guarded="SELECT CASE WHEN x <> 0 THEN 1.5 // x END FROM t",
+    huge="SELECT (1000000000000000000000000000000000000::HUGEINT // 7)::VARCHAR",
+    huge_and_negative="SELECT ((id - 99999999999999999999999999999999999999::HUGEINT) // k)::VARCHAR FROM t",
+    huge_by_zero="SELECT id::HUGEINT // x FROM t",
+)
 def test_integer_division_fails_just_when_it_must(judge, sql):
-    judge.check(sql, may_refuse=sql.endswith("// 0"))
+    judge.check(sql)

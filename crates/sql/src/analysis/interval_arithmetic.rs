@@ -136,6 +136,8 @@ pub(super) fn function(name: &str, unit: Option<&str>, arguments: &[ValueRange])
         ("round" | "round_float" | "trunc" | "trunc_float", &[value, digits]) if digits.low == digits.high => {
             rounded(value, 10_f64.powf(-digits.low.min(15.0)))
         }
+        ("quotient", &[dividend, divisor]) => binary(dividend, Operator::Divide, divisor),
+        ("whole_quotient", &[dividend, divisor]) => rounded(binary(dividend, Operator::Divide, divisor), 1.0),
         ("abs", &[value]) => size(value),
         ("sqrt", &[value]) => rising(value, f64::sqrt),
         ("cbrt", &[value]) => rising(value, f64::cbrt),

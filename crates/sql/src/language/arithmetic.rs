@@ -23,15 +23,13 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::common_type::{
-    self, coerce_alternatives, coerce_key, has_places, item_type, literal_type, promote_to_float, widen_decimal,
+    self, coerce_alternatives, coerce_key, item_type, literal_type, promote_to_float, widen_decimal,
 };
 use super::functions::conform;
 use super::nanoseconds::{self, has_nanoseconds};
-use super::{casts, correlation, intervals, nested, set_operations, untyped_text};
+use super::{casts, correlation, division, intervals, nested, set_operations, untyped_text};
 use crate::semantics::floats::has_floats;
 use crate::semantics::rewrite::rewrite_expressions;
-
-pub(super) const HUGEINT: DataType = DataType::Decimal128(38, 0);
 
 /// The functions that take only doubles. DataFusion would compute them for a `FLOAT` in single precision.
 const OF_DOUBLES: [&str; 24] = [
@@ -48,18 +46,12 @@ impl ExprPlanner for Division {
         let both = |test: fn(&DataType) -> bool| {
             [&expr.left, &expr.right].iter().all(|side| side.get_type(schema).is_ok_and(|found| test(&found)))
         };
-        let floats = both(|found| found.is_numeric() || found.is_null());
+        let are_numbers = both(|found| found.is_numeric() || found.is_null());
         Ok(match expr.op {
-            BinaryOperator::DuckIntegerDivide if both(DataType::is_integer) => {
-                PlannerResult::Planned(expr.left / expr.right)
+            BinaryOperator::DuckIntegerDivide if are_numbers => {
+                PlannerResult::Planned(division::plan(expr.left, expr.right, schema)?)
             }
-            BinaryOperator::DuckIntegerDivide if both(|found| found.is_integer() || *found == HUGEINT) => {
-                // HUGEINT is a decimal, whose division keeps a fraction. Subtracting the remainder first makes it
-                // exact.
-                let whole = expr.left.clone() - expr.left % expr.right.clone();
-                PlannerResult::Planned(cast(whole / expr.right, HUGEINT))
-            }
-            BinaryOperator::Divide | BinaryOperator::DuckIntegerDivide if floats => {
+            BinaryOperator::Divide if are_numbers => {
                 PlannerResult::Planned(cast(expr.left, DataType::Float64) / cast(expr.right, DataType::Float64))
             }
             // DataFusion would take the NULL for an item, and append it.
@@ -86,7 +78,8 @@ pub(super) fn coerce_like_duckdb(plan: LogicalPlan) -> Result<LogicalPlan> {
         let coerce_subquery = |inner| coerce_like_duckdb(correlation::with_outer_types(inner, &inputs)?);
         let node = node.map_subqueries(|inner| coerce_subquery(inner).map(Transformed::yes))?.data;
         let node = rewrite_expressions(node, |expr, schema| {
-            conform(coerce(untyped_text::resolve(expr, schema)?, schema)?, schema)
+            let expr = division::resolve(untyped_text::resolve(expr, schema)?, schema)?;
+            conform(coerce(expr, schema)?, schema)
         })?;
         let node = match node {
             LogicalPlan::Union(union) => common_type::coerce_union(union)?,
@@ -187,13 +180,6 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => {
             compare(vec![left, right]);
-        }
-        // `//` was planned for integers, which a set operation has widened since.
-        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Divide, right })
-            if [&**left, &**right].iter().all(|side| is(side, DataType::is_numeric))
-                && [&**left, &**right].iter().any(|side| is(side, has_places)) =>
-        {
-            [left, right].into_iter().for_each(|side| to_float(side));
         }
         Expr::BinaryExpr(BinaryExpr { left, right, .. }) => unify(vec![left, right]),
         // One bound may skip blocks, even if the other is far.

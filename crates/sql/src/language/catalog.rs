@@ -14,8 +14,8 @@ use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_storage::tables::Table;
 
 use super::{
-    aggregates, arithmetic, formats, generators, match_count, nanoseconds, numeric, plan_limits, times, unknown_names,
-    untyped_text,
+    aggregates, arithmetic, common_type, early_types, formats, generators, match_count, nanoseconds, numeric,
+    plan_limits, times, unknown_names, untyped_text,
 };
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable};
@@ -93,7 +93,8 @@ impl Catalog {
                 ),
             )),
         });
-        Ok(Catalog { sources: sources.collect::<Result<_, _>>()?, relation_planners: [plan_limits::type_limiter()] })
+        let relation_planners = [early_types::around(plan_limits::type_limiter())];
+        Ok(Catalog { sources: sources.collect::<Result<_, _>>()?, relation_planners })
     }
 
     /// Each column's lower-case name in plans, paired with its spelling in the table.
@@ -193,7 +194,7 @@ impl TypePlanner for DuckDbTypes {
             ast::DataType::Float(
                 ast::ExactNumberInfo::Precision(0 | 54..) | ast::ExactNumberInfo::PrecisionAndScale(..),
             ) => return plan_err!("The precision of a FLOAT is one number of bits, from 1 to 53"),
-            ast::DataType::HugeInt => arithmetic::HUGEINT,
+            ast::DataType::HugeInt => common_type::HUGEINT,
             _ => return Ok(None),
         };
         Ok(Some(Arc::new(Field::new("", data_type, true))))

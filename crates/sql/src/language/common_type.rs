@@ -17,6 +17,15 @@ use firstlight_storage::tables::sql_type_name;
 use super::casts::item_of;
 use super::nanoseconds;
 
+pub(super) const HUGEINT: DataType = DataType::Decimal128(38, 0);
+
+/// Whether these are integers that only a `HUGEINT` can all hold. DataFusion would take a `DECIMAL` for them.
+pub(super) fn need_hugeint(types: &[&DataType]) -> bool {
+    types.iter().all(|it| it.is_integer() || it.is_null())
+        && types.contains(&&DataType::UInt64)
+        && types.iter().any(|it| it.is_signed_integer())
+}
+
 /// The type of a value, or of the innermost items of a list.
 fn leaf_of(data_type: &DataType) -> &DataType {
     item_of(data_type).map_or(data_type, leaf_of)
@@ -30,6 +39,7 @@ fn with_leaf(data_type: &DataType, leaf: DataType) -> DataType {
 }
 
 /// Casts each decimal in `expr`, at any depth of lists and structs, to the widest float that `peers` have in its place.
+/// Integers that [need a `HUGEINT`](need_hugeint) are cast to that.
 pub(super) fn promote_to_float(expr: &mut Expr, own: &DataType, peers: &[DataType]) {
     if let Some(promoted) = promoted(own, &Vec::from_iter(peers)) {
         *expr = cast(std::mem::take(expr), promoted);
@@ -64,29 +74,34 @@ fn promoted(own: &DataType, peers: &[&DataType]) -> Option<DataType> {
         leaf if leaf.is_decimal() => {
             [DataType::Float64, DataType::Float32].into_iter().find(|it| peers.contains(&it))?
         }
+        leaf if leaf.is_integer() && need_hugeint(&peers) => HUGEINT,
         _ => return None,
     };
     Some(with_leaf(own, leaf))
 }
 
-/// The type to which numbers or times of type `own` are widened beside those of `other`. Times keep their own unit, in
-/// which they are sure to fit. Integers do not become whole decimals, since `//` has been planned for them.
+/// The type to which numbers or times of type `own` are widened beside those of `other`, at any depth of lists and
+/// structs. Times keep their own unit, in which they are sure to fit.
 pub(super) fn widened(own: &DataType, other: &DataType) -> Option<DataType> {
     let leaf = match (leaf_of(own), leaf_of(other)) {
+        (DataType::Struct(fields), DataType::Struct(theirs)) => {
+            let members = fields.iter().map(|field| {
+                let wider = theirs.find(field.name()).and_then(|(_, it)| widened(field.data_type(), it.data_type()));
+                wider.map_or_else(|| field.clone(), |it| Arc::new(Field::new(field.name(), it, true)))
+            });
+            DataType::Struct(members.collect())
+        }
         (DataType::Date32, DataType::Timestamp(_, zone)) => DataType::Timestamp(TimeUnit::Microsecond, zone.clone()),
         (DataType::Timestamp(unit, None), DataType::Timestamp(_, zone)) => DataType::Timestamp(*unit, zone.clone()),
         (own, other) if own.is_decimal() && other.is_floating() => other.clone(),
         (own, other) if own.is_floating() && other.is_decimal() => own.clone(),
-        (own, other) if own.is_numeric() && other.is_numeric() => comparison_coercion(own, other)
-            .filter(|common| !own.is_integer() || !common.is_decimal() || has_places(common))?,
+        (own, other) if need_hugeint(&[own, other]) => HUGEINT,
+        // `//` would take the decimal for an integer.
+        (DataType::Decimal128(_, 0), &HUGEINT) => return None,
+        (own, other) if own.is_numeric() && other.is_numeric() => comparison_coercion(own, other)?,
         _ => return None,
     };
     (leaf != *leaf_of(own)).then(|| with_leaf(own, leaf))
-}
-
-/// Whether this is a decimal with digits after its point.
-pub(super) fn has_places(data_type: &DataType) -> bool {
-    matches!(data_type, DataType::Decimal128(_, 1..) | DataType::Decimal256(_, 1..))
 }
 
 /// Coerces `value`, and the one column of the subquery with which it is compared.

@@ -24,6 +24,8 @@ mod costly_calls;
 pub(crate) mod count_distinct;
 mod dependencies;
 mod digest;
+mod division;
+mod early_types;
 mod encoding;
 mod error_location;
 mod folding;

@@ -12,7 +12,7 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawScalarExpr};
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, cast};
 
-use super::arithmetic::HUGEINT;
+use super::common_type::HUGEINT;
 use super::correlation::has_subquery;
 use super::kernel::kernel;
 

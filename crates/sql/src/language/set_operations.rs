@@ -10,8 +10,42 @@ use datafusion::common::tree_node::Transformed;
 use datafusion::common::{NullEquality, Result};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, Projection, Window, cast, ident};
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
+use datafusion::sql::sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier, TableFactor};
+use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
 use super::common_type::widened;
+use super::syntax::parse_query;
+
+/// Puts the left side of an `INTERSECT ALL` or `EXCEPT ALL` in a subquery if it is distinct. Otherwise its plan would be
+/// that of the same operation without `ALL`, which drops copies after its sides are widened, and not before.
+pub(super) fn enclose_distinct_sides(body: &mut SetExpr) -> crate::error::Result<()> {
+    let SetExpr::SetOperation { left, op, set_quantifier, right } = body else { return Ok(()) };
+    enclose_distinct_sides(left).and_then(|()| enclose_distinct_sides(right))?;
+    if *op != SetOperator::Union && *set_quantifier == SetQuantifier::All && is_distinct(left) {
+        let mut outer = parse_query(&DuckDbDialect, "SELECT * FROM (SELECT 1)")?.body;
+        if let SetExpr::Select(select) = &mut *outer
+            && let TableFactor::Derived { subquery, .. } = &mut select.from[0].relation
+        {
+            // A `SELECT` is known by its place in the query's text, where this one has none.
+            select.select_token = AttachedToken::empty();
+            std::mem::swap(&mut subquery.body, left);
+            *left = outer;
+        }
+    }
+    Ok(())
+}
+
+fn is_distinct(side: &SetExpr) -> bool {
+    match side {
+        SetExpr::Select(select) => select.distinct == Some(ast::Distinct::Distinct),
+        SetExpr::Query(query) => is_distinct(&query.body),
+        SetExpr::SetOperation { op: SetOperator::Union, set_quantifier, .. } => {
+            !matches!(set_quantifier, SetQuantifier::All | SetQuantifier::AllByName)
+        }
+        _ => false,
+    }
+}
 
 /// Numbers the copies on both sides of each such operation. The plan must be unoptimised, since only then is a join
 /// whose NULLs match sure to be a set operation.

@@ -17,8 +17,8 @@ use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenize
 
 use super::allowed::ONLY_QUERIES;
 use super::{
-    WindowCall, allowed, conversion, group_by, lookalikes, macros, numeric, rows, subquery_names, text_limits, using,
-    windows,
+    WindowCall, allowed, conversion, group_by, lookalikes, macros, numeric, rows, set_operations, subquery_names,
+    text_limits, using, windows,
 };
 use crate::error::{Error, Result};
 use crate::semantics::distinct_names;
@@ -150,8 +150,9 @@ impl VisitorMut for Normalizer {
     }
 
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
-        let spelled_out =
-            using::spell_out(query, &mut self.joined_subqueries).and_then(|()| rows::count_table_rows(query));
+        let spelled_out = using::spell_out(query, &mut self.joined_subqueries)
+            .and_then(|()| rows::count_table_rows(query))
+            .and_then(|()| set_operations::enclose_distinct_sides(&mut query.body));
         spelled_out.map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }
 
