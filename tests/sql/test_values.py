@@ -6,6 +6,7 @@ from datetime import datetime, timedelta
 import psycopg
 import pytest
 
+from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -219,4 +220,14 @@ def test_a_set_operation_is_widened_as_if_its_sides_had_been_cast(judge, sql):
     huge_by_zero="SELECT id::HUGEINT // x FROM t",
 )
 def test_integer_division_fails_just_when_it_must(judge, sql):
+    judge.check(sql)
+
+
+@known_bug("sql-unsigned-arithmetic-is-divided-as-a-float")
+@cases(
+    unsigned="SELECT (id::UBIGINT + 1) // 2, (id::UBIGINT * k) // 4, (id::UBIGINT % 5) // 2 FROM t",
+    length="SELECT (array_length(range(id)) + 1) // 2 // 2 FROM t",
+    in_a_subquery="SELECT v // 2 FROM (SELECT id::UBIGINT - k v FROM t) s",
+)
+def test_arithmetic_on_integers_is_divided_as_an_integer(judge, sql):
     judge.check(sql)
