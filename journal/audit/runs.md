@@ -588,7 +588,7 @@ provisional answer, it was found.
 - The kinds of fault that these seeds did not reach. No broken case was run again.
 - All that the first audit lists after its first item, except for hostile statements on etcd.
 
-## 11. The build of b4008e8, after the round's last fixes
+## 11. The build of b4008e8
 
 **No promise was broken.** An eleventh auditor, who wrote neither the engine nor the recorders, ran each seed once and left nothing
 out. Two runs went at a time, each on six cores. The machine's load was 49 to 112.
@@ -620,6 +620,89 @@ Queries run by hand beside the audit [did find differences from DuckDB](../bugs/
 - An old copy of the store under a running node, and a deposed Kafka leader that goes on answering. Two of the fixes were for those.
 - The other kinds of fault that these seeds did not reach, `batch --embedded`, `--wrong-clock`, `--plant` and `--corrupt`.
 - All that the first audit lists after its first item, except for hostile statements on etcd.
+
+## 12. The build of 9613366
+
+**In the recorded runs no record was lost or doubled, and no answer or window was wrong. P2 was broken in 1 of 2,958 waits, and
+a second checker found jobs that fail for memory. Cases written from the code broke more: four give wrong answers or windows.**
+A twelfth auditor, who wrote neither the engine nor the recorders, ran each seed once. Two runs went at a time, each on four
+cores, which the second checker and the cases shared. The machine's load rose from 5 to 102.
+
+| Run | Recorder and options | Seed | Faults | Took | Broken |
+| --- | --- | --- | --- | --- | --- |
+| b25 | `batch --seconds 200` | 17401 | 11 | 300 s | none |
+| k15 | `streams --setup kafka --seconds 180 --fault-seconds 8` | 17402 | 10 | 328 s | none |
+| t12 | `streams --setup topic --seconds 160 --fault-seconds 10 --faults cut_broker,pause_broker,kill_kafka,kill_node,cut_from_kafka,pause_store,kill_everything,stutter_node` | 17403 | 9 | 300 s | none |
+| b26 | `batch --embedded --seconds 150 --faults storm slow_node kill_all delete_sample_indexes corrupt_samples kill_in_recovery kill_old drain` | 17404 | 10 | 237 s | P2: 1 of 742 |
+| e23 | `streams --setup embedded --seconds 170 --fault-seconds 4 --faults missing_mount,fill_log_disk,lone_fast_clock,lone_slow_clock,fill_disk,pause_all,kill_all,silence` | 17405 | 9 | 273 s | none |
+| b27 | `batch --seconds 150 --faults store_away cut_pair cut_from_store kill_etcd_quorum minority deaf delete_sample_indexes` | 17406 | 7 | 239 s | none |
+| k16 | `streams --setup kafka --seconds 200 --fault-seconds 8 --wrong-clock 600 --faults cut_broker,pause_broker,kill_everything,kill_etcd,pause_etcd,kill_store,cut_one_way,drain_node,pause_all,silence,fill_log_disk,cut_node` | 17407 | 11 | 520 s | P23: 1 of 84; P22 |
+| b28 | `batch --seconds 200 --faults kill_intact kill_empty pause isolate cut_from_etcd kill_etcd_leader pause_etcd_leader pause_etcd_quorum store_slow storm` | 17408 | 10 | 295 s | none |
+| k17 | `streams --setup kafka --seconds 130 --fault-seconds 6 --faults kill_most,kill_all,pause_node,cut_from_peers,kill_etcd_member,pause_etcd_member,cut_node,silence,drain_node` | 17409 | 11 | 270 s | none |
+
+Together these struck every kind of fault that the two recorders have, at least once.
+
+A second checker, written afresh, used four nodes of 256 MiB, which it killed, paused, drained and restarted every few seconds.
+
+| Run | Load | Seed | Faults | Broken |
+| --- | --- | --- | --- | --- |
+| h1 | 3.4 million records and 12 continuous queries, embedded | 17411 | 17 | P47: 1 of 12 queries |
+| h2 | 4.4 million records, on etcd, with a smaller distinct count in the query that had failed | 17412 | 28 | none |
+| r1 | 221 batch jobs with stages, large results and outputs, embedded | 17421 | 52 | P67 or P23: 19 failed |
+| r2 | 151 such jobs, on etcd | 17422 | 45 | P67 or P23: 17 failed |
+
+### Broken
+
+| Run | Promise | What happened | Cause |
+| --- | --- | --- | --- |
+| b26 | P2 | A union waited 10.1 s, around `slow_node`. | The node was first found starved after 5.0 s: [the slow verdict](../bugs/jobs-starved-node-is-found-late.md). |
+| h1 | P47 | A distinct count that ran well live failed when it started from the past. | [A group's limit adds up all panes](../bugs/windows-large-group-ends-a-query.md). A restart over a backlog of a topic does the same. |
+| r1, r2 | P67 | `row_number()` by a key, over 1.2 million rows, ran out of memory: 13 times in r2, and in the 7 failures that r1 printed. | New. Under 4 million rows it is held whole, and it fails alone too. |
+| r2 | P23 | The top 700,000 of those rows ran out of memory four times. | Not traced. Alone it failed in one of six tries. |
+
+These came from cases that were written from the code. Each but the last has a control that passes.
+
+| Promise | What happened |
+| --- | --- |
+| P9, P14, P60 | A load of old records is made late by a slow link, or by several frozen nodes that sequence nothing. Both pass for silence. |
+| P9, P14, P60 | So do the 30 s in which batches are refused after a freeze of over four minutes. |
+| P4, P59 | `now()` is the date of the node that takes the submit, so one wrong clock gives a wrong exact answer. |
+| P43 | On an existing topic with the broker's timestamps, a slow broker makes good records `future`. |
+| P38, P47, P50 | A query of small windows that catches up on 4 million records takes a node to three times its memory, and can be failed for it. |
+| P22, P52 | A named query that is submitted just after its stream was made again gets the old stream's job. |
+| api.md | A job that has just been accepted may be missing from the list of jobs. |
+
+All 41 tests of the known open bugs were run too, and each still shows its bug.
+
+**k16.** After the last fault, three queries waited 93 to 145 s for the node with the wrong clock. That used up the recorder's 180 s, so
+it gave up its first copy of the rejected lines at once. No job failed. The likely cause is the recorder's: libfaketime moves
+`timespec_get` but not `cnd_timedwait`, so that node's Kafka client can wait ten minutes too long. That would explain k12 as well.
+Judged again with the last copy standing for both, every other check held.
+
+### Held
+
+| Promise | Checks in b25 to b28 | | Promise | Checks in k15 to k17, t12 and e23 |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 490 | | P7 the same window for every reader | 47,456 |
+| P4 exact answers of the main load | 695 | | P8 no acknowledged record is lost | 535,042 |
+| P4 sort keys, subqueries, everyday SQL | 1,623 | | P43 none that came in time is late | 439,821 |
+| P5 receipts recompute | 3,148 | | P44 a window equals DuckDB's | 10,106 |
+| P6 never backward | 3,926 | | P51 just the topic's committed messages | 93,821 |
+| P38 memory within 1.25 budgets | 82 | | P62 just the impossible windows fail | 227 |
+
+The recorders' other checks held too: P3, P16, P18 to P23, P26, P27, P29 to P37, P39, P41, P42, P45 to P50, P52, P60 and P63 to P65.
+In the second checker, 1,943 windows, 741 looks at the stream's table, 229 results and 107 outputs were all right. Two results in r1
+came in another order under `--small-rows`, which P18 does not cover, so r2 compared only like with like. Some 110 forms of
+continuous query were also run by hand; those that were accepted and could be compared agreed with DuckDB.
+
+`--plant` found all 18 errors in b28's record, and `--corrupt` all 15 in e23's.
+
+### Not exercised
+
+- A quiet machine. An old copy of the store, a store that stays full, and a slow link to Kafka met only their own tests, with no load.
+- P10 to P13, P25, P40, P53 to P58, and nearly all of P66 to P80. P9, P14, P15, P17, P24, P28, P59 and P61 have no count of their own,
+  and were judged only through the checks above.
+- The rest of what the first audit lists after its first item, except for hostile statements on etcd.
 
 ## make chaos
 

@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](clients-page-sort-ambiguous-field.md)
 - **Tests:** `tests/api/test_web_answers.py::test_the_page_sorts_unusual_text_and_structs_as_sql_does`
 
 **How it showed.** In a column of type `STRUCT(n STRUCT(a( BIGINT), z BIGINT)`, `n` was NULL in every row. The page left

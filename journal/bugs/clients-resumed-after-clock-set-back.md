@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](clients-key-expired.md)
 - **Tests:** `tests/faults/test_stream_clocks.py::test_a_send_that_is_resumed_after_its_machines_clock_was_set_back_counts_once`, `tests/streams/test_senders.py::test_a_resumed_batch_is_as_old_as_the_clusters_clock_says`, `tests/streams/test_senders.py::test_a_node_refuses_a_retry_that_is_too_old_though_the_senders_clocks_stood_still`, `tests/streams/test_senders.py::test_a_sender_with_a_wrong_clock_dates_its_batch_by_the_clusters`
 
 **How it showed.** A batch was stored. Eighty minutes passed for the cluster and none on the sender's clock, and

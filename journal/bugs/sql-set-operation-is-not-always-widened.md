@@ -3,6 +3,7 @@
 - **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
+- **Found by:** the reviewer who attacked [another fix](sql-set-operation-keeps-left-type.md)
 - **Tests:** `tests/sql/test_values.py::test_a_set_operation_is_widened_as_if_its_sides_had_been_cast`
 
 **How it showed.** In the attack on [the fix of their types](sql-set-operation-keeps-left-type.md). All were so before it.
