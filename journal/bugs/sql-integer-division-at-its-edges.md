@@ -3,7 +3,7 @@
 - **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
-- **Found by:** not recorded
+- **Found by:** the reviewer who attacked [another fix](sql-subquery-reads-a-widened-column.md)
 - **Tests:** `tests/sql/test_values.py::test_integer_division_fails_just_when_it_must`
 
 **How it showed.** In [an attack on another fix](sql-subquery-reads-a-widened-column.md). `1.5 // 0` was infinity, as `1.5 / 0` is in both
