@@ -22,12 +22,11 @@ def encode_value(value: Any) -> str:
 
 
 def encode_key(key: Any) -> str:
-    """Equal keys must be equal text, so a decimal loses its trailing zeros, and a whole float becomes an integer."""
+    """Equal keys must be equal text, so a decimal loses its trailing zeros, and a float's zero its sign."""
     if type(key) is int:
         return str(key)
     text = _encode(key, is_key=True)
-    may_hold_whole_float = type(key) is not str and (".0" in text or "e+" in text)
-    return _encode(_decode_wholes(text), is_key=True) if may_hold_whole_float else text
+    return _encode(_decode_unsigned_zeros(text), is_key=True) if "-0.0" in text else text
 
 
 def decode_value(text: str) -> Any:
@@ -79,11 +78,6 @@ def _number(text: str) -> Decimal | float:
     return Decimal(text) if text.endswith(_DECIMAL_ENDING) else float(text)
 
 
-def _integer_if_whole(text: str) -> Decimal | float | int:
-    number = _number(text)
-    return int(number) if isinstance(number, float) and number.is_integer() else number
-
-
 _encode_any = json.JSONEncoder(separators=(",", ":"), sort_keys=True, default=_plain).encode
 _decode_any = json.JSONDecoder(parse_float=_number).decode
-_decode_wholes = json.JSONDecoder(parse_float=_integer_if_whole).decode
+_decode_unsigned_zeros = json.JSONDecoder(parse_float=lambda text: 0.0 if text == "-0.0" else _number(text)).decode

@@ -131,7 +131,8 @@ impl ClusterManifest {
             serde_json::from_slice(&json).with_context(|| format!("{} is damaged", path.display()))?;
         // The folder may have been moved or copied since these paths were written. On Ray, a node's is on its machine.
         let dir = dir.canonicalize()?;
-        manifest.ca = manifest.ca.map(|ca| dir.join(SECRETS).join(ca.file_name().unwrap_or_default()));
+        let ca_here = manifest.ca.as_ref().and_then(|ca| Some(dir.join(SECRETS).join(ca.file_name()?)));
+        manifest.ca = ca_here.filter(|ca| ca.exists()).or(manifest.ca);
         for node in manifest.nodes.iter_mut().filter(|_| manifest.settings.ray.is_none()) {
             node.dir = dir.join(NODES).join(&node.id);
         }

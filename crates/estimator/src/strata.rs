@@ -120,6 +120,9 @@ impl Strata {
 
         let fractions: Vec<f64> = (0..PROBES).map(|probe| probe as f64 / (PROBES - 1) as f64).collect();
         let mut probes = stratum_keys.probe(&expressions, &split, 1, &fractions)?;
+        if stratum_keys.has_null_time {
+            return Ok(None);
+        }
         let mut shares = Vec::new();
         let durations = is_by_time.then(|| expressions[0].durations()).transpose()?;
         for (&block, probes) in split.iter().zip(probes.chunks_mut(PROBES)) {

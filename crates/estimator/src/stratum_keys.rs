@@ -27,6 +27,8 @@ pub(super) struct StratumKeys {
     converter: RowConverter,
     /// From a stratum's keys, in Arrow's row format, to its number.
     numbers: HashMap<Box<[u8]>, usize>,
+    /// Whether a key of time has been NULL at a probe. Its group then also has the rows whose time is NULL, in any block.
+    pub(super) has_null_time: bool,
 }
 
 impl StratumKeys {
@@ -39,7 +41,12 @@ impl StratumKeys {
             }
         }
         let fields = keys.iter().map(|(_, data_type)| SortField::new(data_type.clone())).collect();
-        Ok(StratumKeys { keys, converter: RowConverter::new(fields).map_err(failure)?, numbers: HashMap::new() })
+        Ok(StratumKeys {
+            keys,
+            converter: RowConverter::new(fields).map_err(failure)?,
+            numbers: HashMap::new(),
+            has_null_time: false,
+        })
     }
 
     /// How many of the aggregation's keys stratify.
@@ -54,7 +61,7 @@ impl StratumKeys {
 
     /// The stratum of each of `rows` groups, given all their keys. A group whose keys no probe found has none.
     pub(super) fn of_groups(&self, keys: &[ArrayRef], rows: usize) -> Result<Vec<Option<usize>>> {
-        let StratumKeys { keys: stratifying, converter, numbers } = self;
+        let StratumKeys { keys: stratifying, converter, numbers, .. } = self;
         if stratifying.is_empty() {
             return Ok(vec![Some(0); rows]);
         }
@@ -81,7 +88,10 @@ impl StratumKeys {
                     let failing = strata.iter_mut().zip(passes).filter(|(_, passes)| *passes != Some(true));
                     failing.for_each(|(stratum, _)| *stratum = None);
                 }
-                None => keys.push(values),
+                None => {
+                    self.has_null_time |= expression.is_time() && values.logical_null_count() > 0;
+                    keys.push(values);
+                }
             }
         }
         if keys.is_empty() {
@@ -150,6 +160,5 @@ pub(super) fn escapes_its_bounds(expression: &ExpressionBounds, needed: &[BlockI
     let starts = UInt32Array::from_iter_values((0..values.len()).map(|place| (place - place % SEARCH_POINTS) as u32));
     let differs = distinct(&values, &take(&values, &starts, None).map_err(failure)?).map_err(failure)?;
     let differs = Vec::from_iter(differs.values());
-    let hides_a_change = differs.chunks(SEARCH_POINTS).any(|range| !range[1] && !range[2] && range.contains(&true));
-    Ok(hides_a_change || (expression.role != Role::Filter && values.logical_null_count() > 0))
+    Ok(differs.chunks(SEARCH_POINTS).any(|range| !range[1] && !range[2] && range.contains(&true)))
 }

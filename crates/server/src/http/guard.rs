@@ -4,8 +4,8 @@
 
 use std::sync::Arc;
 
-use axum::body::{Body, HttpBody};
-use axum::extract::{MatchedPath, Request, State};
+use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::{FromRequest, MatchedPath, Request, State};
 use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
@@ -67,16 +67,27 @@ pub(super) async fn admit(
         is_administration = role == Role::Administrator && request.method() != Method::GET;
     }
     let slot = quotas.admit_request(&caller.user)?;
-    if is_administration && tokens.is_revoked(&caller).await? {
-        return Ok(unauthorized());
-    }
     request.extensions_mut().insert(caller.clone());
     // The body may come minutes after the head, and the token must still be good then.
     let has_body = !request.body().is_end_stream();
+    let handle = async {
+        if is_administration {
+            let (head, body) = request.into_parts();
+            let body = match Bytes::from_request(Request::from_parts(head.clone(), body), &()).await {
+                Ok(body) => body,
+                Err(rejection) => return Ok(rejection.into_response()),
+            };
+            if tokens.is_revoked(&caller).await? {
+                return Ok(unauthorized());
+            }
+            request = Request::from_parts(head, body.into());
+        }
+        Ok::<_, Refused>(next.run(request).await)
+    };
     let response = tokio::select! {
         biased;
         () = caller.clone().revoked(), if has_body => return Ok(unauthorized()),
-        response = next.run(request) => response,
+        response = handle => response?,
     };
     let is_arrow = response.headers().get(header::CONTENT_TYPE).is_some_and(|kind| kind == ARROW_STREAM);
     // A body of unknown length is a stream that outlives its handler. It keeps the request's slot, and ends if the

@@ -131,7 +131,7 @@ pub(super) async fn events(
     // Under a name, window numbers continue from one job to the next, while each job counts its own from one. A reader
     // that resumes by name may have left off among the windows of an earlier job.
     let before = job.plan().continuous.as_ref().map_or(0, |continuous| continuous.windows_before);
-    let is_by_name = id != job.id().to_string();
+    let is_by_name = job.plan().options.name.as_ref().is_some_and(|name| name.eq_ignore_ascii_case(&id));
     if is_by_name && (1..before).contains(&parameters.after) {
         let why = format!(
             "windows {} to {before} of {id} were published by earlier jobs of that name. Follow those by their ids, \
@@ -170,13 +170,17 @@ pub(super) async fn log(State(jobs): State<JobsApi>, Path(id): Path<String>) -> 
 )]
 pub(super) async fn cancel(
     State(jobs): State<JobsApi>,
+    State(tokens): State<Arc<Tokens>>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-) -> Result<Json<Submitted>, Refused> {
+) -> Result<Response, Refused> {
     let job = find(&jobs, &id).await?;
     caller.require_owner(&job.plan().user)?;
+    if caller.user != job.plan().user && tokens.is_revoked(&caller).await? {
+        return Ok(super::guard::unauthorized());
+    }
     job.cancel().await?;
-    Ok(Json(Submitted { job: id }))
+    Ok(Json(Submitted { job: id }).into_response())
 }
 
 /// How a query would run.

@@ -225,9 +225,11 @@ impl Drop for JobAnswer {
 
 /// Fails if the columns differ from those that the client was told, as when a table has been replaced since.
 pub(super) fn check_columns(found: &[Field], described: &[Field]) -> Result<()> {
-    // A computed column's name may hold a parameter's value, so a name counts only if it has moved.
+    // A computed column's name may hold a parameter's value, as a string or a cast. Other names count if they have moved.
+    let may_hold_a_value = |name: &str| name.contains('\'') || name.to_lowercase().contains("cast(");
     let is_same = |(new, old): (&Field, &Field)| {
-        let has_moved = new.name != old.name && found.iter().any(|other| other.name == old.name);
+        let has_moved =
+            new.name != old.name && !may_hold_a_value(&old.name) && found.iter().any(|other| other.name == old.name);
         new.pg_type.oid() == old.pg_type.oid() && !has_moved
     };
     (found.len() == described.len() && found.iter().zip(described).all(is_same))

@@ -67,8 +67,12 @@ fn scalar(text: &str, pg_type: Type) -> Option<String> {
         Scalar::Timestamp => {
             let spaced = word.replacen('T', " ", 1);
             let moment = NaiveDateTime::parse_and_remainder(&spaced, "%Y-%m-%d %H:%M:%S%.f").ok();
+            let midnight = || {
+                let (date, rest) = NaiveDate::parse_and_remainder(&spaced, "%Y-%m-%d").ok()?;
+                Some((date.into(), rest))
+            };
             // Anything else, such as `PM`, is left for the cast to read or refuse.
-            let moment = moment.filter(|(_, rest)| has_full_year(word) && is_offset(rest));
+            let moment = moment.or_else(midnight).filter(|(_, rest)| has_full_year(word) && is_offset(rest));
             moment.map_or_else(|| word.to_owned(), |(moment, _)| moment.to_string())
         }
         Scalar::Interval => Interval::parse(word).map_or_else(

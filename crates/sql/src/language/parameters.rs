@@ -2,11 +2,11 @@
 //!
 //! Invariant: a parameter's type holds any value that one of its places could use, so binding it drops no digit.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Cast, Expr, LogicalPlan};
+use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, LogicalPlan};
 use datafusion::optimizer::Analyzer;
 use firstlight_compute::budget::check_or_unwind;
 use firstlight_storage::tables::sql_type_name;
@@ -34,19 +34,32 @@ pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<Stri
 
     // DataFusion infers nothing inside a call or a CASE, and takes a date plus an interval for a date. The casts that
     // coercion adds show what is really wanted there.
-    let mut note_cast = |expr: &Expr| {
-        let Expr::Cast(Cast { expr: value, field }) = expr else { return };
-        let (Expr::Placeholder(parameter), wanted) = (&**value, field.data_type()) else { return };
-        match (types.get_mut(&parameter.id), wanted) {
-            (Some(found @ Some(DataType::Date32)), DataType::Timestamp(..)) => *found = Some(wanted.clone()),
-            _ if wanted.is_decimal() => drop(decimals.insert(parameter.id.clone(), wanted.clone())),
-            _ => {}
+    let mut note_decimal = |expr: &Expr| {
+        if let (Some(name), Some(wanted)) = parameter_in(expr)
+            && wanted.is_decimal()
+        {
+            decimals.insert(name.to_owned(), wanted.clone());
         }
     };
     if let Ok(coerced) = arithmetic::coerce_like_duckdb(plan) {
-        for_each_expr(&coerced, &mut note_cast)?;
+        // As in PostgreSQL, the first comparison decides.
+        let mut compared = HashSet::new();
+        for_each_expr(&coerced, |expr| {
+            for (operand, peer) in compared_in(expr) {
+                if let (Some(name), cast_to) = parameter_in(operand)
+                    && compared.insert(name.to_owned())
+                    && let Some(found @ Some(DataType::Date32)) = types.get_mut(name)
+                    && matches!(cast_to, Some(DataType::Timestamp(..)))
+                    // A peer that was cast too is a real date, as in `day BETWEEN $1 AND now()`.
+                    && !matches!(peer, Expr::Cast(_))
+                {
+                    *found = cast_to.cloned();
+                }
+            }
+        })?;
+        for_each_expr(&coerced, &mut note_decimal)?;
         if let Ok(analysed) = Analyzer::new().execute_and_check(coerced, &CONFIG, |_, _| check_or_unwind()) {
-            for_each_expr(&analysed, &mut note_cast)?;
+            for_each_expr(&analysed, &mut note_decimal)?;
         }
     }
     // Text would be rounded to the scale of a decimal beside it, whereas a numeric parameter keeps its own.
@@ -54,6 +67,27 @@ pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<Stri
         types.entry(name).or_default().get_or_insert(decimal);
     }
     Ok(types.into_iter().filter_map(|(name, data_type)| Some((name, sql_type_name(&data_type?)))).collect())
+}
+
+/// The name of the parameter that `expr` is, if it is one, and the type to which it is cast.
+fn parameter_in(expr: &Expr) -> (Option<&str>, Option<&DataType>) {
+    match expr {
+        Expr::Placeholder(parameter) => (Some(&parameter.id), None),
+        Expr::Cast(Cast { expr: value, field }) if let Expr::Placeholder(parameter) = &**value => {
+            (Some(&parameter.id), Some(field.data_type()))
+        }
+        _ => (None, None),
+    }
+}
+
+/// Each operand of a comparison, with what it is compared to.
+fn compared_in(expr: &Expr) -> Vec<(&Expr, &Expr)> {
+    match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => vec![(left, right), (right, left)],
+        Expr::Between(Between { expr: value, low, high, .. }) => vec![(value, low), (low, value), (high, value)],
+        Expr::InList(test) => test.list.iter().map(|item| (item, &*test.expr)).collect(),
+        _ => Vec::new(),
+    }
 }
 
 fn for_each_expr(plan: &LogicalPlan, mut visit: impl FnMut(&Expr)) -> Result<()> {
