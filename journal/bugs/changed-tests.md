@@ -106,6 +106,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_stream_stores.py::test_an_old_copy_of_the_store_that_is_mounted_under_a_running_node_takes_no_record`: it swapped the store at any moment, so on a busy machine it could meet [another bug](streams-heartbeat-lands-in-old-store.md) by chance. It now swaps between two heartbeats, and a second case meets that bug every time. It gains an assertion, and loses none. Second reader, by reading: stricter. The moment that it no longer meets by chance is the new case's.
 - That test gains a third case, an expected failure for [two heartbeats](streams-two-heartbeats-land-in-old-store.md), and its search for the last marker now skips the folders which that case makes. `tests/api/test_web_answers.py::test_the_page_sorts_unusual_text_and_structs_as_sql_does` gains one for [a field that no value shows](clients-page-sort-unseen-field.md). No assertion changed. Second reader, by reading: as strict; the old cases run as before.
 - `crates/node/src/coordinator/stop_timer.rs`: both tests expect the wait of 2 minutes, since [the limit of 30 s is gone](jobs-cancel-gives-up-on-a-slow-recovery.md). The fault test that showed the need is unchanged. Second reader, by reading: as strict; the old limit fails both.
-- `tests/faults/test_stream_clocks.py::test_a_send_that_is_resumed_after_its_machines_clock_was_set_back_counts_once` only loses its mark, since [its bug is fixed](clients-resumed-after-clock-set-back.md). The gateway of `tests/streams/test_senders.py` can forward more headers, and for the old tests forwards the same one. No assertion changed.
-- `crates/storage/src/streams/tests.rs::a_file_is_not_listed_if_the_store_was_swapped_while_it_was_written` passed with [its fix](streams-heartbeat-lands-in-old-store.md) undone. It took the table's folder as the sign of a write, but a new stream has that folder, so the check before the write failed already. It now counts the folder's files, and fails without the fix.
-- `tests/external/test_log_outages.py::test_a_stream_that_is_created_while_one_broker_is_up_has_a_replica_on_every_broker`: it took the only topic, but raced with the broker, which makes `__consumer_offsets` once a reader connects. It now passes over that one name, and still demands exactly one other. No assertion changed. No second reader yet.
+- `tests/faults/test_stream_clocks.py::test_a_send_that_is_resumed_after_its_machines_clock_was_set_back_counts_once` only loses its mark, since [its bug is fixed](clients-resumed-after-clock-set-back.md). The gateway of `tests/streams/test_senders.py` can forward more headers, and for the old tests forwards the same one. No assertion changed. Second reader, by reading and running both files' cases about clocks: as strict. With nothing in `passed`, the gateway forwards only the key, as before.
+- `crates/storage/src/streams/tests.rs::a_file_is_not_listed_if_the_store_was_swapped_while_it_was_written` passed with [its fix](streams-heartbeat-lands-in-old-store.md) undone. It took the table's folder as the sign of a write, but a new stream has that folder, so the check before the write failed already. It now counts the folder's files, and fails without the fix. Second reader, by reading: stricter. The check before the write now passes and only the one after it fails, and the test still demands that the manifest has not moved.
+- `tests/external/test_log_outages.py::test_a_stream_that_is_created_while_one_broker_is_up_has_a_replica_on_every_broker`: it took the only topic, but raced with the broker, which makes `__consumer_offsets` once a reader connects. It now passes over that one name, and still demands exactly one other. No assertion changed. Second reader, by reading: as strict. Only that exact name is passed over, and a missing or second topic of the stream still fails it.

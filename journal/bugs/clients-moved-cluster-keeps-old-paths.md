@@ -14,3 +14,7 @@ and spilled to the disk that the cluster had been moved off.
 **Fix.** They are derived from the cluster's folder whenever the file is read.
 
 **Cost.** None.
+
+**Attacked.** A tester read the change and reran its test.
+The fix broke [a copy of `cluster.json` in another folder](clients-copied-manifest-loses-its-ca.md), with TLS.
+A cluster on Ray was not tried.

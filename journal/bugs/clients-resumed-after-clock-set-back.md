@@ -20,3 +20,7 @@ send is usually another process.
 
 **Cost.** Two optional headers, and one more request for each batch, which was not timed. `GET /v1/streams/NAME/columns` gets 503
 from a node that cannot check its clock, as batches do. Two functions of the Rust client take one more argument.
+
+**Attacked.** A tester sent with both clients under kills and pauses, and each record counted once.
+A node whose clock was two hours out, one of two or three, still gave the cluster's time.
+A batch does count twice [if the cluster's own clock is set back](streams-key-lost-when-clock-set-back.md), as it did before.

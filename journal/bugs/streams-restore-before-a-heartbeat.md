@@ -19,3 +19,8 @@ table lacks. [Two other kinds of restore](streams-restore-of-both-stores.md) sti
 
 **Cost.** A log is trimmed a second or two later, and not at all while no heartbeat can be recorded. Every 10 s, each partition
 makes two or three more reads of etcd, and one or two listings of the store. Creating a stream takes two more requests to each.
+
+**Attacked.** A tester killed two nodes and restored a backup from just before or after a stream's creation, ten times: six starts were refused, and four had every record.
+After loads with kills and pauses, on a folder and on S3, the embedded logs were trimmed to nothing.
+With the first member cut off from S3, every log was trimmed within a minute.
+Nothing was found.

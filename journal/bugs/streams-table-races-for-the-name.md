@@ -17,3 +17,7 @@ entry back. A node that dies between a table's write and its look can still leav
 milliseconds before that write. The store has no transaction over two keys. `table drop` then mends it.
 
 **Cost.** A few more reads of the metadata store for each `table add`, `stream create` and named submit.
+
+**Attacked.** A tester ran 276 races of two or three rivals, some for `NAME_rejected`, at three nodes on etcd that were paused at random.
+Each had exactly one winner, and no loser kept the name.
+A death between the write and the look was not tried.

@@ -37,3 +37,7 @@ pauses. Over 130 heartbeats lost their race. After every node was killed, one st
 
 **Limits.** A copy that is under two heartbeats old still passes, since it has the marker. So does a write for which a copy is
 mounted, taken away for the check, and mounted again before the file is looked for.
+
+**Attacked.** A tester ran three nodes under load, with kills and pauses, on a folder and on S3: over a million records were each stored once, and no store was refused.
+In another run an old copy was swapped in 42 times, and the table still had every acknowledged record.
+But [the stream stopped for good](streams-old-copy-halts-a-stream.md), as it does without this fix.

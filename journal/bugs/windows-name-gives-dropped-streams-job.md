@@ -14,3 +14,7 @@ failed. No query ran on the new stream.
 **Fix.** If the holder reads another stream, the submit gets 503 until the holder has ended.
 
 **Cost.** That submit waits for up to the old job's `every`, unless the old job is cancelled, as the error advises.
+
+**Attacked.** A tester read the change, reran its test, and cancelled and resubmitted a named query 16 times while nodes were paused.
+A stream that was made again was tried only by the test.
+Nothing was found.

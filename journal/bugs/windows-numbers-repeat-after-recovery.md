@@ -17,3 +17,7 @@ stream's folder would add a write to every window. Starting a recovered stream's
 readers that count from 1. Neither was built. After a recovery, start readers afresh, as the guide now says.
 
 **Cost.** One more read of the job state when a reader resumes by name.
+
+**Attacked.** A tester resumed by name, after the latest window read, about 12,000 times, while nodes were killed and paused or the query was replaced.
+None got the new 409.
+A reader that gives [a job's id in capitals](clients-id-in-capitals-gets-409.md) does get it.

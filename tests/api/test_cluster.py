@@ -9,6 +9,7 @@ from collections.abc import Iterator
 import pytest
 
 from support import endless
+from support.bugs import known_bug
 from support.cluster import STORES, Cluster, running_cluster
 from support.etcd import running_etcd
 from support.events import final
@@ -131,3 +132,11 @@ def test_a_stopped_cluster_starts_in_the_place_to_which_it_was_moved(firstlight,
         cluster.up()
         assert final(cluster.api.run("SELECT 1 AS n"))["rows"] == [{"n": 1}]
         assert not old.exists()
+
+
+@known_bug("clients-copied-manifest-loses-its-ca")
+def test_a_copy_of_cluster_json_reaches_a_cluster_with_tls(firstlight, tmp_path):
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=1, tls=True) as cluster:
+        (copy := tmp_path / "copy").mkdir()
+        (copy / "cluster.json").write_bytes((cluster.folder / "cluster.json").read_bytes())
+        firstlight.run("jobs", cluster=copy)

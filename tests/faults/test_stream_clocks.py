@@ -15,6 +15,7 @@ import pytest
 from faults.chaos.rigs import FAKETIME
 from support import streams
 from support.api import Api, RefusedError
+from support.bugs import known_bug
 from support.kafka import running_kafka
 from support.live_stream import (
     eventually,
@@ -175,6 +176,34 @@ def test_a_send_that_is_resumed_after_its_machines_clock_was_set_back_counts_onc
         deliver(api, [scan(1, time.time() + 4830)], "1")
         wait_until(lambda: {"id": 1} in answer(api, "SELECT id FROM scans"), "the table has the last record")
         assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": 0}, {"id": 1}]
+
+
+@pytest.mark.parametrize(
+    "ahead_s",
+    [pytest.param(4800, marks=known_bug("streams-key-lost-when-clock-set-back")), pytest.param(2400, id="control")],
+)
+def test_a_send_that_is_resumed_after_the_clusters_clock_was_set_back_counts_once(tmp_path, ahead_s):
+    """The only node's date runs ahead for some seconds, and is put right. The batch is then under a minute old."""
+    variables, set_offset = settable_clock(tmp_path / "clock")
+    with Nodes(tmp_path) as nodes:
+        api = nodes.start("a", variables)
+        create(api, partitions=1, idle="1s")
+        position = f"0:1:{int(time.time())}-{'0' * 32}"
+        command = nodes.firstlight.command("stream", "send", "scans", cluster=api.url, resume=position)
+        send = partial(subprocess.run, command, input=json.dumps(scan(0, time.time())), text=True)
+
+        def store(number: int, offset_s: int) -> None:
+            deliver(api, [scan(number, time.time() + offset_s)], str(number))
+            wait_until(lambda: {"id": number} in answer(api, "SELECT id FROM scans"), "the table has the record")
+
+        send(env=nodes.firstlight.environment(), check=True)
+        wait_until(lambda: tabled(api), "the table has the record")
+        for number, offset_s in [(1, ahead_s), (2, ahead_s), (3, 0)]:
+            set_offset(offset_s)
+            store(number, offset_s)
+        send(env=nodes.firstlight.environment())
+        store(4, 0)
+        assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": number} for number in range(5)]
 
 
 def as_logged(api: Api, folder: Path, name: str, row: dict, key: str | None) -> bytes:

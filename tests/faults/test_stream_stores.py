@@ -16,6 +16,7 @@ import pytest
 from faults.chaos import sandbox
 from support.api import Api, RefusedError
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
 from support.machines import SMALL, Nodes, away, run_in_sandbox
@@ -157,6 +158,41 @@ def test_an_old_copy_of_the_store_that_is_mounted_under_a_running_node_takes_no_
 
         assert within(60, lambda: tabled(api) == 2)
         assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": 0}, {"id": 1}]
+
+
+@pytest.mark.parametrize(
+    "is_swapped",
+    [pytest.param(True, marks=known_bug("streams-old-copy-halts-a-stream")), pytest.param(False, id="control")],
+)
+def test_a_stream_goes_on_once_the_real_store_is_back_in_place_of_an_old_copy(tmp_path, is_swapped):
+    """The sequencer's node dies while the copy is mounted. The copy lacks a page that its successor needs."""
+    with Nodes(tmp_path) as nodes:
+        api, store, backup = nodes.start("a"), tmp_path / "shared" / "store", tmp_path / "backup"
+        create(api, partitions=1)
+        nodes.stop("a")
+        shutil.copytree(store, backup)
+        apis, sent = {name: nodes.start(name) for name in "ab"}, 0
+        api = apis["a"]
+        while not list(store.glob("*/streams/*/decisions/0/*1")):
+            deliver(api, [scan(sent, time.time())], str(sent))
+            sent += 1
+        wait_until(lambda: tabled(api) == sent, "the table has every record")
+        first = wait_until(lambda: status(api)["partitions"][0]["sequencer"], "the partition has a sequencer")
+        (successor,) = apis.keys() - {first}
+        api = apis[successor]
+        nodes.running[first].send_signal(signal.SIGSTOP)
+        if is_swapped:
+            store.rename(tmp_path / "elsewhere")
+            backup.rename(store)
+        nodes.running[first].kill()
+        within(15, lambda: status(api)["partitions"][0]["sequencer"] == successor)
+        time.sleep(1)
+        if is_swapped:
+            store.rename(backup)
+            (tmp_path / "elsewhere").rename(store)
+
+        deliver(api, [scan(sent, time.time())], str(sent))
+        assert within(60, lambda: tabled(api) == sent + 1)
 
 
 def test_no_node_starts_on_an_old_copy_of_the_shared_store_until_it_is_told_to(tmp_path):

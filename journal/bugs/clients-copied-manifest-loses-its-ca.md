@@ -1,0 +1,13 @@
+# A copy of `cluster.json` in another folder no longer reaches a cluster with TLS
+
+- **Status:** open
+- **Class:** 5
+- **Reported as:** new
+- **Found by:** the tester who attacked [that fix](clients-moved-cluster-keeps-old-paths.md)
+- **Tests:** `tests/api/test_cluster.py::test_a_copy_of_cluster_json_reaches_a_cluster_with_tls`
+
+**How it showed.** `firstlight jobs --cluster COPY` failed with "cannot trust COPY/secrets/ca.pem". It worked before that fix.
+
+**Cause.** The path of the authority is always derived from the folder, even if that folder has no such file.
+
+**Tried.** Nothing yet.
