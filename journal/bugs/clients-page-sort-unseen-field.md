@@ -19,3 +19,6 @@ The page alone can do no more. Unseen names that spell out whole fields of the o
 and the same values, and the page would take the reading with the shorter names. No such case was drawn.
 
 **Cost.** None in the API. Reading a type of 3,000 fields takes about 50 ms for each sort.
+
+**Attacked.** A tester reran the test, and ran the page's ordering code outside a browser on 50,000 random nested types, against an order of their own.
+Every order was right, and wide structs sorted in under twice the time that they took before. Nothing was found.

@@ -16,3 +16,6 @@ portal, once, and keeps the reply.
 PostgreSQL's routine, by which JDBC knows to prepare the statement again.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the test, and ran 17 statements through JDBC with changing values, in and out of a transaction, on the builds before and after.
+The fix [refuses some whose tables have not changed](clients-prepared-values-rename-columns.md). By reading, a column that is only renamed is still served under its old name.

@@ -17,3 +17,7 @@ points each, show a change that the three hide. So a span that is both very shor
 
 **Cost.** Such queries get the wider intervals of an unstratified scan, even if the column has no NULL. Each expression of time is evaluated
 up to 16,384 times more, or twice that on a large table. That time was not measured.
+
+**Attacked.** A tester reran the tests, and ran 35 keys and filters of time on the builds before and after, with two to six seeds each.
+Days, weeks, hours and ranges stopped as near as before. A key of `concat(year, '-', month)` makes text of NULL, so it now ran to the end.
+[A NULL key in a block that is not searched](estimates-null-key-in-unsearched-block.md) is still far off.

@@ -14,3 +14,6 @@
 other keys than the integers that Python finds equal to them. The guide now says so.
 
 **Cost.** The key `2.0` reaches the reducer, and an output, as `2`.
+
+**Attacked.** A tester reran the test, and ran jobs with huge, infinite, nested and decimal keys. Equal numbers were one key, except as the names in a dict.
+The fix [broke reducers of batches over float keys](programs-float-keys-in-batches.md).

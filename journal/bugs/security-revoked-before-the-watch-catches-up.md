@@ -14,3 +14,6 @@
 still slip through in that moment.
 
 **Cost.** One more read of the metadata store for each such request.
+
+**Attacked.** A tester reran the test and the case that first showed the bug, and both passed.
+[A late body, and a cancel, still get past the check](security-revoked-token-past-the-check.md).

@@ -13,3 +13,6 @@
 **Fix.** A query that names a function of the clock gets the cluster's time.
 
 **Cost.** Such a query can wait 0.3 s for a frozen peer, or 2 s for the store. A node that cannot check its clock answers it with 503.
+
+**Attacked.** A tester reran the test, and tried 25 ways to name the time at a node that was 49 hours fast. Each gave the cluster's time or was refused.
+The wait for a frozen peer was only read.

@@ -13,3 +13,6 @@
 **Fix.** A parameter that our own rules then cast from a date to a timestamp is a timestamp.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the test, and compared about 50 conditions on dates with PostgreSQL 15, through psycopg and JDBC.
+The fix [broke JDBC's dates, and `BETWEEN`](sql-date-parameter-becomes-a-timestamp.md).

@@ -14,3 +14,6 @@ interval of `1 hour 30` was 30 months longer than an hour.
 **Fix.** Only an offset is ignored, and a year has four digits. Other forms are refused. An interval's last bare number is seconds.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the test, and compared 28 spellings of a time and 19 of an interval with PostgreSQL 15. A tail of `AD` is now refused.
+[A cast to an interval still ends in months](sql-interval-cast-ends-in-months.md), as does a parameter with a tab before its last number.

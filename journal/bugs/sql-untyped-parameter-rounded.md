@@ -14,3 +14,7 @@ call or a `CASE`, or from another parameter's stated type, and one parameter wit
 **Fix.** The planner is told the stated types. Each parameter is inferred by itself, and one that coercion casts to a decimal is `numeric`.
 
 **Cost.** Preparing a statement with such parameters also runs the type analysis.
+
+**Attacked.** A tester reran the test, and compared about 600 statements with parameters among PostgreSQL 15 and the builds before and after the fix.
+The fix made no answer about a decimal wrong. `charge = ANY(ARRAY[$1, 2.5])` with `1.251` is now refused, as that literal already was.
+`lag(charge, 1, $1)` still rounds, as DuckDB does with a literal, and so does `charge >= ALL (SELECT $1 UNION SELECT 1.25)`.

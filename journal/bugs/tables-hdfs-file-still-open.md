@@ -14,3 +14,6 @@ panicked instead, and the error named no file.
 **Fix.** The NameNode's listing says whether a file is open. Any read of such a file fails, and names it.
 
 **Cost.** A folder with an open file cannot be added until that file is closed or hidden.
+
+**Attacked.** A tester reran the tests, and tried an open file by its own name, in a subfolder, as a program's input, and reopened for an append after it was added.
+Each was refused. A hidden one was passed over, as was one with nothing flushed yet. Nothing was found.

@@ -16,3 +16,6 @@ files were made by hand, with the key that Iceberg's Java library puts in a foot
 
 **Cost.** An export that copies the footers' keys is refused too, and the error names the key. A table that has been added is checked
 only when it is added again.
+
+**Attacked.** A tester reran the test, and tried a marked file in a partition, one that came after the table was added, and a declared schema. Each was refused.
+A single file could still be named, also by a link. Nothing was found.

@@ -15,6 +15,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import firstlight
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.files import (
     FIRSTLIGHT,
@@ -210,3 +211,21 @@ def test_equal_numbers_are_one_key(tmp_path, monkeypatch):
     with firstlight.connect() as db:
         answer = db.run(firstlight.Job(map=jobs.zeros, reduce=jobs.total), folder_of(tmp_path / "in", {"a.txt": "x\n"}))
     assert answer.pairs == [(0, 4), (("k", 0, 0.05), 4)]
+
+
+BATCH_JOBS = """
+import firstlight, pyarrow, pyarrow.compute
+def weights(line): yield float(line), 1
+@firstlight.batches
+def halves(batch): return pyarrow.table({"key": batch["key"], "half": pyarrow.compute.divide(batch["key"], 2)})
+"""
+
+
+@known_bug("programs-float-keys-in-batches")
+@pytest.mark.parametrize("weights", [(1.0, 3.0), (1.5, 1e19)], ids=["whole", "large"])
+def test_a_batch_of_float_keys_is_a_column_of_floats(tmp_path, monkeypatch, weights):
+    jobs = module_of(tmp_path, monkeypatch, BATCH_JOBS)
+    lines = folder_of(tmp_path / "in", {"a.txt": "".join(f"{weight}\n" for weight in weights)})
+    with firstlight.connect() as db:
+        answer = db.run(firstlight.Job(map=jobs.weights, reduce=jobs.halves), lines)
+    assert dict(answer.pairs) == {weight: weight / 2 for weight in weights}

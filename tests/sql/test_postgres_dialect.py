@@ -185,3 +185,37 @@ def test_a_parameter_of_no_stated_type_is_not_rounded_to_the_scale_beside_it(jud
     sql = f"SELECT count(*) FROM (SELECT 1.25::numeric(10, 2) AS charge, 0.5::float8 AS kg) AS one WHERE {condition}"
     with judge.postgres() as connection:
         assert connection.execute(sql, {"x": "1.251", "known": Decimal("1.25")}).fetchone() == (count,)
+
+
+@known_bug("clients-prepared-values-rename-columns")
+def test_a_prepared_statement_survives_a_change_of_its_values(judge):
+    """A computed column's name holds its parameter's value, so one column can get the name that another had."""
+    with judge.postgres() as connection:
+        session = connection.pgconn
+        session.prepare(b"counts", b"SELECT count(*) FILTER (WHERE k = $1), count(*) FILTER (WHERE k = $2) FROM t")
+        session.describe_prepared(b"counts")
+        for values in ([b"1", b"2"], [b"2", None], [None, b"2"]):
+            assert not session.exec_prepared(b"counts", values).error_message
+
+
+@known_bug("sql-date-parameter-becomes-a-timestamp")
+@pytest.mark.parametrize(
+    ("condition", "text", "count"),
+    [
+        ("dt BETWEEN %s AND now()", "2024-02-29 +00", 3),
+        ("dt + INTERVAL '2 days' <= %s", "2024-02-29 +00", 4),
+        ("dt BETWEEN %s AND now()", "2024-02-29 12:00:00", 3),
+    ],
+)
+def test_a_parameter_beside_a_date_is_read_as_postgresql_reads_it(judge, condition, text, count):
+    """A date with an offset is what JDBC's `setDate` sends."""
+    with judge.postgres() as connection:
+        assert connection.execute(f"SELECT count(*) FROM t WHERE {condition}", [text]).fetchone() == (count,)
+
+
+@known_bug("sql-interval-cast-ends-in-months")
+@pytest.mark.parametrize(("value", "parameters"), [("%s", ["1 hour 30"]), ("'1 hour 30'", None)])
+def test_the_last_bare_number_of_a_cast_to_interval_is_seconds_or_refused(judge, value, parameters):
+    with judge.postgres() as connection, suppress(psycopg.Error):
+        (span,) = connection.execute(f"SELECT {value}::interval", parameters).fetchone()
+        assert span.total_seconds() == 3630

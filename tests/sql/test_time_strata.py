@@ -3,6 +3,7 @@
 import duckdb
 import pytest
 
+from support.bugs import known_bug
 from support.cluster import running_cluster
 
 TABLE = """SELECT scanned, CASE WHEN hash(i) % 10 > 0 THEN scanned END AS delivered
@@ -32,3 +33,18 @@ def test_a_stop_at_an_error_is_near_the_exact_answer(both, key):
     for seed in range(5):
         rows = api.run(sql, seed=seed, every="10ms", until_error="5%")[-1]["rows"]
         assert {row["k"]: row["n"] for row in rows} == pytest.approx(exact, rel=0.15)
+
+
+@known_bug("estimates-null-key-in-unsearched-block")
+def test_a_key_that_is_null_only_in_the_last_block_is_not_taken_for_exact(firstlight, tmp_path):
+    """Of 3,174 blocks, only the last has times past the cut-off. All of them have NULLs."""
+    path, oracle = tmp_path / "t.parquet", duckdb.connect(config={"threads": 1})
+    oracle.execute(f"COPY ({TABLE.replace('3000000', '6500000')}) TO '{path}' (ROW_GROUP_SIZE 2048)")
+    sql = "SELECT CASE WHEN delivered < '2027-02-10 15:50' THEN 'done' END AS k, count(*) AS n FROM {} GROUP BY 1"
+    exact = dict(oracle.sql(sql.format(f"'{path}'")).fetchall())
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=1, memory="512MiB") as cluster:
+        cluster.add_table("t", path)
+        for seed in range(14):
+            for event in cluster.api.run(sql.format("t"), seed=seed, every="10ms"):
+                for row, intervals in zip(event.get("rows", []), event.get("intervals", []), strict=False):
+                    assert intervals.get("n") != [row["n"]] * 2 or row["n"] == exact[row["k"]]
