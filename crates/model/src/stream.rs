@@ -269,6 +269,11 @@ pub struct BatchId {
     pub body: u64,
 }
 
+impl BatchId {
+    /// Marks a *notice*: a batch with no lines, by which a node says that a sender is held up, and so is not silent.
+    pub const NOTICE: BatchId = BatchId { key: 0, body: 0 };
+}
+
 /// How long a batch may take to reach the log before it is overdue.
 pub const APPEND_DELAY_MAX: Micros = 5 * 60 * 1_000_000;
 
@@ -326,7 +331,7 @@ pub struct Head {
     pub page: Vec<Decision>,
     /// The first decision whose keys are still remembered.
     pub keys_from: u64,
-    /// When the partition's silence began: when it last had a record of any kind, or came back from an outage.
+    /// When the partition's silence began: when it last had a record or a notice, or came back from an outage.
     pub heard: Micros,
     /// The sequencer has read all that the log had acknowledged by this time. It is the sequencer's heartbeat: it
     /// moves even while there is nothing to decide, but only if the log can be read.

@@ -94,6 +94,11 @@ impl StreamsApi {
         self.ingest.clone().append(name.to_lowercase(), key, expires, lines, received, reservation).await
     }
 
+    /// Ends a stream's silence, because a batch for it is arriving slowly, or must be sent again.
+    pub fn note_held_up_sender(&self, name: &str) {
+        self.ingest.note_held_up_sender(&name.to_lowercase());
+    }
+
     /// Counts, in the node's metrics, a batch that was refused for lack of memory.
     pub fn count_overload(&self) {
         self.metrics.streams.overloads.inc();

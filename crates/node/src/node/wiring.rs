@@ -247,6 +247,7 @@ impl Wiring {
             freezes,
             metrics: self.metrics.clone(),
             parsers: Semaphore::new(threads),
+            notified: Default::default(),
         });
         StreamsApi {
             streams: self.streams.clone(),

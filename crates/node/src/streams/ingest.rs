@@ -3,13 +3,15 @@
 //! Invariant: a batch is acknowledged only once it is durable in the log. Resends are appended too, and the sequencer
 //! drops them by their idempotency key.
 
+use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use firstlight_model::Failure;
 use firstlight_model::stream::{Ingested, Micros};
 use firstlight_storage::streams::Streams;
 use firstlight_transport::Exchange;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 use super::freezes::Freezes;
@@ -17,6 +19,9 @@ use super::key_conflicts::is_conflict;
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
 use crate::metrics::Metrics;
+
+/// The least time between one node's notices to one stream.
+const NOTICE_PERIOD: Duration = Duration::from_millis(500);
 
 /// Parses batches of records, and appends them to their streams' logs.
 pub(crate) struct Ingest {
@@ -28,6 +33,8 @@ pub(crate) struct Ingest {
     pub(crate) metrics: Arc<Metrics>,
     /// Limits how many batches are parsed at once, since parsing runs outside the compute pool.
     pub(crate) parsers: Semaphore,
+    /// The streams to which a notice is being appended, or has just been.
+    pub(crate) notified: Mutex<HashSet<String>>,
 }
 
 /// The outcome of appending a batch.
@@ -72,6 +79,7 @@ impl Ingest {
                 return Ok(Appended::Expired);
             }
             if has_key && self.freezes.may_have_held_up(received) {
+                self.note_held_up_sender(&name);
                 return Err(Failure::Transient(format!(
                     "{} has just woken from a long freeze, and cannot tell how old the batch is; send it again, with the same key",
                     self.membership.name()
@@ -98,5 +106,30 @@ impl Ingest {
             Ok(Appended::Accepted(batch.reply))
         });
         appending.await.map_err(task_failed)?
+    }
+
+    /// Tells a stream, in the background, that a sender has a batch for it which is not yet in the log. Otherwise the
+    /// wait would be taken for silence, and the watermark would leave that batch behind.
+    pub(crate) fn note_held_up_sender(self: &Arc<Self>, name: &str) {
+        if !self.notified.lock().insert(name.to_owned()) {
+            return;
+        }
+        let (ingest, name) = (self.clone(), name.to_owned());
+        tokio::spawn(async move {
+            if let Err(failure) = ingest.append_notice(&name).await {
+                tracing::debug!(stream = name, %failure, "cannot tell the stream that a sender is held up");
+            }
+            tokio::time::sleep(NOTICE_PERIOD).await;
+            ingest.notified.lock().remove(&name);
+        });
+    }
+
+    async fn append_notice(&self, name: &str) -> Result<(), Failure> {
+        let Some(stream) = self.streams.for_ingest(name).await? else { return Ok(()) };
+        let notice = stream.notice(self.cluster_clock.now().await?)?;
+        if stream.halted(notice.partition).await?.is_none() {
+            stream.log(notice.partition).append(notice.message).await?;
+        }
+        Ok(())
     }
 }

@@ -14,7 +14,7 @@
 //! read. An unreachable log gives no end, and a backlogged one is not read to its end, so neither is mistaken for idle.
 //!
 //! **Time in which a partition could not hear is not silence**, of that partition or of the stream: a sender may have
-//! been waiting for it.
+//! been waiting for it. Nor is time in which a batch was arriving or being refused, as a [`BatchId::NOTICE`] shows.
 //!
 //! If a log records no times of arrival, a probe bounds them: every record past the confirmed end arrived after the
 //! clock was read. A probe is also the sequencer's heartbeat: see [`Head::caught_up`].
@@ -70,6 +70,8 @@ pub struct Sequencer {
     latest_arrival: Micros,
     /// Whether that chunk has a batch that some sequencer could find overdue.
     may_have_overdue: bool,
+    /// Whether that chunk has a [`BatchId::NOTICE`].
+    has_notice: bool,
     /// A probe, and the end that the log gave.
     confirmed: Option<(Probe, u64)>,
     /// When the partition may next be probed for silence.
@@ -114,6 +116,7 @@ impl Sequencer {
             conflicts: Vec::new(),
             latest_arrival: MIN_TIME,
             may_have_overdue: false,
+            has_notice: false,
             confirmed: None,
             next_probe: MIN_TIME,
         }
@@ -137,6 +140,10 @@ impl Sequencer {
 
     /// Whether the batch at `offset` counts. Only the first with each key does.
     pub fn admit(&mut self, offset: u64, batch: BatchId, arrival: Micros) -> Admission {
+        if batch == BatchId::NOTICE {
+            self.has_notice = true;
+            return Admission::First;
+        }
         // No successor that reads this batch again can have aged its keys by a later time than this.
         let reached = self.latest_arrival.max(self.head.caught_up).max(front_of(&self.head, self.rules));
         self.may_have_overdue |= reached.saturating_sub(arrival) > APPEND_DELAY_MAX;
@@ -239,7 +246,7 @@ impl Sequencer {
 
         let duplicates = std::mem::take(&mut self.duplicates);
         let conflicts = std::mem::take(&mut self.conflicts);
-        (self.latest_arrival, self.may_have_overdue) = (MIN_TIME, false);
+        (self.latest_arrival, self.may_have_overdue, self.has_notice) = (MIN_TIME, false, false);
         let keys = self.keys.decide(from.seq, clock);
         let decision = Decision { from, to, times: chunk.span(), clock, duplicates, conflicts, keys };
         self.record(decision.clone());
@@ -303,7 +310,7 @@ impl Sequencer {
         self.head.page.push(decision);
     }
 
-    /// Ends the partition's silence if the chunk that ends at `to` has records, or is the first after an outage.
+    /// Ends the partition's silence if the chunk that ends at `to` has records or a notice, or is the first after an outage.
     fn note_activity(&mut self, to: &Position, clock: Micros) {
         let (before, after) = (self.head.position.counts, to.counts);
         let at_work = last_at_work(&self.head);
@@ -314,7 +321,7 @@ impl Sequencer {
         if was_out || after.on_time + after.late > before.on_time + before.late {
             self.active = clock;
         }
-        if was_out || after != before || !self.duplicates.is_empty() {
+        if was_out || after != before || self.has_notice || !self.duplicates.is_empty() {
             self.head.heard = clock;
         }
     }

@@ -1,8 +1,7 @@
 //! Handlers for `/v1/streams`: creating, showing and dropping streams, and ingesting their records.
 
 use std::sync::Arc;
-use std::time::Duration;
-use std::time::SystemTime;
+use std::time::{Duration, Instant, SystemTime};
 
 use axum::body::{Body, Bytes};
 use axum::extract::{Path, Query, State};
@@ -12,6 +11,7 @@ use axum::{Extension, Json};
 use firstlight_model::api::Column;
 use firstlight_model::stream::{Ingested, Micros, StreamDefinition, StreamStatus};
 use firstlight_node::api::{Appended, StreamsApi};
+use futures::TryStreamExt;
 use serde::Deserialize;
 
 use crate::admission::bodies::{BodyBudget, BodyError, BodyLimits};
@@ -22,6 +22,9 @@ use crate::refusal::{Refused, parse};
 const BATCH_BYTES_MAX: usize = 16 << 20;
 
 const MICROS_PER_SECOND: Micros = 1_000_000;
+
+/// A batch that has been arriving for this long is made known to its stream.
+const SLOW_UPLOAD: Duration = Duration::from_millis(250);
 
 const BATCH_LIMITS: BodyLimits = BodyLimits {
     bytes_max: BATCH_BYTES_MAX,
@@ -178,9 +181,10 @@ pub(super) async fn ingest(
     body: Body,
 ) -> Result<Json<Ingested>, Refused> {
     let received = SystemTime::now();
-    let read = budget.read(&caller.user, body, BATCH_LIMITS).await;
+    let read = budget.read(&caller.user, noting_progress(body, streams.clone(), name.clone()), BATCH_LIMITS).await;
     if matches!(read, Err(BodyError::NoRoom)) {
         streams.count_overload();
+        streams.note_held_up_sender(&name);
     }
     let (lines, reservation) = read?;
     let key = headers.get("Idempotency-Key").filter(|key| !key.is_empty()).map(|key| key.as_bytes().to_vec());
@@ -200,6 +204,17 @@ pub(super) async fn ingest(
             "that Idempotency-Key was used for another batch, so this one does not count; send it with a new key",
         )),
     }
+}
+
+/// Keeps a stream from seeming silent while a slow `body` arrives. Only bytes count, so a connection that has stalled
+/// holds no window open.
+fn noting_progress(body: Body, streams: StreamsApi, name: String) -> Body {
+    let began = Instant::now();
+    Body::from_stream(body.into_data_stream().inspect_ok(move |_| {
+        if began.elapsed() > SLOW_UPLOAD {
+            streams.note_held_up_sender(&name);
+        }
+    }))
 }
 
 /// The cluster's time after which the sender wants its batch refused, since the batch's key may be forgotten.

@@ -105,6 +105,16 @@ impl Stream {
         Ok(Batch { partition: (key % u128::from(self.partitions())) as u32, message: message.into(), reply })
     }
 
+    /// A [`BatchId::NOTICE`], for a partition chosen at random.
+    pub fn notice(&self, arrival: Micros) -> Result<Batch, Failure> {
+        let empty = self.parse(b"", arrival, b"")?;
+        let mut message = empty.message.to_vec();
+        let mut header = &mut message[1..];
+        header.put_u128_le(BatchId::NOTICE.key);
+        header.put_u64_le(BatchId::NOTICE.body);
+        Ok(Batch { message: message.into(), ..empty })
+    }
+
     /// Reads a batch's identity and arrival time from its header. `None` if the message is not one of our batches.
     pub fn key_of(&self, message: &Message) -> Option<(BatchId, Micros)> {
         let mut header = message.payload.get(1..).filter(|_| self.definition().topic.is_none())?;
