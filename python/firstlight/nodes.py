@@ -16,7 +16,7 @@ from collections.abc import Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
 from typing import TYPE_CHECKING, Any
 from urllib.parse import quote, urlsplit
@@ -34,6 +34,9 @@ SILENCE_S = 2.0
 
 #: How often a client asks who the members are.
 MEMBERS_PERIOD_S = 5.0
+
+#: How many nodes are asked at once whether they are up, while a sender gets no reply.
+NODES_CHECKED = 16
 
 #: How every node words the end of a 413. The body's form proves nothing, since gateways send `{"message": …}` too.
 TOO_LARGE_ENDING = " at a time"
@@ -98,6 +101,11 @@ class Request:
     follows: bool = False
     accept: str = "*/*"
     expiry: Expiry | None = None
+
+    @property
+    def is_part_of_send(self) -> bool:
+        """Whether this is a batch, or the request for the time that comes before one."""
+        return self.path.startswith("/v1/streams/") and self.path.endswith(("/records", "/columns"))
 
 
 def route(*segments: str) -> str:
@@ -243,6 +251,8 @@ class Nodes:
                 done, _ = wait(tries, timeouts.hedge_s, FIRST_COMPLETED)
                 if url and not done:
                     self.demote(url)
+                    if request.is_part_of_send:
+                        self._promote_some_that_are_up([url for url in self._queue if url not in tries.values()])
                 for finished in done:
                     url = tries.pop(finished)
                     try:
@@ -302,6 +312,21 @@ class Nodes:
         except Exception:
             connection.close()
             raise
+
+    def _promote_some_that_are_up(self, idle: list[str]) -> None:
+        """Finds nodes for a batch's later tries, in the background. The first that is `idle` gets the next try anyway.
+
+        A sender that spent a second on each frozen node would seem silent to its stream, and to send the batch to many
+        at once would swamp a slow link.
+        """
+
+        def promote_if_up(url: str, check: Future[Reply]) -> None:
+            if not check.exception() and check.result().status == 200:
+                self.promote(url)
+
+        later = idle[1:]
+        for url in random.sample(later, min(len(later), NODES_CHECKED) if len(later) > 1 else 0):
+            self._start_try(url, Request("GET", "/healthz"), BRIEF).add_done_callback(partial(promote_if_up, url))
 
     @cached_property
     def _tls_context(self) -> ssl.SSLContext:

@@ -1,12 +1,20 @@
 """A load of old records, in order and with no pause of its own, is on time whatever holds its sender up."""
 
 import json
+import select
+import socket
 import subprocess
+import threading
 import time
 from collections.abc import Iterator
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
+from socketserver import BaseRequestHandler, ThreadingTCPServer
+from urllib.parse import urlsplit
 
+import pytest
+
+import firstlight
 from support import streams
 from support.api import Api, RefusedError
 from support.machines import Nodes
@@ -78,3 +86,55 @@ def test_the_refusals_after_a_long_freeze_are_not_silence(tmp_path):
         assert not is_accepted()
         assert within(60, is_accepted)
         assert_all_on_time(api, 60)
+
+
+@pytest.mark.parametrize("client", ["command", "python"])
+def test_a_sender_does_not_spend_a_second_on_each_frozen_node(tmp_path, client):
+    """The sender's list begins with sixteen addresses that lead to the node, until they all freeze."""
+    with Nodes(tmp_path) as nodes, ExitStack() as stack:
+        api, is_frozen = nodes.start("a"), threading.Event()
+        urls = ",".join([*(stack.enter_context(freezing_relay(api, is_frozen)) for _ in range(16)), api.url])
+        create(api, partitions=2, idle="10s")
+
+        def batches() -> Iterator[list[dict]]:
+            for number in range(8):
+                wait_until(lambda sent=10 * number: sum(status(api)["records"].values()) == sent, "all are sequenced")
+                if number == 5:
+                    is_frozen.set()
+                yield batch(number)
+
+        if client == "python":
+            db = firstlight.connect(urls, api.token)
+            for records in batches():
+                db.send("scans", records)
+        else:
+            command = nodes.firstlight.command("stream", "send", "scans", cluster=urls)
+            with subprocess.Popen(
+                command, env=nodes.firstlight.environment(), stdin=subprocess.PIPE, text=True
+            ) as sender:
+                for records in batches():
+                    print(*map(json.dumps, records), sep="\n", file=sender.stdin, flush=True)
+            assert sender.returncode == 0
+        assert_all_on_time(api, 80)
+
+
+@contextmanager
+def freezing_relay(api: Api, is_frozen: threading.Event) -> Iterator[str]:
+    """The URL of a relay to a node. Once frozen, it still takes connections and bytes, and passes nothing on."""
+    node = urlsplit(api.url)
+
+    class Relay(BaseRequestHandler):
+        def handle(self) -> None:
+            with suppress(OSError), socket.create_connection((node.hostname, node.port)) as onward:
+                other = {self.request: onward, onward: self.request}
+                while piece := (source := select.select(list(other), [], [])[0][0]).recv(1 << 16):
+                    if not is_frozen.is_set():
+                        other[source].sendall(piece)
+
+    with ThreadingTCPServer(("127.0.0.1", 0), Relay) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_address[1]}"
+        finally:
+            server.shutdown()

@@ -24,6 +24,9 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::{BatchKey, ClusterTime, Error};
 
+/// How many nodes are asked at once whether they are up, while a sender gets no reply.
+const NODES_CHECKED: usize = 16;
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Back off after this many busy replies, even if some nodes are untried: a large cluster that is overloaded should not
@@ -107,6 +110,11 @@ impl ApiRequest {
     pub(crate) fn batch(self, key: BatchKey, time: ClusterTime, lines: Vec<u8>) -> ApiRequest {
         let body = Some(("application/jsonl", lines.into()));
         ApiRequest { body, batch_key: Some((key, time)), ..self.idempotency_key(&key.to_string()) }
+    }
+
+    /// Whether this is a batch, or the request for the time that comes before one.
+    fn is_part_of_send(&self) -> bool {
+        matches!(&self.path[..], [_, kind, _, last] if kind == "streams" && (last == "records" || last == "columns"))
     }
 }
 
@@ -208,8 +216,9 @@ impl NodePool {
     ) -> Result<(Url, T), Error> {
         let began = Instant::now();
         let mut attempts = FuturesUnordered::new();
+        let mut checks = FuturesUnordered::new();
         let mut in_flight: Vec<Url> = Vec::new();
-        let mut next_attempt = began;
+        let (mut next_attempt, mut next_check) = (began, began);
         let (mut failures, mut interruptions) = (0, 0);
         let (mut first_failure, mut last_error) = (None, None);
         loop {
@@ -222,12 +231,17 @@ impl NodePool {
                     in_flight.push(node.clone());
                     attempts.push(self.try_node(node.clone(), request, &read).map(|outcome| (outcome, node)));
                 }
+                if request.is_part_of_send() && in_flight.len() > 1 && Instant::now() >= next_check {
+                    next_check = Instant::now() + timeouts.hedge;
+                    checks = self.nodes_to_check(&in_flight).into_iter().map(|node| self.promote_if_up(node)).collect();
+                }
                 next_attempt = Instant::now() + timeouts.hedge;
             }
             let (outcome, node) = tokio::select! {
                 biased;
                 Some(tried) = attempts.next() => tried,
                 () = sleep_until(began + timeouts.total) => break,
+                Some(()) = checks.next() => continue,
                 () = sleep_until(next_attempt) => continue,
             };
             let was_interrupted = matches!(outcome, Err(AttemptError::Interrupted(_)));
@@ -254,6 +268,22 @@ impl NodePool {
         }
         let silent = in_flight.first().map(|node| format!("{} did not reply", name(node)));
         Err(Error::Unavailable(silent.or(last_error).unwrap_or_default()))
+    }
+
+    /// Some of the nodes that a batch could go to next, if there is a choice. A sender that spent a second on each
+    /// frozen node would seem silent to its stream, and to send the batch to many at once would swamp a slow link.
+    fn nodes_to_check(&self, in_flight: &[Url]) -> Vec<Url> {
+        let mut idle: Vec<Url> = self.queue.lock().iter().filter(|node| !in_flight.contains(node)).cloned().collect();
+        idle.shuffle(&mut rand::rng());
+        idle.truncate(if idle.len() > 1 { NODES_CHECKED } else { 0 });
+        idle
+    }
+
+    async fn promote_if_up(&self, node: Url) {
+        let request = ApiRequest { path: vec!["healthz".to_owned()], ..ApiRequest::new(Method::GET, &[]) };
+        if self.try_node(node.clone(), &request, &Response::bytes).await.is_ok() {
+            self.promote(&node);
+        }
     }
 
     /// Makes a single attempt at the node at `url`, with no failover and no deadline.
