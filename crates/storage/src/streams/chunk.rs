@@ -62,13 +62,15 @@ fn unreadable(error: ArrowError) -> Failure {
     Failure::Permanent(format!("cannot read a stream's chunk: {error}"))
 }
 
-/// What a chunk's records are compared with.
+/// How a chunk's records get their timings. Only a replay of an earlier build's decision uses any but the first.
 #[derive(Clone, Copy, PartialEq)]
-enum Watermark {
-    /// The watermark at which the chunk starts.
-    Fixed,
-    /// One that follows each message's greatest event time, as in the decisions that format 4 stored.
-    Moving,
+enum TimingRule {
+    /// Records are compared with the watermark at which the chunk starts.
+    Current,
+    /// The same, but a broker's timestamp decides which are `future`.
+    BrokersClock,
+    /// As the last, but the watermark follows each message's greatest event time.
+    MovingWatermark,
 }
 
 struct Rejected {
@@ -151,24 +153,24 @@ impl ChunkBuilder<'_> {
         mut position: Position,
         clock: Micros,
     ) -> Result<(ChunkRows, Position, EventTimes), Failure> {
-        let classified = self.end_batch().and_then(|()| self.classify(&mut position, clock, Watermark::Fixed));
+        let classified = self.end_batch().and_then(|()| self.classify(&mut position, clock, TimingRule::Current));
         classified.map(|(rows, times)| (rows, position, times)).map_err(|error| self.failure(&error))
     }
 
     /// The times that [`ChunkBuilder::finish`] would give now. More messages may follow.
     pub fn times_so_far(&mut self, mut position: Position, clock: Micros) -> Result<EventTimes, Failure> {
-        let classified = self.end_batch().and_then(|()| self.classify(&mut position, clock, Watermark::Fixed));
+        let classified = self.end_batch().and_then(|()| self.classify(&mut position, clock, TimingRule::Current));
         classified.map(|(_, times)| times).map_err(|error| self.failure(&error))
     }
 
     /// Returns the rows of a chunk that has been decided, or `None` if the messages no longer yield that decision.
     pub(super) fn replay(mut self, decision: &Decision) -> Result<Option<ChunkRows>, Failure> {
         self.end_batch().map_err(|error| self.failure(&error))?;
-        // A moving watermark makes late every record that a fixed one does. So if both yield the decision's counts,
-        // they yield the same rows.
-        for watermark in [Watermark::Fixed, Watermark::Moving] {
+        // Each rule makes late every record that the one before does, and of the others makes `future` every one that
+        // it does. So if two yield the decision's counts, they yield the same rows.
+        for rule in [TimingRule::Current, TimingRule::BrokersClock, TimingRule::MovingWatermark] {
             let mut to = decision.from;
-            let (rows, _) = self.classify(&mut to, decision.clock, watermark).map_err(|error| self.failure(&error))?;
+            let (rows, _) = self.classify(&mut to, decision.clock, rule).map_err(|error| self.failure(&error))?;
             if (to.counts, to.greatest) == (decision.to.counts, decision.to.greatest) {
                 return Ok(Some(rows));
             }
@@ -257,7 +259,7 @@ impl ChunkBuilder<'_> {
         &self,
         position: &mut Position,
         clock: Micros,
-        watermark: Watermark,
+        rule: TimingRule,
     ) -> Result<(ChunkRows, EventTimes), ArrowError> {
         let (rules, mut messages) = (self.stream.rules(), self.messages.iter());
         let names: ArrayRef = Arc::new(StringArray::from(Timing::NAMES.to_vec()));
@@ -268,8 +270,12 @@ impl ChunkBuilder<'_> {
             let mut timings: Vec<i32> = Vec::with_capacity(times.len());
             // A message never spans two batches, so this ends exactly at the batch's last row.
             while timings.len() < times.len()
-                && let Some(&(arrival, rows)) = messages.next()
+                && let Some(&(mut arrival, rows)) = messages.next()
             {
+                // A broker's clock may be slow, so only the time of reading shows that a record is dated too far ahead.
+                if rules.is_external && rule == TimingRule::Current {
+                    arrival.latest = clock;
+                }
                 let (first, arrival) = (timings.len(), arrival.no_later_than(clock));
                 let times = &times[first..][..rows];
                 position.classify(rules, arrival, times, |timing| timings.push(timing as i32));
@@ -278,7 +284,7 @@ impl ChunkBuilder<'_> {
                     arrival,
                     judged.filter(|(_, timing)| **timing == Timing::OnTime as i32).map(|(&time, _)| time),
                 );
-                if watermark == Watermark::Moving {
+                if rule == TimingRule::MovingWatermark {
                     let reached = position.greatest.min(arrival.earliest);
                     position.watermark = position.watermark.max(reached.saturating_sub(rules.lateness));
                 }
