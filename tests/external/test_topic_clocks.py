@@ -1,14 +1,17 @@
 """Wrong clocks around a stream that reads an existing topic."""
 
 import json
+import subprocess
 import time
+from pathlib import Path
 
 from confluent_kafka.admin import NewTopic
 
+from faults.chaos.rigs import FAKETIME
 from support.kafka import running_kafka
 from support.machines import Nodes, wrong_clock
 from support.processes import wait_until
-from support.scans import answer, create, tabled
+from support.scans import answer, create, status, tabled
 from support.streams import scan
 
 
@@ -31,3 +34,31 @@ def test_a_broker_with_a_slow_clock_makes_no_record_future(tmp_path, monkeypatch
             wait_until(lambda: tabled(api) == 3, "the table has every record")
             found = answer(api, "SELECT _timing FROM scans ORDER BY id")
             assert [row["_timing"] for row in found] == ["on_time", "on_time", "future"]
+
+
+def test_a_stream_that_is_created_at_a_fast_node_trusts_no_producer_from_then_on(tmp_path):
+    """In a backlog, a fast producer fills a chunk, and a record with the right time follows."""
+    waits = tmp_path / "waits.so"
+    source = Path(__file__).parents[1] / "faults" / "chaos" / "waits.c"
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", waits], check=True)
+    with (
+        running_kafka(tmp_path / "kafka", size=1, controllers=1) as kafka,
+        Nodes(tmp_path, kafka=kafka.addresses) as nodes,
+    ):
+        kafka.create_topic("theirs", partitions=1, replicas=1)
+        nodes.start("a"), nodes.start("b")
+        fast = nodes.start("c", wrong_clock("+2h") | {"LD_PRELOAD": f"{FAKETIME} {waits}"})
+        create(fast, "3s", topic="theirs", ahead="1s")
+        nodes.stop("a", "b", "c")
+
+        producer, fast_s = kafka.producer(), time.time() + 8
+        for number in range(20):
+            padded = json.dumps(scan(number, fast_s)) + " " * 900_000
+            producer.produce("theirs", padded, timestamp=int(fast_s * 1000))
+        producer.produce("theirs", json.dumps(scan(20, time.time())))
+        assert producer.flush() == 0
+        time.sleep(max(0, fast_s - time.time()))
+
+        api, _ = nodes.start("a"), nodes.start("b")
+        wait_until(lambda: tabled(api) == 21, "the table has every record")
+        assert status(api)["records"]["on_time"] == 21

@@ -59,7 +59,10 @@ async fn new_stream(folder: &Path) -> Arc<Stream> {
     let store = SharedStore::open(folder.join("store").to_str().unwrap()).unwrap();
     let schema = r#"at TIMESTAMP, n INTEGER, kg DOUBLE, due DECIMAL(9, 2), "to" VARCHAR, ok BOOLEAN, "on" DATE"#;
     let definition = serde_json::from_value(json!({"schema": schema, "time": "at", "lateness": "1s"})).unwrap();
-    Streams::new(meta, store, Some(Logs::embedded(&folder.join("log"))), 0).create("fuzzed", definition).await.unwrap()
+    Streams::new(meta, store, Some(Logs::embedded(&folder.join("log"))), 0)
+        .create("fuzzed", definition, 0)
+        .await
+        .unwrap()
 }
 
 fn sequence(stream: &Stream, payload: &[u8]) -> Result<(), Failure> {

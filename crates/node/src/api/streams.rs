@@ -32,7 +32,9 @@ impl StreamsApi {
     /// Creates a stream, unless the same one exists.
     pub async fn create(&self, name: &str, definition: StreamDefinition) -> Result<StreamStatus, Failure> {
         self.refuse_names_in_use(name).await?;
-        let stream = self.catalog.add_stream(name, definition).await?;
+        // Only an existing topic is read by its stream's date, so no other stream need wait for the clocks to agree.
+        let now = if definition.topic.is_some() { self.now().await? } else { chrono::Utc::now().timestamp_micros() };
+        let stream = self.catalog.add_stream(name, definition, now).await?;
         status_of(&self.membership, &stream).await
     }
 

@@ -84,6 +84,7 @@ struct StreamEntry {
     id: StreamId,
     name: String,
     definition: StreamDefinition,
+    /// An existing topic's producers are trusted until this time.
     created: Micros,
     /// Kafka's id for the topic, which a recreated topic of the same name would not share.
     topic_id: Option<u128>,
@@ -127,7 +128,7 @@ impl Streams {
     }
 
     /// Creates a stream, unless there is one of this name and definition already.
-    pub async fn create(&self, name: &str, definition: StreamDefinition) -> Result<Arc<Stream>, Failure> {
+    pub async fn create(&self, name: &str, definition: StreamDefinition, now: Micros) -> Result<Arc<Stream>, Failure> {
         loop {
             match self.named(name).await? {
                 Some(stream) if stream.definition() == &definition => return Ok(stream),
@@ -136,7 +137,7 @@ impl Streams {
                     return Err(Failure::Permanent(format!("the stream {name} exists, and differs: {advice}")));
                 }
                 None => {
-                    if let Some((entry, reservation)) = self.prepare(name, definition.clone()).await? {
+                    if let Some((entry, reservation)) = self.prepare(name, definition.clone(), now).await? {
                         // Wait out the leases, in which the name may still refer to a stream that was just dropped.
                         tokio::time::sleep(LEASE_EXPIRY).await;
                         self.give_name(&entry, reservation).await?;
@@ -282,6 +283,7 @@ impl Streams {
         &self,
         name: &str,
         definition: StreamDefinition,
+        created: Micros,
     ) -> Result<Option<(StreamEntry, Version)>, Failure> {
         let logs = self.logs()?.backend();
         let (Description { id: topic_id, partitions }, warnings) = match &definition.topic {
@@ -293,7 +295,7 @@ impl Streams {
         if !(1..=PARTITIONS_MAX).contains(&partitions) {
             return Err(Failure::Permanent(format!("a stream has 1 to {PARTITIONS_MAX} partitions, not {partitions}")));
         }
-        let (id, created) = (StreamId(rand::random()), chrono::Utc::now().timestamp_micros());
+        let id = StreamId(rand::random());
         let mut entry = StreamEntry { id, name: name.to_owned(), definition, created, topic_id, partitions, warnings };
         // Opening validates the definition, before anything is stored.
         let mut stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;

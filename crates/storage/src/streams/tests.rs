@@ -42,7 +42,7 @@ impl StreamFixture {
         let streams = runtime.block_on(open(&dir));
         let definition = r#"{"schema": "at TIMESTAMP, depot VARCHAR, charge DECIMAL(12,2)", "time": "at",
                              "lateness": "1s", "partitions": 1}"#;
-        let stream = runtime.block_on(streams.create("s", serde_json::from_str(definition).unwrap())).unwrap();
+        let stream = runtime.block_on(streams.create("s", serde_json::from_str(definition).unwrap(), 0)).unwrap();
         let head = Head::start(NodeId { seat: 0, incarnation: 0 }, 0);
         StreamFixture { dir, runtime, streams, stream, head, version: None, decisions: Vec::new() }
     }
@@ -200,12 +200,12 @@ fn a_slow_creation_gets_no_name_once_it_has_been_purged() {
     let fixture = StreamFixture::new();
     let (streams, definition) = (&fixture.streams, fixture.stream.definition());
     fixture.runtime.block_on(async {
-        let (slow, reservation) = streams.prepare("t", definition.clone()).await.unwrap().unwrap();
+        let (slow, reservation) = streams.prepare("t", definition.clone(), 0).await.unwrap().unwrap();
         assert!(streams.named("t").await.unwrap().is_none() && !streams.drop_stream("t", None).await.unwrap());
         assert_eq!(streams.list().await.unwrap().len(), 1);
 
         open(&fixture.dir).await.purge(slow.id).await.unwrap();
-        let (next, next_reservation) = streams.prepare("t", definition.clone()).await.unwrap().unwrap();
+        let (next, next_reservation) = streams.prepare("t", definition.clone(), 0).await.unwrap().unwrap();
         streams.give_name(&slow, reservation).await.unwrap();
         assert!(streams.named("t").await.unwrap().is_none(), "a stream that was deleted has a name");
         assert!(streams.unnamed().await.unwrap().contains(&slow.id), "what it made late would stay for ever");
@@ -224,8 +224,8 @@ fn a_creation_that_died_neither_holds_the_name_nor_takes_it_back() {
     let fixture = StreamFixture::new();
     let (streams, definition) = (&fixture.streams, fixture.stream.definition());
     fixture.runtime.block_on(async {
-        let (late, reservation) = streams.prepare("t", definition.clone()).await.unwrap().unwrap();
-        let created = streams.create("t", definition.clone()).await.unwrap();
+        let (late, reservation) = streams.prepare("t", definition.clone(), 0).await.unwrap().unwrap();
+        let created = streams.create("t", definition.clone(), 0).await.unwrap();
         streams.give_name(&late, reservation).await.unwrap();
         assert_eq!(streams.named("t").await.unwrap().unwrap().id(), created.id());
     });
@@ -276,7 +276,7 @@ fn a_huge_batch_of_sparse_records_that_is_already_logged_is_held_in_little_memor
     let fixture = StreamFixture::new();
     let columns = (0..100).map(|column| format!(", c{column} DECIMAL(12,2)")).collect::<String>();
     let definition = format!(r#"{{"schema": "t TIMESTAMP{columns}", "time": "t", "lateness": "1s", "partitions": 1}}"#);
-    let creating = fixture.streams.create("wide", serde_json::from_str(&definition).unwrap());
+    let creating = fixture.streams.create("wide", serde_json::from_str(&definition).unwrap(), 0);
     let stream = fixture.runtime.block_on(creating).unwrap();
     let lines = (0..100_000).map(|row| format!("{{\"t\":\"1970-01-01\",\"c{}\":{row}}}\n", row % 100));
     let message = stream.parse(b"", 0, lines.collect::<String>().as_bytes()).unwrap().message;

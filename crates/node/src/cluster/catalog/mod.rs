@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::api::{NewTable, TableSummary};
-use firstlight_model::stream::{StreamDefinition, StreamId};
+use firstlight_model::stream::{Micros, StreamDefinition, StreamId};
 use firstlight_model::{Failure, PinnedTable, SegmentId, TableVersion};
 use firstlight_sql::Tables;
 use firstlight_storage::meta::{MetaStore, Put};
@@ -202,8 +202,13 @@ impl Catalog {
     }
 
     /// Creates a stream, which is also the tables `NAME` and `NAME_rejected`.
-    pub(crate) async fn add_stream(&self, name: &str, definition: StreamDefinition) -> Result<Arc<Stream>, Failure> {
-        self.streams.create(&self.name_for_stream(name).await?, definition).await
+    pub(crate) async fn add_stream(
+        &self,
+        name: &str,
+        definition: StreamDefinition,
+        now: Micros,
+    ) -> Result<Arc<Stream>, Failure> {
+        self.streams.create(&self.name_for_stream(name).await?, definition, now).await
     }
 
     /// Takes over a stream of a cluster that lost its metadata store, unless a table has either of its names.
