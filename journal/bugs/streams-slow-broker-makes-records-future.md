@@ -11,7 +11,7 @@
 **Cause.** The broker's timestamp was also the latest time at which a message could have arrived, by which `future` is judged.
 
 **Fix.** On any existing topic, `future` is judged by the time of reading, which is the cluster's. The broker's timestamp still limits the watermark.
-A replay tries the old rule too, so that stored decisions yield the rows that they did. No test replays such a decision.
+A replay tries the old rule too, so that stored decisions yield the rows that they did. That was checked by hand, with an earlier build's decision; no test in the suite does it.
 
 **Cost.** In a backlog, a record that is dated over `--ahead` after its arrival, but not after its reading, now counts in its window, as it does with
 producers' timestamps.

@@ -94,13 +94,15 @@ class _Sender:
 
     def _post(self, batch: str, lines: list[bytes]) -> None:
         stored, accepted, _, sent_at = self.progress
-        now_s = self._nodes.send(Request("GET", route("streams", self._stream, "columns")), RESTART).cluster_time_s()
+        described = self._nodes.send(Request("GET", route("streams", self._stream, "columns")), RESTART)
+        now_s = described.cluster_time_s()
         self.progress = _Progress(stored, accepted, len(lines), sent_at or now_s)
         expires_s = self.progress.sent_at + KEY_LIFETIME_S
         expiry = Expiry(expires_s, time.time() + expires_s - now_s)
         path, key = route("streams", self._stream, "records"), f"{quote(self._key)}/{batch}"
+        request = Request("POST", path, b"\n".join(lines), key, expiry=expiry, stream_id=described.stream_id())
         try:
-            reply = self._nodes.fetch(Request("POST", path, b"\n".join(lines), key, expiry=expiry), RESTART)
+            reply = self._nodes.fetch(request, RESTART)
         except ExpiredError:
             self._has_expired = True
             raise

@@ -43,6 +43,8 @@ pub struct ClusterTime {
     read_s: u32,
     /// By this machine's wall clock, which runs on while the machine sleeps.
     read_at: SystemTime,
+    /// The stream that had the name then. A late copy of a batch must not reach a later one.
+    pub(crate) stream: Option<u64>,
 }
 
 impl ClusterTime {
@@ -51,7 +53,9 @@ impl ClusterTime {
         let read_at = SystemTime::now();
         let told_s = reply.headers().get("Firstlight-Time").and_then(|time| time.to_str().ok()?.parse().ok());
         let own_s = read_at.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as u32;
-        ClusterTime { read_s: told_s.unwrap_or(own_s), read_at }
+        let stream =
+            reply.headers().get("Firstlight-Stream").and_then(|id| u64::from_str_radix(id.to_str().ok()?, 16).ok());
+        ClusterTime { read_s: told_s.unwrap_or(own_s), read_at, stream }
     }
 }
 

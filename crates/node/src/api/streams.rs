@@ -12,9 +12,10 @@ use futures::future::try_join_all;
 use crate::cluster::catalog::{Catalog, REJECTED_SUFFIX};
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
+use crate::cluster::rollback::RollbackDetector;
 use crate::metrics::Metrics;
 use crate::streams::continuous::refuse_name_in_use;
-use crate::streams::ingest::{Appended, Ingest};
+use crate::streams::ingest::{Appended, BatchLimits, Ingest};
 use crate::streams::status::{columns_of, status_of};
 
 /// The cluster's streams.
@@ -26,6 +27,7 @@ pub struct StreamsApi {
     pub(crate) ingest: Arc<Ingest>,
     pub(crate) membership: Membership,
     pub(crate) metrics: Arc<Metrics>,
+    pub(crate) rollback_detector: RollbackDetector,
 }
 
 impl StreamsApi {
@@ -34,7 +36,10 @@ impl StreamsApi {
         self.refuse_names_in_use(name).await?;
         // Only an existing topic is read by its stream's date, so no other stream need wait for the clocks to agree.
         let now = if definition.topic.is_some() { self.now().await? } else { chrono::Utc::now().timestamp_micros() };
-        let stream = self.catalog.add_stream(name, definition, now).await?;
+        let stream =
+            self.streams.create(&name.to_lowercase(), definition, now, || self.refuse_names_in_use(name)).await?;
+        // A backup of the metadata store that lacks the stream would abandon its records, so it must be refused.
+        self.rollback_detector.mark().await?;
         status_of(&self.membership, &stream).await
     }
 
@@ -44,12 +49,14 @@ impl StreamsApi {
             |_| Failure::Permanent(format!("{id:?} is no stream's id: give the name of its folder in streams/"));
         let id = StreamId(u64::from_str_radix(id, 16).map_err(no_id)?);
         self.refuse_names_in_use(name).await?;
-        let stream = self.catalog.recover_stream(name, id).await?;
+        let stream = self.streams.recover(&name.to_lowercase(), id, || self.refuse_names_in_use(name)).await?;
+        self.rollback_detector.mark().await?;
         status_of(&self.membership, &stream).await
     }
 
-    /// Neither of a stream's tables may hide the windows of a running query.
+    /// Neither of a stream's tables may have the name of an added table, or of a running query.
     async fn refuse_names_in_use(&self, name: &str) -> Result<(), Failure> {
+        self.catalog.check_name_for_stream(name).await?;
         refuse_name_in_use(&self.records, name).await?;
         refuse_name_in_use(&self.records, &format!("{name}{REJECTED_SUFFIX}")).await
     }
@@ -66,9 +73,9 @@ impl StreamsApi {
         status_of(&self.membership, &stream).await.map(Some)
     }
 
-    /// A stream's columns. `None` if there is no such stream.
-    pub async fn columns(&self, name: &str) -> Result<Option<Vec<Column>>, Failure> {
-        Ok(self.streams.for_ingest(&name.to_lowercase()).await?.map(|stream| columns_of(&stream)))
+    /// A stream's id and columns. `None` if there is no such stream.
+    pub async fn columns(&self, name: &str) -> Result<Option<(StreamId, Vec<Column>)>, Failure> {
+        Ok(self.streams.for_ingest(&name.to_lowercase()).await?.map(|stream| (stream.id(), columns_of(&stream))))
     }
 
     /// The cluster's time, by which batches arrive and their keys expire.
@@ -83,17 +90,17 @@ impl StreamsApi {
 
     /// Appends JSON lines under an idempotency `key`, and returns once they are durable. The caller's `reservation` of
     /// memory is held for as long as the lines are, even if this future is dropped. `received` is when the request
-    /// began, by this machine's clock. The lines are left out if [`StreamsApi::now`] is past `expires`.
+    /// began, by this machine's clock.
     pub async fn append(
         &self,
         name: &str,
         key: Option<Vec<u8>>,
-        expires: Option<Micros>,
+        limits: BatchLimits,
         lines: Vec<u8>,
         received: SystemTime,
         reservation: impl Send + 'static,
     ) -> Result<Appended, Failure> {
-        self.ingest.clone().append(name.to_lowercase(), key, expires, lines, received, reservation).await
+        self.ingest.clone().append(name.to_lowercase(), key, limits, lines, received, reservation).await
     }
 
     /// Ends a stream's silence, because a batch for it is arriving slowly, or must be sent again.

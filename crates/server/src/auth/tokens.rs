@@ -129,6 +129,13 @@ impl Tokens {
         }))
     }
 
+    /// Asks the store whether a caller's token is revoked. After an outage or a freeze, a node can write again before
+    /// its watch has caught up.
+    pub(crate) async fn is_revoked(&self, caller: &Caller) -> Result<bool, Failure> {
+        let Some(entry) = self.meta.get(&caller.key).await? else { return Ok(true) };
+        Ok(decode(&entry.value)?.summary.revoked.is_some())
+    }
+
     /// Makes a token. The reply is the only place where it ever appears.
     pub(crate) async fn create(&self, grant: Grant) -> Result<NewToken, Failure> {
         let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "._-@".contains(letter);

@@ -24,6 +24,8 @@ mod costly_calls;
 pub(crate) mod count_distinct;
 mod dependencies;
 mod digest;
+mod division;
+mod early_types;
 mod encoding;
 mod error_location;
 mod folding;
@@ -46,6 +48,7 @@ mod offsets;
 mod optimizer;
 mod ordering;
 mod overflow;
+mod parameters;
 mod plan_limits;
 mod replace;
 mod rows;
@@ -63,7 +66,6 @@ mod untyped_text;
 mod using;
 mod windows;
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -83,6 +85,7 @@ use self::catalog::Catalog;
 pub use self::catalog::Tables;
 pub use self::costly_calls::costly_calls;
 use self::optimizer::OPTIMIZER;
+pub(super) use self::parameters::parameter_types;
 pub use self::plan_limits::{check_inlining, type_limiter};
 pub(super) use self::syntax::{Syntax, parse_query};
 pub use self::windows::{WINDOWED, WindowCall};
@@ -203,11 +206,4 @@ impl Query {
         let fields = typed.map(|(column, field)| Field::new(&column.name, field.data_type().clone(), true));
         Arc::new(Schema::new(fields.collect::<Vec<_>>()))
     }
-}
-
-/// The SQL types of the parameters whose types can be inferred from their context, by name.
-pub(super) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<String, String>> {
-    let Syntax { statement, mentioned, .. } = Syntax::parse(sql)?;
-    let types = aliases::plan(statement, &Catalog::new(&mentioned, tables)?)?.get_parameter_types()?;
-    Ok(types.into_iter().filter_map(|(name, data_type)| Some((name, sql_type_name(&data_type?)))).collect())
 }

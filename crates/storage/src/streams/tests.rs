@@ -42,7 +42,9 @@ impl StreamFixture {
         let streams = runtime.block_on(open(&dir));
         let definition = r#"{"schema": "at TIMESTAMP, depot VARCHAR, charge DECIMAL(12,2)", "time": "at",
                              "lateness": "1s", "partitions": 1}"#;
-        let stream = runtime.block_on(streams.create("s", serde_json::from_str(definition).unwrap(), 0)).unwrap();
+        let stream = runtime
+            .block_on(streams.create("s", serde_json::from_str(definition).unwrap(), 0, || async { Ok(()) }))
+            .unwrap();
         let head = Head::start(NodeId { seat: 0, incarnation: 0 }, 0);
         StreamFixture { dir, runtime, streams, stream, head, version: None, decisions: Vec::new() }
     }
@@ -152,9 +154,38 @@ fn a_file_is_not_listed_if_the_store_was_swapped_while_it_was_written() {
     let decision = fixture.decide();
     fixture.add(&mut writer, &decision);
     let folder = fixture.dir.path().join(format!("store/streams/{}/table", fixture.stream.id()));
-    let check_store = || if folder.exists() { Err(Failure::Transient("an old copy".to_owned())) } else { Ok(()) };
-    assert!(writer.commit(0, check_store).is_err() && folder.exists());
+    let count_files = || std::fs::read_dir(&folder).unwrap().count();
+    let at_first = count_files();
+    let check_store =
+        || if count_files() > at_first { Err(Failure::Transient("an old copy".to_owned())) } else { Ok(()) };
+    assert!(writer.commit(0, check_store).is_err() && count_files() > at_first);
     assert_eq!(TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap().committed(), decision.from);
+}
+
+#[test]
+fn nothing_counts_as_stored_if_the_store_was_swapped_only_while_it_was_written() {
+    let mut fixture = StreamFixture::new();
+    let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
+    let decision = fixture.decide();
+    let folder = fixture.dir.path().join(format!("store/streams/{}", fixture.stream.id()));
+    // By the time of the check the real store is back, without what was written to the copy.
+    let swap_back = |part: &str| {
+        let _may_not_exist = std::fs::remove_dir_all(folder.join(part));
+        Ok(())
+    };
+    fixture.add(&mut writer, &decision);
+    assert!(writer.commit(0, || swap_back("table")).is_err());
+
+    let mut writer = TableWriter::claim(fixture.stream.clone(), 0, 0).unwrap();
+    assert_eq!(writer.committed(), decision.from);
+    writer.checkpoint().unwrap();
+    assert!(
+        writer.check_checkpoint(|| Ok(())).is_ok() && writer.check_checkpoint(|| swap_back("checkpoints")).is_err()
+    );
+
+    (1..PAGE_DECISIONS).for_each(|_| drop(fixture.decide()));
+    let check_page = || fixture.runtime.block_on(fixture.stream.check_page_landed(0, &fixture.head));
+    assert!(check_page().is_ok() && swap_back("decisions").and_then(|()| check_page()).is_err());
 }
 
 #[test]
@@ -225,7 +256,7 @@ fn a_creation_that_died_neither_holds_the_name_nor_takes_it_back() {
     let (streams, definition) = (&fixture.streams, fixture.stream.definition());
     fixture.runtime.block_on(async {
         let (late, reservation) = streams.prepare("t", definition.clone(), 0).await.unwrap().unwrap();
-        let created = streams.create("t", definition.clone(), 0).await.unwrap();
+        let created = streams.create("t", definition.clone(), 0, || async { Ok(()) }).await.unwrap();
         streams.give_name(&late, reservation).await.unwrap();
         assert_eq!(streams.named("t").await.unwrap().unwrap().id(), created.id());
     });
@@ -276,7 +307,7 @@ fn a_huge_batch_of_sparse_records_that_is_already_logged_is_held_in_little_memor
     let fixture = StreamFixture::new();
     let columns = (0..100).map(|column| format!(", c{column} DECIMAL(12,2)")).collect::<String>();
     let definition = format!(r#"{{"schema": "t TIMESTAMP{columns}", "time": "t", "lateness": "1s", "partitions": 1}}"#);
-    let creating = fixture.streams.create("wide", serde_json::from_str(&definition).unwrap(), 0);
+    let creating = fixture.streams.create("wide", serde_json::from_str(&definition).unwrap(), 0, || async { Ok(()) });
     let stream = fixture.runtime.block_on(creating).unwrap();
     let lines = (0..100_000).map(|row| format!("{{\"t\":\"1970-01-01\",\"c{}\":{row}}}\n", row % 100));
     let message = stream.parse(b"", 0, lines.collect::<String>().as_bytes()).unwrap().message;
@@ -320,7 +351,7 @@ fn a_stream_can_be_recovered_whenever_its_metadata_is_lost() {
         }
         let Some(successor) = successors.pop_if(|_| step % 9 == 0) else { continue };
         fixture.runtime.block_on(async {
-            let stream = successor.recover("s", fixture.stream.id()).await.unwrap();
+            let stream = successor.recover("s", fixture.stream.id(), || async { Ok(()) }).await.unwrap();
             let in_table = stream.table_positions().await.unwrap()[0];
             let table = successor.table(&stream.table_snapshot(StreamTable::Records).await.unwrap()).await.unwrap();
             assert_eq!(table.total_weight(), 2 * in_table.seq);
