@@ -34,7 +34,10 @@ impl StreamsApi {
     /// Creates a stream, unless the same one exists.
     pub async fn create(&self, name: &str, definition: StreamDefinition) -> Result<StreamStatus, Failure> {
         self.refuse_names_in_use(name).await?;
-        let stream = self.streams.create(&name.to_lowercase(), definition, || self.refuse_names_in_use(name)).await?;
+        // Only an existing topic is read by its stream's date, so no other stream need wait for the clocks to agree.
+        let now = if definition.topic.is_some() { self.now().await? } else { chrono::Utc::now().timestamp_micros() };
+        let stream =
+            self.streams.create(&name.to_lowercase(), definition, now, || self.refuse_names_in_use(name)).await?;
         // A backup of the metadata store that lacks the stream would abandon its records, so it must be refused.
         self.rollback_detector.mark().await?;
         status_of(&self.membership, &stream).await
@@ -98,6 +101,11 @@ impl StreamsApi {
         reservation: impl Send + 'static,
     ) -> Result<Appended, Failure> {
         self.ingest.clone().append(name.to_lowercase(), key, limits, lines, received, reservation).await
+    }
+
+    /// Ends a stream's silence, because a batch for it is arriving slowly, or must be sent again.
+    pub fn note_held_up_sender(&self, name: &str) {
+        self.ingest.note_held_up_sender(&name.to_lowercase());
     }
 
     /// Counts, in the node's metrics, a batch that was refused for lack of memory.
