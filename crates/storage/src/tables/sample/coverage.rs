@@ -42,7 +42,7 @@ impl SampleCoverage {
         let mut cover = |segment: &Arc<Segment>| {
             let stored = &segment.stored;
             let files = Vec::from_iter(stored.source_files.iter().map(|file| by_path.get(file.path.as_str())));
-            let mut is_read_alike = vec![stored.reading_digest == reading_digest; files.len()];
+            let mut is_read_alike = vec![segment.is_read_like(table, reading_digest); files.len()];
             for ((is_alike, file), &digest) in is_read_alike.iter_mut().zip(&files).zip(&segment.dialect_digests) {
                 *is_alike &= file.map(|&file| table.dialect_digest(file)).transpose()? == Some(digest);
             }

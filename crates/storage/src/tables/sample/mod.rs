@@ -123,7 +123,7 @@ impl Table {
     pub fn with_sample(&self, segments: Vec<Arc<Segment>>) -> Result<Table, Failure> {
         let Some(design) = segments.first().map(|segment| segment.design()) else { return Ok(self.clone()) };
         let reading_digest = self.reading_digest()?;
-        if segments.iter().any(|it| it.design() != design || it.stored.reading_digest != reading_digest) {
+        if segments.iter().any(|it| it.design() != design || !it.is_read_like(self, reading_digest)) {
             return Err(Failure::Permanent("the segments of a table's sample do not belong together".to_owned()));
         }
         let ids = Vec::from_iter(segments.iter().flat_map(|segment| segment.id().index.0.to_le_bytes()));

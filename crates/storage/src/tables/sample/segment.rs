@@ -40,7 +40,7 @@ pub struct Segment {
 pub(super) struct StoredSegment {
     design: SampleDesign,
     /// See [`Table::reading_digest`].
-    pub(super) reading_digest: u128,
+    reading_digest: u128,
     pub(super) source_files: Vec<FileEntry>,
     /// The blocks that the segment covers, including those from which no row was drawn.
     pub(super) sources: Vec<Source>,
@@ -149,6 +149,14 @@ impl Segment {
     /// Whether this process has found one of its blocks lost or damaged.
     pub fn is_damaged(&self) -> bool {
         self.is_damaged.load(Relaxed)
+    }
+
+    /// Whether it was drawn from files that were read as those of `table` are, which has this [`Table::reading_digest`].
+    ///
+    /// A stream's files are always read in one way, and only its own segments are offered to its table. Its digest holds
+    /// the path of the shared store, which changes if the cluster is moved.
+    pub(super) fn is_read_like(&self, table: &Table, reading_digest: u128) -> bool {
+        table.index.layout.folder.is_managed() || self.stored.reading_digest == reading_digest
     }
 
     pub(super) fn note_damage(&self, why: &str) {
