@@ -6,17 +6,19 @@
 //!
 //! | Where | Key | Holds |
 //! | --- | --- | --- |
-//! | metadata | `cluster` | the cluster's id, which its first node draws, a count of heartbeats, and the last one seen marked |
+//! | metadata | `cluster` | the cluster's id, which its first node draws, a count of heartbeats, the last one seen marked, and a count of accepted losses |
 //! | shared | `cluster-ID/` | everything that this cluster stores, so clusters may share a `--store` |
 //! | shared | `cluster-ID/id` | the `--store` that the cluster began with. It is written before the id is, so every node must find it |
 //! | shared | `cluster-ID/heartbeats/COUNT` | nothing: the key is a marker that the count has been reached |
 //! | shared | `cluster-ID/heartbeats/COUNT.again` | the same, from a heartbeat that found the count raised by another |
+//! | shared | `cluster-ID/heartbeats/accept-loss-COUNT` | nothing: the operator creates it, to accept a store that lacks that marker |
 //!
 //! Invariant: a marker is written only after its count is durable in the metadata store, and the count is raised only
 //! while no marker is ahead of it. So a marker that is ahead proves a rollback, and it stays ahead for good.
 //!
 //! Invariant: the marker that the record names as seen was written once, to the real store, and is not deleted until the
 //! record names a later one. So the real store always has it, and an old copy lacks it, whatever other markers it gets.
+//! An old copy that the operator accepts gets that marker, and so becomes the real store, only after the loss is counted.
 
 use std::time::Duration;
 
@@ -52,6 +54,8 @@ struct StoredCluster {
     marked: Option<u64>,
     /// Whether that marker is sure to be kept. This follows `marked`, unless a release that might delete it wrote the value.
     is_marker_kept: bool,
+    /// How often the operator has accepted an old copy of the shared store. This follows `is_marker_kept`.
+    accepted_losses: u64,
     version: Version,
 }
 
@@ -91,11 +95,24 @@ impl RollbackDetector {
     /// Fails while an old copy of the shared store is mounted in its place. Such a copy has the cluster's id, and takes
     /// writes that are gone once the real store is back. Only a folder can be swapped under a running node.
     pub(crate) async fn check_mount(&self) -> Result<(), Failure> {
+        self.check_mount_since(u64::MAX).await
+    }
+
+    /// As [`RollbackDetector::check_mount`], and also fails if there have been more than these `accepted_losses`.
+    pub(crate) async fn check_mount_since(&self, accepted_losses: u64) -> Result<(), Failure> {
         if self.store.address().is_some() {
             return Ok(());
         }
         self.store.check_identity().await?;
-        self.check().await.map(drop)
+        if self.check().await?.1.accepted_losses > accepted_losses {
+            return Err(Failure::Transient("an old copy of the shared store has been accepted".to_owned()));
+        }
+        Ok(())
+    }
+
+    /// How often the operator has accepted an old copy of the shared store.
+    pub(crate) async fn accepted_losses(&self) -> Result<u64, Failure> {
+        Ok(read(&self.meta).await?.map_or(0, |cluster| cluster.accepted_losses))
     }
 
     /// Marks all that the cluster has done so far, so that no earlier backup passes for the present.
@@ -136,11 +153,12 @@ impl RollbackDetector {
 
     /// Raises the count, and writes its marker. Returns a heartbeat that the stored record has named as seen.
     async fn raise(&self, markers: &[String], cluster: StoredCluster) -> Result<u64, Failure> {
-        let StoredCluster { mut record, marked, version, .. } = cluster;
+        let StoredCluster { mut record, marked, accepted_losses, version, .. } = cluster;
         record.heartbeats += 1;
         let (key, seen_before) = (marker_key(record.heartbeats), marked.unwrap_or(0));
         let seen = first_markers(markers).fold(seen_before, u64::max);
-        let (key, seen) = match self.meta.put_if(CLUSTER_KEY, Some(version), encode(&(&record, seen, true))).await? {
+        let value = encode(&(&record, seen, true, accepted_losses));
+        let (key, seen) = match self.meta.put_if(CLUSTER_KEY, Some(version), value).await? {
             Put::Written(_) => (key, seen),
             // Another heartbeat has raised the count since it was read here, which serves as well. Its marker must have
             // no twin, which could land in an old copy.
@@ -175,12 +193,25 @@ impl RollbackDetector {
             }
             // Only a marker that the record named both before and after the listing must be in it.
             if seen_before_listing.replace(seen) == Some(seen) {
+                if markers.contains(&acceptance_key(seen)) {
+                    self.accept_loss(cluster, seen).await?;
+                    continue;
+                }
                 return Err(Failure::Transient(format!(
                     "the shared store has gone back in time: it lacks heartbeat {seen}, which it once had. Put the \
                      current one back; or, to go on without all that was stored since, create the empty file {}",
-                    self.store.location_of(&marker_key(seen))
+                    self.store.location_of(&acceptance_key(seen))
                 )));
             }
+        }
+    }
+
+    /// Counts a loss, for streams' table writers to act on, and then gives the store the marker `seen` that it lacks.
+    async fn accept_loss(&self, cluster: StoredCluster, seen: u64) -> Result<(), Failure> {
+        let value = encode(&(&cluster.record, seen, cluster.is_marker_kept, cluster.accepted_losses + 1));
+        match self.meta.put_if(CLUSTER_KEY, Some(cluster.version), value).await? {
+            Put::Written(_) => self.store.put_file(&marker_key(seen), Bytes::new()).await,
+            Put::Conflict => Ok(()),
         }
     }
 }
@@ -202,6 +233,10 @@ fn marker_key(heartbeat: u64) -> String {
     format!("{MARKERS}/{heartbeat:020}")
 }
 
+fn acceptance_key(heartbeat: u64) -> String {
+    format!("{MARKERS}/accept-loss-{heartbeat}")
+}
+
 /// The count that a marker of either kind stands for. `None` for a stray file.
 fn count_of(key: &str) -> Option<u64> {
     key.strip_suffix(AGAIN).unwrap_or(key).rsplit('/').next()?.parse().ok()
@@ -216,7 +251,14 @@ async fn read(meta: &MetaStore) -> Result<Option<StoredCluster>, Failure> {
     let Some(entry) = meta.get(CLUSTER_KEY).await? else { return Ok(None) };
     let (record, rest) = decode_with_rest(&entry.value)?;
     let is_marker_kept = decode(rest).is_ok_and(|(_, is_kept): (u64, bool)| is_kept);
-    Ok(Some(StoredCluster { record, marked: decode(rest).ok(), is_marker_kept, version: entry.version }))
+    let accepted_losses = decode(rest).map_or(0, |(_, _, count): (u64, bool, u64)| count);
+    Ok(Some(StoredCluster {
+        record,
+        marked: decode(rest).ok(),
+        is_marker_kept,
+        accepted_losses,
+        version: entry.version,
+    }))
 }
 
 /// Reads the cluster's record. If there is none, founds a cluster with `drawn_id`, unless another node is quicker.

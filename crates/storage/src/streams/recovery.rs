@@ -143,6 +143,20 @@ impl Stream {
         format!("{}{serial:020}", checkpoints_prefix(self.id(), partition))
     }
 
+    /// The manifest in a partition's latest checkpoint among the `stored` keys. It is empty if there is none.
+    pub(super) async fn checkpointed_manifest(
+        &self,
+        partition: u32,
+        stored: &HashSet<String>,
+    ) -> Result<Manifest, Failure> {
+        let prefix = checkpoints_prefix(self.id(), partition);
+        let Some(key) = stored.iter().filter(|key| key.starts_with(&prefix)).max() else {
+            return Ok(Manifest::default());
+        };
+        let gone = || Failure::Transient(format!("{key} was deleted while it was being read"));
+        Ok(decode::<Checkpoint>(&self.stores.store.get(key).await?.ok_or_else(gone)?)?.manifest)
+    }
+
     /// Stores a checkpoint, and deletes the earlier ones. A deposed writer's has a lower serial, and so never counts.
     pub(super) async fn store_checkpoint(&self, partition: u32, checkpoint: &Checkpoint) -> Result<(), Failure> {
         let (store, prefix) = (&self.stores.store, checkpoints_prefix(self.id(), partition));

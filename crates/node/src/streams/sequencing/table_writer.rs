@@ -31,6 +31,10 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         std::thread::sleep(POLL_PERIOD);
     }
     let mut writer = TableWriter::claim(stream.clone(), *partition, now()?)?;
+    // A loss that is accepted later fails this writer before it replaces a checkpoint, and its successor acts on it.
+    let accepted_losses = owned.wait(node.rollback_detector.accepted_losses())?;
+    let check_store = || owned.wait(node.rollback_detector.check_mount_since(accepted_losses));
+    writer.accept_losses(accepted_losses, now()?, check_store)?;
     let (mut progress, mut replay) = (stream.watch(*partition), Replay::default());
     let mut committed = Instant::now();
     let mut collected_at = Instant::now();
@@ -45,7 +49,7 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         let decisions = match decisions {
             Err(failure @ Failure::Permanent(_)) => {
                 report_data_loss(owned, next, &failure);
-                return salvage(owned, &mut writer).and(Err(failure));
+                return salvage(owned, &mut writer, check_store).and(Err(failure));
             }
             decisions => decisions?,
         };
@@ -54,13 +58,13 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         }
         let is_at_end = decisions.first().is_none_or(|first| first.from.offset != writer.position().offset);
         if is_at_end && progress.borrow().halted.is_some() {
-            salvage(owned, &mut writer)?;
+            salvage(owned, &mut writer, check_store)?;
         }
         for decision in decisions {
             let rows = match stream.rows(*partition, &decision, &mut replay) {
                 Err(failure @ Failure::Permanent(_)) => {
                     report_data_loss(owned, decision.from.seq, &failure);
-                    return salvage(owned, &mut writer).and(Err(failure));
+                    return salvage(owned, &mut writer, check_store).and(Err(failure));
                 }
                 rows => rows?,
             };
@@ -76,15 +80,15 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         // Chunks without rows still advance the position, but committing only that is not urgent.
         let is_due = if writer.has_rows() { committed.elapsed() > period } else { is_gc_due };
         if writer.is_full() || (is_due && writer.position() != writer.committed()) {
-            writer.commit(now()?, || owned.wait(node.rollback_detector.check_mount()))?;
+            writer.commit(now()?, check_store)?;
             committed = Instant::now();
         }
         if is_gc_due {
             collected_at = Instant::now();
             let now = now()?;
-            owned.wait(node.rollback_detector.check_mount())?;
+            check_store()?;
             let first_needed = writer.checkpoint()?;
-            writer.check_checkpoint(|| owned.wait(node.rollback_detector.check_mount()))?;
+            writer.check_checkpoint(check_store)?;
             if writer.has_garbage(now) {
                 writer.collect_garbage(now, &owned.wait(node.pinned_parts(stream.id()))?)?;
             }
@@ -112,7 +116,11 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
 /// If the partition has halted, moves whatever its log still holds to the table, until the partition is released. The
 /// log is not trimmed from then on. Returns at once if there is nothing to salvage from: a new stream can read an
 /// existing topic, and a topic that was made again holds other records.
-fn salvage(owned: &OwnedPartition, writer: &mut TableWriter) -> Result<(), Failure> {
+fn salvage(
+    owned: &OwnedPartition,
+    writer: &mut TableWriter,
+    check_store: impl Fn() -> Result<(), Failure> + Copy,
+) -> Result<(), Failure> {
     let OwnedPartition { node, stream, partition, .. } = owned;
     if stream.definition().topic.is_some() {
         return Ok(());
@@ -123,6 +131,7 @@ fn salvage(owned: &OwnedPartition, writer: &mut TableWriter) -> Result<(), Failu
     if owned.wait(stream.check_topic())?.is_some() {
         return Ok(());
     }
+    check_store()?;
     writer.checkpoint()?;
     let mut salvage = Salvage::start(stream.clone(), *partition, &head, writer.position())?;
     loop {
@@ -132,7 +141,7 @@ fn salvage(owned: &OwnedPartition, writer: &mut TableWriter) -> Result<(), Failu
             writer.add_salvaged(rows, *offset)?;
         }
         if (next.is_none() || writer.is_full()) && writer.position() != writer.committed() {
-            writer.commit(now, || owned.wait(node.rollback_detector.check_mount()))?;
+            writer.commit(now, check_store)?;
         }
         if next.is_none() {
             owned.wait(tokio::time::sleep(COMMIT_PERIOD).map(Ok))?;

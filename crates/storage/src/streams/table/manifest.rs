@@ -44,6 +44,60 @@ pub struct TablePart {
     pub level: u8,
 }
 
+impl TablePart {
+    /// Stands for rows whose loss has been accepted, so that later rows keep their numbers. It has no file, and is never
+    /// merged: it counts as full, no other kind of part has its level, and two gaps are never adjacent.
+    pub fn gap(rows: u64) -> TablePart {
+        TablePart { name: String::new(), rows, bytes: 0, is_full: true, level: u8::MAX }
+    }
+
+    /// Whether it is a [`TablePart::gap`].
+    pub fn is_gap(&self) -> bool {
+        self.name.is_empty()
+    }
+}
+
+/// Replaces each of `parts` that `is_lost` with those parts of an `earlier` manifest that hold some of its rows and are
+/// not lost, and with gaps for the rest. Every row keeps its number, so none can be listed twice.
+pub fn without_lost(
+    parts: &[TablePart],
+    earlier: &[TablePart],
+    is_lost: impl Fn(&TablePart) -> bool,
+) -> Vec<TablePart> {
+    let is_sound = |part: &TablePart| !part.is_gap() && !is_lost(part);
+    let mut sound = Vec::new();
+    for (rows, part) in numbered(parts) {
+        if is_sound(part) {
+            sound.push((rows, part));
+        } else {
+            let is_within = |own: &Range<u64>| rows.start <= own.start && own.end <= rows.end;
+            sound.extend(numbered(earlier).filter(|(own, part)| is_within(own) && is_sound(part)));
+        }
+    }
+    let (mut kept, mut end) = (Vec::new(), 0);
+    for (rows, part) in sound {
+        kept.extend((end < rows.start).then(|| TablePart::gap(rows.start - end)));
+        kept.push(part.clone());
+        end = rows.end;
+    }
+    let total: u64 = parts.iter().map(|part| part.rows).sum();
+    kept.extend((end < total).then(|| TablePart::gap(total - end)));
+    // Full parts must stay a prefix of the list.
+    let full = kept.iter().rposition(|part| part.is_full).unwrap_or(0);
+    for part in kept[..full].iter_mut().filter(|part| !part.is_full) {
+        (part.is_full, part.level) = (true, 0);
+    }
+    kept
+}
+
+/// Each part, with the numbers of its rows.
+fn numbered(parts: &[TablePart]) -> impl Iterator<Item = (Range<u64>, &TablePart)> {
+    parts.iter().scan(0, |end, part| {
+        let start = std::mem::replace(end, *end + part.rows);
+        Some((start..*end, part))
+    })
+}
+
 /// A range of parts to merge into one.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Merge {
@@ -80,6 +134,25 @@ pub fn merged(parts: &[TablePart], name: String, full_bytes: u64) -> TablePart {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_lost_part_gives_way_to_its_earlier_parts_and_a_gap_that_is_never_merged() {
+        let file = |name: &str, rows| TablePart { name: name.to_owned(), rows, bytes: 1, is_full: false, level: 0 };
+        let earlier = [file("a", 1), file("lost", 2), file("b", 3)];
+        let now = [file("a", 1), file("lost", 9), file("lost", 5), file("c", 6)];
+        let mut parts = without_lost(&now, &earlier, |part| part.name == "lost");
+        let listed = Vec::from_iter(parts.iter().map(|part| (part.name.as_str(), part.rows)));
+        assert_eq!(listed, [("a", 1), ("", 2), ("b", 3), ("", 9), ("c", 6)]);
+        for _ in 0..1000 {
+            parts.push(file("new", 1));
+            while let Some(Merge::Files(range) | Merge::Indexes(range)) = next_merge(&parts, 10) {
+                assert!(!parts[range.clone()].iter().any(TablePart::is_gap));
+                let part = merged(&parts[range.clone()], "merged".to_owned(), 10);
+                parts.splice(range, [part]);
+            }
+        }
+        assert!(parts.len() < 30, "{} parts", parts.len());
+    }
 
     #[test]
     fn a_manifest_stays_short_and_a_row_is_written_few_times() {

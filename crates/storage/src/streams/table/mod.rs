@@ -7,11 +7,15 @@
 //! files into larger indexes, so a manifest stays a few dozen entries long. A version of the table is a
 //! [`TableSnapshot`]: a list of parts, which each node concatenates for itself. So neither a commit nor a snapshot
 //! costs more as the table grows.
+//!
+//! A part whose file is missing fails every query of its table. It is left out only once, when the operator has accepted
+//! the loss that an old copy of the shared store means: see [`TableWriter::accept_losses`].
 
 mod manifest;
 mod memory;
 mod writer;
 
+use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,7 +30,7 @@ use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::manifest::Manifest;
-use self::manifest::TablePart;
+use self::manifest::{TablePart, without_lost};
 pub(super) use self::memory::FileMemory;
 pub use self::writer::TableWriter;
 use super::chunk::REJECTED;
@@ -130,7 +134,8 @@ impl Stream {
     /// A snapshot of one of the stream's tables, as it is now.
     pub async fn table_snapshot(&self, kind: StreamTable) -> Result<TableSnapshot, Failure> {
         let manifests = self.manifests().await?;
-        let names = manifests.iter().flat_map(|manifest| &manifest.parts[kind as usize]).map(|part| part.name.clone());
+        let parts = manifests.iter().flat_map(|manifest| &manifest.parts[kind as usize]);
+        let names = parts.filter(|part| !part.is_gap()).map(|part| part.name.clone());
         let (files, indexes): (Vec<_>, _) =
             [FIRST_FILE.to_owned()].into_iter().chain(names).partition(|name| is_file(name));
         let parts = self.stores.parts(files.iter().map(|name| kind.key(self.id(), name)).collect()).await?;
@@ -156,10 +161,14 @@ impl Stream {
 
     pub(super) async fn create_tables(&self) -> Result<(), Failure> {
         for kind in StreamTable::BOTH {
-            let bytes = writer::ParquetBuffer::new(self.schema_of(kind))?.finish()?;
-            self.stores.store.put_file(&kind.key(self.id(), FIRST_FILE), bytes).await?;
+            self.create_table(kind).await?;
         }
         Ok(())
+    }
+
+    async fn create_table(&self, kind: StreamTable) -> Result<(), Failure> {
+        let bytes = writer::ParquetBuffer::new(self.schema_of(kind))?.finish()?;
+        self.stores.store.put_file(&kind.key(self.id(), FIRST_FILE), bytes).await
     }
 
     /// The keys of all the files that the tables need, if a partition has this manifest.
@@ -167,18 +176,43 @@ impl Stream {
         let mut keys = Vec::new();
         for kind in StreamTable::BOTH {
             keys.push(kind.key(self.id(), FIRST_FILE));
-            for part in &manifest.parts[kind as usize] {
-                let key = kind.key(self.id(), &part.name);
-                if is_file(&key) {
-                    keys.push(key);
-                    continue;
-                }
-                let index = self.stores.part(key).await?;
-                let paths = (0..index.block_count()).map(|block| index.path(block));
-                keys.extend(paths.filter_map(|path| Some(kind.key(self.id(), path.file_name()?.to_str()?))));
+            for part in manifest.parts[kind as usize].iter().filter(|part| !part.is_gap()) {
+                keys.extend(self.files_of_part(kind, part).await?);
             }
         }
         Ok(keys)
+    }
+
+    async fn files_of_part(&self, kind: StreamTable, part: &TablePart) -> Result<Vec<String>, Failure> {
+        let key = kind.key(self.id(), &part.name);
+        if is_file(&key) {
+            return Ok(vec![key]);
+        }
+        let index = self.stores.part(key).await?;
+        let paths = (0..index.block_count()).map(|block| index.path(block));
+        Ok(paths.filter_map(|path| Some(kind.key(self.id(), path.file_name()?.to_str()?))).collect())
+    }
+
+    /// What a partition with this manifest can still list of each table, in an old copy of the shared store. If the
+    /// stream is newer than that copy, its tables are created again.
+    async fn surviving_parts(&self, partition: u32, manifest: &Manifest) -> Result<[Vec<TablePart>; 2], Failure> {
+        let stored = HashSet::from_iter(self.stores.store.list(&format!("streams/{}", self.id())).await?);
+        let earlier = self.checkpointed_manifest(partition, &stored).await?;
+        let mut surviving: [Vec<TablePart>; 2] = Default::default();
+        for kind in StreamTable::BOTH {
+            if !stored.contains(&kind.key(self.id(), FIRST_FILE)) {
+                self.create_table(kind).await?;
+            }
+            let (parts, earlier) = (&manifest.parts[kind as usize], &earlier.parts[kind as usize]);
+            let mut whole = HashSet::new();
+            for part in parts.iter().chain(earlier).filter(|part| stored.contains(&kind.key(self.id(), &part.name))) {
+                if self.files_of_part(kind, part).await?.iter().all(|key| stored.contains(key)) {
+                    whole.insert(&part.name);
+                }
+            }
+            surviving[kind as usize] = without_lost(parts, earlier, |part| !whole.contains(&part.name));
+        }
+        Ok(surviving)
     }
 
     /// Reads `rows` of a partition, counted from its first row. `None` if the table does not have them all yet.
@@ -200,6 +234,13 @@ impl Stream {
         for (part, rows) in
             overlapping(&manifest.parts[StreamTable::Records as usize], rows, |part: &&TablePart| part.rows)
         {
+            if part.is_gap() {
+                return Err(Failure::Permanent(format!(
+                    "this query needs records of the stream {} that were lost when an old copy of the shared store was \
+                     accepted: start it again from a later time",
+                    self.name()
+                )));
+            }
             // The file may have been merged and deleted while this thread was paused. A retry reads the new manifest,
             // so the failure is transient.
             let passing = |failure: Failure| Failure::Transient(failure.to_string());

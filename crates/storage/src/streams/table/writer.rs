@@ -23,7 +23,7 @@ use super::StreamTable;
 use super::manifest::{FULL_BYTES, Manifest, Merge, TablePart, merged, next_merge};
 use crate::meta::Version;
 use crate::streams::recovery::Checkpoint;
-use crate::streams::{ChunkRows, Stream, decode, encode, fenced_put};
+use crate::streams::{ChunkBuilder, ChunkRows, Stream, decode, encode, fenced_put};
 use crate::tables::{Table, finish_sealed};
 
 /// Each row group becomes one block of the table.
@@ -53,6 +53,8 @@ pub struct TableWriter {
     stream: Arc<Stream>,
     partition: u32,
     manifest: Manifest,
+    /// How many of the cluster's accepted losses the manifest allows for. Unless zero, it follows the stored manifest.
+    accepted_losses: u64,
     version: Option<Version>,
     /// The position after the chunks added so far, committed or not.
     position: Position,
@@ -67,11 +69,14 @@ impl TableWriter {
     pub fn claim(stream: Arc<Stream>, partition: u32, now: Micros) -> Result<TableWriter, Failure> {
         let stored = stream.stores.runtime.block_on(stream.stores.meta.get(&stream.manifest_key(partition)))?;
         let manifest = stored.as_ref().map_or(Ok(Manifest::default()), |stored| decode(&stored.value))?;
+        let accepted_losses = stored.as_ref().and_then(|stored| decode::<(Manifest, u64)>(&stored.value).ok());
+        let accepted_losses = accepted_losses.map_or(0, |(_, count)| count);
         let (position, version) = (manifest.position, stored.map(|stored| stored.version));
         let mut writer = TableWriter {
             stream,
             partition,
             manifest,
+            accepted_losses,
             version,
             position,
             buffers: [None, None],
@@ -87,6 +92,43 @@ impl TableWriter {
         writer.manifest.epoch += 1;
         writer.store_manifest()?;
         Ok(writer)
+    }
+
+    /// Takes the rows that the shared store lacks out of the tables, and says so in `NAME_rejected`, if the operator has
+    /// accepted a loss since this was last done. `count` is how many have ever been accepted.
+    ///
+    /// Call it straight after the claim: the store's old checkpoint names the files that have since been merged away, and
+    /// a new checkpoint would replace it.
+    pub fn accept_losses(
+        &mut self,
+        count: u64,
+        now: Micros,
+        check_store: impl Fn() -> Result<(), Failure>,
+    ) -> Result<(), Failure> {
+        if count <= self.accepted_losses {
+            return Ok(());
+        }
+        check_store()?;
+        let (stream, partition) = (self.stream.clone(), self.partition);
+        let surviving = stream.stores.runtime.block_on(stream.surviving_parts(partition, &self.manifest))?;
+        let in_gaps = |parts: &[TablePart]| parts.iter().filter(|it| it.is_gap()).map(|it| it.rows).sum::<u64>();
+        let [records, rejected] = StreamTable::BOTH.map(|kind| {
+            in_gaps(&surviving[kind as usize]).saturating_sub(in_gaps(&self.manifest.parts[kind as usize]))
+        });
+        self.manifest.retired.retain(|(kind, name, _)| surviving[*kind as usize].iter().all(|it| it.name != *name));
+        self.manifest.parts = surviving;
+        self.accepted_losses = count;
+        if records + rejected > 0 {
+            let why = format!(
+                "an old copy of the shared store was accepted, and partition {partition} lost {records} of its records \
+                 and {rejected} of its rejected lines"
+            );
+            tracing::error!(stream = stream.name(), why, "the stream's tables go on without some rows");
+            let mut note = ChunkBuilder::new(&stream);
+            note.note_loss(self.position.offset, why);
+            self.buffer(&note.finish(self.position, now)?.0)?;
+        }
+        self.commit(now, check_store)
     }
 
     /// The position after the last committed chunk.
@@ -296,7 +338,11 @@ impl TableWriter {
         self.manifest.serial += 1;
         self.manifest.retired.truncate(RETIRED_MAX);
         let (stores, key) = (&self.stream.stores, self.stream.manifest_key(self.partition));
-        let writing = fenced_put(&stores.meta, &key, self.version, encode(&self.manifest));
+        let value = match self.accepted_losses {
+            0 => encode(&self.manifest),
+            count => encode(&(&self.manifest, count)),
+        };
+        let writing = fenced_put(&stores.meta, &key, self.version, value);
         self.version = Some(stores.runtime.block_on(writing)?);
         Ok(())
     }

@@ -1,0 +1,147 @@
+"""Once the loss that an old copy of the shared store means has been accepted, the rest of a stream must be usable."""
+
+import re
+import shutil
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from support.binary import Firstlight
+from support.bugs import known_bug
+from support.cluster import Cluster, running_cluster
+from support.machines import SMALL
+from support.processes import wait_until
+from support.scans import answer, create, deliver, status, within
+from support.streams import scan, wait_for_records
+
+IDS = "SELECT id FROM scans ORDER BY id"
+NOTES = "SELECT * FROM scans_rejected"
+MERGED_AT = 8
+"""So many small files are merged into one."""
+
+
+@pytest.fixture
+def cluster(tmp_path) -> Iterator[Cluster]:
+    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
+        yield cluster
+
+
+def store_record(cluster: Cluster, number: int) -> None:
+    """Puts a record in a file of its own. Records are numbered from 0."""
+    deliver(cluster.api, [scan(number, time.time())], str(number))
+    wait_for_records(cluster, "scans", number + 1)
+
+
+def files(cluster: Cluster) -> set[Path]:
+    return set(cluster.store_folder.glob("streams/*/table/0-*.parquet"))
+
+
+def back_up(cluster: Cluster, tmp_path: Path) -> Path:
+    cluster.down()
+    backup = shutil.copytree(cluster.store_folder, tmp_path / "backup")
+    cluster.up()
+    return backup
+
+
+def restore_and_accept(cluster: Cluster, backup: Path, keeps_decisions: bool = True) -> None:
+    """A lost page of decisions stops the stream, and when one is written depends on timing. So those may be kept."""
+    store = cluster.store_folder
+
+    def heartbeats(folder: Path) -> list[int]:
+        return [int(marker.name) for marker in folder.glob("heartbeats/*") if marker.name.isdigit()]
+
+    backed_up = max(heartbeats(backup), default=0)
+    wait_until(lambda: min(heartbeats(store), default=0) > backed_up + 1, "the backup is known to be old")
+    cluster.down()
+    for decisions in store.glob("streams/*/decisions") if keeps_decisions else []:
+        shutil.copytree(decisions, backup / decisions.relative_to(store), dirs_exist_ok=True)
+    shutil.rmtree(store)
+    backup.rename(store)
+    refusal = cluster.firstlight.fail("cluster", "up", dir=cluster.folder)
+    Path(re.findall(r"create the empty file (\S+\d)", refusal)[-1]).touch()
+    cluster.up()
+
+
+def merge_the_first_file_away(cluster: Cluster) -> None:
+    for number in range(1, MERGED_AT):
+        store_record(cluster, number)
+    wait_until(lambda: len(files(cluster)) > MERGED_AT, "the files have been merged")
+
+
+def test_a_stream_goes_on_without_what_an_old_store_lacks_and_drops_nothing_later(cluster, tmp_path):
+    create(cluster.api, "1h", partitions=1, idle="1h")
+    store_record(cluster, 0)
+    [first] = files(cluster)
+    backup = back_up(cluster, tmp_path)
+    store_record(cluster, 1)
+    restore_and_accept(cluster, backup)
+
+    store_record(cluster, 2)
+    assert answer(cluster.api, IDS) == [{"id": 0}, {"id": 2}]
+    assert "scans" in cluster.run("table", "list")
+    [note] = answer(cluster.api, NOTES)
+    assert "lost 1 of its records" in str(note)
+
+    # Nobody has accepted the loss of this file, which a new table writer finds missing.
+    cluster.down()
+    hidden = first.rename(tmp_path / "hidden")
+    cluster.up()
+    store_record(cluster, 3)
+    assert first.name in answer(cluster.api, IDS)
+    hidden.rename(first)
+    assert answer(cluster.api, IDS) == [{"id": 0}, {"id": 2}, {"id": 3}]
+    assert answer(cluster.api, NOTES) == [note]
+
+
+def test_a_stream_that_is_newer_than_an_accepted_store_goes_on(cluster, tmp_path):
+    backup = back_up(cluster, tmp_path)
+    create(cluster.api, "1h", partitions=1, idle="1h")
+    store_record(cluster, 0)
+    restore_and_accept(cluster, backup)
+    store_record(cluster, 1)
+    assert answer(cluster.api, IDS) == [{"id": 1}]
+
+
+def test_an_old_stores_file_that_was_merged_away_is_read_again_though_the_stream_stops(cluster, tmp_path):
+    create(cluster.api, "1h", partitions=1, idle="1h")
+    store_record(cluster, 0)
+    [first] = files(cluster)
+
+    def is_checkpointed() -> bool:
+        checkpoints = (it for it in cluster.store_folder.glob("streams/*/checkpoints/0/*") if it.name.isdigit())
+        try:
+            return any(first.name.encode() in checkpoint.read_bytes() for checkpoint in checkpoints)
+        except FileNotFoundError:
+            return False
+
+    wait_until(is_checkpointed, "a checkpoint names the file")
+    backup = back_up(cluster, tmp_path)
+    merge_the_first_file_away(cluster)
+    records = MERGED_AT
+    while not any(cluster.store_folder.glob("streams/*/decisions/0/*.copy")):
+        deliver(cluster.api, [scan(records, time.time())], str(records))
+        records += 1
+        time.sleep(0.2)
+    # The head keeps a full page until the next decision.
+    wait_for_records(cluster, "scans", records)
+    store_record(cluster, records)
+    restore_and_accept(cluster, backup, keeps_decisions=False)
+
+    assert within(30, lambda: "its table can still be queried" in str(status(cluster.api)["warnings"]))
+    assert within(30, lambda: answer(cluster.api, IDS) == [{"id": 0}])
+    assert f"lost {records} of its records" in str(answer(cluster.api, NOTES))
+
+
+@known_bug("store-accepted-copy-loses-its-last-seconds")
+def test_an_old_stores_file_that_is_newer_than_its_checkpoint_is_read_again(cluster, tmp_path):
+    create(cluster.api, "1h", partitions=1, idle="1h")
+    store_record(cluster, 0)
+    backup = back_up(cluster, tmp_path)
+    # As it nearly always is, the cluster was stopped before the first checkpoint.
+    shutil.rmtree(next(backup.glob("streams/*")) / "checkpoints", ignore_errors=True)
+    merge_the_first_file_away(cluster)
+    restore_and_accept(cluster, backup)
+    store_record(cluster, MERGED_AT)
+    assert answer(cluster.api, IDS) == [{"id": 0}, {"id": MERGED_AT}]
