@@ -10,7 +10,7 @@
 program, for good, with "One group's values take over 13 MiB".
 
 **Cause.** The merge of runs checks a group's size after the program has combined it, outside the code that turns a
-failure into a window's error. It also added up the group's rows in all panes.
+failure into a window's error. It also added up the group's rows in all panes, which is [mended](windows-backlog-outgrows-memory.md).
 
 **Tried.** The merge handed such a group to the job's program, and a continuous one failed just the panes that were over
 the limit. The job then no longer failed, but in most runs on busy cores it gave no windows for over a minute, perhaps

@@ -61,6 +61,11 @@ impl Windowing {
         self.slide < self.size
     }
 
+    /// The most windows that one record is in.
+    pub fn overlap(self) -> u64 {
+        self.size.unsigned_abs().div_ceil(self.slide.unsigned_abs())
+    }
+
     /// The times in `window`.
     pub fn bounds(self, window: WindowId) -> Range<i64> {
         window * self.slide..window * self.slide + self.size

@@ -54,6 +54,11 @@ pub trait Program: Send + Sync {
     /// Merges pages that stand for different chunks into one, with a single row for each key.
     fn combine(&self, pages: &[Page]) -> Result<Page>;
 
+    /// The size of the largest group in a page of one hash. Only a continuous job has several there, one for each pane.
+    fn largest_group_bytes(&self, page: &Page) -> Result<u64> {
+        Ok(runs::used_bytes(page))
+    }
+
     /// The code of each stage in the plan's stage graph, in order. Most programs have none.
     fn stages(&self) -> &[Arc<dyn Stage>] {
         &[]
@@ -74,6 +79,10 @@ pub trait Program: Send + Sync {
 impl<P: Program + ?Sized> Combine for &P {
     fn merge(&self, pages: &[Page]) -> Result<Page> {
         self.combine(pages)
+    }
+
+    fn group_bytes(&self, page: &Page) -> Result<u64> {
+        self.largest_group_bytes(page)
     }
 }
 

@@ -16,10 +16,19 @@ use crate::budget::reserve_if_large;
 use crate::error::Result;
 use crate::page::{HashRange, Page, Pages};
 
+/// A continuous job's group counts apart in each pane. But all its panes share a hash, and so are in memory together,
+/// several times over. They may take this many times what one group may.
+const GROUPS_IN_A_HASH_MAX: u64 = 3;
+
 /// A cheap handle on the code that merges one kind of page: a program's state, or a stage's output.
 pub trait Combine: Clone + Send {
     /// Merges pages into one that has a single row for each key. It must be associative and commutative.
     fn merge(&self, pages: &[Page]) -> Result<Page>;
+
+    /// The size of the largest group in a page of one hash.
+    fn group_bytes(&self, page: &Page) -> Result<u64> {
+        Ok(used_bytes(page))
+    }
 }
 
 /// The combined rows of `runs` in `range`. No work is done until the first page is asked for.
@@ -108,17 +117,23 @@ impl<C: Combine> MergePass<C> {
             reserve_if_large(2 * pieces.iter().map(used_bytes).sum::<u64>() as usize)?;
         }
         let pages = split(self.combiner.merge(&pieces)?, self.budget.page_bytes);
-        if pages
-            .iter()
-            .any(|page| hashes_of(page).end - hashes_of(page).start == 1 && used_bytes(page) > self.budget.group_bytes)
-        {
+        for page in pages.iter().filter(|page| hashes_of(page).end - hashes_of(page).start == 1) {
+            self.check_group(page)?;
+        }
+        Ok(pages)
+    }
+
+    /// Fails if the rows of one hash, which are all of `page`, are too large to go on merging.
+    fn check_group(&self, page: &Page) -> Result<()> {
+        let (bytes, limit) = (used_bytes(page), self.budget.group_bytes);
+        if bytes > limit && (bytes > GROUPS_IN_A_HASH_MAX * limit || self.combiner.group_bytes(page)? > limit) {
             return Err(Failure::Permanent(format!(
                 "One group's values take over {} MiB, which is all that a node can give them. A percentile or a DISTINCT \
                  aggregate keeps each distinct value: round the values, raise --memory, or spread them with a lower --small-rows",
                 self.budget.group_bytes >> 20
             )));
         }
-        Ok(pages)
+        Ok(())
     }
 
     /// Where the next hash window ends. Hashes are uniform, so the density of the current pages says how wide a window

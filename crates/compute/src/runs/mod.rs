@@ -41,7 +41,7 @@ pub use codec::{decode, encode};
 pub use merge::Combine;
 pub use run::{Run, RunWriter};
 pub use run_set::RunSet;
-pub(crate) use sizing::copy;
 pub use sizing::unshared;
+pub(crate) use sizing::{copy, used_bytes};
 pub use snapshot::Snapshot;
 pub use store::RunStore;

@@ -118,7 +118,7 @@ fn pinned_bytes(page: &Page) -> u64 {
 }
 
 /// The memory that a copy of the page would take.
-pub(super) fn used_bytes(page: &Page) -> u64 {
+pub(crate) fn used_bytes(page: &Page) -> u64 {
     page.batch().columns().iter().map(|column| used_by(column) as u64).sum()
 }
 

@@ -36,7 +36,7 @@ use crate::budget;
 use crate::error::Result;
 use crate::page::{HashRange, Page, Pages};
 use crate::program::{Coverage, MapOutput, Program, ProgramAnswer, WindowAnswers};
-use crate::runs::{Purpose, Run, RunStore, RunWriter, Snapshot};
+use crate::runs::{Purpose, Run, RunStore, RunWriter, Snapshot, used_bytes};
 
 /// An estimate shows this many of the open windows, from the oldest.
 const OPEN_WINDOWS_SHOWN: usize = 4;
@@ -181,6 +181,14 @@ impl Program for Windowed {
             panes::split(page)?.into_iter().for_each(|(pane, part)| by_pane.entry(pane).or_default().push(part));
         }
         panes::join(by_pane.into_iter().map(|(pane, parts)| Ok((pane, self.combine_pane(parts)?))), &*self.inner)
+    }
+
+    fn largest_group_bytes(&self, page: &Page) -> Result<u64> {
+        let bytes = panes::split(page)?.into_iter().map(|(_, state)| match state {
+            PaneState::Rows(page) => used_bytes(&page),
+            PaneState::Failed { .. } => 0,
+        });
+        Ok(bytes.max().unwrap_or(0))
     }
 
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes> {

@@ -28,6 +28,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 use super::late_records::LateRecords;
 use super::runner::CoordinatorRunner;
+use crate::cluster::membership::Membership;
 use crate::cluster::rollback::RollbackDetector;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of};
@@ -35,10 +36,17 @@ use crate::jobs::loader::ProgramLoader;
 use crate::scheduler::Priority;
 use crate::streams::continuous::{chunk_count, window_store};
 
-/// The most that one target frontier adds. This bounds how many windows one cut closes, and so the memory that catching
-/// up on a backlog takes.
+/// The most that one target frontier adds.
 const RECORDS_MAX: u64 = 4 << 20;
 const CHUNKS_MAX: u64 = 2048;
+
+/// The windows that one cut closes are all in memory at once, several times over. So a frontier that closes any takes
+/// only one record for each this many bytes of a node's memory, and a backlog is closed by many cuts.
+const MEMORY_PER_RECORD_BYTES: u64 = 4 << 10;
+
+/// A record counts once for each hopping window that holds it, but only when a frontier closes this many. Each cut also
+/// computes a few open windows, so cuts that closed fewer might never catch up.
+const HOPS_MIN: i64 = 16;
 
 /// This many new records are mapped without waiting for the refresh period, while their sequencers still cache them.
 const RECORDS_EAGER: u64 = 1 << 20;
@@ -54,6 +62,7 @@ const PIN_PERIOD: Duration = Duration::from_secs(60);
 
 /// Performs the window actions of one coordinator, in one epoch.
 pub(super) struct WindowDriver {
+    membership: Membership,
     streams: Arc<Streams>,
     store: SharedStore,
     loader: ProgramLoader,
@@ -92,6 +101,7 @@ impl WindowDriver {
     pub(super) fn new(runner: &CoordinatorRunner, job: &Arc<Job>) -> Option<Arc<WindowDriver>> {
         Some(Arc::new(WindowDriver {
             continuous: job.plan.continuous.clone()?,
+            membership: runner.membership.clone(),
             streams: runner.streams.clone(),
             store: runner.records.store().clone(),
             loader: runner.loader.clone(),
@@ -221,8 +231,22 @@ impl WindowDriver {
             PartitionCursor { seq, watermark, decided: position.seq, ahead: VecDeque::new() }
         };
         let mut cursors: Vec<PartitionCursor> = from.end.prefixes().iter().zip(progress).map(cursor).collect();
+        // A window closes only when every partition's watermark has passed it.
+        let first_open = |cursors: &[PartitionCursor]| {
+            let watermark = cursors.iter().map(|cursor| cursor.watermark).min().unwrap_or(MIN_TIME);
+            self.continuous.windowing.first_open_at(watermark).max(from.first_open)
+        };
+        let memory_bytes = self.membership.members().iter().map(|member| member.memory_bytes).min();
+        let affordable = memory_bytes.map_or(RECORDS_MAX, |bytes| (bytes / MEMORY_PER_RECORD_BYTES).max(1));
+        let fills_memory = |records: u64, closed: i64| {
+            let copies = if closed < HOPS_MIN { 1 } else { self.continuous.windowing.overlap() };
+            closed > 0 && records * copies >= affordable
+        };
         let (mut chunks, mut records) = (0, 0);
-        while chunks < CHUNKS_MAX && records < RECORDS_MAX {
+        while chunks < CHUNKS_MAX
+            && records < RECORDS_MAX
+            && !fills_memory(records, first_open(&cursors).saturating_sub(from.first_open))
+        {
             let unfinished = cursors.iter_mut().zip(0..).filter(|(cursor, _)| cursor.seq < cursor.decided);
             let Some((cursor, partition)) = unfinished.min_by_key(|(cursor, _)| (cursor.watermark, cursor.seq)) else {
                 break;
@@ -232,17 +256,22 @@ impl WindowDriver {
             }
             let missing =
                 || Failure::Transient(format!("the stored decisions of partition {partition} could not be read"));
+            let next = cursor.ahead.front().ok_or_else(missing)?;
+            // The partition was further on than was known, so another may come first. If each frontier took a chunk of
+            // every partition, those with long chunks would run ever further ahead, and their windows would stay open.
+            if cursor.watermark < next.from.watermark {
+                cursor.watermark = next.from.watermark;
+                continue;
+            }
             let Decision { from, to, .. } = cursor.ahead.pop_front().ok_or_else(missing)?;
             cursor.seq = to.seq;
             cursor.watermark = to.watermark;
             chunks += 1;
             records += to.counts.rows() - from.counts.rows();
         }
-        // A window closes only when every partition's watermark has passed it.
-        let watermark = cursors.iter().map(|cursor| cursor.watermark).min().unwrap_or(MIN_TIME);
         let target_frontier = TargetFrontier {
             end: cursors.iter().map(|cursor| chunk_count(cursor.seq)).collect::<Result<Vec<_>, _>>()?.into(),
-            first_open: self.continuous.windowing.first_open_at(watermark).max(from.first_open),
+            first_open: first_open(&cursors),
             is_behind: cursors.iter().any(|cursor| cursor.seq < cursor.decided),
         };
         Ok((target_frontier, records))

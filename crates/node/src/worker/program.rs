@@ -62,6 +62,10 @@ impl Program for YieldingProgram {
         self.program.combine(pages)
     }
 
+    fn largest_group_bytes(&self, page: &Page) -> Result<u64> {
+        self.program.largest_group_bytes(page)
+    }
+
     fn stages(&self) -> &[Arc<dyn Stage>] {
         self.program.stages()
     }
@@ -91,6 +95,10 @@ impl Combine for Merger {
             Some(stage) => stage_of(&*self.program, stage)?.combine(pages),
             None => self.program.combine(pages),
         }
+    }
+
+    fn group_bytes(&self, page: &Page) -> Result<u64> {
+        self.program.largest_group_bytes(page)
     }
 }
 
