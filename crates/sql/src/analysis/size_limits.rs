@@ -10,6 +10,13 @@ const SMALL_ROWS: u64 = 4_000_000;
 /// A table that would take more memory than this on every node is not small, however few its rows.
 const SMALL_BYTES: u64 = 256 << 20;
 
+/// The most memory that a window function with a `PARTITION BY` may take on one node, where it cannot spill.
+const WINDOW_BYTES: u64 = 64 << 20;
+
+/// What such a function takes for each row, as measured: so many copies of the row, and so many bytes more.
+const WINDOW_ROW_COPIES: u64 = 4;
+const WINDOW_ROW_BYTES: u64 = 192;
+
 /// A guess at the width of a variable-length value.
 const BYTES_IN_A_STRING: usize = 24;
 
@@ -30,6 +37,12 @@ impl SizeLimits {
     pub(crate) fn holds_in_stages(self, path: &ScanPath) -> bool {
         let rows = path.table_rows();
         rows <= self.rows_in_stages() && rows * row_bytes(path) <= SMALL_BYTES
+    }
+
+    /// Whether one node can run a window function over the rows that are read of this table.
+    pub(crate) fn holds_in_a_window(self, path: &ScanPath) -> bool {
+        let affordable = WINDOW_BYTES / (WINDOW_ROW_COPIES * row_bytes(path) + WINDOW_ROW_BYTES);
+        path.rows_in(path.needed_blocks()) <= self.0.unwrap_or(affordable)
     }
 
     /// Whether a single-stage plan can broadcast this table. Only blocks that survive pruning count, and rows that are

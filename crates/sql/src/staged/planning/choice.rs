@@ -57,14 +57,24 @@ impl Choices {
     }
 }
 
-/// The path of the table that a multi-stage plan samples: the largest, unless all are small.
+/// The path of the table that a multi-stage plan samples: the largest, unless all are small. Then it is the
+/// largest that [overloads a window function](overloads_window), since a sampled table's rows are always spread.
 pub(super) fn sampled_path(plan: &LogicalPlan, options: &Options) -> Option<ScanPath> {
     // Between two scans of one table, prefer the one whose rows drive the result to one that a join only looks up.
     let is_looked_in = |path: &ScanPath| {
         path.operators.iter().any(|operator| matches!(operator.plan, LogicalPlan::Join(_)) && !operator.is_row_wise())
     };
     let large = ScanPath::all_in(plan).into_iter().filter(|path| !SizeLimits::of(options).holds_in_stages(path));
-    large.min_by_key(|path| (Reverse(path.table_rows()), is_looked_in(path)))
+    let windowed = || ScanPath::all_in(plan).into_iter().filter(|path| overloads_window(path, options));
+    let rank = |path: &ScanPath| (Reverse(path.table_rows()), is_looked_in(path));
+    large.min_by_key(rank).or_else(|| windowed().min_by_key(rank))
+}
+
+/// Whether the table's rows go straight to a window function that stages could spread, and are too many for one node.
+fn overloads_window(path: &ScanPath, options: &Options) -> bool {
+    let barrier = path.operators.get(path.row_wise().len()).map(|operator| &operator.plan);
+    matches!(barrier, Some(LogicalPlan::Window(window)) if !shared_partition_keys(window).is_empty())
+        && !SizeLimits::of(options).holds_in_a_window(path)
 }
 
 /// The branches of a union that are sampled in place of the largest table, which is one of them. It may be small.
@@ -113,6 +123,9 @@ pub(crate) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result<bool> {
         return Ok(true);
     }
     let Some(split) = split else { return Ok(false) };
+    if overloads_window(&split.path, options) {
+        return Ok(true);
+    }
     let overloads_coordinator = may_overload_coordinator(&split, options)?;
     let regroups = split.regrouping.as_ref().is_some_and(|node| !node.group_expr.is_empty());
     let small = size_limits.rows_in_stages();
