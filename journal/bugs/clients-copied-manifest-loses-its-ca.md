@@ -1,6 +1,6 @@
 # A copy of `cluster.json` in another folder no longer reaches a cluster with TLS
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](clients-moved-cluster-keeps-old-paths.md)
@@ -10,4 +10,6 @@
 
 **Cause.** The path of the authority is always derived from the folder, even if that folder has no such file.
 
-**Tried.** Nothing yet.
+**Fix.** The path is replaced only if the folder has a certificate of its own.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A reader that resumes a job by its id in capitals gets 409
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](windows-numbers-repeat-after-recovery.md)
@@ -10,4 +10,6 @@
 
 **Cause.** An id is read in either case, but whatever differs from its lower-case form is then taken for a name.
 
-**Tried.** Nothing yet.
+**Fix.** A reader resumes by name only if it gave the job's name.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A prepared statement is refused as changed when a new value gives one computed column another's old name
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](clients-prepared-columns-change.md)
@@ -11,3 +11,7 @@ and then with 2 and 1. That failed with `cached plan must not change result type
 described fails if just one of its values is NULL. The build before the fix answers both.
 
 **Cause.** A name that has moved counts as a change, and a computed column's name holds its parameter's value.
+
+**Fix.** A name that could hold a parameter's value, since it has a quote or a cast, is not compared. Its type still is.
+
+**Cost.** None.

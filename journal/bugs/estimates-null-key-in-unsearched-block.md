@@ -1,6 +1,6 @@
 # From over 1,024 blocks, a key of time that is NULL for a few times can still get an interval of no width that is far off
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](estimates-rows-outside-their-time-stratum.md)
@@ -11,3 +11,7 @@ The job stopped at 37,521 ± 0 for 651,850. Two seeds of 20 stopped so, and 12 o
 
 **Cause.** Whether some time shares NULL's key is asked only of the 1,024 blocks that are searched. Every block is then placed, so
 the NULL key gets a stratum of one block.
+
+**Fix.** The strata are dropped if a key of time is NULL at any probe by which a block is placed.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A Python reducer of batches gets whole float keys as a column of integers, and fails on large ones
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](programs-equal-keys-are-split.md)
@@ -10,3 +10,7 @@
 The package before the fix is right on both.
 
 **Cause.** A whole float is written as an integer, and a batch's type is inferred from the keys that happen to share it.
+
+**Fix.** That part of the fix was undone: a whole float stays a float. So [`0` and `0.0` are two keys](programs-equal-keys-are-split.md) again.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # As a node's link to etcd heals, a revoked administrator can still make a token by a late body, or cancel another user's query
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 4
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](security-revoked-before-the-watch-catches-up.md)
@@ -11,3 +11,7 @@ working tokens in 6 of 7 heals, and in none of 7 with no cut. A cancel of anothe
 
 **Cause.** The store is asked when a request's head arrives, and while its body is awaited only the watch is. A cancel is an analyst's
 route, so the store is not asked at all.
+
+**Fix.** The store is asked once the body has been read, and also before another user's job is cancelled.
+
+**Cost.** One more read of the metadata store for such a cancel.

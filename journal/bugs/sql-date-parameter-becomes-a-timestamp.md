@@ -1,6 +1,6 @@
 # On the PostgreSQL port, `day BETWEEN $1 AND now()` refuses JDBC's dates, and loses its first day if `$1` has a time
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](sql-parameter-loses-its-time-of-day.md)
@@ -11,3 +11,8 @@ was 1, where PostgreSQL's is 3. The build before the fix agrees with PostgreSQL 
 
 **Cause.** Any cast of a date parameter to a timestamp makes it a timestamp, even the cast to the common type of a `BETWEEN` or an `IN`.
 And a timestamp parameter cannot be a date with an offset.
+
+**Fix.** A date parameter becomes a timestamp only if what it is first compared with is one in its own right. A date with an offset is
+read as a timestamp's midnight.
+
+**Cost.** None.

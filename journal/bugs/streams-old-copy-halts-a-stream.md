@@ -1,6 +1,6 @@
 # An old copy of the `--store` folder that is mounted for a moment stops a stream for good
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](streams-two-heartbeats-land-in-old-store.md)
@@ -13,4 +13,7 @@ those pages. No acknowledged record was lost. The test fails on the build from b
 **Cause.** A page of decisions that is missing counts as lost. A sequencer that takes over, or a table writer, then has a halt
 stored, and does not check first that the folder is the real store.
 
-**Tried.** Nothing yet.
+**Fix.** A sequencer, a table writer and a query's coordinator believe that a page is lost only if it is missing again between two
+checks of the mount. By reading, a query's map task that needs such a page just then can still fail the query, which loses nothing.
+
+**Cost.** Two checks of the mount before a real loss is reported.

@@ -9,7 +9,6 @@ from collections.abc import Iterator
 import pytest
 
 from support import endless
-from support.bugs import known_bug
 from support.cluster import STORES, Cluster, running_cluster
 from support.etcd import running_etcd
 from support.events import final
@@ -134,7 +133,6 @@ def test_a_stopped_cluster_starts_in_the_place_to_which_it_was_moved(firstlight,
         assert not old.exists()
 
 
-@known_bug("clients-copied-manifest-loses-its-ca")
 def test_a_copy_of_cluster_json_reaches_a_cluster_with_tls(firstlight, tmp_path):
     with running_cluster(firstlight, tmp_path, nodes=1, threads=1, tls=True) as cluster:
         (copy := tmp_path / "copy").mkdir()

@@ -11,7 +11,6 @@ from dataclasses import replace
 import pytest
 
 from support.api import Api, RefusedError
-from support.bugs import known_bug
 from support.etcd import running_etcd
 from support.machines import Nodes
 from support.scans import PER_SECOND, create
@@ -70,7 +69,6 @@ def revoke_during_a_cut(healthy: Api, link: Link, token_id: str, heal: int) -> N
     link.is_up = True
 
 
-@known_bug("security-revoked-token-past-the-check")
 def test_a_request_whose_body_comes_as_the_link_heals_makes_no_token(pair):
     (healthy, other, link), body = pair, json.dumps(ADMINISTRATOR).encode()
     for heal in range(HEALS):
@@ -92,7 +90,6 @@ def test_a_request_whose_body_comes_as_the_link_heals_makes_no_token(pair):
         assert len(healthy.json("GET", "/v1/tokens")) == before
 
 
-@known_bug("security-revoked-token-past-the-check")
 def test_a_revoked_administrator_cancels_no_query_of_another_user(pair):
     healthy, other, link = pair
     create(healthy)

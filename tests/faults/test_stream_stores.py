@@ -16,7 +16,6 @@ import pytest
 from faults.chaos import sandbox
 from support.api import Api, RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
 from support.machines import SMALL, Nodes, away, run_in_sandbox
@@ -162,7 +161,7 @@ def test_an_old_copy_of_the_store_that_is_mounted_under_a_running_node_takes_no_
 
 @pytest.mark.parametrize(
     "is_swapped",
-    [pytest.param(True, marks=known_bug("streams-old-copy-halts-a-stream")), pytest.param(False, id="control")],
+    [True, pytest.param(False, id="control")],
 )
 def test_a_stream_goes_on_once_the_real_store_is_back_in_place_of_an_old_copy(tmp_path, is_swapped):
     """The sequencer's node dies while the copy is mounted. The copy lacks a page that its successor needs."""

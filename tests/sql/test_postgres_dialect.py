@@ -187,7 +187,6 @@ def test_a_parameter_of_no_stated_type_is_not_rounded_to_the_scale_beside_it(jud
         assert connection.execute(sql, {"x": "1.251", "known": Decimal("1.25")}).fetchone() == (count,)
 
 
-@known_bug("clients-prepared-values-rename-columns")
 def test_a_prepared_statement_survives_a_change_of_its_values(judge):
     """A computed column's name holds its parameter's value, so one column can get the name that another had."""
     with judge.postgres() as connection:
@@ -198,7 +197,6 @@ def test_a_prepared_statement_survives_a_change_of_its_values(judge):
             assert not session.exec_prepared(b"counts", values).error_message
 
 
-@known_bug("sql-date-parameter-becomes-a-timestamp")
 @pytest.mark.parametrize(
     ("condition", "text", "count"),
     [

@@ -3,7 +3,6 @@
 import duckdb
 import pytest
 
-from support.bugs import known_bug
 from support.cluster import running_cluster
 
 TABLE = """SELECT scanned, CASE WHEN hash(i) % 10 > 0 THEN scanned END AS delivered
@@ -35,7 +34,6 @@ def test_a_stop_at_an_error_is_near_the_exact_answer(both, key):
         assert {row["k"]: row["n"] for row in rows} == pytest.approx(exact, rel=0.15)
 
 
-@known_bug("estimates-null-key-in-unsearched-block")
 def test_a_key_that_is_null_only_in_the_last_block_is_not_taken_for_exact(firstlight, tmp_path):
     """Of 3,174 blocks, only the last has times past the cut-off. All of them have NULLs."""
     path, oracle = tmp_path / "t.parquet", duckdb.connect(config={"threads": 1})

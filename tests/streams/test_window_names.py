@@ -8,7 +8,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from support.api import RefusedError
-from support.bugs import known_bug
 from support.live_stream import SECONDS, eventually, record, send, send_live, state, stream, windows
 from support.processes import wait_until
 from support.streams import rows
@@ -157,7 +156,6 @@ def test_a_named_query_runs_again_on_a_stream_that_was_made_again(tmp_path):
         assert wait_until(submit, "the query is accepted") != first
 
 
-@known_bug("clients-id-in-capitals-gets-409")
 def test_an_id_in_capitals_is_not_taken_for_a_name(tmp_path):
     with stream(tmp_path, cluster_options={"nodes": 1}) as cluster:
         job = cluster.api.submit("SELECT 1 AS n")

@@ -114,6 +114,20 @@ impl RollbackDetector {
         Ok(())
     }
 
+    /// Runs `read`. If that finds data lost, it is believed only if it does so again, between two checks of the mount: an
+    /// old copy of the store lacks what the real one has.
+    pub(crate) async fn read_from_real_store<T, Reading: Future<Output = Result<T, Failure>>>(
+        &self,
+        read: impl Fn() -> Reading,
+    ) -> Result<T, Failure> {
+        match read().await {
+            Err(Failure::Permanent(_)) => self.check_mount().await?,
+            outcome => return outcome,
+        }
+        let outcome = read().await;
+        self.check_mount().await.and(outcome)
+    }
+
     /// How often the operator has accepted an old copy of the shared store.
     pub(crate) async fn accepted_losses(&self) -> Result<u64, Failure> {
         Ok(read(&self.meta).await?.map_or(0, |cluster| cluster.accepted_losses))

@@ -126,7 +126,8 @@ impl WindowDriver {
         loop {
             let progress: Vec<SequencingProgress> =
                 watches.iter_mut().map(|watch| watch.borrow_and_update().clone()).collect();
-            let (next, records) = self.retry_for_ever(|| self.next_frontier(&from, &progress)).await?;
+            let search = || self.rollback_detector.read_from_real_store(|| self.next_frontier(&from, &progress));
+            let (next, records) = self.retry_for_ever(search).await?;
             let (is_due, closes_window) = (Instant::now() >= due_at, next.first_open > from.first_open);
             // Report a halted partition only after every window that can still close has been emitted.
             if is_due && !closes_window && !next.is_behind {

@@ -75,9 +75,11 @@ async fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), Failu
     check_page(owned, &head).await?;
     // Reload the decisions whose idempotency keys are still remembered, so that resends are still recognised.
     let last_page = head.page.first().map_or(0, |first| first.from.seq / PAGE_DECISIONS);
-    let pages = futures::stream::iter(head.keys_from / PAGE_DECISIONS..last_page);
-    let pages = pages.map(|page| stream.page(*partition, page)).buffered(PAGES_AT_ONCE);
-    let pages: Vec<_> = match pages.try_collect().await {
+    let read_pages = || {
+        let pages = futures::stream::iter(head.keys_from / PAGE_DECISIONS..last_page);
+        pages.map(|page| stream.page(*partition, page)).buffered(PAGES_AT_ONCE).try_collect()
+    };
+    let pages: Vec<_> = match node.rollback_detector.read_from_real_store(read_pages).await {
         // Without those keys, a batch that is sent again could count twice.
         Err(Failure::Permanent(why)) => {
             let why = format!(

@@ -47,7 +47,12 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         let next = writer.position().seq;
         let advanced = tokio::time::timeout(POLL_PERIOD, progress.wait_for(|progress| progress.position.seq > next));
         let decisions = owned.wait(async {
-            if advanced.await.is_ok() { stream.decisions(*partition, next..u64::MAX).await } else { Ok(Vec::new()) }
+            let read = || stream.decisions(*partition, next..u64::MAX);
+            if advanced.await.is_ok() {
+                node.rollback_detector.read_from_real_store(read).await
+            } else {
+                Ok(Vec::new())
+            }
         });
         let decisions = match decisions {
             Err(failure @ Failure::Permanent(_)) => {
