@@ -91,7 +91,7 @@ def test_the_text_of_a_records_time_finds_it_or_is_refused(judge, tmp_path):
     """A record's time is moved to UTC, and SQL would drop the offset from the same text."""
     time = "2024-01-01T23:00:00-05:00"
     (tmp_path / "moved.jsonl").write_text(json.dumps({"ts": time}) + "\n")
-    judge.cluster.add_table("moved", tmp_path / "moved.jsonl")
+    judge.cluster.add_table("moved", tmp_path / "moved.jsonl", schema="ts TIMESTAMP")
     judge.cluster.run("stream", "create", "sent", schema="ts TIMESTAMP", time="ts", lateness="1s", partitions=1)
     judge.cluster.api.json("POST", "/v1/streams/sent/records", json.dumps({"ts": time}).encode())
     found = [f"ts = '{time}'", f"ts IN ('{time}')", f"ts BETWEEN '{time}' AND '{time}'", f"nullif(ts, '{time}') ISNULL"]
@@ -224,16 +224,17 @@ def test_python_reads_a_sum_of_39_digits(monkeypatch):
         pytest.param("SELECT count(*) FROM one_record WHERE ts = '2024-1-1 23:00:00-05:00'", id="unpadded"),
     ],
 )
-def test_the_text_of_a_records_time_is_that_time_outside_comparisons(judge, tmp_path, sql):
+@pytest.mark.parametrize("schema", [None, "ts TIMESTAMP"], ids=["inferred", "declared"])
+def test_the_text_of_a_records_time_is_that_time_outside_comparisons(judge, tmp_path, sql, schema):
     time = "2024-01-01T23:00:00-05:00"
     (tmp_path / "one.jsonl").write_text(json.dumps({"ts": time}) + "\n")
-    judge.cluster.add_table("one_record", tmp_path / "one.jsonl")
+    judge.cluster.add_table("one_record", tmp_path / "one.jsonl", schema=schema)
     assert judge.ask(sql.format(time)) == [(1,)]
 
 
 def test_computed_text_with_an_offset_is_refused_beside_both_kinds_of_time(judge, tmp_path):
     (tmp_path / "one.jsonl").write_text('{"ts": "2024-01-01T23:00:00-05:00"}\n')
-    judge.cluster.add_table("one_record", tmp_path / "one.jsonl")
+    judge.cluster.add_table("one_record", tmp_path / "one.jsonl", schema="ts TIMESTAMP")
     sql = "SELECT count(*) FROM (SELECT ts FROM t UNION ALL SELECT ts FROM one_record) WHERE ts = (SELECT '{}')"
     assert "Write TIMESTAMPTZ" in judge.ask(sql.format("2024-01-01T23:00:00-05:00"))
     assert judge.ask(sql.format("2024-01-02T04:00:00Z")) == [(1,)]

@@ -1,6 +1,7 @@
 //! Decodes one block of CSV or JSON lines. Invariant: between records, all column builders have the same length.
 
 use arrow::array::ArrayRef;
+use arrow::datatypes::{DataType, TimeUnit};
 use firstlight_model::Failure;
 
 use super::column::{ColumnBuilder, has_more_digits_than, parse_integer};
@@ -13,7 +14,7 @@ use crate::tables::decoder::{BATCH_ROWS, Decoder};
 use crate::tables::dialect::Dialect;
 use crate::tables::files::OpenFile;
 use crate::tables::index::{Block, Index};
-use crate::tables::types::{TIMESTAMP_NS, sql_type_name};
+use crate::tables::types::sql_type_name;
 
 /// Keeps a batch of long records well within the 2 GiB that Arrow's strings can address.
 const BATCH_BYTES: usize = 64 << 20;
@@ -216,7 +217,9 @@ fn type_mismatch(column: &ColumnBuilder, name: &str, text: Option<&str>) -> Stri
         time if has_more_digits_than(time, &shown) && parse_integer(time, shown.trim_ascii()).is_some() => {
             format!("has more digits than its {type_name} holds (TIMESTAMP_NS holds nine, and VARCHAR all)")
         }
-        &TIMESTAMP_NS => "is no time from 1678 to 2261, which is all that a column with nanoseconds holds".to_owned(),
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => {
+            "is no time from 1678 to 2261, which is all that a column with nanoseconds holds".to_owned()
+        }
         _ => format!("is not of type {type_name}"),
     };
     format!("{name} is {shown:?}, which {why}")

@@ -4,7 +4,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DataType, Field, TimeUnit};
 
 use super::column::{DATE_BYTES, has_more_digits_than, is_code, is_rounded_by_float, parse_float, parse_integer};
 use super::json::JsonValue;
@@ -33,6 +33,8 @@ pub enum InferredType {
 pub struct TimeUnits {
     micros: bool,
     nanos: bool,
+    /// Whether any has a zone, which makes them instants rather than local times.
+    is_zoned: bool,
 }
 
 impl TimeUnits {
@@ -40,11 +42,16 @@ impl TimeUnits {
         TimeUnits {
             micros: !has_more_digits_than(&TIMESTAMP, text),
             nanos: micros.abs() < i64::MAX / 1000 && !has_more_digits_than(&TIMESTAMP_NS, text),
+            is_zoned: text.bytes().skip(DATE_BYTES + 1).any(|byte| !byte.is_ascii_digit() && !b":.".contains(&byte)),
         }
     }
 
     fn and(self, other: TimeUnits) -> TimeUnits {
-        TimeUnits { micros: self.micros && other.micros, nanos: self.nanos && other.nanos }
+        TimeUnits {
+            micros: self.micros && other.micros,
+            nanos: self.nanos && other.nanos,
+            is_zoned: self.is_zoned || other.is_zoned,
+        }
     }
 }
 
@@ -116,8 +123,10 @@ impl InferredType {
             InferredType::Integer | InferredType::LongInteger => DataType::Int64,
             InferredType::Float => DataType::Float64,
             InferredType::Date(_) => DataType::Date32,
-            InferredType::Timestamp(units) if units.micros => TIMESTAMP,
-            InferredType::Timestamp(units) if units.nanos => TIMESTAMP_NS,
+            InferredType::Timestamp(units) if units.micros || units.nanos => {
+                let unit = if units.micros { TimeUnit::Microsecond } else { TimeUnit::Nanosecond };
+                DataType::Timestamp(unit, units.is_zoned.then(|| "UTC".into()))
+            }
             InferredType::Timestamp(_) | InferredType::OnlyNulls | InferredType::NotFinite | InferredType::Text => {
                 DataType::Utf8
             }
