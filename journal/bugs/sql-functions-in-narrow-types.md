@@ -17,7 +17,7 @@ leaves it alone, and lengths and positions in lists are `BIGINT`.
 **Cost.** Those results have other types than before.
 
 **Attacked.** By running 13 queries against DuckDB and the build before, as keys, in unions and under other functions. `trunc(x, 400)` of a float was
-NaN, and is mended. `//` still divides `trunc(n)` as a float, which the guide now says. Continuous queries with `sqrt`, `trunc` and `array_length`
+NaN, and is mended. `//` of `trunc(n)` was [mended later](sql-unsigned-arithmetic-is-divided-as-a-float.md). Continuous queries with `sqrt`, `trunc` and `array_length`
 that the build before had started went on after an upgrade, and their old and new windows were read as one table.
 
 Another reader ran that mend with NaN, infinities, NULL and a column as the digits, and it held. [Negative digits](sql-trunc-to-negative-digits.md) did not.

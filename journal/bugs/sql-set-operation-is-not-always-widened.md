@@ -20,7 +20,7 @@ looked like the one that `EXCEPT` adds. `widened` did not look into structs.
 
 **Fix.** Nothing is decided any more by the types from before the widening. All of this is in `language/`.
 
-- `//` of integers is a stand-in until its operands are coerced (`division.rs`). The repair of a `//` that was planned too soon is gone,
+- `//` is a stand-in until its operands are coerced (`division.rs`). The repair of a `//` that was planned too soon is gone,
   and so is the rule that kept an integer from becoming a whole decimal.
 - A subquery in `FROM` or `WITH` shows the planner the types that its set operations will have (`early_types.rs`).
 - A distinct left side of an operation with `ALL` is put in a subquery (`enclose_distinct_sides`).

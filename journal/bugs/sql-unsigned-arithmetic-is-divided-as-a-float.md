@@ -1,18 +1,18 @@
 # `//` keeps a fraction after arithmetic on a `UBIGINT` or on a list's length
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** comparing `//` with DuckDB's over each pair of numeric types
 - **Tests:** `tests/sql/test_values.py::test_arithmetic_on_integers_is_divided_as_an_integer`
 
-**How it showed.** `(u + 1) // 2` of the `UBIGINT` 2 is 1.5, where DuckDB gives 1. So is `(array_length(l) + 1) // 2` of two items.
-To cast the dividend to `BIGINT` avoids it.
+**How it showed.** `(u + 1) // 2` of the `UBIGINT` 2 was 1.5, where DuckDB gives 1. So was `(array_length(l) + 1) // 2` of two items.
+The tester of SQL and files found the same of `coalesce(u, 0) // 7` and `(n::HUGEINT % 5) // 2`.
 
 **Cause.** DataFusion takes a `DECIMAL` for arithmetic on a signed integer and a `UBIGINT`, and `//` divides decimals as floats. A list's
-length is a `UBIGINT` until coercion, and `//` of decimals is chosen before that.
+length is a `UBIGINT` until coercion, and `//` of decimals was chosen before that.
 
-**Tried.** A fix was written, but was not built or tested in time, and so is left out. It casts both operands of such arithmetic to
-`HUGEINT` in `coerce` (`language/arithmetic.rs`), and makes every `//` a stand-in until its operands are coerced (`language/division.rs`).
+**Fix.** Such arithmetic, and such alternatives of a `CASE` or `coalesce`, are on `HUGEINT`s (`keep_whole` in `language/common_type.rs`),
+and every `//` is chosen after its operands are coerced (`language/division.rs`). [`list_sum`](sql-rare-values-differ.md) is still a float.
 
-**Cost.** None.
+**Cost.** Such a result is a `DECIMAL(38,0)`, where it had fewer digits. `//` now divides `trunc` of an integer as an integer, as DuckDB does.

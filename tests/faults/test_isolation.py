@@ -63,6 +63,8 @@ def test_a_query_that_passes_its_budget_fails_alone(cluster, case):
 
 
 BAND = "a.charge BETWEEN b.charge - 1 AND b.charge + 1"
+#: Unicode's word characters, which are costly to compile.
+WORD = r"[\p{Alphabetic}\pM\p{Nd}\p{Pc}\p{Join_Control}]"
 TOO_LONG = {
     "array_agg by depot": f"SELECT array_agg(shipment_id) OVER (PARTITION BY depot) FROM {DAY}",
     "join on a hot key": f"SELECT sum(a.weight_kg * b.weight_kg) FROM scans a JOIN {DAY} b ON a.service = b.service",
@@ -73,7 +75,7 @@ TOO_LONG = {
         f"(SELECT count(*) FROM {DAY} a FULL JOIN {DAY} b ON a.weight_kg + b.weight_kg < 0)"
     ),
     "a job with no chunks": f"SELECT count(*) FROM {DAY} a FULL JOIN {DAY} b ON a.weight_kg + b.weight_kg < 0",
-    "a pattern for each row": f"SELECT count(*) FROM scans WHERE regexp_like(depot, '(\\w{{1,30}}){{3}}' || {ID})",
+    "a pattern for each row": f"SELECT count(*) FROM scans WHERE regexp_like(depot, '({WORD}{{1,30}}){{3}}' || {ID})",
     "edit distances": f"SELECT sum(levenshtein(repeat({ID}, 40), repeat(service, 80))) FROM scans",
 }
 

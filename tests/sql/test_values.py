@@ -6,7 +6,6 @@ from datetime import datetime, timedelta
 import psycopg
 import pytest
 
-from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -223,11 +222,14 @@ def test_integer_division_fails_just_when_it_must(judge, sql):
     judge.check(sql)
 
 
-@known_bug("sql-unsigned-arithmetic-is-divided-as-a-float")
 @cases(
     unsigned="SELECT (id::UBIGINT + 1) // 2, (id::UBIGINT * k) // 4, (id::UBIGINT % 5) // 2 FROM t",
     length="SELECT (array_length(range(id)) + 1) // 2 // 2 FROM t",
     in_a_subquery="SELECT v // 2 FROM (SELECT id::UBIGINT - k v FROM t) s",
+    key="SELECT id::UBIGINT // 3, sum(id::UBIGINT) // count(*) FROM t GROUP BY 1",
+    alternatives="SELECT coalesce(id::UBIGINT, 0) // 3, CASE WHEN k > 1 THEN id::UBIGINT ELSE -7 END // 3 FROM t",
+    remainder="SELECT (id::HUGEINT % 5) // 2, (k % id::HUGEINT) // 2 FROM t",
+    truncated="SELECT trunc(id) // 2 FROM t",
 )
 def test_arithmetic_on_integers_is_divided_as_an_integer(judge, sql):
     judge.check(sql)

@@ -24,7 +24,7 @@ TEXTS = [
     "array_to_string({l}, ',')",
 ]
 LISTS = [
-    "string_to_array({t}, NULL)",
+    "string_to_array({t}, '')",
     "array_repeat({t}, {n})",
     "make_array({t}, {t}, {t}, {t})",
     "array_resize({l}, {n}, {t})",
@@ -34,10 +34,12 @@ LISTS = [
     "array_sort(array_distinct({l}))",
     "CAST(range(customer_id % 7 + {n}) AS VARCHAR[])",
 ]
+#: Unicode's word characters, which are costly to compile. It is a template, like the rest.
+WORD = r"[\p{{Alphabetic}}\pM\p{{Nd}}\p{{Pc}}\p{{Join_Control}}]"
 CONDITIONS = [
     "levenshtein({t}, reverse({t})) > 0",
-    "regexp_like({t}, '(\\w{{1,30}}){{1,9}}' || CAST(shipment_id AS VARCHAR))",
-    "{t} ~ '(\\w*o){{20}}x'",
+    "regexp_like({t}, '(" + WORD + "{{1,30}}){{1,9}}' || CAST(shipment_id AS VARCHAR))",
+    "{t} ~ '(" + WORD + "*o){{20}}x'",
     "{t} LIKE '%' || CAST(shipment_id AS VARCHAR) || '%_%' || {t}",
     "array_has_all({l}, {l})",
     "length(btrim({t}, {t})) = 0",

@@ -23,7 +23,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::common_type::{
-    self, coerce_alternatives, coerce_key, item_type, literal_type, promote_to_float, widen_decimal,
+    self, coerce_alternatives, coerce_key, item_type, keep_whole, literal_type, promote_to_float, widen_decimal,
 };
 use super::functions::conform;
 use super::nanoseconds::{self, has_nanoseconds};
@@ -112,6 +112,12 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         true => *expr = LENGTH_OF.call(vec![std::mem::take(expr)]),
         false => *expr = cast(std::mem::take(expr), DataType::Duration(TimeUnit::Microsecond)),
     };
+    // DataFusion would cut what is added to a coarser timestamp, or stands in for one, to that timestamp's unit.
+    let to_microseconds = |time: &mut Expr| {
+        if let Ok(coarse @ DataType::Timestamp(TimeUnit::Second | TimeUnit::Millisecond, _)) = time.get_type(schema) {
+            *time = cast(std::mem::take(time), literal_type(&coarse));
+        }
+    };
     // Brings operands that are compared or combined to a common type, where DuckDB's differs from DataFusion's.
     let unify = |peers: Vec<&mut Expr>| {
         if peers.iter().any(|peer| is(peer, has_floats)) {
@@ -166,7 +172,13 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             {
                 **date = cast(std::mem::take(&mut **date), DataType::Timestamp(TimeUnit::Microsecond, None));
             }
+            [&mut *left, &mut *right].into_iter().for_each(|side| to_microseconds(side));
             unify(vec![left, right]);
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right })
+            if is(left, is_duration) != is(right, is_duration) =>
+        {
+            [left, right].into_iter().for_each(|side| to_microseconds(side));
         }
         Expr::InSubquery(InSubquery { expr: value, subquery, .. })
         | Expr::SetComparison(SetComparison { expr: value, subquery, .. }) => {
@@ -181,7 +193,12 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::BinaryExpr(BinaryExpr { left, op, right }) if op.negate().is_some() => {
             compare(vec![left, right]);
         }
-        Expr::BinaryExpr(BinaryExpr { left, right, .. }) => unify(vec![left, right]),
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+            if op.is_numerical_operators() {
+                keep_whole(&mut [left, right], schema);
+            }
+            unify(vec![left, right]);
+        }
         // One bound may skip blocks, even if the other is far.
         Expr::Between(Between { expr: value, negated, low, high }) if is(value, has_nanoseconds) => {
             let above = coerce(value.clone().gt_eq(std::mem::take(low)), schema)?;
@@ -231,6 +248,7 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             if let [value, _, default] = &mut call.params.args[..]
                 && is(value, |found| found.is_integer() || found.is_temporal())
             {
+                to_microseconds(value);
                 *default = coerce(cast(std::mem::take(default), value.get_type(schema)?), schema)?;
             }
         }

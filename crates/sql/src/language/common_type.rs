@@ -26,6 +26,18 @@ pub(super) fn need_hugeint(types: &[&DataType]) -> bool {
         && types.iter().any(|it| it.is_signed_integer())
 }
 
+/// Casts integers to `HUGEINT` if one is that already, or if they need it. DataFusion might choose another `DECIMAL`,
+/// which `//` would divide as a fraction.
+pub(super) fn keep_whole(peers: &mut [&mut Expr], schema: &DFSchema) {
+    let Ok(types) = peers.iter().map(|peer| peer.get_type(schema)).collect::<Result<Vec<_>>>() else { return };
+    let is_huge = types.contains(&HUGEINT) && types.iter().all(|it| it.is_integer() || *it == HUGEINT);
+    if is_huge || need_hugeint(&Vec::from_iter(&types)) {
+        for (peer, _) in peers.iter_mut().zip(&types).filter(|(_, own)| own.is_integer()) {
+            **peer = cast(std::mem::take(*peer), HUGEINT);
+        }
+    }
+}
+
 /// The type of a value, or of the innermost items of a list.
 fn leaf_of(data_type: &DataType) -> &DataType {
     item_of(data_type).map_or(data_type, leaf_of)
@@ -142,6 +154,7 @@ fn promote(expr: &mut Expr, own: &DataType, peers: &[DataType]) {
 /// Gives each string literal among the alternatives for one result the type of the others, if those are numbers, times
 /// or booleans. Any other text among them is refused.
 pub(super) fn coerce_alternatives(alternatives: &mut [&mut Expr], schema: &DFSchema) -> Result<()> {
+    keep_whole(alternatives, schema);
     let types = Vec::from_iter(alternatives.iter().map(|it| it.get_type(schema).unwrap_or(DataType::Null)));
     let typed = types.iter().filter(|it| it.is_numeric() || it.is_temporal() || **it == DataType::Boolean).cloned();
     let Some(common) = typed.reduce(|left, right| comparison_coercion(&left, &right).unwrap_or(left)) else {

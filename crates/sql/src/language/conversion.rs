@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
 use arrow::array::{
-    Array, ArrayRef, AsArray, IntervalMonthDayNanoArray, ListArray, StringArray, StructArray, new_null_array,
+    Array, ArrayRef, AsArray, Int64Array, IntervalMonthDayNanoArray, ListArray, StringArray, StructArray,
+    new_null_array,
 };
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::compute::kernels::numeric::add;
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalUnit};
+use arrow::datatypes::{DataType, Float32Type, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType};
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use chrono::Utc;
@@ -21,7 +22,9 @@ use datafusion::logical_expr::{Cast, Expr, ExprSchemable, LogicalPlan, TryCast, 
 use firstlight_storage::tables::sql_type_name;
 
 use super::casts::item_of;
+use super::clocks;
 use super::kernel::kernel;
+use super::times::INTERVAL;
 use crate::semantics::rewrite::rewrite_expressions;
 
 /// Replaces those casts. This must run after type coercion, whose casts are no better than written ones.
@@ -37,10 +40,18 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let (Ok(from), to) = (value.get_type(schema), field.data_type().clone()) else { return Ok(expr) };
     // A literal keeps its cast, so that a malformed one is reported when the query is planned.
     if let Expr::Literal(ScalarValue::Utf8(Some(text)), _) = &**value {
-        if is_local_time(&to) {
-            **value = lit(Offset::Dropped.read(text)?.as_ref());
+        if is_local_time(&to) || is_instant(&to) {
+            let offset = if is_instant(&to) { Offset::Applied } else { Offset::Dropped };
+            **value = lit(offset.read(text)?.as_ref());
             return Ok(expr);
-        } else if matches!(to, DataType::Interval(_)) && dropped_fractions(text) == IntervalMonthDayNano::ZERO {
+        }
+        let is_plain = match to {
+            DataType::Time32(_) | DataType::Time64(_) => clocks::time_of_day(text).map(|read| read == *text),
+            DataType::Interval(_) => clocks::with_units(text)
+                .map(|read| read == *text && dropped_fractions(text) == IntervalMonthDayNano::ZERO),
+            _ => Ok(false),
+        };
+        if is_plain.or_else(|error| if is_try { Ok(false) } else { Err(error) })? {
             return Ok(expr);
         }
     }
@@ -106,7 +117,8 @@ fn differs_in_arrow(from: &DataType, to: &DataType) -> bool {
             namesakes.any(|(from, to)| differs_in_arrow(from.data_type(), to.data_type()))
         }
         (DataType::Float64, DataType::Float32) | (DataType::Decimal256(..), DataType::Float64) => true,
-        _ if from.is_string() => is_local_time(to) || *to == DataType::Interval(IntervalUnit::MonthDayNano),
+        (_, DataType::Time32(_) | DataType::Time64(_) | DataType::Duration(_) | &INTERVAL) => from.is_string(),
+        _ if from.is_string() => is_local_time(to) || is_instant(to),
         _ => to.is_integer() && (from.is_floating() || from.is_decimal()),
     }
 }
@@ -145,15 +157,35 @@ fn convert(values: &ArrayRef, to: &DataType, options: &CastOptions, offset: Offs
                 false => values.try_unary(|value| narrow(value).ok_or_else(|| too_large(value)))?,
             }))
         }
+        (_, &DataType::Duration(unit)) => {
+            let intervals = convert(values, &INTERVAL, options, offset)?;
+            let intervals = intervals.as_primitive::<IntervalMonthDayNanoType>();
+            let length = |interval| clocks::length_in(unit, interval);
+            let misfit = || ArrowError::CastError("An INTERVAL is too long or too fine for those beside it".to_owned());
+            let lengths: Int64Array = match options.safe {
+                true => intervals.unary_opt(length),
+                false => intervals.try_unary(|interval| length(interval).ok_or_else(misfit))?,
+            };
+            cast(&lengths, to)
+        }
         (from, _) if from.is_string() => {
-            let texts = cast(values, &DataType::Utf8)?;
-            let texts = texts.as_string::<i32>().iter();
-            if is_local_time(to) {
-                let times = texts.map(|text| text.map(|text| offset.read(text)).transpose());
-                return cast(&times.collect::<Result<StringArray, _>>()?, to);
+            let read = |text| match to {
+                DataType::Time32(_) | DataType::Time64(_) => clocks::time_of_day(text),
+                DataType::Interval(_) => clocks::with_units(text),
+                _ if is_instant(to) => Offset::Applied.read(text),
+                _ => offset.read(text),
+            };
+            let written = cast(values, &DataType::Utf8)?;
+            let texts = written.as_string::<i32>().iter().map(|text| match options.safe {
+                true => Ok(text.and_then(|text| read(text).ok())),
+                false => text.map(read).transpose(),
+            });
+            let texts = texts.collect::<Result<StringArray, _>>()?;
+            if *to != INTERVAL {
+                return cast(&texts, to);
             }
-            let dropped = texts.map(|text| text.map(dropped_fractions));
-            add(&cast(values, to)?, &dropped.collect::<IntervalMonthDayNanoArray>())
+            let dropped = texts.iter().map(|text| text.map(dropped_fractions));
+            add(&cast(&texts, to)?, &dropped.collect::<IntervalMonthDayNanoArray>())
         }
         // Casts to integers round: floats to even, and decimals away from zero.
         (from, _) if from.is_floating() => {
@@ -162,6 +194,10 @@ fn convert(values: &ArrayRef, to: &DataType, options: &CastOptions, offset: Offs
         }
         _ => cast(&cast(values, &DataType::Decimal128(38, 0))?, to),
     }
+}
+
+fn is_instant(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(_, Some(_)))
 }
 
 fn is_local_time(data_type: &DataType) -> bool {
@@ -190,7 +226,7 @@ fn in_iso_form(text: &str) -> Cow<'_, str> {
 }
 
 /// Pads each field of one digit, as in `2024-1-5 1:02`, but for the fraction of a second.
-fn with_two_digits(text: &str) -> String {
+pub(super) fn with_two_digits(text: &str) -> String {
     let (bytes, mut padded) = (text.as_bytes(), String::new());
     for (place, letter) in text.char_indices() {
         let starts_field = place > 0 && b"-: T".contains(&bytes[place - 1]);

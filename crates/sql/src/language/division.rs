@@ -1,7 +1,7 @@
 //! `//`, which truncates the quotient of integers, divides any other numbers as floats, and fails on a divisor of zero.
 //!
-//! Invariant: operands count as integers only once their types are settled. Until then a stand-in holds their place,
-//! since coercion may still widen a set operation, a subquery or a `CASE` to fractions.
+//! Invariant: the kind of division is chosen only once the operands' types are settled, and until then a stand-in holds
+//! its place. Coercion may widen a set operation to fractions, or make integers of what DataFusion takes for decimals.
 
 use std::sync::Arc;
 
@@ -19,11 +19,8 @@ const UNSETTLED: &str = "INTEGER_DIVISION";
 
 /// Plans `left // right`, whose operands are numbers.
 pub(super) fn plan(left: Expr, right: Expr, schema: &DFSchema) -> Result<Expr> {
-    let quotient = divide(left.clone(), right.clone(), schema)?;
-    Ok(match quotient.get_type(schema)? {
-        DataType::Float64 => quotient,
-        whole => stand_in(UNSETTLED, whole).call(vec![left, right]),
-    })
+    let likely_type = divide(left.clone(), right.clone(), schema)?.get_type(schema)?;
+    Ok(stand_in(UNSETTLED, likely_type).call(vec![left, right]))
 }
 
 /// Replaces `expr` if it is the stand-in. Its operands must have been coerced.

@@ -1,11 +1,13 @@
 //! The offsets of `RANGE` frames, which DataFusion would convert to the sort key's type without regard to their meaning.
 
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
-use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use arrow::datatypes::{DataType, IntervalMonthDayNano, TimeUnit};
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::{ExprSchemable, WindowFrameBound};
+
+use super::times::ticks_in_a_second;
 
 /// Makes a bare number count days over dates, and refuses one over times, where Arrow would count months. Rounds an
 /// offset that is finer than the key towards the inside of the frame, which then has the same rows.
@@ -27,6 +29,7 @@ pub(super) fn fit_offsets(window: &mut WindowFunctionParams, schema: &DFSchema) 
         }
         let rounded = match key {
             DataType::Date32 => in_whole_days(offset, round_up),
+            DataType::Timestamp(unit, _) => in_whole_ticks(offset, unit, round_up),
             DataType::Decimal128(_, scale @ 0..) => with_places(offset, scale as usize, round_up),
             _ if key.is_integer() => with_places(offset, 0, round_up),
             _ => None,
@@ -44,6 +47,14 @@ fn in_whole_days(interval: &str, round_up: bool) -> Option<String> {
     let has_rest = nanoseconds % NANOSECONDS_IN_DAY != 0;
     let days = i64::from(days) + nanoseconds.div_euclid(NANOSECONDS_IN_DAY) + i64::from(round_up && has_rest);
     (nanoseconds != 0).then(|| format!("{months} months {days} days"))
+}
+
+/// Rounds an interval, if it is finer than `unit`.
+fn in_whole_ticks(interval: &str, unit: TimeUnit, round_up: bool) -> Option<String> {
+    let IntervalMonthDayNano { months, days, nanoseconds } = parse_interval_month_day_nano(interval).ok()?;
+    let tick = ticks_in_a_second(TimeUnit::Nanosecond) / ticks_in_a_second(unit);
+    let rounded = (nanoseconds.div_euclid(tick) + i64::from(round_up && tick > 1)).checked_mul(tick)?;
+    (nanoseconds % tick != 0).then(|| format!("{months} months {days} days {rounded} nanoseconds"))
 }
 
 /// Rounds a number, if it has more than `places` digits after its point.

@@ -7,18 +7,19 @@ use arrow::compute::binary;
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, plan_err};
 use datafusion::functions::core::expr_fn::{coalesce, greatest};
-use datafusion::functions::expr_fn::{character_length, replace, round};
+use datafusion::functions::expr_fn::{character_length, log10, replace, round};
 use datafusion::functions_nested::expr_fn::array_compact;
 use datafusion::logical_expr::{
     Between, BinaryExpr, Expr, ExprSchemable, Operator, ScalarUDF, TryCast, cast, lit, try_cast, when,
 };
 
 use super::kernel::kernel;
-use super::{frames, nested, times};
+use super::{frames, nested, texts, times};
 
 /// Rewrites one expression node to have DuckDB's meaning. Its children must have been rewritten already.
 pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let type_of = |expr: &Expr| expr.get_type(schema).unwrap_or(DataType::Null);
+    let expr = texts::conform(expr, schema);
     Ok(match expr {
         // Negating the least integer would wrap, whereas a subtraction is checked.
         Expr::Negative(value) if type_of(&value).is_signed_integer() => {
@@ -74,6 +75,11 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             let arguments = vec![cast(value.clone(), DataType::Float64), cast(digits.clone(), DataType::Int64)];
             let to_whole = if name == "round" { f64::round } else { f64::trunc };
             cast(to_digits(name, to_whole).call(arguments), type_of(value))
+        }
+        // DataFusion would divide natural logarithms, and so give just under 3 for `log(1000)`.
+        Expr::ScalarFunction(ref call) if call.name() == "log" => {
+            let logarithms = call.args.iter().map(|argument| log10(cast(argument.clone(), DataType::Float64)));
+            logarithms.reduce(|base, value| value / base).unwrap_or(expr)
         }
         // DataFusion's are unsigned, and so could not be subtracted from one another.
         Expr::ScalarFunction(ref call)

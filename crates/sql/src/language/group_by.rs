@@ -15,8 +15,10 @@ pub(super) fn spell_out(select: &mut Select) -> Result<()> {
     let GroupByExpr::Expressions(keys, _) = &mut select.group_by else { return Ok(()) };
     *keys = std::mem::take(keys).into_iter().flat_map(flatten).collect();
     for key in keys {
+        unbracket(key);
         let (Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets)) = key else { continue };
         for member in sets.iter_mut().flatten() {
+            unbracket(member);
             if let Expr::Value(literal) = &*member
                 && let Value::Number(ordinal, _) = &literal.value
             {
@@ -27,6 +29,17 @@ pub(super) fn spell_out(select: &mut Select) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// Takes the brackets off a key that is an ordinal, which DataFusion would otherwise take for a constant.
+pub(super) fn unbracket(key: &mut Expr) {
+    let mut bare = &*key;
+    while let Expr::Nested(inner) = bare {
+        bare = inner;
+    }
+    if matches!(bare, Expr::Value(literal) if matches!(literal.value, Value::Number(..))) {
+        *key = bare.clone();
+    }
 }
 
 /// DataFusion's `ALL` would group by the constants, and so give no row at all for an empty input.

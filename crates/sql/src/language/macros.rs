@@ -34,10 +34,24 @@ fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
         ("date_diff" | "datediff", [Expr::Value(unit), _, _]) => return date_diff(&unit.value.clone().into_string()?),
         ("sign", [_]) => "CASE WHEN isnan($1) OR $1 = 0 THEN 0 WHEN $1 > 0 THEN 1 WHEN $1 < 0 THEN -1 END",
         ("regexp_matches", [_, _]) => "regexp_like($1, $2)",
+        ("sha256", [_]) => "encode(sha256($1), 'hex')",
+        // PostgreSQL's `sha256` gives bytes, so its users encode them.
+        ("encode", [digest, _]) if is_hex_digest(digest) => "encode(decode($1, 'hex'), $2)",
         ("isfinite", [_]) => "NOT isnan($1) AND abs($1) <> CAST('inf' AS DOUBLE)",
         _ => return None,
     };
     Some(text.to_owned())
+}
+
+/// Whether `argument` is what a call of `sha256` has been expanded to.
+fn is_hex_digest(argument: &Expr) -> bool {
+    match argument {
+        Expr::Nested(inner) => is_hex_digest(inner),
+        Expr::Function(call) if last_part(&call.name) == "encode" => {
+            matches!(plain_arguments(call).as_deref(), Some([Expr::Function(inner), _]) if last_part(&inner.name) == "sha256")
+        }
+        _ => false,
+    }
 }
 
 fn is_format(argument: &Expr) -> bool {

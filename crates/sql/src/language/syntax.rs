@@ -145,6 +145,9 @@ impl VisitorMut for Normalizer {
     type Break = Error;
 
     fn pre_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Error> {
+        if let Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(keys), .. }) = &mut query.order_by {
+            keys.iter_mut().for_each(|key| group_by::unbracket(&mut key.expr));
+        }
         name_columns_of(&mut query.body);
         wrap_written_decimals(&mut query.body).map_or_else(ControlFlow::Break, ControlFlow::Continue)
     }

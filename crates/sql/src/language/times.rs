@@ -21,7 +21,7 @@ use super::casts::with_seconds;
 use super::generators::with_size_check;
 use super::kernel::kernel;
 
-const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+pub(super) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
 /// DuckDB counts buckets of days from Monday 3 January 2000, and buckets of months from the start of that year.
 const FIRST_MONDAY_MICROS: i64 = 946_857_600_000_000;
@@ -112,7 +112,7 @@ fn ticks(times: &ArrayRef) -> Result<Int64Array, ArrowError> {
     Ok(strict_cast(times, &DataType::Int64)?.as_primitive().clone())
 }
 
-fn ticks_in_a_second(unit: TimeUnit) -> i64 {
+pub(super) fn ticks_in_a_second(unit: TimeUnit) -> i64 {
     match unit {
         TimeUnit::Second => 1,
         TimeUnit::Millisecond => 1_000,

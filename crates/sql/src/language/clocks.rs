@@ -1,0 +1,64 @@
+//! Reads text as a time of day or as a length of time.
+//!
+//! Arrow takes bare digits for a count of the type's own unit, or of months, and reads no clock beside a date or a zone.
+
+use std::borrow::Cow;
+
+use arrow::array::timezone::Tz;
+use arrow::compute::kernels::cast_utils::string_to_datetime;
+use arrow::datatypes::{IntervalMonthDayNano, TimeUnit};
+use arrow::error::ArrowError;
+use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
+use chrono::Utc;
+
+use super::conversion::{Offset, with_two_digits};
+use super::times::ticks_in_a_second;
+
+/// The text that Arrow is to read as a `TIME`: the clock alone, with no date before it or zone after it.
+pub(super) fn time_of_day(text: &str) -> Result<Cow<'_, str>, ArrowError> {
+    let text = text.trim();
+    if let [_, _, _, _, b'-' | b'/', ..] = text.as_bytes()
+        && let Ok(moment) = string_to_datetime(&Utc, &Offset::Dropped.read(text)?)
+    {
+        return Ok(moment.time().to_string().into());
+    }
+    let zone = text.trim_start_matches(|letter: char| letter.is_ascii_digit() || letter == ':' || letter == '.');
+    let clock = &text[..text.len() - zone.len()];
+    if !clock.contains(':') {
+        return Err(ArrowError::CastError(format!("'{text}' is not a TIME; write one as in '09:30:00'")));
+    }
+    // Anything else after the clock, such as `PM`, is left for Arrow to read or refuse.
+    let is_zone = ["", "Z", "z"].contains(&zone) || zone.trim().parse::<Tz>().is_ok();
+    Ok(if is_zone { with_two_digits(clock).into() } else { text.into() })
+}
+
+/// The text that Arrow is to read as an `INTERVAL`, in which every number has a unit.
+pub(super) fn with_units(text: &str) -> Result<Cow<'_, str>, ArrowError> {
+    let trimmed = text.trim();
+    let last = trimmed.rsplit(char::is_whitespace).next().unwrap_or_default();
+    let before = &trimmed[..trimmed.len() - last.len()];
+    let (sign, amount) = last.split_at(usize::from(last.starts_with('-')));
+    if !amount.bytes().all(|byte| byte.is_ascii_digit() || b":.".contains(&byte)) {
+        return Ok(text.into());
+    }
+    let is_whole = |field: &str| field.parse::<u64>().is_ok();
+    let is_below_60 = |field: &str| field.parse::<f64>().is_ok_and(|count| count < 60.0);
+    // A clock may lack its seconds.
+    match Vec::from_iter(amount.split(':').chain(["0"]))[..] {
+        [seconds, _] if before.is_empty() && !seconds.is_empty() => Ok(format!("{last} seconds").into()),
+        [hours, minutes, seconds] | [hours, minutes, seconds, _]
+            if is_whole(hours) && is_whole(minutes) && is_below_60(minutes) && is_below_60(seconds) =>
+        {
+            Ok(format!("{before}{sign}{hours} hours {sign}{minutes} minutes {sign}{seconds} seconds").into())
+        }
+        _ => Err(ArrowError::CastError(format!("'{text}' is not an INTERVAL; write one as in '1 hour 30 minutes'"))),
+    }
+}
+
+/// The length of an interval in `unit`, with a month as 30 days, if that is a whole number of 64 bits.
+pub(super) fn length_in(unit: TimeUnit, interval: IntervalMonthDayNano) -> Option<i64> {
+    let days = i128::from(interval.months) * 30 + i128::from(interval.days);
+    let nanos = days * i128::from(NANOSECONDS_IN_DAY) + i128::from(interval.nanoseconds);
+    let tick = i128::from(ticks_in_a_second(TimeUnit::Nanosecond) / ticks_in_a_second(unit));
+    i64::try_from(nanos / tick).ok().filter(|_| nanos % tick == 0)
+}

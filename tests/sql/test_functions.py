@@ -1,0 +1,183 @@
+"""Everyday functions, casts of text to times, and ordinals mean what they do in DuckDB."""
+
+from datetime import datetime
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from support.bugs import known_bug
+from support.judge import cases
+
+
+def over(*texts: str) -> str:
+    """A table with these texts and a NULL in its column `v`, which is not a constant."""
+    branches = " ".join(f"WHEN {place} THEN '{text}'" for place, text in enumerate(texts))
+    return f"(SELECT id, CASE id {branches} END v FROM scans WHERE id <= {len(texts)}) texts"
+
+
+@pytest.fixture
+def check_file(judge, tmp_path):
+    """Checks a query over the table `f`, which is a file of this text, or else Parquet in milliseconds."""
+
+    def check(sql: str, name: str = "f.parquet", text: str = "") -> None:
+        if text:
+            (tmp_path / name).write_text(text)
+        else:
+            times = [datetime(2026, 12, 5, 10), datetime(2026, 12, 5, 10, 0, 0, 1000)]
+            pq.write_table(pa.table({"t": pa.array(times, pa.timestamp("ms"))}), tmp_path / name)
+        judge.duck.execute(f"CREATE OR REPLACE VIEW f AS FROM '{tmp_path / name}'")
+        judge.cluster.add_table("f", tmp_path / name)
+        judge.check(sql)
+
+    return check
+
+
+@cases(
+    magnitudes="SELECT id, floor(log(power(10, id))), floor(log(1000)) FROM t",
+    base="SELECT id, log(10, power(10, id)) >= id, log(id, 64), log(NULL, id) FROM t",
+    edges="SELECT log(x), log(x::FLOAT), log(x * 0.5) FROM t",
+)
+def test_the_logarithm_of_a_power_of_ten_is_whole(judge, sql):
+    judge.check(sql)
+
+
+@cases(
+    order="SELECT depot, sum(late) FROM scans GROUP BY 1 ORDER BY (2) DESC LIMIT 1",
+    twice="SELECT id FROM t ORDER BY ((1)) DESC",
+    union="SELECT id FROM t UNION SELECT y FROM u ORDER BY (1) DESC",
+    subquery="SELECT * FROM (SELECT id FROM t ORDER BY (1) DESC LIMIT 1)",
+    alias="SELECT -id AS id FROM t ORDER BY (id)",
+    group="SELECT k, count(*) FROM t GROUP BY (1) ORDER BY 1",
+    rollup="SELECT k, count(*) FROM t GROUP BY ROLLUP (((1))) ORDER BY 1, 2",
+    past_the_end="SELECT id FROM t ORDER BY (2)",
+)
+def test_an_ordinal_in_brackets_is_an_ordinal(judge, sql):
+    judge.check(sql, ordered=True)
+
+
+TIMES = [
+    "0930",
+    "-5",
+    "9:5",
+    "09:30:00.25",
+    "10:00:00Z",
+    "10:00:00+02",
+    "2026-01-05 10:00:00",
+    "2026-01-05T10:00:00+02:00",
+    "2026-01-05",
+    "2026-13-05 10:00:00",
+    "25:00",
+    "",
+]
+LENGTHS = [
+    "90",
+    "1.5",
+    "1 hour 30",
+    "01:30:00",
+    "1:30",
+    "100:30:00.5",
+    "-00:30:01",
+    "1 day 01:30:00",
+    "1 day -01:30:00",
+    "1:60:00",
+    "2 days",
+    "-",
+    "",
+]
+
+
+@cases(
+    digits="SELECT '0930'::TIME",
+    compared="SELECT id FROM t WHERE ts::TIME > '1700'",
+    listed="SELECT id FROM t WHERE ts::TIME IN ('0', '12:00')",
+    column=f"SELECT v::TIME FROM {over('0930')}",
+    alternative="SELECT coalesce(ts::TIME, '1000') FROM t",
+    times=f"SELECT v, TRY_CAST(v AS TIME) FROM {over(*TIMES)}",
+    written_times="SELECT " + ", ".join(f"TRY_CAST('{text}' AS TIME)" for text in TIMES),
+    lengths=f"SELECT v, epoch(TRY_CAST(v AS INTERVAL)) FROM {over(*LENGTHS)}",
+    no_unit="SELECT '1 hour 30'::INTERVAL",
+    beside_a_difference="SELECT id, epoch(coalesce(ts - dt::TIMESTAMP, '90')) FROM t",
+    clock_beside_a_difference="SELECT id, epoch(coalesce(ts - dt::TIMESTAMP, '02:00:00')) FROM t",
+    beside_an_interval="SELECT id, epoch(CASE WHEN id > 1 THEN INTERVAL 1 DAY ELSE '90' END) FROM t",
+)
+def test_text_is_read_as_a_time_or_a_length_of_time(judge, sql):
+    judge.check(sql)
+
+
+WORDS = over("Zürich", "\u00a0Bern\u3000 ", "\tx\u2028", "", "a,b,", "İZMİR ΟΔΟΣ", "٣", "a-b 7")
+
+
+@cases(
+    trim=f"SELECT trim(v), ltrim(v), rtrim(v), trim(BOTH ' ' FROM v), trim(v, ' '), trim('\u00a0a') FROM {WORDS}",
+    lower=f"SELECT lower(v), lower('İ') FROM {WORDS}",
+    classes=rf"SELECT v, regexp_matches(v, '^\w+$'), v ~ '^.*\d.*$', regexp_matches(v, '^\s') FROM {WORDS}",
+    opposites=rf"SELECT regexp_replace(v, '\W', '_', 'g'), regexp_replace(v, '[^\S]|[-\d]', '_', 'g') FROM {WORDS}",
+    boundary=rf"SELECT v, regexp_matches(v, '\brich'), regexp_matches(v, 'Z\B'), regexp_matches(v, '\\w') FROM {WORDS}",
+    computed_pattern=rf"SELECT v, regexp_matches(v, '^\w{{' || (id + 6) || '}}') FROM {WORDS}",
+    split=f"SELECT string_to_array(v, ','), string_to_array(v, ''), string_to_array(v, NULL) FROM {WORDS}",
+    unnested=f"SELECT id, unnest(string_to_array(v, ',')) FROM {WORDS}",
+    digest=f"SELECT sha256(v), upper(sha256(v)) FROM {WORDS}",
+    distance=f"SELECT levenshtein(v, 'Zurich'), levenshtein('ü', 'u') FROM {WORDS}",
+)
+def test_functions_of_text(judge, sql):
+    judge.check(sql)
+
+
+def test_a_digest_that_is_encoded_as_in_postgresql_is_encoded_once(judge):
+    assert judge.ask("SELECT encode(sha256(s), 'hex') = sha256(s) FROM t WHERE id = 1") == [(True,)]
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        pytest.param("f.csv", "id,t\n1,2026-12-31T23:30:00Z\n", id="utc"),
+        pytest.param("f.csv", "id,t\n1,2027-01-01 00:30:00+01:00\n2,2027-01-01 00:30:00\n", id="some"),
+        pytest.param("f.csv", "id,t\n1,2026-12-31T23:30:00.5\n", id="local"),
+        pytest.param("f.csv", "id,t\n1,2027-01-01T00:30:00-05:00\n", id="offset"),
+    ],
+)
+def test_a_time_with_a_zone_in_a_file_is_an_instant(check_file, name, text):
+    check_file("SELECT t AT TIME ZONE 'Europe/Berlin' FROM f", name, text)
+
+
+@cases(
+    interval="SELECT date_trunc('day', t) + INTERVAL 1 DAY - INTERVAL 1 MICROSECOND, INTERVAL 1 MICROSECOND + t FROM f",
+    default="SELECT lag(t, 1, TIMESTAMP '2026-01-01 00:00:00.000001') OVER (ORDER BY t) FROM f",
+    difference="SELECT t + (TIMESTAMP '2026-01-01 00:00:00.000001' - TIMESTAMP '2026-01-01') FROM f",
+    percentile="SELECT quantile_cont(t, 0.25), median(t) FROM f",
+    frame="SELECT t, count(*) OVER (ORDER BY t RANGE INTERVAL '1 microsecond' PRECEDING) FROM f",
+    frame_ahead="""SELECT t, count(*) OVER (
+        ORDER BY t RANGE BETWEEN INTERVAL '1 microsecond' FOLLOWING AND INTERVAL '1001 microseconds' FOLLOWING
+    ) FROM f""",
+)
+def test_arithmetic_on_milliseconds_keeps_microseconds(check_file, sql):
+    check_file(sql)
+
+
+@known_bug("tables-csv-times-stay-text")
+@pytest.mark.parametrize(
+    ("text", "sql"),
+    [
+        pytest.param("id,t\n1,09:30:00\n2,10:15:00\n", "SELECT id FROM f WHERE t <= '09:30'", id="time_of_day"),
+        pytest.param(
+            "id,t\n1,2026-12-31 9:05:00\n2,2026-12-31 10:05:00\n",
+            "SELECT id FROM f ORDER BY t LIMIT 1",
+            id="short_hour",
+        ),
+        pytest.param("id,t\n1,2026/12/31\n2,2026/01/02\n", "SELECT id FROM f WHERE t >= '2026-06-01'", id="slashes"),
+    ],
+)
+def test_times_in_other_forms_are_inferred(check_file, text, sql):
+    check_file(sql, "f.csv", text)
+
+
+@known_bug("sql-rare-values-differ")
+@cases(
+    fraction_as_text="SELECT TIME '10:00:00.27'::VARCHAR",
+    backward_slice="SELECT list_slice([1, 2], 3, 1, -1)",
+    ago="SELECT epoch(TRY_CAST('1 day ago' AS INTERVAL))",
+    sum_of_a_list="SELECT list_sum([id, 1]) // 2, list_sum([0.1, 0.2]) = 0.3 FROM t",
+)
+def test_rarer_functions(judge, sql):
+    judge.check(sql)
