@@ -134,7 +134,7 @@ def test_a_digest_that_is_encoded_as_in_postgresql_is_encoded_once(judge):
         pytest.param("f.csv", "id,t\n1,2026-12-31T23:30:00Z\n", id="utc"),
         pytest.param("f.csv", "id,t\n1,2027-01-01 00:30:00+01:00\n2,2027-01-01 00:30:00\n", id="some"),
         pytest.param("f.csv", "id,t\n1,2026-12-31T23:30:00.5\n", id="local"),
-        pytest.param("f.csv", "id,t\n1,2027-01-01T00:30:00-05:00\n", id="offset"),
+        pytest.param("f.jsonl", '{"t": "2027-01-01T00:30:00-05:00"}\n', id="json"),
     ],
 )
 def test_a_time_with_a_zone_in_a_file_is_an_instant(check_file, name, text):

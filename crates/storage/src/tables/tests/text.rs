@@ -10,11 +10,12 @@ fn csv_types_are_inferred_from_every_file_and_columns_are_matched_by_name() {
     fixture.write("b.csv.gz", "kg;n;at\n2.5;-7;2026-12-01T10:00:00.25+01:00\n");
     fixture.write("c.tsv.zst", "zip\textra\n10001\t\"a,\tb\"");
     let table = fixture.index();
-    let expected = "n BIGINT, kg DOUBLE, ok BOOLEAN, day DATE, at TIMESTAMP, zip VARCHAR, none VARCHAR, extra VARCHAR";
+    let expected = "n BIGINT, kg DOUBLE, ok BOOLEAN, day DATE, at TIMESTAMP WITH TIME ZONE, zip VARCHAR, \
+                    none VARCHAR, extra VARCHAR";
     assert_eq!(columns(&table), expected);
     let expected = [
-        "1|2.0|true|2026-12-01|2026-12-01T00:00:00|00501|NULL|NULL",
-        "-7|2.5|NULL|NULL|2026-12-01T09:00:00.250|NULL|NULL|NULL",
+        "1|2.0|true|2026-12-01|2026-12-01T00:00:00Z|00501|NULL|NULL",
+        "-7|2.5|NULL|NULL|2026-12-01T09:00:00.250Z|NULL|NULL|NULL",
         "NULL|NULL|NULL|NULL|NULL|10001|NULL|a,\tb",
     ];
     assert_eq!(rows(&table), expected);
