@@ -77,6 +77,19 @@ def test_casts_have_their_usual_values(judge, sql):
 
 
 @cases(
+    ids="SELECT count(DISTINCT ifnull((1000000000 + x)::UBIGINT, 0)) FROM t",
+    total="SELECT sum(IFNULL((1000000000 + x)::UBIGINT, k)) FROM t",
+)
+def test_ifnull_keeps_every_digit(judge, sql):
+    judge.check(sql)
+    assert judge.ask(sql.lower().replace("ifnull", "nvl")) == judge.ask(sql)
+
+
+def test_ifnull_makes_no_text_of_a_boolean(judge):
+    judge.check("SELECT id, ifnull(x > 5, 0) FROM t", may_refuse=True)
+
+
+@cases(
     compared="SELECT i FROM signs WHERE CAST(i AS DECIMAL(3, 1)) > 2",
     in_list="SELECT i FROM signs WHERE CAST(i AS DECIMAL(3, 1)) IN (5, 6)",
     between="SELECT i FROM signs WHERE CAST(i AS DECIMAL(3, 1)) BETWEEN 1 AND 7",

@@ -19,6 +19,8 @@ pub(super) const AGGREGATES: [&str; 2] = ["count_if", "countif"];
 fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
     let text = match (name, arguments) {
         (_, [_]) if AGGREGATES.contains(&name) => "sum(CAST(CAST($1 AS BOOLEAN) AS TINYINT))",
+        // DataFusion's would take the first type in a list to which both can be cast, even a `FLOAT` for two integers.
+        ("ifnull" | "nvl", [_, _]) => "coalesce($1, $2)",
         ("if", [_, _, _]) => "CASE WHEN $1 THEN $2 ELSE $3 END",
         ("year" | "quarter" | "month" | "week" | "day" | "hour" | "minute" | "second" | "epoch" | "isodow", [_]) => {
             return Some(format!("date_part('{name}', $1)"));
