@@ -12,6 +12,7 @@
 | --- | --- |
 | `substr` with a `SMALLINT` or `TINYINT` position; `-array_length(l)`; `l[array_length(l)]` | a cast to `BIGINT` |
 | `lag(x, 1, y)` or `nth_value(x, y)`, where `y` is a column | a `CASE` on `row_number()` |
+| `lag(x IGNORE NULLS)`, and likewise in other window functions | `lag(x) IGNORE NULLS` |
 | a `QUALIFY` that reads no window function | a `WHERE` in an outer query |
 | `ROLLUP((a, b))` | `GROUPING SETS ((a, b), ())` |
 | two aggregates or window functions that differ only in brackets | one argument as a column of a subquery |

@@ -11,6 +11,7 @@ from support.judge import cases
     length_as_index="SELECT [k, x][array_length([k, x])] FROM t",
     column_as_default="SELECT id, lag(k, 1, x) OVER (ORDER BY id) FROM t",
     column_as_place="SELECT id, nth_value(x, k) OVER (ORDER BY id) FROM t",
+    nulls_in_the_brackets="SELECT id, lag(x IGNORE NULLS) OVER (ORDER BY id) FROM t",
     plain_qualify="SELECT id, sum(x) OVER () FROM t QUALIFY id > 3",
     composite_rollup="SELECT k, x, count(*) FROM t GROUP BY ROLLUP((k, x))",
     bracketed_aggregates="SELECT sum(k - (x - id)) AS a, sum(k - x - id) AS b FROM t",
