@@ -27,6 +27,7 @@ use super::common_type::{
 };
 use super::functions::conform;
 use super::nanoseconds::{self, has_nanoseconds};
+use super::times::keep_months;
 use super::{casts, correlation, division, intervals, nested, set_operations, untyped_text};
 use crate::semantics::floats::has_floats;
 use crate::semantics::rewrite::rewrite_expressions;
@@ -79,7 +80,7 @@ pub(super) fn coerce_like_duckdb(plan: LogicalPlan) -> Result<LogicalPlan> {
         let node = node.map_subqueries(|inner| coerce_subquery(inner).map(Transformed::yes))?.data;
         let node = rewrite_expressions(node, |expr, schema| {
             let expr = division::resolve(untyped_text::resolve(expr, schema)?, schema)?;
-            conform(coerce(expr, schema)?, schema)
+            conform(coerce(keep_months(expr, schema), schema)?, schema)
         })?;
         let node = match node {
             LogicalPlan::Union(union) => common_type::coerce_union(union)?,

@@ -14,8 +14,8 @@ use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_storage::tables::Table;
 
 use super::{
-    aggregates, arithmetic, common_type, early_types, formats, generators, match_count, nanoseconds, numeric,
-    plan_limits, times, unknown_names, untyped_text,
+    aggregates, arithmetic, common_type, early_types, formats, generators, instants, match_count, numeric, plan_limits,
+    times, unknown_names, untyped_text,
 };
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable};
@@ -62,7 +62,7 @@ impl Functions {
             Arc::new(numeric::Operators),
             Arc::new(arithmetic::Division),
             Arc::new(aggregates::NameCasts),
-            Arc::new(nanoseconds::CoarseNow),
+            Arc::new(instants::Instants),
             Arc::new(untyped_text::StandIns),
             Arc::new(unknown_names::Locator),
         ];

@@ -34,6 +34,7 @@ mod frames;
 mod functions;
 mod generators;
 mod group_by;
+mod instants;
 mod intervals;
 mod kernel;
 mod lone_subquery;

@@ -7,9 +7,8 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Decimal128Type, Int64Type, TimeUnit};
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
+use datafusion::common::DFSchema;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{DFSchema, Result};
-use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawScalarExpr};
 use datafusion::logical_expr::{Cast, Expr, ExprSchemable, cast};
 
 use super::common_type::HUGEINT;
@@ -24,21 +23,6 @@ pub(super) const COUNTED: &str = "nanoseconds_since_1970";
 
 pub(super) fn has_nanoseconds(data_type: &DataType) -> bool {
     matches!(data_type, DataType::Timestamp(TimeUnit::Nanosecond, _))
-}
-
-/// Plans `now()` in microseconds, so that only a table's own nanoseconds limit the years of the times beside them.
-#[derive(Debug)]
-pub(super) struct CoarseNow;
-
-impl ExprPlanner for CoarseNow {
-    fn plan_scalar(&self, call: RawScalarExpr, schema: &DFSchema) -> Result<PlannerResult<RawScalarExpr>> {
-        if call.func.name() != "now" || !call.args.is_empty() {
-            return Ok(PlannerResult::Original(call));
-        }
-        let now = call.func.call(Vec::new());
-        let DataType::Timestamp(_, zone) = now.get_type(schema)? else { return Ok(PlannerResult::Planned(now)) };
-        Ok(PlannerResult::Planned(cast(now, DataType::Timestamp(TimeUnit::Microsecond, zone))))
-    }
 }
 
 /// Makes the comparison of `peers` exact, if one has nanoseconds. They are [`counted`] only if another may be beyond the

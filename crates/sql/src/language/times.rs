@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray, Int64Array, Int64Builder, ListBuilder};
+use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::compute::{CastOptions, cast_with_options, try_binary};
 use arrow::datatypes::{
     DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
@@ -123,6 +124,58 @@ fn ticks_in_a_second(unit: TimeUnit) -> i64 {
 
 fn out_of_range() -> ArrowError {
     ArrowError::ComputeError("A date or a time is out of range".to_owned())
+}
+
+/// Makes an interval of each difference of timestamps that is added to an interval that may have months, or is an
+/// alternative to one. Otherwise the months would become 30 days each, which is right only for a comparison.
+pub(super) fn keep_months(mut expr: Expr, schema: &DFSchema) -> Expr {
+    let peers: Vec<&mut Expr> = match &mut expr {
+        Expr::BinaryExpr(sum) if sum.op.is_numerical_operators() => vec![&mut sum.left, &mut sum.right],
+        Expr::Case(case) => {
+            case.when_then_expr.iter_mut().map(|(_, then)| &mut **then).chain(case.else_expr.as_deref_mut()).collect()
+        }
+        Expr::ScalarFunction(call) if matches!(call.name(), "coalesce" | "greatest" | "least" | "make_array") => {
+            call.args.iter_mut().collect()
+        }
+        Expr::ScalarFunction(call) if call.name() == "nvl2" => call.args.iter_mut().skip(1).collect(),
+        _ => Vec::new(),
+    };
+    let is_interval =
+        |peer: &Expr| constant_text(peer).is_some() || peer.get_type(schema).is_ok_and(|it| it == INTERVAL);
+    if peers.iter().any(|peer| is_interval(peer) && may_have_months(peer)) {
+        for peer in peers {
+            if let Ok(DataType::Duration(unit)) = peer.get_type(schema) {
+                *peer = days_and_hours(unit).call(vec![std::mem::take(peer)]);
+            }
+        }
+    }
+    expr
+}
+
+/// Whether an interval may have months. Only what is written in the query is known to have none.
+fn may_have_months(interval: &Expr) -> bool {
+    match interval {
+        Expr::Literal(ScalarValue::IntervalMonthDayNano(Some(length)), _) => length.months != 0,
+        Expr::Literal(value, _) => value.try_as_str().flatten().is_some_and(|text| {
+            let has_units = text.contains(char::is_alphabetic);
+            has_units && !parse_interval_month_day_nano(text).is_ok_and(|length| length.months == 0)
+        }),
+        Expr::ScalarFunction(call)
+            if let Some(text) = call.args.first()
+                && *interval == with_seconds(text.clone()) =>
+        {
+            may_have_months(text)
+        }
+        Expr::Cast(written) => may_have_months(&written.expr),
+        Expr::Negative(length) => may_have_months(length),
+        Expr::BinaryExpr(sum) if sum.op.is_numerical_operators() => {
+            may_have_months(&sum.left) || may_have_months(&sum.right)
+        }
+        Expr::Case(case) => {
+            case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr).any(|it| may_have_months(it))
+        }
+        _ => true,
+    }
 }
 
 /// Converts the difference of two timestamps to an interval of whole days and a rest.
