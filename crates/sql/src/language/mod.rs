@@ -35,6 +35,7 @@ mod frames;
 mod functions;
 mod generators;
 mod group_by;
+mod instants;
 mod intervals;
 mod kernel;
 mod lone_subquery;
