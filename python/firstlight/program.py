@@ -9,7 +9,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from firstlight.job import PACKAGE, Job
-from firstlight.nodes import Json, Location
+from firstlight.nodes import FirstlightError, Json, Location
 
 
 @dataclass(frozen=True)
@@ -38,7 +38,11 @@ def absolute(place: Location) -> str:
 def submission(
     job: Job, input: Location | Table | Windows, files: Iterable[Location], python: str | None, timeout: str
 ) -> Json:
-    sent = job.files() | {Path(path).name: Path(path).read_bytes() for path in files}
+    sent = job.files()
+    for path in map(Path, files):
+        content = path.read_bytes()
+        if sent.setdefault(path.name, content) != content:
+            raise FirstlightError(f"two files are called {path.name}, and both would be in one folder; rename one")
     encoded = {name: base64.b64encode(content).decode() for name, content in sent.items()}
     return {"program": _program(job, input, python, timeout), "files": encoded}
 

@@ -12,7 +12,7 @@ from xml.etree import ElementTree
 import pytest
 
 import functions
-from firstlight import Cluster, FirstlightError, Job, Table
+from firstlight import Cluster, FirstlightError, Job, Table, program
 from support import words
 from support.api import Api, RefusedError
 from support.binary import RELEASE_BUILD, WITH_PACKAGE
@@ -137,3 +137,15 @@ def test_the_rust_example(programs_cluster, text, tmp_path):
             node.kill()
     lengths = Counter(len(line.encode()) // 5 * 5 for each in words.texts(text) for line in each.splitlines())
     assert final(events)["rows"] == [{"length": length, "lines": lines} for length, lines in sorted(lengths.items())]
+
+
+@pytest.mark.parametrize("names", [("a/rates.csv", "b/rates.csv"), ("a/functions.py",)], ids=["two", "the_jobs_own"])
+def test_files_of_one_name_are_refused(tmp_path, names):
+    paths = [tmp_path / name for name in names]
+    for path in paths:
+        path.parent.mkdir()
+        path.write_text(str(path))
+    job = Job(functions.by_count, functions.total)
+    with pytest.raises(FirstlightError, match=f"two files are called {paths[0].name}"):
+        program.submission(job, tmp_path, paths, python=None, timeout="2m")
+    assert program.submission(job, tmp_path, [functions.__file__], python=None, timeout="2m")
