@@ -17,6 +17,12 @@ use super::precision::{Grade, proportion_error_scale};
 use super::reason::Reason;
 use super::selection_bias::{Selection, SelectionBias};
 
+/// Where an expression is tried within a call's margin, as shares of it. They are uneven, so that no period fits them.
+const TRIAL_SHARES: [f64; 11] = [-1.0, -0.97, -0.71, -0.43, -0.19, 0.0, 0.23, 0.47, 0.73, 0.97, 1.0];
+
+/// A relative change that may be only the rounding of floats.
+const ROUNDING: f64 = 1e-6;
+
 /// The intervals of some rows.
 #[derive(Debug)]
 pub struct Intervals {
@@ -226,6 +232,11 @@ impl ShownRows<'_> {
             let further = self.propagate(output, &estimates, &margins, &values, 2.0);
             cells.iter_mut().zip(further).filter(|(cell, _)| is_flat(cell)).for_each(|(cell, wider)| *cell = wider);
         }
+        for (nth, estimate) in estimates.iter().enumerate() {
+            for row in self.rows_that_wrap(output, nth, estimate, &margins) {
+                cells[row] = cells[row].and(Err(Reason::Erratic));
+            }
+        }
         let whole = match output.quantity {
             Quantity::Proportion { whole, .. } => Some(whole),
             Quantity::Mean { whole } => estimates.iter().all(CallEstimate::is_zero_or_one).then_some(whole),
@@ -241,6 +252,37 @@ impl ShownRows<'_> {
             }
         }
         Ok(cells)
+    }
+
+    /// The rows in which the output changes direction more than once while its `nth` call alone crosses its margin, as
+    /// a remainder or a sine does. The values at the ends of the margin then say nothing of those between them.
+    fn rows_that_wrap(
+        &self,
+        output: &OutputColumn<'_>,
+        nth: usize,
+        estimate: &CallEstimate<'_>,
+        margins: &[Result<Vec<Margin>, Reason>],
+    ) -> Vec<usize> {
+        let at = |share: f64| -> Result<Vec<f64>> {
+            let moved = margins.iter().enumerate().map(|(row, margins)| {
+                let ends = margins.iter().flatten().flat_map(|margin| [margin.down[nth], margin.up[nth]]);
+                let reach = ends.map(|end| end * share.signum()).fold(0.0, f64::max);
+                estimate.clamp_to_feasible(row, estimate.value(row) + share * reach)
+            });
+            let mut columns = self.columns.clone();
+            let column = &mut columns[self.keys + estimate.call];
+            *column = from_floats(&Float64Array::new(moved.collect(), column.nulls().cloned()), column.data_type())?;
+            floats(&(output.evaluate)(&columns)?)
+        };
+        let trials: Vec<_> = TRIAL_SHARES.into_iter().filter_map(|share| at(share).ok()).collect();
+        let wraps = |&row: &usize| {
+            let steps = trials.windows(2).map(|pair| (pair[0][row], pair[1][row]));
+            let steps = steps.filter(|(from, to)| (to - from).abs() > ROUNDING * from.abs());
+            let mut rises: Vec<bool> = steps.map(|(from, to)| to > from).collect();
+            rises.dedup();
+            rises.len() > 2
+        };
+        (0..self.rows).filter(wraps).collect()
     }
 
     /// Evaluates the output at both ends of each margin times `multiplier`, and adds the effects in quadrature.
