@@ -63,7 +63,7 @@ pub struct JobState {
 
 impl JobState {
     /// The job state of a job that has not begun.
-    pub(crate) fn blank(spec: &JobSpec, coordinator: NodeId) -> JobState {
+    pub fn blank(spec: &JobSpec, coordinator: NodeId) -> JobState {
         let start = spec.continuous.as_ref().map(|continuous| &continuous.start);
         let complete = spec.scan.is_empty() && start.is_none();
         let cut = start.map_or_else(|| Cut::start(spec.scan.maps()), |start| start.end.clone());

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use firstlight_model::{Failure, JobId, NodeId, Plan, Work};
-use firstlight_protocol::JobState;
+use firstlight_protocol::{JobSpec, JobState};
 use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot, Version};
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::shared::{SharedStore, is_damage};
@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::halts::CRASHES_PREFIX;
-use super::hints::{RunningCount, referrals_prefix};
+use super::hints::{Hint, RunningCount, referrals_prefix};
 use super::record_quota::RecordQuota;
 use crate::cluster::blobs;
 use crate::cluster::versions::BUILD;
@@ -284,16 +284,21 @@ impl JobRecords {
             != Put::Conflict)
     }
 
-    /// The jobs that have a hint and a job state: those that are running, or have only just ended.
+    /// The jobs that have a hint and a plan: those that are running, or have only just ended. A submit is answered
+    /// before the first job state is stored, so a job that has none yet is given a blank one.
     pub(crate) async fn current_jobs(&self) -> Result<Vec<(JobId, Plan, JobState)>, Failure> {
-        let read = async |job| {
+        let read = async |(job, hint): (JobId, Stored<Hint>)| {
             let (mut plan, job_state) = tokio::try_join!(self.plan_without_text(job), self.job_state(job))?;
             if plan.as_ref().is_some_and(lacks_text) {
                 plan = Box::pin(self.store.unless_away(self.plan(job))).await.unwrap_or(plan);
             }
-            Ok::<_, Failure>(plan.zip(job_state).map(|(plan, job_state)| (job, plan, job_state.value)))
+            Ok::<_, Failure>(plan.map(|plan| {
+                let blank = || JobState::blank(&JobSpec::from(&plan), hint.value.coordinator);
+                let job_state = job_state.map_or_else(blank, |stored| stored.value);
+                (job, plan, job_state)
+            }))
         };
-        let jobs = self.hints().await?.into_keys();
+        let jobs = self.hints().await?;
         let found: Vec<_> = futures::stream::iter(jobs).map(read).buffered(READS_AT_ONCE).try_collect().await?;
         Ok(found.into_iter().flatten().collect())
     }
