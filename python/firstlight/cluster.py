@@ -2,6 +2,7 @@
 
 import json
 import os
+import secrets
 import uuid
 from collections.abc import Generator, Iterable, Iterator
 from dataclasses import dataclass
@@ -13,13 +14,28 @@ from firstlight import program
 from firstlight.answer import Answer, Column, Window
 from firstlight.engine import Engine
 from firstlight.job import Job
-from firstlight.nodes import BRIEF, INDEXING, PLANNING, UNHEDGED, FirstlightError, Json, Location, Nodes, Request, route
+from firstlight.nodes import (
+    BRIEF,
+    INDEXING,
+    PLANNING,
+    UNHEDGED,
+    FirstlightError,
+    Json,
+    Location,
+    Nodes,
+    Request,
+    SilentError,
+    route,
+)
 from firstlight.program import Table, Windows, absolute
 from firstlight.query import Query, cancel
 from firstlight.records import Frame, Record, Sent, send
 
 #: The pause between two looks at a sample that is being built.
 SAMPLE_POLL_S = 0.1
+
+#: The attempt after these is waited for, in case it is the indexing itself that silences nodes.
+ABANDONED_ADDS_MAX = 3
 
 
 class Options(TypedDict, total=False):
@@ -147,9 +163,17 @@ class Cluster:
         definition = {"path": path, "schema": schema, "skip_bad_records": skip_bad_records, "csv": csv}
         sampling = {"sample": sample, "sample_seed": sample_seed, "sample_by": sample_by}
         body = json.dumps(definition | sampling).encode()
-        # Indexing is slow and is not hedged, so it would hang on a frozen node. First find one that responds.
-        self._nodes.refresh_members()
-        return _summary(self._nodes.fetch(Request("PUT", route("tables", name), body), INDEXING))
+        abandoned: list[str] = []
+        while True:
+            # Indexing is slow and is not hedged, so first find a node that responds.
+            self._nodes.refresh_members()
+            attempt = secrets.randbits(64)
+            target = f"{route('tables', name)}?attempt={attempt}{''.join(abandoned)}"
+            request = Request("PUT", target, body, is_probed=len(abandoned) < ABANDONED_ADDS_MAX)
+            try:
+                return _summary(self._nodes.fetch(request, INDEXING))
+            except SilentError:
+                abandoned.append(f"&replaces={attempt}")
 
     def wait_for_table(self, name: str) -> TableSummary:
         """Returns once the sample covers the table as it is now, or at once if it has none. Raises if a build fails."""

@@ -33,6 +33,9 @@ Json = dict[str, Any]
 #: An idle stream carries a keepalive twice a second. After this much silence, its node is frozen or cut off.
 SILENCE_S = 2.0
 
+#: A node that is doing unhedged work is probed, and may fail to answer for this long.
+PROBE_SILENCE_S = 10.0
+
 #: How often a client asks who the members are.
 MEMBERS_PERIOD_S = 5.0
 
@@ -49,6 +52,10 @@ class FirstlightError(Exception):
 
 class UnavailableError(FirstlightError):
     """No node could serve a request in time. It may or may not have taken effect."""
+
+
+class SilentError(UnavailableError):
+    """The node that had a probed request has stopped answering. It may yet carry the request out."""
 
 
 class TooLargeError(FirstlightError):
@@ -104,6 +111,8 @@ class Request:
     expiry: Expiry | None = None
     #: The id of the stream that a batch is for. A later stream of the same name refuses it.
     stream_id: str | None = None
+    #: Whether its node is probed meanwhile, and given up on with a `SilentError`.
+    is_probed: bool = False
 
 
 def route(*segments: str) -> str:
@@ -268,7 +277,9 @@ class Nodes:
                 if timeouts is UNHEDGED:
                     url = None if tries else self.send(Request("GET", route("nodes")), BRIEF).url
                 if url:
-                    tries[self._start_try(url, request, timeouts)] = url
+                    tries[started := self._start_try(url, request, timeouts)] = url
+                    if request.is_probed:
+                        self._probe_until_done(started, url)
                 wait(tries, timeouts.hedge_s, FIRST_COMPLETED)
                 done = [attempt for attempt in tries if attempt.done()]
                 if url and not done:
@@ -302,6 +313,19 @@ class Nodes:
         finally:
             for loser in tries:
                 loser.abandon()
+
+    def _probe_until_done(self, attempt: _Try, url: str) -> None:
+        """Waits for an attempt. Raises if its node falls silent, and there is another to turn to."""
+        heard = time.monotonic()
+        while not wait([attempt], SILENCE_S).done:
+            probe = self._start_try(url, Request("GET", route("nodes")), BRIEF)
+            wait([attempt, probe], PROBE_SILENCE_S, FIRST_COMPLETED)
+            if attempt.done() or (probe.done() and not probe.exception()):
+                heard = time.monotonic()
+            probe.abandon()
+            if time.monotonic() - heard > PROBE_SILENCE_S and len(self._queue) > 1:
+                self.demote(url)
+                raise SilentError(f"{url} has stopped answering")
 
     def _start_try(self, url: str, request: Request, timeouts: Timeouts) -> _Try:
         """Starts one attempt on a daemon thread. A pool's thread, held by a frozen node, would block exit."""

@@ -155,10 +155,21 @@ impl Client {
 
     /// Indexes a table's files, and gives it a name. A large table takes minutes.
     pub async fn add_table(&self, name: &str, table: &NewTable) -> Result<TableSummary, Error> {
-        // Indexing is not hedged, and a frozen node would look like slow indexing. So first move a responsive node to
-        // the front of the queue.
-        self.nodes().await?;
-        self.fetch(ApiRequest::new(Method::PUT, &["tables", name]).json(table)?, Timeouts::INDEXING).await
+        /// The attempt after these is waited for, in case it is the indexing itself that silences nodes.
+        const ABANDONED_MAX: usize = 3;
+        let mut abandoned: Vec<String> = Vec::new();
+        loop {
+            // Indexing is not hedged, so first move a responsive node to the front of the queue.
+            self.nodes().await?;
+            let attempt: u64 = rand::random();
+            let request = ApiRequest::new(Method::PUT, &["tables", name]).json(table)?;
+            let request = request.query(format!("attempt={attempt}{}", abandoned.concat()));
+            tokio::select! {
+                outcome = self.fetch(request, Timeouts::INDEXING) => return outcome,
+                () = self.nodes.demote_first_when_silent(), if abandoned.len() < ABANDONED_MAX => {}
+            }
+            abandoned.push(format!("&replaces={attempt}"));
+        }
     }
 
     /// The tables in the catalog.

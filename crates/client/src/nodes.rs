@@ -21,11 +21,15 @@ use reqwest::header::CONTENT_TYPE;
 use reqwest::{Certificate, Method, Response, StatusCode, Url};
 use serde::Serialize;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{BatchKey, ClusterTime, Error};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// How often a node that is doing unhedged work is probed, and for how long it may fail to answer.
+const PROBE_PERIOD: Duration = Duration::from_secs(2);
+const PROBE_SILENCE: Duration = Duration::from_secs(10);
 
 /// Back off after this many busy replies, even if some nodes are untried: a large cluster that is overloaded should not
 /// be sent a full round. Failed connections do not count, since they put no load on anyone.
@@ -268,6 +272,22 @@ impl NodePool {
             let request = ApiRequest::new(Method::GET, &["nodes"]);
             Ok(self.send(&request, Timeouts::BRIEF, Response::bytes).await?.0)
         })
+    }
+
+    /// Probes the node at the front of the queue, which is the one that has an unhedged request. Completes once that
+    /// node has fallen silent, if there is another to turn to.
+    pub(crate) async fn demote_first_when_silent(&self) {
+        let probe = ApiRequest::new(Method::GET, &["nodes"]);
+        let mut heard = Instant::now();
+        loop {
+            sleep(PROBE_PERIOD).await;
+            let node = self.queue.lock()[0].clone();
+            match timeout(PROBE_SILENCE, self.try_node(node.clone(), &probe, &Response::bytes)).await {
+                Ok(Ok(_) | Err(AttemptError::Refused(_))) => heard = Instant::now(),
+                _ if heard.elapsed() > PROBE_SILENCE && self.queue.lock().len() > 1 => return self.demote(&node),
+                _ => {}
+            }
+        }
     }
 
     /// Makes a single attempt at the node at `url`, with no failover and no deadline.

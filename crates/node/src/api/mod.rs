@@ -19,6 +19,7 @@ pub use self::cluster::ClusterApi;
 pub use self::jobs::{AcceptedJob, JobHandle, JobOutcome, JobsApi};
 pub use self::streams::StreamsApi;
 pub use self::tables::CatalogApi;
+pub use crate::cluster::catalog::AddAttempt;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::quarantine::Statement;
 use crate::cluster::records::JobRecords;

@@ -6,7 +6,7 @@ use firstlight_model::Failure;
 use firstlight_model::api::{NewTable, SampleState, TableSummary};
 use futures::future::try_join_all;
 
-use crate::cluster::catalog::Catalog;
+use crate::cluster::catalog::{AddAttempt, Catalog};
 use crate::cluster::records::JobRecords;
 use crate::jobs::job::coverage;
 use crate::streams::continuous::refuse_name_in_use;
@@ -20,8 +20,8 @@ pub struct CatalogApi {
 
 impl CatalogApi {
     /// Indexes a table's files, and registers it under `name`. Its sample is built afterwards.
-    pub async fn add_table(&self, name: &str, table: NewTable) -> Result<TableSummary, Failure> {
-        self.catalog.add(name, table, || refuse_name_in_use(&self.records, name)).await
+    pub async fn add_table(&self, name: &str, table: NewTable, attempt: &AddAttempt) -> Result<TableSummary, Failure> {
+        self.catalog.add(name, table, attempt, || refuse_name_in_use(&self.records, name)).await
     }
 
     /// Every table, with its columns.

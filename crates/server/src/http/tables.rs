@@ -1,13 +1,16 @@
 //! Handlers for `/v1/tables`: registering, listing and dropping tables.
 
 use axum::Json;
-use axum::extract::{Path, State};
+use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use firstlight_model::api::{NewTable, TableSummary};
-use firstlight_node::api::CatalogApi;
+use firstlight_node::api::{AddAttempt, CatalogApi};
 
 use crate::refusal::{Refused, parse};
+
+/// How many abandoned attempts one request may name.
+const REPLACED_MAX: usize = 3;
 
 /// Indexes a table's files, and gives it a name. Its sample is built afterwards.
 #[utoipa::path(
@@ -20,9 +23,14 @@ use crate::refusal::{Refused, parse};
 pub(super) async fn add_table(
     State(catalog): State<CatalogApi>,
     Path(name): Path<String>,
+    RawQuery(query): RawQuery,
     body: Bytes,
 ) -> Result<Json<TableSummary>, Refused> {
-    Ok(Json(catalog.add_table(&name, parse(&body)?).await?))
+    let query = query.unwrap_or_default();
+    let numbers = |key| query.split('&').filter_map(move |pair| pair.strip_prefix(key)?.parse().ok());
+    let attempt =
+        AddAttempt { id: numbers("attempt=").next(), replaces: numbers("replaces=").take(REPLACED_MAX).collect() };
+    Ok(Json(catalog.add_table(&name, parse(&body)?, &attempt).await?))
 }
 
 /// Every table, with its columns.

@@ -90,6 +90,20 @@ pub(crate) struct Catalog {
     pub(crate) cache: Arc<DiskCache>,
 }
 
+/// One attempt to add a table. A client that gives up on a silent node names that attempt in its next one, so that the
+/// node cannot overwrite a later table when it wakes.
+pub struct AddAttempt {
+    /// A random number, if the client may give up on this attempt.
+    pub id: Option<u64>,
+    /// The attempts that the client has given up on.
+    pub replaces: Vec<u64>,
+}
+
+/// Marks an attempt that must not take effect. It is kept, since a node may stay frozen for any time.
+fn abandoned_key(attempt: u64) -> String {
+    format!("abandoned_adds/{attempt:016x}")
+}
+
 impl Catalog {
     pub(crate) fn new(
         meta: MetaStore,
@@ -124,6 +138,7 @@ impl Catalog {
         &self,
         name: &str,
         table: NewTable,
+        attempt: &AddAttempt,
         check_queries: impl Fn() -> Check,
     ) -> Result<TableSummary, Failure> {
         let (name, NewTable { definition, sampling }) = (normalised_name(name)?, table);
@@ -138,6 +153,10 @@ impl Catalog {
             }
             check_queries().await
         };
+        for abandoned in &attempt.replaces {
+            // A conflict means that it is marked already.
+            _ = self.meta.put_if(&abandoned_key(*abandoned), None, encode(&true)).await?;
+        }
         check_name().await?;
         // The former index saves work on files that have not changed. If it is lost, or of an older release, that is no
         // error: it may be just why the table is being added again.
@@ -159,6 +178,12 @@ impl Catalog {
             let entry = self.entry_for(&name, &table, &sampling, sample_key.clone(), former).await?;
             // Indexing may have taken minutes. This check spares a rival from being hidden until the next one.
             check_name().await?;
+            // After `stored` was read, so that the swap fails if a successor has written since this check.
+            if let Some(id) = attempt.id
+                && self.meta.get(&abandoned_key(id)).await?.is_some()
+            {
+                return Err(Failure::Permanent(format!("this attempt to add {name} was replaced by another")));
+            }
             if let Put::Written(version) = self.meta.put_if(&key, stored.map(|it| it.version), encode(&entry)).await? {
                 let checked = check_name().await;
                 if let Err(Failure::Permanent(_)) = checked {

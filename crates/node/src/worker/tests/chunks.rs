@@ -26,7 +26,8 @@ async fn a_chunk_has_the_same_bytes_on_nodes_with_different_threads_and_memory()
     let path = write_table(&folder);
     let definition = TableDefinition { path, ..TableDefinition::default() };
     let sampling = SampleOptions { sample: Some(SampleShare::Off), ..SampleOptions::default() };
-    catalog.add("t", NewTable { definition, sampling }, || async { Ok(()) }).await.unwrap();
+    let attempt = crate::api::AddAttempt { id: None, replaces: Vec::new() };
+    catalog.add("t", NewTable { definition, sampling }, &attempt, || async { Ok(()) }).await.unwrap();
     let request = Request {
         skip_planning_sample: false,
         sql: "SELECT k, s, sum(x), stddev(x), median(x), count(DISTINCT x) FROM t GROUP BY k, s".to_owned(),
