@@ -8,6 +8,7 @@ from collections import Counter
 import pytest
 
 from support import words
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.events import estimates, final, parse_event, parse_events
 from support.folders import found_below
@@ -142,3 +143,11 @@ def test_one_key_with_more_values_than_fit_in_memory(firstlight, text, tmp_path)
 def test_with_no_cluster_it_runs_by_itself(firstlight, few_lines):
     printed = firstlight.run("mapreduce", input=few_lines, mapper="cut -f1", reducer="uniq | head -n2", format="csv")
     assert printed == 'key,value\na,""\na b,""\n'
+
+
+@known_bug("programs-killed-pipeline-member")
+def test_a_pipeline_whose_first_command_is_killed_is_run_again(cluster, few_lines, tmp_path):
+    """The first attempt is killed after one line, as by the kernel when memory is short."""
+    first = f"if mkdir {tmp_path}/once; then head -n 1; kill -9 $$; fi; cat"
+    answer = final(run(cluster, input=few_lines, mapper=f"sh -c '{first}' | cat", reducer="wc -l", reducers=1))
+    assert answer["rows"] == [{"key": "5", "value": ""}]
