@@ -219,6 +219,33 @@ impl Stream {
         Ok(rows)
     }
 
+    /// Why the stream must stop, if its existing topic no longer holds what `last` read from it. A topic that was cut
+    /// short and has grown again has the same id and offsets, so only its contents tell. It blocks.
+    pub fn check_not_rewritten(&self, partition: u32, last: &Decision) -> Result<Option<String>, Failure> {
+        let holds_range = || {
+            let log = self.log(partition).clone();
+            let (first, end) = objects::wait(async move { log.bounds().await })?;
+            Ok::<_, Failure>(first <= last.from.offset && last.to.offset <= end)
+        };
+        // If the range has expired, nothing can be compared. If the log is still short, its reader will say so.
+        if !holds_range()? {
+            return Ok(None);
+        }
+        let why = match self.rebuild(partition, &mut *self.log(partition).reader(last.from.offset)?, last) {
+            Err(Failure::Permanent(why)) => why,
+            outcome => return outcome.map(|_| None),
+        };
+        // Compaction changes old offsets too, and skips nothing new.
+        let (logs, topic) = (self.log_store.clone(), self.entry.topic().name);
+        let may_be_compacted = objects::wait(async move { logs.backend().inspect(&topic).await })?.may_be_compacted();
+        Ok((!may_be_compacted && holds_range()?).then(|| {
+            format!(
+                "{why}. The stream has stopped rather than skip records: its table can still be queried, and a new \
+                 stream can read what the topic holds now"
+            )
+        }))
+    }
+
     /// Replays a decision's range of the log, and checks that it yields what the sequencer recorded.
     fn rebuild(&self, partition: u32, reader: &mut dyn Reader, decision: &Decision) -> Result<ChunkRows, Failure> {
         let Decision { from, to, duplicates, .. } = decision;

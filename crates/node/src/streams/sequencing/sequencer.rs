@@ -9,7 +9,7 @@
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
-use firstlight_model::stream::{Admission, BatchId, Head, KeySearch, Micros, PAGE_DECISIONS};
+use firstlight_model::stream::{Admission, BatchId, Decision, Head, KeySearch, Micros, PAGE_DECISIONS};
 use firstlight_protocol::{NextStep, Probe, Sequencer};
 use firstlight_storage::meta::Version;
 use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Message, Reader};
@@ -48,6 +48,13 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         last_progress: Instant::now(),
     };
     driver.check_topic()?;
+    // A reader that sees its log cut short fails, so that case comes through here too.
+    if owned.stream.definition().topic.is_some()
+        && let Some(last) = owned.wait(last_chunk_with_records(owned, driver.sequencer.head()))?
+        && let Some(why) = owned.stream.check_not_rewritten(owned.partition, &last)?
+    {
+        return Err(driver.halt(why));
+    }
     loop {
         driver.decide_one()?;
         driver.probe_if_due()?;
@@ -91,6 +98,24 @@ async fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), Failu
         pages => pages?,
     };
     Ok((Sequencer::resume(stream.rules(), head, pages.iter().flat_map(|page| page.iter())), version))
+}
+
+/// The last decision that has any record, unless its page is gone. In a silence, any number of empty ones follow it.
+async fn last_chunk_with_records(owned: &OwnedPartition, head: &Head) -> Result<Option<Decision>, Failure> {
+    let last_in = |page: &[Decision]| page.iter().rfind(|it| it.from.counts != head.position.counts).cloned();
+    let mut last = last_in(&head.page);
+    let earlier_pages = head.page.first().filter(|_| last.is_none()).map_or(0, |first| first.from.seq / PAGE_DECISIONS);
+    let (mut low, mut high) = (0, earlier_pages);
+    while low < high {
+        let middle = low.midpoint(high);
+        match owned.stream.page(owned.partition, middle).await.map(|page| last_in(&page)) {
+            Ok(None) => high = middle,
+            Ok(found) => (last, low) = (found, middle + 1),
+            Err(Failure::Permanent(_)) => low = middle + 1,
+            Err(failure) => return Err(failure),
+        }
+    }
+    Ok(last)
 }
 
 /// A head that is stored with a full page writes that page to the shared store, and the next head drops it. So the

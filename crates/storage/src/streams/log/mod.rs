@@ -68,6 +68,13 @@ pub(super) struct Inspection {
     pub(super) warnings: Vec<String>,
 }
 
+impl Inspection {
+    /// Whether the topic is compacted, or has settings that cannot be read.
+    pub(super) fn may_be_compacted(&self) -> bool {
+        self.warnings.iter().any(|warning| warning.contains("cleanup.policy=") || warning.contains("cannot be read"))
+    }
+}
+
 /// The management of topics, which the embedded log and Kafka implement differently.
 #[async_trait]
 pub(super) trait LogBackend: Send + Sync {
