@@ -2,23 +2,30 @@
 
 | Class | Fixed | Open |
 | --- | ---: | ---: |
-| Lost data | 22 | 1 |
-| Wrong answers | 113 | 4 |
-| Crashes and hangs | 44 | 0 |
-| Security | 16 | 1 |
-| Other broken promises | 79 | 19 |
-| **All** | 274 | 25 |
+| Lost data | 27 | 2 |
+| Wrong answers | 146 | 10 |
+| Crashes and hangs | 47 | 0 |
+| Security | 18 | 1 |
+| Other broken promises | 88 | 21 |
+| **All** | 326 | 34 |
 
 ## Open, and losing data or giving a wrong answer
 
-- The page does not sort structs past an inner struct that is always NULL, if one of its fields has an unmatched parenthesis in its name. ([More](clients-page-sort-unseen-field.md))
-- A send that is resumed after an hour can count one batch twice, if its machine's clock was set back meanwhile. ([More](clients-resumed-after-clock-set-back.md))
-- In some rare forms, `INTERSECT` and `EXCEPT` of unlike numbers still differ from DuckDB's. ([More](sql-set-operation-is-not-always-widened.md))
-- An old copy of the `--store` folder takes a stream's records if it is mounted under a running cluster while two heartbeats are under way. ([More](streams-two-heartbeats-land-in-old-store.md))
+- A Python job makes separate groups of equal keys of different types, such as `0` and `0.0`. ([More](programs-equal-keys-are-split.md))
+- A command of a pipeline that is killed cuts an exact answer short, unless it is the last. ([More](programs-killed-pipeline-member.md))
+- `list_sum`, a backward `list_slice`, a time's fraction as text and rare spellings of an interval differ from DuckDB's. ([More](sql-rare-values-differ.md))
+- An old copy of the shared store that is accepted can also lose the records of the last 10 s before it was made. ([More](store-accepted-copy-loses-its-last-seconds.md))
+- In an existing Kafka topic, a producer that was fast by more than `--ahead` makes records from before the stream's creation late. ([More](streams-fast-producer-in-history.md))
+- A resumed send counts a batch twice if the cluster's own clock ran over an hour ahead, and was set back. ([More](streams-key-lost-when-clock-set-back.md))
+- A flipped bit gives a wrong exact answer if it is in a stream's file that `96875c7` wrote. ([More](streams-old-files-have-no-checksums.md))
+- An old backup of etcd loses records if the shared store is restored with it, and is noticed late if it is restored under running nodes. ([More](streams-restore-of-both-stores.md))
 - Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
+- A CSV column of times of day, or of dates like `2026/01/02` or `2026-12-31 9:05:00`, is compared as text unless `--schema` types it. ([More](tables-csv-times-stay-text.md))
+- A Delta Lake or Iceberg table whose log is kept elsewhere is read as plain Parquet, deleted rows and all, unless its files are marked as Iceberg's. ([More](tables-log-kept-elsewhere.md))
+- After etcd is lost, a reader that resumes a query by name skips windows, if the new query has already published as many as it had read. ([More](windows-numbers-repeat-after-recovery.md))
 
-The counts leave out the README's [issues that no test shows](../../README.md#known-issues-that-no-test-shows). Four of those
-can lose records or give a wrong answer: they are the cases that escape a check, such as some restores of etcd.
+The counts leave out the README's [issues that no test shows](../../README.md#known-issues-that-no-test-shows). Those are
+late answers, and ways in which one job can harm others. None of them loses records or gives a wrong answer.
 
 ## Every bug
 
@@ -32,9 +39,12 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 
 | Bug | Status | Reported as |
 | --- | --- | --- |
+| [A node that wakes runs Python's hedged `drop_table` or `cancel`, on the table or query that has the name by then](clients-hedged-change-is-replayed.md) | fixed | new |
 | [`stream send` drops what it has read when it is stopped, and cannot be resumed exactly](clients-stream-send-stopped.md) | fixed | clients 4 |
 | [A node deletes a `programs` folder that it did not make](programs-node-deletes-users-folder.md) | fixed | tables 26 |
 | [A node deletes a file in `spills` that it did not make, if its name ends in `.spill`](programs-node-deletes-users-spill-file.md) | fixed | new |
+| [Once an old copy of the shared store is accepted, a stream's whole table is unreadable](store-accepted-copy-leaves-stream-unreadable.md) | fixed | new |
+| [An old copy of the shared store that is accepted can also lose the records of the last 10 s before it was made](store-accepted-copy-loses-its-last-seconds.md) | **open** | new |
 | [One damaged batch in the log keeps all later ones out of the table](streams-damaged-batch-strands-others.md) | fixed | streams 12 |
 | [An old copy of the `--store` folder takes a stream's records if it is mounted under a running node in the middle of a heartbeat](streams-heartbeat-lands-in-old-store.md) | fixed | new |
 | [A node that wakes from a suspend can acknowledge a batch for a stream that has been dropped](streams-lease-across-suspend.md) | fixed | streams, by hand |
@@ -44,7 +54,10 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [After a long outage a stream's table never takes another record](streams-manifest-outgrows-etcd.md) | fixed | streams 9 |
 | [An old copy of the shared store that is mounted under a running node takes records, and the log is trimmed](streams-old-store-under-running-node.md) | fixed | new |
 | [A stream that is created while only one broker is up has one replica for good](streams-one-replica-while-brokers-are-down.md) | fixed | streams (by reading) |
-| [An old copy of the `--store` folder takes a stream's records if it is mounted under a running cluster while two heartbeats are under way](streams-two-heartbeats-land-in-old-store.md) | **open** | new |
+| [A restore of etcd loses records if no heartbeat was recorded after its backup](streams-restore-before-a-heartbeat.md) | fixed | new |
+| [An old backup of etcd loses records if the shared store is restored with it, and is noticed late if it is restored under running nodes](streams-restore-of-both-stores.md) | **open** | new |
+| [An existing topic that is cut short and grows again has records skipped in silence](streams-truncated-topic-regrows.md) | fixed | new |
+| [An old copy of the `--store` folder takes a stream's records if it is mounted under a running cluster while two heartbeats are under way](streams-two-heartbeats-land-in-old-store.md) | fixed | new |
 | [After days in which the shared store refuses deletions, a stream's table never takes another record](streams-undeleted-files-outgrow-manifest.md) | fixed | new |
 | [A large stream is unreadable once its stopped cluster is restored from a backup, or moved](streams-unreadable-after-move.md) | fixed | streams 8 |
 | [An upgrade that changes the stored format abandons every stream](streams-upgrade-abandons-records.md) | fixed | streams (by hand) |
@@ -72,11 +85,12 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The page shows an open window's count as if it were final](clients-open-window-bare.md) | fixed | clients 12 |
 | [With no rows, the page hides that records were skipped](clients-page-hides-skipped.md) | fixed | clients 13 |
 | [The page does not sort structs by a field whose name has an unmatched parenthesis, or capitals before a comma](clients-page-sort-ambiguous-field.md) | fixed | new |
-| [The page does not sort structs past an inner struct that is always NULL, if one of its fields has an unmatched parenthesis in its name](clients-page-sort-unseen-field.md) | **open** | new |
+| [The page does not sort structs past an inner struct that is always NULL, if one of its fields has an unmatched parenthesis in its name](clients-page-sort-unseen-field.md) | fixed | new |
 | [The page misplaces emoji when it sorts, and ignores a struct's field that has a comma in its name](clients-page-sort-unusual.md) | fixed | new |
 | [The page sorts lengths of time, lists and structs as text](clients-page-sort.md) | fixed | clients 11 |
+| [A prepared statement of JDBC misreads its rows once their table is added again with other columns](clients-prepared-columns-change.md) | fixed | new |
 | [Python alters periods, missing values and NumPy's times on their way in](clients-python-values-in.md) | fixed | clients 7 |
-| [A send that is resumed after an hour can count one batch twice, if its machine's clock was set back meanwhile](clients-resumed-after-clock-set-back.md) | **open** | new |
+| [A send that is resumed after an hour can count one batch twice, if its machine's clock was set back meanwhile](clients-resumed-after-clock-set-back.md) | fixed | new |
 | [A `db.send` that fails midway hides what it stored, so a retry doubles it](clients-send-fails-midway.md) | fixed | clients 3 |
 | [The shell runs other SQL than it was given](clients-shell-rewrites.md) | fixed | clients 16 |
 | [The page replaces a query with the one before it](clients-stale-query.md) | fixed | clients 18 |
@@ -87,44 +101,65 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The bound on an unread row was too narrow for some expressions, and for a crowded compressed file](estimates-narrow-bounds.md) | fixed | new |
 | [A sum that is infinite or NaN had a narrow, finite interval from the sample](estimates-not-finite.md) | fixed | samples 10 |
 | [`--until-error` stopped with NULL in a cell that has a value](estimates-null-at-stop.md) | fixed | samples 3 |
+| [From over 1,024 blocks, a key of time that is NULL for a few times can still get an interval of no width that is far off](estimates-null-key-in-unsearched-block.md) | fixed | new |
+| [A remainder or a sine of an estimate has an interval that means nothing](estimates-remainder-has-a-false-interval.md) | fixed | new |
+| [From blocks, a key of time that is true of NULL or of a short span gets narrow intervals that are far off](estimates-rows-outside-their-time-stratum.md) | fixed | new |
 | [Intervals from blocks were too narrow where a few unread blocks are unlike the rest](estimates-unread-blocks.md) | fixed | samples 4, batch 4 |
 | [Intervals from a sample were narrow and wrong where a few rare rows or one key decide the answer](estimates-unread-rows.md) | fixed | samples 2, samples 5, samples 7 |
 | [With `--sample-by`, counts of the rows read so far were shown as estimates](estimates-unscaled-keys.md) | fixed | samples 8 |
 | [Keys that are not UTF-8 are merged into one](programs-bytes-merged.md) | fixed | tables 21 |
 | [A Python counter is lost after a `print` with no newline](programs-counter-after-print.md) | fixed | tables 27 |
 | [A Python counter is lost if its amount is a float, or its name has a line break](programs-counter-name-or-amount.md) | fixed | new |
+| [A Python job makes separate groups of equal keys of different types, such as `0` and `0.0`](programs-equal-keys-are-split.md) | **open** | new |
+| [A Python reducer of batches gets whole float keys as a column of integers, and fails on large ones](programs-float-keys-in-batches.md) | fixed | new |
+| [A command of a pipeline that is killed cuts an exact answer short, unless it is the last](programs-killed-pipeline-member.md) | **open** | new |
 | [A counter is lost if standard error passes through a filter](programs-late-counter-lost.md) | fixed | new |
 | [What a command's child writes after the command exits is lost](programs-late-output-lost.md) | fixed | tables 15 |
 | [`--output` writes the result of `from_unixtime` to Parquet as an integer](programs-output-seconds-as-integers.md) | fixed | new |
 | [`--output` writes NULL for infinity, NaN and the empty string](programs-output-writes-null.md) | fixed | tables 16 |
+| [Python's `files=` keeps only the last of the files that have one name](programs-python-files-of-one-name.md) | fixed | new |
 | [Python jobs turn decimals and NumPy numbers into strings](programs-python-numbers-become-text.md) | fixed | tables 5 |
 | [A sample keeps a CSV file's rows in their old columns after the header that it borrows has changed](samples-borrowed-header-changes.md) | fixed | samples, by reading |
 | [In an expression in `ORDER BY`, an alias hides the column of the same name](sql-alias-hides-column.md) | fixed | sql 13 |
 | [An alias hides a column in `ORDER BY` if a subquery has an aggregate](sql-alias-wins-beside-a-subquery.md) | fixed | new |
+| [Arithmetic on a Parquet timestamp in milliseconds is cut to milliseconds](sql-arithmetic-cut-to-milliseconds.md) | fixed | new |
 | [A cast to `BOOLEAN`, or a `TRY_CAST`, in a filter selects the wrong rows](sql-casts-in-filters.md) | fixed | sql 17 |
 | [Some correlated subqueries lose a `HAVING`, a `DISTINCT` or the row of an empty total, or repeat outer rows](sql-correlated-forms.md) | fixed | sql 8 |
 | [A correlated subquery that has a join confuses columns of one name](sql-correlated-names.md) | fixed | sql 2 |
 | [`date_diff` of a `DATE` and a text literal keeps the literal's time of day](sql-date-diff-text-beside-a-date.md) | fixed | new |
+| [On the PostgreSQL port, `day BETWEEN $1 AND now()` refuses JDBC's dates, and loses its first day if `$1` has a time](sql-date-parameter-becomes-a-timestamp.md) | fixed | new |
+| [`'0930'::TIME` is 930 microseconds after midnight](sql-digits-read-as-a-time.md) | fixed | new |
 | [After a grouped subquery is joined and grouped again, a later `DISTINCT`, join, or key of `GROUP BY` or `ORDER BY` is dropped](sql-false-unique-keys.md) | fixed | new |
 | [A filter above a grand total leaves a row of zeros](sql-filter-below-total.md) | fixed | sql 3 |
 | [A filter on a `UNION ALL` of three branches may test another column than the one that a branch selects](sql-filter-on-union-reads-another-column.md) | fixed | new |
 | [Some functions give a wrong value, such as `extract(minute FROM a - b)`](sql-function-values.md) | fixed | sql 14 |
 | [`sqrt` of a `FLOAT` has seven digits, `trunc` of a `BIGINT` sixteen, and lengths of lists cannot be subtracted](sql-functions-in-narrow-types.md) | fixed | new |
+| [`trim`, `lower`, `\w`, `string_to_array` and `sha256` give other values than DuckDB's](sql-functions-of-text-differ.md) | fixed | new |
 | [`round` and `trunc` of the greatest double to negative digits can give 0](sql-greatest-double-cut-to-zero.md) | fixed | new |
+| [`ifnull` of a `UBIGINT` and a signed integer is a `FLOAT`](sql-ifnull-is-a-float.md) | fixed | new |
+| [`'1 hour 30'::interval` is 30 months longer than an hour, and so is such a parameter with a cast](sql-interval-cast-ends-in-months.md) | fixed | new |
 | [A condition that tells `-0.0` from `0.0` is applied to both sides of a join on floats](sql-join-copies-sign-of-zero.md) | fixed | new |
 | [Two correlated conditions inside a derived table can be tested on each other's columns](sql-lifted-conditions-swap.md) | fixed | new |
 | [A `WITH` query that has a `LIMIT` gives other rows at each use](sql-limit-differs-at-each-use.md) | fixed | sql 9 |
+| [`floor(log(1000))` is 2](sql-log-of-a-power-of-ten.md) | fixed | new |
 | [A sort key or an `unnest` is taken for another expression that differs only in casts or brackets](sql-lookalike-expressions.md) | fixed | new |
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
+| [A month becomes 30 days beside a difference of two timestamps](sql-months-beside-a-difference.md) | fixed | new |
+| [`now()` is the time of the node that takes the submit, even if its clock is wrong](sql-now-by-a-wrong-clock.md) | fixed | new |
+| [`AT TIME ZONE` shifts `now()` and `to_timestamp(n)` the wrong way](sql-now-is-a-local-time.md) | fixed | new |
 | [`=` in a `WHERE` is true of two NULLs after a join whose NULLs match](sql-null-equals-null.md) | fixed | sql 4 |
 | [On the PostgreSQL port, a column or an expression that is cast to a bare `numeric` is rounded to 12 decimal places](sql-numeric-column-rounds.md) | fixed | new |
 | [In a `UNION`, or if it is computed for `date_diff`, bare text loses its offset beside a stream's or a text file's time](sql-offset-dropped-outside-comparisons.md) | fixed | new |
+| [`ORDER BY (2) DESC LIMIT 1` gives an arbitrary row](sql-ordinal-in-brackets.md) | fixed | new |
 | [Inside some correlated subqueries, an outer `-0.0` is read as `0.0`](sql-outer-negative-zero.md) | fixed | new |
 | [Arithmetic on constants, and a window's sum of wide decimals, wrap around](sql-overflow-wraps.md) | fixed | sql 16 |
+| [On the PostgreSQL port, a parameter beside a date plus an interval loses its time of day](sql-parameter-loses-its-time-of-day.md) | fixed | new |
+| [On the PostgreSQL port, a parameter of `03:00:00 PM` is 3 a.m., and `12-01-2026` is in the year 12](sql-parameter-tail-dropped.md) | fixed | new |
 | [`ORDER BY` an expression of two columns that are not selected gives random rows on a cluster](sql-plans-differ-between-nodes.md) | fixed | sql 1 |
 | [On the PostgreSQL port, some parameters and patterns change their meaning](sql-postgres-parameters.md) | fixed | sql 15 |
 | [A `RANGE` frame has rows from outside it if its offset is finer than the sort key](sql-range-offset-rounded.md) | fixed | new |
-| [In some rare forms, `INTERSECT` and `EXCEPT` of unlike numbers still differ from DuckDB's](sql-set-operation-is-not-always-widened.md) | **open** | new |
+| [`list_sum`, a backward `list_slice`, a time's fraction as text and rare spellings of an interval differ from DuckDB's](sql-rare-values-differ.md) | **open** | new |
+| [In some rare forms, `INTERSECT` and `EXCEPT` of unlike numbers still differ from DuckDB's](sql-set-operation-is-not-always-widened.md) | fixed | new |
 | [`INTERSECT` and `EXCEPT` keep the left side's type, so a value's text can be wrong, and a row can come twice](sql-set-operation-keeps-left-type.md) | fixed | new |
 | [A value changes silently when it is converted, as in `WHERE dt > 2024-01-01`](sql-silent-conversions.md) | fixed | sql 12 |
 | [A subquery in `ORDER BY` is taken for a selected column that has its name](sql-sort-subquery-taken-for-a-column.md) | fixed | new |
@@ -132,31 +167,46 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A subquery's `ORDER BY` is dropped, so that a wrapped top three is the bottom three](sql-subquery-order-dropped.md) | fixed | sql 5 |
 | [`time_bucket` starts weeks on Saturday, or months on the 3rd, unless its width is a plain literal](sql-time-bucket-origin.md) | fixed | sql 11 |
 | [`trunc` of a float to negative digits is wrong: `trunc(1e11, -11)` is 0](sql-trunc-to-negative-digits.md) | fixed | new |
+| [`//` keeps a fraction after arithmetic on a `UBIGINT` or on a list's length](sql-unsigned-arithmetic-is-divided-as-a-float.md) | fixed | new |
+| [On the PostgreSQL port, a parameter of no stated type can be rounded to the scale of a decimal beside it](sql-untyped-parameter-rounded.md) | fixed | new |
 | [`SELECT *` puts the column of a `USING` join in a place that depends on the names of the tables](sql-using-column-moves.md) | fixed | sql 10 |
 | [Over a window, a percentile is right to only six digits, and a mean of decimals is summed in floats](sql-window-aggregates-inexact.md) | fixed | new |
 | [`nth_value(x, -1)` counts from the frame's end, and `regr_avgx` of an infinity is NaN](sql-window-functions-at-their-edges.md) | fixed | new |
 | [Zeros and NaNs inside lists compare by their bits, and -0.0 loses its sign](sql-zeros-and-nans.md) | fixed | sql 18 |
+| [A stream that is created at a node with a fast clock goes on trusting its topic's producers](streams-created-by-a-wrong-clock.md) | fixed | new |
 | [On an existing topic, a deposed Kafka leader makes records late, or stops the stream for good](streams-deposed-kafka-leader.md) | fixed | streams 7 |
 | [On an existing topic, a deposed Kafka leader is believed if a follower is cut off with it](streams-deposed-leader-with-follower.md) | fixed | new |
+| [In an existing Kafka topic, a producer that was fast by more than `--ahead` makes records from before the stream's creation late](streams-fast-producer-in-history.md) | **open** | new |
 | [A flipped bit in a stream's table, or in a table of windows, gives a wrong exact answer](streams-flipped-bit-in-table.md) | fixed | streams 6 |
 | [A batch counts twice if a node that had a copy of it freezes until the key has expired](streams-frozen-node-doubles-a-batch.md) | fixed | streams (by reading) |
+| [A sender that meets several frozen nodes in a row seems silent, so the rest of its old records are late](streams-frozen-nodes-hold-up-a-sender.md) | fixed | new |
 | [After a machine sleeps, good records are called `future` for up to 10 s](streams-future-after-suspend.md) | fixed | streams 13a |
 | [If no clock answers just as a machine wakes, good records are called `future` for 10 s](streams-future-until-the-next-sync.md) | fixed | new |
+| [A resumed send counts a batch twice if the cluster's own clock ran over an hour ahead, and was set back](streams-key-lost-when-clock-set-back.md) | **open** | new |
 | [A batch still counts twice after a freeze of over three hours, or one that outlasts `--history`, or a suspend](streams-long-freeze-doubles-a-batch.md) | fixed | new |
 | [An embedded log whose disk has room for a probe, but not for a batch, makes the rest of a load of old records late](streams-nearly-full-log-taken-for-silence.md) | fixed | new |
+| [A flipped bit gives a wrong exact answer if it is in a stream's file that `96875c7` wrote](streams-old-files-have-no-checksums.md) | **open** | new |
 | [An outage of a few seconds during a load of old records makes all the rest late](streams-outage-taken-for-silence.md) | fixed | streams 3 |
+| [The 30 s of refusals after a long freeze make the rest of a load of old records late](streams-refusals-after-freeze-taken-for-silence.md) | fixed | new |
+| [One broker with a slow clock makes good records of an existing topic `future`](streams-slow-broker-makes-records-future.md) | fixed | new |
+| [A batch that takes longer than `--idle` to arrive makes the rest of a load of old records late](streams-slow-upload-taken-for-silence.md) | fixed | new |
+| [A table that is added while a stream or a query of its name is being made hides it](streams-table-races-for-the-name.md) | fixed | new |
 | [An embedded log that can be read but not written makes the rest of a load of old records late](streams-unwritable-log-taken-for-silence.md) | fixed | new |
 | [CSV with CR line endings counts no rows, or hangs `table add`](tables-csv-cr-line-endings.md) | fixed | tables 14 |
 | [Among several CSV files, one's first record is taken for a header, and the rest of that file is hidden](tables-csv-header-guessed-per-file.md) | fixed | tables 3 |
 | [Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one](tables-csv-lone-first-line.md) | **open** | tables 3 |
 | [Spark's CSV is mangled, and a stray quote swallows records](tables-csv-text-after-quote.md) | fixed | tables 4 |
+| [A CSV column of times of day, or of dates like `2026/01/02` or `2026-12-31 9:05:00`, is compared as text unless `--schema` types it](tables-csv-times-stay-text.md) | **open** | new |
 | [Under a declared schema, a CSV file's columns are swapped, or one is taken for another](tables-declared-position-against-headers.md) | fixed | new |
 | [A declared schema gives a column another value](tables-declared-schema-changes-values.md) | fixed | tables 20 |
 | [A declared type turns a value into another: a number into a date, or a large float into infinity](tables-declared-type-invents-values.md) | fixed | new |
 | [Long ids are merged because their column is taken for floats](tables-floats-merge-ids.md) | fixed | new |
+| [An HDFS file that a writer still has open is read to its last full block, torn record and all](tables-hdfs-file-still-open.md) | fixed | new |
 | [An HDFS file that is replaced by one with the same size, time, start and end is read as it was](tables-hdfs-middle-overwritten.md) | fixed | tables 17 |
 | [An HDFS file that is replaced by one of the same size and time is read as it was, even after `table add`](tables-hdfs-overwrite-unseen.md) | fixed | tables 17 |
+| [An Iceberg table's data folder is read as plain Parquet if its log is elsewhere, though its files say that they are Iceberg's](tables-iceberg-data-path.md) | fixed | new |
 | [A link to a folder of the same table counts it twice](tables-link-counted-twice.md) | fixed | tables 18 |
+| [A Delta Lake or Iceberg table whose log is kept elsewhere is read as plain Parquet, deleted rows and all, unless its files are marked as Iceberg's](tables-log-kept-elsewhere.md) | **open** | new |
 | [A column whose name differs in case between files is read as NULL](tables-names-in-another-case.md) | fixed | tables 1 |
 | [INT96 timestamps and intervals inside a struct or a list are wrong](tables-nested-int96-and-interval.md) | fixed | tables 12 |
 | [A UUID inside a struct or a list, an `ENUM`, and a categorical duration are read from Parquet as bytes or integers](tables-nested-uuid-and-enum.md) | fixed | new |
@@ -168,12 +218,14 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A time in CSV or JSON loses its digits after the microsecond](tables-text-loses-nanoseconds.md) | fixed | new |
 | [`--until-error` ends with an estimate of files that were replaced](tables-until-error-replaced-files.md) | fixed | tables 10 |
 | [Values and JSON keys that inference did not see are altered or dropped](tables-values-beyond-inference.md) | fixed | tables 7 |
+| [`AT TIME ZONE` shifts the wrong way on a CSV or JSON column whose times end in `Z` or an offset](tables-zoned-text-is-a-local-time.md) | fixed | new |
 | [Once a stream has been live, a sender that falls behind or goes offline has its records called late, whatever `--idle` says](windows-clock-followed-without-silence.md) | fixed | windows 3 |
 | [A window whose records failed to map only once could be published without those records](windows-failure-known-to-one-partition.md) | fixed | new |
 | [A backfill is late if its very first batch is mostly dated now, and a pause follows it](windows-lone-misdated-first-batch.md) | fixed | new |
 | [In a stream of one partition, a misdated first batch makes the rest of a backfill late](windows-misdated-first-batch-of-one-partition.md) | fixed | new |
 | [A misdated record among a stream's first batches makes the rest of a backfill late](windows-misdated-first-record.md) | fixed | new |
 | [One misdated record makes the rest of a backfill late](windows-misdated-record-moves-watermark.md) | fixed | windows 3 |
+| [After etcd is lost, a reader that resumes a query by name skips windows, if the new query has already published as many as it had read](windows-numbers-repeat-after-recovery.md) | **open** | new |
 | [A restore of etcd that loses under a second can publish a window again with other rows](windows-reissued-after-restore.md) | fixed | streams 14 |
 | [`--since 1h` skips windows if the node that takes the submit has a fast clock](windows-since-by-a-wrong-clock.md) | fixed | new |
 | [Two misdated batches among a stream's first three make the rest of a backfill late](windows-two-misdated-first-batches.md) | fixed | new |
@@ -182,6 +234,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 
 | Bug | Status | Reported as |
 | --- | --- | --- |
+| [Adding a table hangs for an hour if its node freezes while it indexes](clients-add-waits-for-a-frozen-node.md) | fixed | new |
 | [`cluster up` discards a new option, or stores one with which no node can start](clients-cluster-up-options.md) | fixed | tables 24, tables 25, clients 5 |
 | [On Ray, a `cluster up` whose options are refused still replaces the store's keys](clients-ray-refused-variables.md) | fixed | new |
 | [On a running Ray cluster, `cluster up` stores an option that parses but stops a node from starting, such as a missing `--config` file](clients-ray-unusable-option.md) | fixed | new |
@@ -220,10 +273,12 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A correlated subquery fails on an outer column whose type coercion has changed](sql-subquery-reads-a-widened-column.md) | fixed | new |
 | [`lpad` with a negative length, a join on two functions of one column, or a huge frame fails inside the engine](sql-valid-query-fails.md) | fixed | sql 19 |
 | [A damaged page of decisions stops a partition for ever, with no warning](streams-damaged-page-of-decisions.md) | fixed | streams 12 |
+| [An old copy of the `--store` folder that is mounted for a moment stops a stream for good](streams-old-copy-halts-a-stream.md) | fixed | new |
 | [A Kafka fetch that takes over 2 s is abandoned and repeated for ever](streams-slow-kafka-fetch.md) | fixed | streams 11 |
 | [A log line that cannot be written kills its thread, and acknowledged records never reach the table](streams-task-dies-unnoticed.md) | fixed | streams 1 |
 | [A leap second in a TIME, or a far DATE, is accepted and then makes answers unreadable](streams-value-that-cannot-be-shown.md) | fixed | streams 15 |
 | [A link that starts to loop holds a table's exact answers for ever](tables-link-loop-holds-answer.md) | fixed | tables (by reading) |
+| [A continuous query that runs well live cannot catch up on a backlog](windows-backlog-outgrows-memory.md) | fixed | new |
 | [A damaged window makes its readers reconnect for ever, with no error](windows-damaged-event-hangs-readers.md) | fixed | new |
 | [A continuous query that aggregates a large joined table's text falls ever further behind](windows-joined-text-falls-behind.md) | fixed | security 7, when its case was run again |
 
@@ -246,7 +301,9 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A command that looks for its node and kills it does so again after every restart](security-programs-that-seek-out-their-node.md) | fixed | security 4 |
 | [A refused output tells an analyst which files exist on the node](security-refusals-show-files.md) | fixed | security 21 |
 | [Each new spelling of a runaway query makes the nodes that it reaches restart again](security-restarts-without-end.md) | fixed | security 6, security 16 |
+| [A revoked administrator's token can make a new one at a node whose link to etcd has just healed](security-revoked-before-the-watch-catches-up.md) | fixed | new |
 | [A revoked token can finish a request that it held open, and so make a new token](security-revoked-mid-request.md) | fixed | security 19 |
+| [As a node's link to etcd heals, a revoked administrator can still make a token by a late body, or cancel another user's query](security-revoked-token-past-the-check.md) | fixed | new |
 | [An error passes a record's escape sequences on to the terminal](security-terminal-escapes.md) | fixed | security 20 |
 
 ### Other broken promises
@@ -254,11 +311,15 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | Bug | Status | Reported as |
 | --- | --- | --- |
 | [`stream send` fails on valid input with long lines](clients-batch-size.md) | fixed | clients 15, streams (by hand) |
+| [A copy of `cluster.json` in another folder no longer reaches a cluster with TLS](clients-copied-manifest-loses-its-ca.md) | fixed | new |
 | [Windows that are printed as CSV do not mention skipped or late records](clients-csv-windows-hide-omissions.md) | fixed | new |
 | [A damaged large result is retried for minutes and then blamed on the connection, and a damaged index takes a minute to be named](clients-damaged-result-blames-connection.md) | fixed | tables, seen once |
 | [A command whose output is redirected dies at a hang-up without cleaning up](clients-hang-up-unheard.md) | fixed | new |
+| [A reader that resumes a job by its id in capitals gets 409](clients-id-in-capitals-gets-409.md) | fixed | new |
 | [A long run of short bad lines stops a send, and stops it again at every resume](clients-many-bad-lines.md) | fixed | new |
+| [A stopped cluster with TLS cannot start once its folder has been moved](clients-moved-cluster-keeps-old-paths.md) | fixed | new |
 | [A client that runs for long dies once the nodes that it first knew have been replaced](clients-new-members.md) | fixed | clients 1 |
+| [A prepared statement is refused as changed when a new value gives one computed column another's old name](clients-prepared-values-rename-columns.md) | fixed | new |
 | [`cluster down` on Ray reports success and leaves a node running](clients-ray-down.md) | fixed | clients 2 |
 | [Starting Ray again soon after losing its head puts a second node on a machine](clients-ray-second-node.md) | fixed | clients 6 |
 | [The terminal shows an estimate's maximum of text or time as if it were final](clients-text-so-far.md) | fixed | clients 17 |
@@ -267,6 +328,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Rows of a skipped block failed a query, if that block was wholly in the sample](estimates-skipped-block-in-sample.md) | fixed | samples 13 |
 | [Coverage was off for a small text table with a sample](estimates-text-coverage.md) | fixed | suite 3 |
 | [The coverage of a `UNION ALL` left out the branches that were read whole](estimates-union-coverage.md) | fixed | samples 11, batch 6 |
+| [A job that has just been accepted is missing from the list](jobs-accepted-job-is-not-listed.md) | fixed | new |
 | [A running job fails if the store loses both the index of its table's sample and the jobs' copy of it](jobs-both-indexes-are-lost.md) | **open** | batch 2 |
 | [A sample's build can take a minute beside queries that refresh often](jobs-builds-starve-beside-deadlines.md) | fixed | new |
 | [A client of a busy node that is cut off from its job can wait 40 s for a refresh](jobs-busy-node-is-slow-to-see-a-partition.md) | fixed | new |
@@ -307,11 +369,12 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A job is `finished` although its output is partial, or is another job's](programs-finished-with-partial-output.md) | fixed | tables 11, tables (by reading), tables (seen once) |
 | [A command with no cluster leaves its output's hidden folder when it is terminated](programs-hidden-folder-after-sigterm.md) | fixed | tables (seen once) |
 | [A reducer's output loses each CR before an LF](programs-reducer-output-altered.md) | fixed | tables 23 |
+| [A running query of a sampled stream fails once its stopped cluster is moved](sample-of-moved-stream-fails-running-query.md) | fixed | new |
 | [A distinct count over a cross join can take a node to 1.5 times its `--memory`](security-cross-join-passes-the-budget.md) | fixed | new |
 | [A query that fits fails as out of memory, because another user's state is not spilled for it](security-spill-before-failing.md) | fixed | security 7 |
 | [`coalesce` of a time or a date with bare text is refused in a select list](sql-coalesce-of-time-and-text-refused.md) | fixed | new |
 | [`SELECT DISTINCT year(t) ... ORDER BY year(t)` is refused](sql-distinct-sort-refused.md) | fixed | new |
-| [`//` of a fraction by zero is infinity where DuckDB fails, and `//` of a `HUGEINT` of over 35 digits fails needlessly](sql-integer-division-at-its-edges.md) | **open** | new |
+| [`//` of a fraction by zero is infinity where DuckDB fails, and `//` of a `HUGEINT` of over 35 digits fails needlessly](sql-integer-division-at-its-edges.md) | fixed | new |
 | [A list that is nested over 60 deep fails its job as damaged data](sql-list-too-deep-to-send.md) | fixed | new |
 | [A query fails if a `UNION` or `coalesce` combines a column of nanoseconds with times before 1678 or after 2261](sql-nanoseconds-meet-far-dates.md) | **open** | new |
 | [On the PostgreSQL port, a cast to a bare `numeric` fails for a float below 1e-24 or above 1e38, or below 0.000001 in a product of two floats](sql-numeric-float-refused.md) | **open** | new |
@@ -320,6 +383,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A sort key that computes with a qualified column is refused if an alias has that column's name](sql-qualified-sort-key-refused.md) | fixed | new |
 | [Some valid SQL is refused, such as `ROLLUP((a, b))`, a column as `lag`'s default, or `list[array_length(list)]`](sql-rare-forms-refused.md) | **open** | new |
 | [A `SET` stays in force though a later statement of the same message fails](sql-setting-outlives-failed-message.md) | fixed | new |
+| [If a query's planning sample takes over a second of processor time, or 256 MiB, a `LIMIT` with no `ORDER BY` can give other rows than on another run, and unordered rows another order](sql-slow-planning-sample.md) | **open** | new |
 | [A subquery in `ORDER BY` is refused if it negates an alias, and `grouping()` of a subquery is refused](sql-sort-subquery-alias-refused.md) | fixed | new |
 | [Some valid subqueries are refused, such as a correlated one in `ORDER BY` or `GROUP BY`](sql-subqueries-refused.md) | fixed | new |
 | [A query is refused as ambiguous if a subquery with no alias shares a column's name with a table](sql-subquery-without-alias.md) | fixed | new |
@@ -327,6 +391,8 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`NOT IN` is refused if its subquery has a correlated subquery that is built on a total](sql-total-within-not-in-refused.md) | fixed | new |
 | [A column that nothing reads fails the query, if its subquery has a `LIMIT` and is used twice](sql-unread-column-fails.md) | fixed | new |
 | [A `USING` column of a subquery that has no alias is refused as ambiguous in `WHERE`](sql-using-beside-subquery-without-alias.md) | fixed | new |
+| [A partitioned window function runs out of memory on a table of just under 4 million rows](sql-window-over-a-middling-table-is-held-whole.md) | fixed | new |
+| [A partitioned window function over under 4 million groups, or rows of a second table, can run out of memory](sql-window-over-groups-or-a-second-table-is-held-whole.md) | **open** | new |
 | [A continuous query is refused if a correlated subquery has a `HAVING` on its total, or a further subquery in its value or its correlation](sql-window-subqueries-refused.md) | fixed | new |
 | [In Kafka, one node whose clock is over an hour fast stops a stream's windows during a silence, and refuses batches](streams-fast-clock-stalls-kafka-watermark.md) | fixed | new |
 | [A small node that takes in records at full speed goes over its memory budget](streams-ingest-passes-small-budget.md) | fixed | windows 6 |
@@ -338,6 +404,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Python cannot print a large answer that has a date after the year 9999](tables-python-distant-dates-printed.md) | fixed | new |
 | [Python raises `ArrowInvalid` for a date after the year 9999](tables-python-distant-dates.md) | fixed | tables (seen once) |
 | [A continuous query does not report the records that are skipped in a table that it joins](tables-windows-hide-skipped-records.md) | fixed | new |
+| [A backlog of large chunks or wide records can still end a continuous query on small nodes](windows-backlog-of-full-chunks.md) | **open** | new |
 | [A continuous query with a HAVING that is never true is refused, with a message about unions](windows-false-condition-is-refused.md) | fixed | new |
 | [A few records with huge keys end another user's continuous query](windows-huge-keys-end-a-query.md) | fixed | new |
 | [One group that outgrows a merge ends a continuous job](windows-large-group-ends-a-query.md) | **open** | new |
@@ -346,6 +413,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A window with records is left out if a QUALIFY on its partition key removes them all](windows-left-out-for-qualify.md) | fixed | new |
 | [Another user's large job, or one large window, ends a continuous query for good](windows-memory-ends-query.md) | fixed | security 7, windows 4 |
 | [A query's name can give no table, or another one](windows-name-gives-another-table.md) | fixed | new |
+| [A named query that is submitted again on a stream that was made again is given the old stream's job](windows-name-gives-dropped-streams-job.md) | fixed | new |
 | [A query's name gives 404 while it is being used again](windows-name-unknown-while-reused.md) | fixed | windows 7 |
 | [A program's windows are not the table `windows_JOB`](windows-program-has-no-table.md) | fixed | windows 8 |
 | [A continuous program's windows get errors if what it calls is down for over 10 s before it has ever succeeded](windows-program-outage-before-first-success.md) | **open** | new |

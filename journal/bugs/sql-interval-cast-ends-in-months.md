@@ -1,6 +1,6 @@
 # `'1 hour 30'::interval` is 30 months longer than an hour, and so is such a parameter with a cast
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](sql-parameter-tail-dropped.md)
@@ -10,3 +10,7 @@
 The literal `INTERVAL '1 hour 30'` is right. The build before the fix has the same bug.
 
 **Cause.** The last bare number is made seconds only in a parameter whose type is an interval. A cast from text takes it for months.
+
+**Fix.** A cast from text refuses a last number that has no unit, unless it is the only one, which is seconds. The guide never promised that form.
+
+**Cost.** None.

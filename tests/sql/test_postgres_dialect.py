@@ -211,7 +211,6 @@ def test_a_parameter_beside_a_date_is_read_as_postgresql_reads_it(judge, conditi
         assert connection.execute(f"SELECT count(*) FROM t WHERE {condition}", [text]).fetchone() == (count,)
 
 
-@known_bug("sql-interval-cast-ends-in-months")
 @pytest.mark.parametrize(("value", "parameters"), [("%s", ["1 hour 30"]), ("'1 hour 30'", None)])
 def test_the_last_bare_number_of_a_cast_to_interval_is_seconds_or_refused(judge, value, parameters):
     with judge.postgres() as connection, suppress(psycopg.Error):
