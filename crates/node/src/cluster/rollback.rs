@@ -237,7 +237,9 @@ impl RollbackDetector {
     }
 
     /// Counts a loss, for streams' table writers to act on, and then gives the store the marker `seen` that it lacks.
-    async fn accept_loss(&self, cluster: StoredCluster, seen: u64) -> Result<(), Failure> {
+    async fn accept_loss(&self, mut cluster: StoredCluster, seen: u64) -> Result<(), Failure> {
+        // A heartbeat that conflicts with this write takes the count to have been raised, and marks it.
+        cluster.record.heartbeats += 1;
         let value = encode(&(&cluster.record, seen, cluster.is_marker_kept, cluster.accepted_losses + 1));
         match self.meta.put_if(CLUSTER_KEY, Some(cluster.version), value).await? {
             Put::Written(_) => self.store.put_file(&marker_key(seen), Bytes::new()).await,
@@ -353,6 +355,16 @@ mod tests {
         detector.beat().await.unwrap();
         detector.beat().await.unwrap();
         assert_eq!(detector.store.list(MARKERS).await.unwrap(), [marker_key(4), marker_key(5)]);
+    }
+
+    #[tokio::test]
+    async fn a_heartbeat_that_loses_to_an_accepted_loss_leaves_no_marker_ahead_of_the_count() {
+        let (_dir, detector) = new_cluster().await;
+        detector.beat().await.unwrap();
+        let ((_, winner), (markers, loser)) = (detector.check().await.unwrap(), detector.check().await.unwrap());
+        detector.accept_loss(winner, 1).await.unwrap();
+        detector.raise(&markers, loser).await.unwrap();
+        detector.check_mount().await.unwrap();
     }
 
     #[tokio::test(flavor = "multi_thread")]
