@@ -17,3 +17,5 @@ files by name, size and time.
 
 **Cost.** None. A segment's own files are still looked for at the old path, so their rows are drawn from the table again until the
 sample has been rebuilt.
+
+**Attacked.** A tester read part of the change and reran its test. Nothing was found.

@@ -19,3 +19,8 @@ A continuous query that needs a gap's rows fails. A file that is missing at any 
 does `table list`, until it is back. [One case is still open](store-accepted-copy-loses-its-last-seconds.md).
 
 **Cost.** The cluster's record and a manifest may end with a count, and a manifest may list gaps. A table writer reads one more key as it starts.
+
+**Attacked.** A tester reran its tests, and accepted old copies about 50 times, on three to six nodes that were running or stopped, with
+continuous queries. In the three runs whose tables were checked, the rows and the noted losses added up, and a query that needed lost
+records or windows failed. An object store was not tried. The fix caused a bug: [a race can stop every node for
+good](store-accepted-twice-condemns-metadata.md).

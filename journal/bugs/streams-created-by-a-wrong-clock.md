@@ -13,3 +13,5 @@
 **Fix.** A stream on an existing topic is dated by the cluster's clock.
 
 **Cost.** A node that cannot check its clock answers such a `create` with 503. Streams that exist keep their dates.
+
+**Attacked.** A tester read the change and reran its test. Nothing was found.

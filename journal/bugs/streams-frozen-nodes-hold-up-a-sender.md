@@ -14,3 +14,5 @@
 those that reply first. So it reaches a live node in about two seconds. To send the batch itself to more nodes would have swamped a slow link.
 
 **Cost.** Up to 16 small requests a second from a sender that is held up. An `--idle` of under three seconds can still run out.
+
+**Attacked.** A tester reran its test, and the first case with real nodes frozen. The clients' change was not read. Nothing was found.

@@ -17,3 +17,7 @@ stored, and does not check first that the folder is the real store.
 checks of the mount. By reading, a query's map task that needs such a page just then can still fail the query, which loses nothing.
 
 **Cost.** Two checks of the mount before a real loss is reported.
+
+**Attacked.** A tester read the change, reran its test, and swapped an old copy in 42 times under load on three nodes with etcd, with a kill
+and pauses between. No partition stopped, and all 582,933 records and 147 windows were right. One-off queries failed on missing files while
+the copy was mounted, and none gave a wrong answer.

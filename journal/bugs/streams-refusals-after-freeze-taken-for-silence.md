@@ -14,3 +14,5 @@ at the thaw, and ran out during those refusals.
 **Fix.** Each such refusal sends the stream [a notice](streams-slow-upload-taken-for-silence.md), which ends its silence.
 
 **Cost.** While a sender is being refused, silence closes no window. One that waits longer than `--idle` between tries is still silent.
+
+**Attacked.** A tester read the change and reran its test, but not the real freeze of 245 s. Nothing was found.

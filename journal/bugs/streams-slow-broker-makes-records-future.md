@@ -15,3 +15,6 @@ A replay tries the old rule too, so that stored decisions yield the rows that th
 
 **Cost.** In a backlog, a record that is dated over `--ahead` after its arrival, but not after its reading, now counts in its window, as it does with
 producers' timestamps.
+
+**Attacked.** A tester reran its test, and read one backlog with this build and the one before. The replay of an earlier build's decisions
+was only read. The fix caused a bug: [misdated records can now make good ones late](streams-misdated-backlog-moves-watermark.md).

@@ -16,3 +16,7 @@ own empty batch is no notice, so to hold a window open still takes an ingest tok
 
 **Cost.** Up to two small appends a second, from each node to each stream that has a slow sender. Windows wait for such a sender, even if its batch
 never arrives whole. An older build reads a notice as an empty batch. The clients still begin the same upload at one more node each second.
+
+**Attacked.** A tester reran its tests and the load over a slow link, and sent nine slow batches, each again under its key, amid loads of
+old records on three nodes. No record was late or counted twice. A slow request to a stream on an existing topic was refused, and added
+nothing to it.

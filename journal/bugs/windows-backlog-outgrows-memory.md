@@ -20,3 +20,7 @@ to each pane, and all its panes together may take three times that.
 
 **Cost.** Nodes of under 16 GiB catch up in more cuts. A frontier still ends only between chunks, which is
 [open](windows-backlog-of-full-chunks.md).
+
+**Attacked.** A tester reran its tests, and had nine tumbling and hopping queries catch up on uneven backlogs of 1, 4 and 7 partitions, on
+nodes of 64 MiB of which one was killed. All 3,046 windows were right, and none was missing. The fix caused a bug: [a hopping query on small
+nodes can fall behind for ever](windows-small-cuts-never-catch-up.md).

@@ -5,9 +5,11 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
 from confluent_kafka.admin import NewTopic
 
 from faults.chaos.rigs import FAKETIME
+from support.bugs import known_bug
 from support.kafka import running_kafka
 from support.machines import Nodes, wrong_clock
 from support.processes import wait_until
@@ -62,3 +64,30 @@ def test_a_stream_that_is_created_at_a_fast_node_trusts_no_producer_from_then_on
         api, _ = nodes.start("a"), nodes.start("b")
         wait_until(lambda: tabled(api) == 21, "the table has every record")
         assert status(api)["records"]["on_time"] == 21
+
+
+@pytest.mark.parametrize(
+    "is_misdated",
+    [
+        pytest.param(True, marks=known_bug("streams-misdated-backlog-moves-watermark")),
+        pytest.param(False, id="control"),
+    ],
+)
+def test_misdated_records_in_a_backlog_with_brokers_timestamps_make_no_other_late(tmp_path, is_misdated):
+    """Records reach the topic in order, a minute after their time. In their midst, some are dated 8 s after arrival."""
+    with running_kafka(tmp_path / "kafka", size=1, controllers=1) as kafka:
+        topic = NewTopic("theirs", 1, 1, config={"message.timestamp.type": "LogAppendTime"})
+        admin = kafka.admin()
+        admin.create_topics([topic])["theirs"].result()
+        wait_until(kafka.is_whole, "the topic is there")
+        producer = kafka.producer()
+        for count, ahead_s, padding in [(20, -60, 0), (40, 8 if is_misdated else -60, 900_000), (20, -60, 0)]:
+            for _ in range(count):
+                producer.produce("theirs", json.dumps(scan(0, time.time() + ahead_s)) + " " * padding)
+            assert producer.flush() == 0
+        time.sleep(8 * is_misdated)
+        with Nodes(tmp_path, kafka=kafka.addresses) as nodes:
+            api = nodes.start("a")
+            create(api, "10s", topic="theirs", ahead="1s")
+            wait_until(lambda: tabled(api) == 80, "the table has every record")
+            assert status(api)["records"]["late"] == 0

@@ -2,8 +2,10 @@
 
 import re
 import shutil
+import subprocess
 import time
 from collections.abc import Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -11,7 +13,7 @@ import pytest
 from support.binary import Firstlight
 from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
-from support.machines import SMALL
+from support.machines import SMALL, Nodes
 from support.processes import wait_until
 from support.scans import answer, create, deliver, status, within
 from support.streams import scan, wait_for_records
@@ -145,3 +147,54 @@ def test_an_old_stores_file_that_is_newer_than_its_checkpoint_is_read_again(clus
     restore_and_accept(cluster, backup)
     store_record(cluster, MERGED_AT)
     assert answer(cluster.api, IDS) == [{"id": 0}, {"id": MERGED_AT}]
+
+
+@pytest.mark.parametrize(
+    "accept_together",
+    [pytest.param(True, marks=known_bug("store-accepted-twice-condemns-metadata")), pytest.param(False, id="control")],
+)
+def test_two_nodes_that_accept_one_loss_do_not_take_the_metadata_store_for_restored(tmp_path, accept_together):
+    """Both nodes count the loss, and the second count lands while the first node is writing a heartbeat."""
+    library, store, backup = tmp_path / "held_renames.so", tmp_path / "shared" / "store", tmp_path / "backup"
+    subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("held_renames.c"), "-o", library], check=True)
+
+    def hold(name: str, folder: str) -> Path:
+        (tmp_path / f"holds-{name}").mkdir(exist_ok=True)
+        (file := tmp_path / f"holds-{name}" / folder).touch()
+        return file
+
+    def wait_at(file: Path) -> None:
+        wait_until(file.with_suffix(".waiting").exists, f"a write waits at {file}")
+
+    with ThreadPoolExecutor(2) as threads, Nodes(tmp_path) as nodes:
+
+        def start(name: str) -> Future:
+            variables = {"LD_PRELOAD": str(library), "HOLDS": str(tmp_path / f"holds-{name}")}
+            return threads.submit(nodes.start, name, variables)
+
+        nodes.start("a")
+        wait_until(lambda: any(store.glob("*/heartbeats/0*")), "the store has a heartbeat")
+        shutil.copytree(store, backup, ignore=shutil.ignore_patterns("0*"))
+        wait_until(lambda: any(int(it.name[:20]) > 3 for it in store.glob("*/heartbeats/0*")), "the backup is old")
+        nodes.stop("a")
+        shutil.rmtree(store)
+        backup.rename(store)
+        assert nodes.start("a") is None
+        Path(re.findall(r"create the empty file (\S+\d)", (tmp_path / "a.log").read_text())[-1]).touch()
+
+        marker, second_count = hold("a", "heartbeats"), hold("b", "cluster")
+        first = start("a")
+        wait_at(marker)
+        if accept_together:
+            second = start("b")
+            wait_at(second_count)
+        heartbeat = hold("a", "cluster")
+        marker.unlink()
+        wait_at(heartbeat)
+        second_count.unlink()
+        if not accept_together:
+            second = start("b")
+        assert first.result()
+        assert second.result()
+        heartbeat.unlink()
+        assert not within(4, lambda: any(node.poll() is not None for node in nodes.running.values()))

@@ -78,3 +78,20 @@ def test_a_query_catches_up_within_its_memory(tmp_path, source, seconds, codes):
             return found.get("windows", 0) >= seconds
 
         wait_until(has_caught_up, "the query has caught up")
+
+
+@pytest.mark.parametrize(
+    "memory", [pytest.param("64MiB", marks=known_bug("windows-small-cuts-never-catch-up")), "8GiB"]
+)
+def test_a_query_that_is_behind_computes_more_closed_windows_than_open_ones(tmp_path, memory):
+    """Each second has a record for each 4 KiB of the small node's memory."""
+    seconds, sql = 20, "SELECT count(*) AS n FROM HOP(s, ts, INTERVAL '1 second', INTERVAL '20 seconds')"
+    with small_cluster(tmp_path, memory) as cluster:
+        send_backlog(cluster, seconds, codes=17_000, width=5, seconds_in_a_batch=1)
+        closed = still_open = 0
+        for event in cluster.api.watch(cluster.api.submit(sql, since="start")):
+            closed += event["type"] == "window"
+            still_open += len(event["windows"]) if event["type"] == "provisional" else 0
+            if closed == seconds:
+                break
+        assert still_open < closed == seconds

@@ -1,0 +1,17 @@
+# A hopping query on small nodes can fall behind for ever
+
+- **Status:** open
+- **Class:** 5
+- **Reported as:** new
+- **Found by:** the tester who attacked [that fix](windows-backlog-outgrows-memory.md)
+- **Tests:** `tests/streams/test_catching_up.py::test_a_query_that_is_behind_computes_more_closed_windows_than_open_ones`
+
+**How it showed.** A node of 128 MiB took 33,000 records a second, in 8,000 groups, with windows of 20 s that hop by 1 s. It published
+0.8 windows a second, so its lag kept growing. The build from before that fix settled at a lag of 6 s, and a node of 8 GiB kept up.
+
+**Cause.** Once one hop holds a record for each 4 KiB of memory, every frontier closes a single window. Each cut also computes four open
+windows, so a query that is behind does five times the work. Before, its cuts grew as it fell behind.
+
+**Tried.** Nothing yet. A cut that is behind could compute fewer open windows, or none.
+
+**Cost.** None.
