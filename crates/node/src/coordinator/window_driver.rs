@@ -48,9 +48,9 @@ const MEMORY_PER_RECORD_BYTES: u64 = 4 << 10;
 /// computes a few open windows, so cuts that closed fewer might never catch up.
 const HOPS_MIN: i64 = 16;
 
-/// Each cut computes this many open hopping windows, which are nearly full. A frontier may always close as many, so that
-/// at least half of a backlog's work goes to windows that are published.
-const OPEN_HOPS: u64 = 4;
+/// Each cut computes four open hopping windows, which are nearly full. A frontier may always close this many, so that
+/// most of a backlog's work goes to windows that are published.
+const HOPS_ALLOWED: u64 = 8;
 
 /// This many new records are mapped without waiting for the refresh period, while their sequencers still cache them.
 const RECORDS_EAGER: u64 = 1 << 20;
@@ -245,7 +245,7 @@ impl WindowDriver {
         let affordable = memory_bytes.map_or(RECORDS_MAX, |bytes| (bytes / MEMORY_PER_RECORD_BYTES).max(1));
         let fills_memory = |records: u64, closed: i64| {
             let copies = if closed < HOPS_MIN { 1 } else { self.continuous.windowing.overlap() };
-            closed as u64 >= self.continuous.windowing.overlap().min(OPEN_HOPS) && records * copies >= affordable
+            closed as u64 >= self.continuous.windowing.overlap().min(HOPS_ALLOWED) && records * copies >= affordable
         };
         let (mut chunks, mut records) = (0, 0);
         while chunks < CHUNKS_MAX

@@ -226,7 +226,9 @@ impl Drop for JobAnswer {
 /// Fails if the columns differ from those that the client was told, as when a table has been replaced since.
 pub(super) fn check_columns(found: &[Field], described: &[Field]) -> Result<()> {
     // A computed column's name may hold a parameter's value, as a string or a cast. Other names count if they have moved.
-    let may_hold_a_value = |name: &str| name.contains('\'') || name.to_lowercase().contains("cast(");
+    let may_hold_a_value = |name: &str| {
+        name.matches('\'').count() >= 2 || ["cast(null ", "cast([] "].iter().any(|it| name.to_lowercase().contains(it))
+    };
     let is_same = |(new, old): (&Field, &Field)| {
         let has_moved =
             new.name != old.name && !may_hold_a_value(&old.name) && found.iter().any(|other| other.name == old.name);

@@ -13,7 +13,7 @@ use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawAggregate
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Expr, LogicalPlan, Signature, Volatility};
 
 use super::catalog::FUNCTIONS;
-use super::common_type::literal_type;
+use super::common_type::{HUGEINT, literal_type};
 use super::macros;
 use crate::semantics::rewrite::rewrite_expressions;
 
@@ -89,6 +89,9 @@ impl AggregateUDFImpl for Declared {
             ("sum" | "avg", [value]) if value.is_floating() => vec![Float64],
             ("sum" | "avg", [value]) if value.is_numeric() || matches!(value, Duration(_)) => vec![value.clone()],
             ("sum" | "avg", _) => return plan_err!("{}() takes one number or length of time", self.name),
+            // An integer's percentile has a fraction, which a decimal with no places would drop.
+            ("median", [value]) if *value == HUGEINT => vec![Float64],
+            ("percentile_cont", [value, at]) if *value == HUGEINT && at.is_numeric() => vec![Float64, Float64],
             // The point between two times may be finer than they are.
             ("median", [time @ Timestamp(..)]) => vec![literal_type(time)],
             ("percentile_cont", [time @ Timestamp(..), at]) if at.is_numeric() => vec![literal_type(time), Float64],

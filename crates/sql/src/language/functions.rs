@@ -76,6 +76,16 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             let to_whole = if name == "round" { f64::round } else { f64::trunc };
             cast(to_digits(name, to_whole).call(arguments), type_of(value))
         }
+        // In PostgreSQL `sha256` gives bytes, so this may be meant to spell out a digest that is already hexadecimal.
+        Expr::ScalarFunction(ref call)
+            if call.name() == "encode"
+                && call
+                    .args
+                    .first()
+                    .is_some_and(|value| value.as_literal().is_none() && type_of(value).is_string()) =>
+        {
+            return plan_err!("encode() takes a BLOB, and not text. sha256() already gives hexadecimal text");
+        }
         // DataFusion would divide natural logarithms, and so give just under 3 for `log(1000)`.
         Expr::ScalarFunction(ref call) if call.name() == "log" => {
             let logarithms = call.args.iter().map(|argument| log10(cast(argument.clone(), DataType::Float64)));

@@ -9,7 +9,7 @@
 use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
-use firstlight_model::stream::{Admission, BatchId, Decision, Head, KeySearch, Micros, PAGE_DECISIONS};
+use firstlight_model::stream::{Admission, BatchId, Decision, Head, KeySearch, Micros, PAGE_DECISIONS, Position};
 use firstlight_protocol::{NextStep, Probe, Sequencer};
 use firstlight_storage::meta::Version;
 use firstlight_storage::streams::{ChunkBuilder, ChunkRows, Message, Reader};
@@ -102,7 +102,8 @@ async fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), Failu
     Ok((Sequencer::resume(stream.rules(), head, pages.iter().flat_map(|page| page.iter())), version))
 }
 
-/// The last decision that has any record, unless its page is gone. In a silence, any number of empty ones follow it.
+/// The last decision that has any record, unless its page is gone. It is stretched over the empty ones that follow it,
+/// whose offsets held only aborted messages and markers.
 async fn last_chunk_with_records(owned: &OwnedPartition, head: &Head) -> Result<Option<Decision>, Failure> {
     let last_in = |page: &[Decision]| page.iter().rfind(|it| it.from.counts != head.position.counts).cloned();
     let mut last = last_in(&head.page);
@@ -117,7 +118,7 @@ async fn last_chunk_with_records(owned: &OwnedPartition, head: &Head) -> Result<
             Err(failure) => return Err(failure),
         }
     }
-    Ok(last)
+    Ok(last.map(|last| Decision { to: Position { offset: head.position.offset, ..last.to }, ..last }))
 }
 
 /// A head that is stored with a full page writes that page to the shared store, and the next head drops it. So the
