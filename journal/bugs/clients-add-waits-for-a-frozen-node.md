@@ -18,3 +18,6 @@ By reading, two gaps remain. A proxy may send the probes to other nodes, and the
 has been used and freed: a node that freezes just between that look and the swap of a new name would bring back a table that was dropped meanwhile.
 
 **Cost.** A probe every 2 s, one more read for each add, the parameters `attempt` and `replaces`, and a key in `abandoned_adds/` for each abandoned attempt, which is never deleted.
+
+**Attacked.** A tester reran the tests, and froze two nodes of three: both clients added the table within 20 s, and once dropped it stayed dropped when the nodes woke.
+With every node frozen for 45 s, both clients fail after about 30 s and say that no node replied, where the command used to wait and succeed.

@@ -13,3 +13,6 @@
 **Fix.** The path is replaced only if the folder has a certificate of its own.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the test, and reached a cluster with TLS from the command and from Python, through copies with and without a certificate of their own.
+Nothing was found. By reading, Python uses only the path that the manifest names.

@@ -13,3 +13,6 @@
 **Fix.** A reader resumes by name only if it gave the job's name.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the test, and resumed a job and a continuous query by id and by name, in several cases of letters. Every id was
+taken for an id, and every name for a name.

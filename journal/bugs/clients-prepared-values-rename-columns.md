@@ -15,3 +15,6 @@ described fails if just one of its values is NULL. The build before the fix answ
 **Fix.** A name that could hold a parameter's value, since it has a quote or a cast, is not compared. Its type still is.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the test, and ran 23 described statements with swapped and NULL values through libpq. None was refused as changed.
+But columns [with an apostrophe or `cast(` in their names](clients-prepared-quoted-columns-swap.md) can again swap unnoticed.

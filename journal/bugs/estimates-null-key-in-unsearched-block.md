@@ -15,3 +15,6 @@ the NULL key gets a stratum of one block.
 **Fix.** The strata are dropped if a key of time is NULL at any probe by which a block is placed.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the test, and ran six keys with five seeds over 3,174 blocks, with NULL keys in the first, a middle and the last block. Of
+each key's intervals 97% or more held, and none that missed was without width.

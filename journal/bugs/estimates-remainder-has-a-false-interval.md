@@ -14,3 +14,6 @@
 and says why. Percentiles are widened by other code, which has not been changed or tried with a remainder.
 
 **Cost.** Eleven more evaluations of each shown column for each of its calls. It has not been measured.
+
+**Attacked.** A tester ran 41 expressions with four seeds, on the builds before and after. Ratios, shares, differences and rounded means kept all their intervals, and
+remainders of counts, sums and means lost their false ones. [That of a median keeps its own](estimates-remainder-of-a-median.md), as does a remainder that is added to a far larger number.

@@ -13,3 +13,6 @@
 **Fix.** Such a job is listed as running, with the coordinator that its hint names.
 
 **Cost.** None.
+
+**Attacked.** A tester submitted 200 jobs to two nodes on busy cores, and each was listed at once. In 15 races of four submits for one name, no
+refused job was listed, and none was left running.

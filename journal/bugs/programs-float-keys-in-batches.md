@@ -14,3 +14,5 @@ The package before the fix is right on both.
 **Fix.** That part of the fix was undone: a whole float stays a float. So [`0` and `0.0` are two keys](programs-equal-keys-are-split.md) again.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the test, and encoded and decoded eight keys with whole, large, infinite and negative floats, with no job. Nothing was found.

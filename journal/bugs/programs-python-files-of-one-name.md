@@ -13,3 +13,5 @@
 **Fix.** Python refuses it too, unless the contents are the same.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the test, and read the change and how a job gathers its own files. Nothing was found.

@@ -15,3 +15,5 @@ route, so the store is not asked at all.
 **Fix.** The store is asked once the body has been read, and also before another user's job is cancelled.
 
 **Cost.** One more read of the metadata store for such a cancel.
+
+**Attacked.** A tester reran both tests, read the change, and sent an administrator's route empty, broken and oversized bodies. Nothing was found.

@@ -17,3 +17,8 @@ This is a comparison of contents, since no leader epoch is stored. By reading, i
 or if the new messages have the same counts and leave the greatest event time as it was. The test cuts a segment of one broker, as a power cut does: no election was tried.
 
 **Cost.** A sequencer's start reads one chunk again, with a reader of its own. A build that parses that chunk differently from the one that decided it would stop the stream too.
+
+**Attacked.** A tester upgraded two nodes from the build before, and then killed, paused or restarted them, or deleted records, 57 times, under topics with transactions,
+bad records, brokers' timestamps, retention and compaction. No stream stopped, every count was exact, and a cut was also noticed by a node that had only been paused.
+But a topic that [is no longer compacted stops its stream](streams-once-compacted-topic-stops.md), and [a lost aborted transaction goes unnoticed](streams-lost-aborted-tail-is-skipped.md).
+By reading, an upgrade from 96875c7 stops a stream whose last chunk has a value that is now refused, such as `1e999`.

@@ -20,6 +20,7 @@ import pytest
 from psycopg import errors
 
 from support import data, endless
+from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.processes import kill, wait_until
 
@@ -358,3 +359,20 @@ def test_jdbc_prepares_again_when_a_tables_columns_change(firstlight, tmp_path, 
             table.write_text(later)
             cluster.add_table("t", table)
             assert execute() == kg
+
+
+@known_bug("clients-prepared-quoted-columns-swap")
+@pytest.mark.parametrize("names", [("sender's city", "recipient's city"), ("forecast(kg)", "forecast(m3)")])
+def test_a_prepared_statement_notices_that_columns_with_odd_names_have_swapped(firstlight, tmp_path, names):
+    first, second = names
+    (table := tmp_path / "t.csv").write_text(f"{first},{second}\n1,2\n")
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=1) as cluster:
+        cluster.add_table("t", table)
+        with psycopg.connect(cluster.nodes[0].postgres, password=cluster.api.token, autocommit=True) as connection:
+            session = connection.pgconn
+            session.prepare(b"all", b"SELECT * FROM t")
+            assert session.describe_prepared(b"all").fname(0) == first.encode()
+            table.write_text(f"{second},{first}\n2,1\n")
+            cluster.add_table("t", table)
+            result = session.exec_prepared(b"all", [])
+            assert b"cached plan" in result.error_message or result.get_value(0, 0) == b"1"

@@ -3,8 +3,13 @@
 import json
 import os
 import time
+from contextlib import suppress
 
-from support.kafka import running_kafka
+import pytest
+from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource, OffsetSpec
+
+from support.bugs import known_bug
+from support.kafka import PROPERTIES, Kafka, running_kafka
 from support.machines import Nodes
 from support.processes import wait_until
 from support.scans import answer, create, status, tabled
@@ -44,3 +49,84 @@ def test_a_topic_that_is_cut_short_and_grows_again_is_read_whole_or_stops_its_st
         api = nodes.start("a")
         wait_until(lambda: has_stopped() or answer(api, "SELECT id FROM scans WHERE id = 499"), "it is read again")
         assert has_stopped() or answer(api, "SELECT count(*) AS n FROM scans") == [{"n": 500}]
+
+
+def send(producer, numbers: range) -> None:
+    for number in numbers:
+        producer.produce("theirs", json.dumps(scan(number, time.time())), key=str(number % 10))
+    assert producer.flush() == 0
+
+
+def configure(kafka: Kafka, settings: dict[str, str]) -> None:
+    entries = [ConfigEntry(*it, incremental_operation=AlterConfigOpType.SET) for it in settings.items()]
+    admin, topic = kafka.admin(), ConfigResource("topic", "theirs", incremental_configs=entries)
+    admin.incremental_alter_configs([topic])[topic].result()
+
+
+def stops_before(api, number: int) -> bool:
+    """Waits until the stream has stopped, or has that record."""
+
+    def has_stopped() -> bool:
+        return "stream has stopped" in str(status(api)["warnings"])
+
+    wait_until(lambda: has_stopped() or answer(api, f"SELECT id FROM scans WHERE id = {number}"), "it is read again")
+    return has_stopped()
+
+
+@pytest.fixture
+def read_topic(tmp_path, monkeypatch):
+    """One broker and one node, whose stream has read the 100 messages of the topic's only segment."""
+    alone = "transaction.state.log.replication.factor=1\ntransaction.state.log.min.isr=1\nlog.cleaner.backoff.ms=500\n"
+    monkeypatch.setattr("support.kafka.PROPERTIES", PROPERTIES + alone)
+    with (
+        running_kafka(tmp_path / "kafka", size=1, controllers=1) as kafka,
+        Nodes(tmp_path, kafka=kafka.addresses) as nodes,
+    ):
+        kafka.create_topic("theirs", partitions=1, replicas=1)
+        send(kafka.producer(enable_idempotence=False), range(100))
+        api = nodes.start("a")
+        create(api, topic="theirs", idle="1s")
+        wait_until(lambda: tabled(api) == 100, "the topic has been read")
+        (segment,) = (kafka.brokers[0].folder / "data" / "theirs-0").glob("*.log")
+        yield kafka, nodes, api, segment
+
+
+@known_bug("streams-once-compacted-topic-stops")
+def test_a_topic_that_is_no_longer_compacted_does_not_stop_its_stream(read_topic):
+    kafka, nodes, _, segment = read_topic
+    nodes.stop("a")
+    whole_bytes = segment.stat().st_size
+    configure(kafka, {"cleanup.policy": "compact", "segment.ms": "100", "min.cleanable.dirty.ratio": "0.01"})
+
+    def is_compacted() -> bool:
+        send(kafka.producer(), range(100, 101))
+        with suppress(FileNotFoundError):
+            return segment.stat().st_size < whole_bytes / 2
+        return False
+
+    wait_until(is_compacted, "the first segment has been compacted")
+    configure(kafka, {"cleanup.policy": "delete"})
+    send(kafka.producer(), range(200, 300))
+    assert not stops_before(nodes.start("a"), 299)
+
+
+@known_bug("streams-lost-aborted-tail-is-skipped")
+def test_a_topic_that_loses_an_aborted_transaction_is_read_whole_or_stops_its_stream(read_topic):
+    kafka, nodes, api, segment = read_topic
+    surviving_bytes, producer = segment.stat().st_size, kafka.producer(transactional_id="aborts")
+    producer.init_transactions()
+    producer.begin_transaction()
+    send(producer, range(100, 200))
+    producer.abort_transaction()
+    wait_until(lambda: kafka.offsets(OffsetSpec.latest())["theirs", 0] == 201, "the abort has been logged")
+    wait_until(lambda: status(api)["partitions"][0]["lag_messages"] == 0, "the transaction has been passed over")
+    nodes.stop("a")
+
+    (broker,) = kafka.brokers
+    broker.kill()
+    os.truncate(segment, surviving_bytes)
+    broker.start()
+    wait_until(kafka.is_whole, "Kafka is up again")
+    send(kafka.producer(enable_idempotence=False), range(200, 500))
+    api = nodes.start("a")
+    assert stops_before(api, 499) or answer(api, "SELECT count(*) AS n FROM scans") == [{"n": 400}]

@@ -1,0 +1,12 @@
+# A prepared statement reads one column for another if their names have an apostrophe or `cast(`
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new
+- **Found by:** the tester who attacked [that fix](clients-prepared-values-rename-columns.md)
+- **Tests:** `tests/api/test_postgres.py::test_a_prepared_statement_notices_that_columns_with_odd_names_have_swapped`
+
+**How it showed.** `SELECT * FROM t` was described, and `t` was added again with `sender's city` and `recipient's city` in the other order. Each was then
+served under the other's name, as were `forecast(kg)` and `forecast(m3)`. The build just before that fix refuses both, and this one refuses `a` and `b`.
+
+**Cause.** Such a name is taken to hold a parameter's value, even in a statement that has no parameter.
