@@ -15,3 +15,6 @@ percentile and a `RANGE` offset were cut too.
 inside of the frame (`frames.rs`).
 
 **Cost.** Those results are sent in microseconds.
+
+**Attacked.** A tester compared about 70 expressions over columns in milliseconds, with a zone and without, with DuckDB and the build
+before the fix. Filters on them skip the same blocks, and averages of their differences still get intervals. Nothing was found.

@@ -16,3 +16,7 @@ And a timestamp parameter cannot be a date with an offset.
 read as a timestamp's midnight.
 
 **Cost.** None.
+
+**Attacked.** A tester bound four spellings of a date or a time in 15 conditions on the PostgreSQL port, on this build and the one
+before the fixes. Every answer of the old build is unchanged, and a date with an offset is no longer refused beside a timestamp.
+Neither JDBC nor PostgreSQL itself was run.

@@ -16,3 +16,6 @@ as an `INTERVAL`, so rows dropped out of sums.
 and are seconds as a length. [Rarer spellings](sql-rare-values-differ.md) are still not read.
 
 **Cost.** Such a cast of a column copies its text once more.
+
+**Attacked.** A tester compared some 20 casts of text to times and intervals with DuckDB and the build before the fix, and bound seven
+such parameters in five places. Nothing that was answered has changed, and a comparison with a time skips the same blocks.

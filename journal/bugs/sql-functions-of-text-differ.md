@@ -17,3 +17,7 @@ its value (`language/macros.rs`).
 
 **Cost.** These functions now differ from PostgreSQL's on its port too: write `\pL` for any letter. `trim` and `lower` copy their text,
 which was not timed. The SQL crate names `regex-syntax`, which it already linked.
+
+**Attacked.** A tester compared about 40 expressions over six kinds of text with DuckDB and the build before the fix. Those that DuckDB
+answers have not got worse. But a digest that is used as bytes, as in PostgreSQL, [is now silently
+wrong](sql-digest-is-encoded-twice.md).

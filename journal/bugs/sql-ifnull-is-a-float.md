@@ -13,3 +13,6 @@
 **Fix.** Both are expanded to `coalesce` (`language/macros.rs`).
 
 **Cost.** Such a column with no alias is named after `coalesce`. A `BOOLEAN` beside a number is refused, as it is in `coalesce`.
+
+**Attacked.** A tester compared `ifnull` of numbers, text, times and lists with DuckDB and the build before the fix. Its sums still get
+intervals. Its median over a `UBIGINT` [now loses its fraction](sql-median-of-a-hugeint-is-cut.md), as that of `coalesce` did already.

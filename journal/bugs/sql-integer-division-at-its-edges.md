@@ -14,3 +14,7 @@ engines. Since that fix, so was `v // 0` over integers that a set operation wide
 **Fix.** Each is now a function of our own that checks its divisor (`language/division.rs`). A `HUGEINT` is divided as a 128-bit integer.
 
 **Cost.** A query that relied on that infinity now fails, and should use `/`.
+
+**Attacked.** A tester compared `//` over ten kinds of number with DuckDB and the build before the fix, also with a zero divisor behind
+`CASE`, `nullif`, `AND` and `OR`. It newly fails only where DuckDB does, and its sums still get intervals. A quotient of a `FLOAT` is
+still computed in double precision, where DuckDB uses single.

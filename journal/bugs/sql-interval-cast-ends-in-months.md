@@ -14,3 +14,6 @@ The literal `INTERVAL '1 hour 30'` is right. The build before the fix has the sa
 **Fix.** A cast from text refuses a last number that has no unit, unless it is the only one, which is seconds. The guide never promised that form.
 
 **Cost.** None.
+
+**Attacked.** A tester bound seven spellings of a length of time, with a cast and without, on this build and the one before the fixes.
+No answer changed, and `1 day 02:00:00` is no longer refused. Nothing was found.

@@ -13,3 +13,6 @@
 **Fix.** `log(x)` is `log10(x)`, and `log(b, x)` is `log10(x) / log10(b)`, as in DuckDB (`language/functions.rs`).
 
 **Cost.** The last digit of other logarithms may change.
+
+**Attacked.** A tester compared `log` with one and two arguments over ten kinds of number with DuckDB and the build before the fix.
+Averages of logarithms and logarithms of sums still get intervals. Nothing was found.

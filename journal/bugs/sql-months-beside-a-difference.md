@@ -15,3 +15,7 @@
 
 **Cost.** Such a result is an `INTERVAL`, so it is refused as a key and in `greatest` and `least`, as any other is. That holds for a
 column of intervals too, even if it has no months.
+
+**Attacked.** A tester compared some 50 mixtures of a difference and an interval with DuckDB and the build before the fix. No value was
+wrong. The refusals under Cost also meet `median` and a window's order, and an interval with no months that comes from a subquery or
+from computed text. Such an average also [loses its interval](estimates-none-for-a-difference-less-an-interval.md).

@@ -14,3 +14,7 @@ lost its offset, as in `to_timestamp(n) > '2027-01-15 09:00:00+02'`.
 **Fix.** `now()`, `current_timestamp` and `to_timestamp` of a number are planned with the zone UTC (`language/instants.rs`).
 
 **Cost.** Their type is now `TIMESTAMP WITH TIME ZONE`, in answers and in written files. Cast them to `TIMESTAMP` for the old one.
+
+**Attacked.** A tester compared about 70 expressions over each function with DuckDB and the build before the fix. No value got worse,
+and 119 filters on seven kinds of time are planned with the same blocks, or refused by both. As the origin of `date_bin`, either now
+gives [a zone that pyarrow cannot read](sql-date-bin-has-an-unreadable-zone.md).

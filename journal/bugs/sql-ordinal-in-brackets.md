@@ -14,3 +14,6 @@
 refused in any form.
 
 **Cost.** None.
+
+**Attacked.** A tester read the change, and compared numbers in brackets in `GROUP BY`, in an expression of `ORDER BY`, in a window and
+in an aggregate's order with DuckDB and the build before the fix. Nothing was found.

@@ -34,3 +34,7 @@ have its own type, so a cast that was chosen then could lose digits.
 `FROM` around it. The planner still sees the left side's type in a scalar subquery that is itself such an operation, so `epoch` of
 that minus a date is refused until the subquery is cast. And since `HUGEINT` is `DECIMAL(38,0)` here, as the guide says, `//` divides
 integers where one meets a decimal with no places. DuckDB divides floats there.
+
+**Attacked.** A tester compared some 15 set operations of unlike types, also in `WITH` and in correlated subqueries, with DuckDB and
+the build before the fix. None that was right has changed. The median over a union of signed integers and a `UBIGINT` [is
+cut](sql-median-of-a-hugeint-is-cut.md), as it was before.

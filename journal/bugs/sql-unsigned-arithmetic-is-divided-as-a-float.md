@@ -16,3 +16,7 @@ length is a `UBIGINT` until coercion, and `//` of decimals was chosen before tha
 and every `//` is chosen after its operands are coerced (`language/division.rs`). [`list_sum`](sql-rare-values-differ.md) is still a float.
 
 **Cost.** Such a result is a `DECIMAL(38,0)`, where it had fewer digits. `//` now divides `trunc` of an integer as an integer, as DuckDB does.
+
+**Attacked.** A tester compared about 65 expressions over each of a `UBIGINT`, a `HUGEINT` and a list's length with DuckDB and the
+build before the fix. None got worse, and their sums still get intervals. The median of such arithmetic [is
+cut](sql-median-of-a-hugeint-is-cut.md), as it was before.

@@ -18,3 +18,6 @@ each narrow row.
 **Cost.** Such queries are shuffled even where one node had room, and rows that tie in the window's order may be numbered
 differently from before. A window over groups or over another table is [still held
 whole](sql-window-over-groups-or-a-second-table-is-held-whole.md).
+
+**Attacked.** A tester ran 13 partitioned windows over 600,000 rows, with skewed keys, outer joins, a union, subqueries and a second
+window. Each gave the same rows as the build before the fix. No node was short of memory or failed in these runs.

@@ -16,3 +16,6 @@ it, and a third runs with both types.
 
 **Cost.** Clients get such a column with the zone UTC, and it has a `Z` when cast to text. A table keeps its old type until it is added
 again. If the only times with a zone lie beyond what inference reads, the column is still a `TIMESTAMP`.
+
+**Attacked.** A tester compared about 70 expressions, and some joins and set operations, over such a CSV column with DuckDB and the
+build before the fix. Only its text changed, as Cost says. JSON files and streams were not tried.

@@ -1,13 +1,14 @@
 """Everyday functions, casts of text to times, and ordinals mean what they do in DuckDB."""
 
 from datetime import datetime
+from hashlib import sha256
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
 from support.bugs import known_bug
-from support.judge import cases
+from support.judge import cases, is_refusal
 
 
 def over(*texts: str) -> str:
@@ -181,3 +182,14 @@ def test_times_in_other_forms_are_inferred(check_file, text, sql):
 )
 def test_rarer_functions(judge, sql):
     judge.check(sql)
+
+
+@known_bug("sql-digest-is-encoded-twice")
+@cases(
+    subquery="SELECT encode(h, 'hex') = '{}' FROM (SELECT sha256(s) AS h FROM t WHERE id = 1)",
+    cast="SELECT encode(sha256(s)::BYTEA, 'hex') = '{}' FROM t WHERE id = 1",
+    compared="SELECT sha256(s) = decode('{}', 'hex') FROM t WHERE id = 1",
+)
+def test_a_digest_that_is_used_as_bytes_is_right_or_refused(judge, sql):
+    got = judge.ask(sql.format(sha256(b"a_b").hexdigest()))
+    assert is_refusal(got) or got == [(True,)]

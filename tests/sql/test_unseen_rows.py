@@ -11,6 +11,7 @@ import pyarrow as pa
 import pytest
 
 from support import data
+from support.bugs import known_bug
 from support.cluster import Cluster
 from support.events import estimates
 from support.seeded_jobs import DRAG, ROWS, SEEDS, JobsGate, add, early, exact, misses, write
@@ -337,3 +338,20 @@ def test_no_interval_of_a_count_lies_below_what_has_been_counted(cluster, tmp_pa
         counted = {row["k"]: row["n"] for row in answer["receipt"]["rows"]}
         cells = zip(answer["rows"], answer["intervals"], strict=True)
         assert all(intervals["n"][1] >= counted[row["k"]] for row, intervals in cells if intervals)
+
+
+@pytest.mark.parametrize(
+    "grace",
+    [
+        "INTERVAL 1 HOUR",
+        pytest.param("(SELECT INTERVAL 1 HOUR)", marks=known_bug("estimates-none-for-a-difference-less-an-interval")),
+    ],
+)
+def test_a_difference_of_times_less_an_interval_is_bounded(cluster, tmp_path, grace):
+    k = np.random.default_rng(12).integers(0, 5, ROWS)
+    a, b = (pa.array(seconds * 10**6, pa.timestamp("us")) for seconds in (k, 9000 + 60 * k))
+    add(cluster, "t", write(tmp_path / "t" / "0.parquet", k=k, a=a, b=b), sample_seed=1)
+    sql = f"SELECT avg(epoch(b - a - {grace})) AS x FROM t WHERE {DRAG.replace('6', '20')}"
+    reasons = [estimate.get("no_interval") for estimate in estimates(cluster.api.run(sql, every="10ms"))]
+    assert reasons
+    assert "Nothing bounds" not in str(reasons)

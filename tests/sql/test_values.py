@@ -6,6 +6,7 @@ from datetime import datetime, timedelta
 import psycopg
 import pytest
 
+from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -232,4 +233,13 @@ def test_integer_division_fails_just_when_it_must(judge, sql):
     truncated="SELECT trunc(id) // 2 FROM t",
 )
 def test_arithmetic_on_integers_is_divided_as_an_integer(judge, sql):
+    judge.check(sql)
+
+
+@known_bug("sql-median-of-a-hugeint-is-cut")
+@cases(
+    ifnull="SELECT median(ifnull(id::UBIGINT, 0)) FROM t",
+    cast="SELECT quantile_cont(id::HUGEINT, 0.25) FROM t",
+)
+def test_a_percentile_of_huge_integers_keeps_its_fraction(judge, sql):
     judge.check(sql)

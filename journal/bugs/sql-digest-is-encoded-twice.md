@@ -1,0 +1,17 @@
+# `encode(h, 'hex')` of a `sha256` from a subquery has 128 digits, and a digest equals no bytes
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new
+- **Found by:** the tester who attacked [that fix](sql-functions-of-text-differ.md)
+- **Tests:** `tests/sql/test_functions.py::test_a_digest_that_is_used_as_bytes_is_right_or_refused`
+
+**How it showed.** Through a subquery, an alias, a cast or `max`, the hexadecimal text is encoded again. `sha256(s) = decode('…', 'hex')` selects no
+row. The build before the fix treats the digest as bytes, as PostgreSQL does. DuckDB refuses `encode` of two arguments.
+
+**Cause.** `sha256` now gives text. `is_hex_digest` in `language/macros.rs` knows it only if it is written directly inside `encode`, and
+both `encode` and a comparison with a `BLOB` take any text for its bytes.
+
+**Tried.** Nothing yet.
+
+**Cost.** None.

@@ -1,0 +1,16 @@
+# The `median` of a `HUGEINT`, or of `ifnull` of a `UBIGINT` and 0, loses its fraction
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new
+- **Found by:** the tester who attacked [that fix](sql-ifnull-is-a-float.md)
+- **Tests:** `tests/sql/test_values.py::test_a_percentile_of_huge_integers_keeps_its_fraction`
+
+**How it showed.** `median(ifnull(u, 0))` of 1 to 40 is 20. DuckDB and the build before the fix give 20.5. That build too gave 20 with `coalesce`, and
+cut the median of `u + 1`, of a cast to `HUGEINT`, and of a union of signed integers with a `UBIGINT`. `quantile_cont` is cut likewise.
+
+**Cause.** Those values are of `DECIMAL(38,0)`, and the percentile of a decimal keeps its scale.
+
+**Tried.** Nothing yet.
+
+**Cost.** None.
