@@ -1,6 +1,6 @@
 # A prepared statement reads one column for another if their names have an apostrophe or `cast(`
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](clients-prepared-values-rename-columns.md)
@@ -10,3 +10,8 @@
 served under the other's name, as were `forecast(kg)` and `forecast(m3)`. The build just before that fix refuses both, and this one refuses `a` and `b`.
 
 **Cause.** Such a name is taken to hold a parameter's value, even in a statement that has no parameter.
+
+**Fix.** A name is taken to hold a value only if it has two quotes, or a cast of NULL or of an empty list. So two columns whose own
+names have two quotes each could still swap unnoticed.
+
+**Cost.** None.

@@ -10,3 +10,5 @@
 `median(v) * 1000 % 10`, 6 of 15 held. `1e10 + count(*) % 1000` keeps such intervals too. The build before the fix does the same.
 
 **Cause.** A percentile's expression is evaluated only at the ends of its margin. For other calls, a step of under a millionth of the value is taken for rounding.
+
+**Tried.** Nothing, for lack of time. The same trial points should serve for a percentile.

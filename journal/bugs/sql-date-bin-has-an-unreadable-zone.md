@@ -11,6 +11,4 @@ The rows in JSON are right. The build before the fix has this only with an origi
 
 **Cause.** Probably DataFusion's coercion, which names that zone when it casts a time with no zone for a signature that wants one.
 
-**Tried.** Nothing yet.
-
-**Cost.** None.
+**Tried.** Nothing, for lack of time. Cast the result to `TIMESTAMP`.

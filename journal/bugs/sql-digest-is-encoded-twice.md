@@ -1,4 +1,4 @@
-# `encode(h, 'hex')` of a `sha256` from a subquery has 128 digits, and a digest equals no bytes
+# A `sha256` that is cast to bytes, or compared with them, is taken for its hexadecimal text, as in DuckDB but not in PostgreSQL
 
 - **Status:** open
 - **Class:** 2
@@ -12,6 +12,6 @@ row. The build before the fix treats the digest as bytes, as PostgreSQL does. Du
 **Cause.** `sha256` now gives text. `is_hex_digest` in `language/macros.rs` knows it only if it is written directly inside `encode`, and
 both `encode` and a comparison with a `BLOB` take any text for its bytes.
 
-**Tried.** Nothing yet.
-
-**Cost.** None.
+**Tried.** `encode` of computed text is now refused, which ends the cases of a subquery, an alias and `max`. A digest that is cast to a `BLOB`,
+or compared with one, is still taken for its hexadecimal text. That is DuckDB's answer, and not PostgreSQL's. To undo the fix would make
+`sha256(s) = '…'` wrong again, which is the commoner use.

@@ -1,6 +1,6 @@
 # The `median` of a `HUGEINT`, or of `ifnull` of a `UBIGINT` and 0, loses its fraction
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](sql-ifnull-is-a-float.md)
@@ -11,6 +11,6 @@ cut the median of `u + 1`, of a cast to `HUGEINT`, and of a union of signed inte
 
 **Cause.** Those values are of `DECIMAL(38,0)`, and the percentile of a decimal keeps its scale.
 
-**Tried.** Nothing yet.
+**Fix.** An interpolated percentile of a `HUGEINT` is computed in doubles, as in DuckDB.
 
-**Cost.** None.
+**Cost.** That of a `DECIMAL(38,0)` is a double too, since the two are one type here. It holds 15 digits.

@@ -1,6 +1,6 @@
 # Two nodes that accept one loss can make the cluster take its metadata store for restored
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 3
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](store-accepted-copy-leaves-stream-unreadable.md)
@@ -12,6 +12,6 @@ in time", and none would start again, though that store was sound. Another time,
 **Cause.** A heartbeat whose write conflicts takes it that another has raised the count, and writes the next marker. But to count an accepted
 loss changes the record without raising the count, so that marker is ahead of it. The fix brought that write in.
 
-**Tried.** Nothing yet. The write that counts a loss could raise the count of heartbeats too.
+**Fix.** Accepting a loss raises the count of heartbeats too, as a heartbeat that conflicts with it assumes.
 
 **Cost.** None.

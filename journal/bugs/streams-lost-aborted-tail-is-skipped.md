@@ -1,6 +1,6 @@
 # An existing topic that loses only an aborted transaction and grows again has records skipped in silence
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](streams-truncated-topic-regrows.md)
@@ -10,3 +10,7 @@
 messages. The table had 299 rows of 400, and nothing said so. The build before the fix does the same.
 
 **Cause.** Only the last chunk with records is replayed. The offsets after it, which held aborted messages and markers, are not checked to be still empty.
+
+**Fix.** The replay goes on to the partition's position, and must find no more records.
+
+**Cost.** A sequencer that starts also reads the aborted messages after its last record.

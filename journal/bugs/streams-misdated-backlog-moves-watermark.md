@@ -13,6 +13,6 @@ that fix made the misdated ones `future`, and none late.
 **Cause.** A record whose time has passed when it is read is now on time, whatever the broker's timestamp. So it moves the watermark, as far as
 that timestamp, which is ahead of any records that lag their arrival by more than `--lateness`.
 
-**Tried.** Nothing yet. Such records could count in their windows without moving the watermark, but with a slow broker every record is one of them.
-
-**Cost.** None.
+**Tried.** Weighed, and not built: such records could count in their windows without moving the watermark. But with a slow broker every record is
+one of them, and no window would close. Nothing in a backlog tells the two apart. The fix stays, since the old bug took every record of a slow
+broker out of its windows, and topics with producers' timestamps already behave like this.

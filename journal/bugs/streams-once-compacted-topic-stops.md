@@ -10,3 +10,6 @@
 The stream stopped, though it had missed nothing. The build before the fix goes on, and so does this one if the policy stays `compact`.
 
 **Cause.** A difference in the last chunk is excused only by the topic's settings as they are now.
+
+**Tried.** Weighed, and not built: not to stop if the replay has fewer records than the decision. A topic with transactions that was cut short
+and grew again can have fewer too, and would be skipped in silence. That is worse than a stop that says why, so the check stays.

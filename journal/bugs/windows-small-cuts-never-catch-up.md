@@ -1,6 +1,6 @@
 # A hopping query on small nodes can fall behind for ever
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](windows-backlog-outgrows-memory.md)
@@ -12,6 +12,6 @@
 **Cause.** Once one hop holds a record for each 4 KiB of memory, every frontier closes a single window. Each cut also computes four open
 windows, so a query that is behind does five times the work. Before, its cuts grew as it fell behind.
 
-**Tried.** Nothing yet. A cut that is behind could compute fewer open windows, or none.
+**Fix.** A frontier of hopping windows may always close eight, or as many as overlap. The tester's load was not run again.
 
-**Cost.** None.
+**Cost.** Such a cut holds up to twelve windows at once, and not five.

@@ -20,7 +20,6 @@ import pytest
 from psycopg import errors
 
 from support import data, endless
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.processes import kill, wait_until
 
@@ -361,7 +360,6 @@ def test_jdbc_prepares_again_when_a_tables_columns_change(firstlight, tmp_path, 
             assert execute() == kg
 
 
-@known_bug("clients-prepared-quoted-columns-swap")
 @pytest.mark.parametrize("names", [("sender's city", "recipient's city"), ("forecast(kg)", "forecast(m3)")])
 def test_a_prepared_statement_notices_that_columns_with_odd_names_have_swapped(firstlight, tmp_path, names):
     first, second = names

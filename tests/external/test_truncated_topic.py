@@ -110,7 +110,6 @@ def test_a_topic_that_is_no_longer_compacted_does_not_stop_its_stream(read_topic
     assert not stops_before(nodes.start("a"), 299)
 
 
-@known_bug("streams-lost-aborted-tail-is-skipped")
 def test_a_topic_that_loses_an_aborted_transaction_is_read_whole_or_stops_its_stream(read_topic):
     kafka, nodes, api, segment = read_topic
     surviving_bytes, producer = segment.stat().st_size, kafka.producer(transactional_id="aborts")

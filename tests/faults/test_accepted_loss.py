@@ -151,7 +151,7 @@ def test_an_old_stores_file_that_is_newer_than_its_checkpoint_is_read_again(clus
 
 @pytest.mark.parametrize(
     "accept_together",
-    [pytest.param(True, marks=known_bug("store-accepted-twice-condemns-metadata")), pytest.param(False, id="control")],
+    [True, pytest.param(False, id="control")],
 )
 def test_two_nodes_that_accept_one_loss_do_not_take_the_metadata_store_for_restored(tmp_path, accept_together):
     """Both nodes count the loss, and the second count lands while the first node is writing a heartbeat."""

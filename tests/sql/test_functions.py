@@ -184,9 +184,12 @@ def test_rarer_functions(judge, sql):
     judge.check(sql)
 
 
+def test_a_digest_from_a_subquery_is_not_encoded_again(judge):
+    assert "takes a BLOB" in judge.ask("SELECT encode(h, 'hex') FROM (SELECT sha256(s) AS h FROM t)")
+
+
 @known_bug("sql-digest-is-encoded-twice")
 @cases(
-    subquery="SELECT encode(h, 'hex') = '{}' FROM (SELECT sha256(s) AS h FROM t WHERE id = 1)",
     cast="SELECT encode(sha256(s)::BYTEA, 'hex') = '{}' FROM t WHERE id = 1",
     compared="SELECT sha256(s) = decode('{}', 'hex') FROM t WHERE id = 1",
 )

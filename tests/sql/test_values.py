@@ -6,7 +6,6 @@ from datetime import datetime, timedelta
 import psycopg
 import pytest
 
-from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -236,7 +235,6 @@ def test_arithmetic_on_integers_is_divided_as_an_integer(judge, sql):
     judge.check(sql)
 
 
-@known_bug("sql-median-of-a-hugeint-is-cut")
 @cases(
     ifnull="SELECT median(ifnull(id::UBIGINT, 0)) FROM t",
     cast="SELECT quantile_cont(id::HUGEINT, 0.25) FROM t",

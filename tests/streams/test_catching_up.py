@@ -80,9 +80,7 @@ def test_a_query_catches_up_within_its_memory(tmp_path, source, seconds, codes):
         wait_until(has_caught_up, "the query has caught up")
 
 
-@pytest.mark.parametrize(
-    "memory", [pytest.param("64MiB", marks=known_bug("windows-small-cuts-never-catch-up")), "8GiB"]
-)
+@pytest.mark.parametrize("memory", ["64MiB", "8GiB"])
 def test_a_query_that_is_behind_computes_more_closed_windows_than_open_ones(tmp_path, memory):
     """Each second has a record for each 4 KiB of the small node's memory."""
     seconds, sql = 20, "SELECT count(*) AS n FROM HOP(s, ts, INTERVAL '1 second', INTERVAL '20 seconds')"
