@@ -113,3 +113,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/storage/src/streams/tests.rs::a_file_is_not_listed_if_the_store_was_swapped_while_it_was_written` passed with [its fix](streams-heartbeat-lands-in-old-store.md) undone. It took the table's folder as the sign of a write, but a new stream has that folder, so the check before the write failed already. It now counts the folder's files, and fails without the fix.
 - `tests/external/test_log_outages.py::test_a_stream_that_is_created_while_one_broker_is_up_has_a_replica_on_every_broker`: it took the only topic, but raced with the broker, which makes `__consumer_offsets` once a reader connects. It now passes over that one name, and still demands exactly one other. No assertion changed. No second reader yet.
 - `tests/faults/test_isolation.py` and `tests/faults/abuse/grammar.py` spell out the Unicode class that `\w` used to be, and split letters with `''` instead of NULL, since [those now mean what they do in DuckDB](sql-functions-of-text-differ.md) and would cost less. So the work is the same as before. No assertion, limit or seed changed.
+- `tests/faults/test_stream_clocks.py::test_a_send_that_is_resumed_after_the_clusters_clock_was_set_back_counts_once` only loses its mark, since [its case is mended](streams-key-lost-when-clock-set-back.md).

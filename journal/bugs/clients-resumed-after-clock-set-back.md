@@ -24,4 +24,4 @@ from a node that cannot check its clock, as batches do. Two functions of the Rus
 
 **Attacked.** A tester sent with both clients under kills and pauses, and each record counted once.
 A node whose clock was two hours out, one of two or three, still gave the cluster's time.
-A batch does count twice [if the cluster's own clock is set back](streams-key-lost-when-clock-set-back.md), as it did before.
+A batch did count twice [if the cluster's own clock was set back](streams-key-lost-when-clock-set-back.md), which is mended in part.

@@ -1,16 +1,25 @@
-# A resumed send counts a batch twice if the cluster's own clock ran over an hour ahead, and was set back
+# A resent batch can count twice if the cluster's clock ran over an hour ahead without the watermark, was set back, and the sequencer then changed
 
 - **Status:** open
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](clients-resumed-after-clock-set-back.md)
-- **Tests:** `tests/faults/test_stream_clocks.py::test_a_send_that_is_resumed_after_the_clusters_clock_was_set_back_counts_once`
+- **Tests:** `tests/faults/test_stream_clocks.py::test_a_send_that_is_resumed_after_the_clusters_clock_was_set_back_counts_once`, `tests/faults/test_stream_clocks.py::test_a_batch_counts_once_if_its_node_restarts_after_the_clusters_clock_was_set_back`
 
 **How it showed.** A lone node stored a batch. Its date then ran 80 minutes ahead for a few seconds, and was put right. After one
 more batch, `--resume` stored the first again. With 40 minutes it counted once. The build from before that fix does the same.
 
 **Cause.** The key expires while the clock is ahead. A sequencer searches the stored decisions for a batch that could repeat an
-expired key, but at its first decision after the clock is set back, it lowers that bound to match. `Firstlight-Expires` is by
+expired key, but at its first decision after the clock is set back, it lowered that bound to match. `Firstlight-Expires` is by
 the same clock, so the batch seems young.
 
-**Tried.** Nothing yet.
+**Tried.** The bound is now lowered only to the clock itself, and not to 65 minutes before it. That mends the case above. It also
+holds after a takeover, if the stored watermark or heartbeat is still ahead, as the watermark of a live stream is.
+
+The bound is not stored. So a successor does not search if the watermark never went ahead, as in a load of old records, and the
+heartbeat has since been replaced. The case `old` shows that. Taking the bound from the clocks of the remembered decisions was
+considered and not built: a successor could then leave out a batch whose sender has been told that it counts.
+
+**Cost.** After the cluster's clock is set back by over five minutes, each new key is searched for in the stored decisions, for up
+to an hour, and again after each takeover while the watermark is ahead. A search may read an hour of decisions, so a busy stream
+may fall behind and answer 503. That was not timed.

@@ -178,10 +178,7 @@ def test_a_send_that_is_resumed_after_its_machines_clock_was_set_back_counts_onc
         assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": 0}, {"id": 1}]
 
 
-@pytest.mark.parametrize(
-    "ahead_s",
-    [pytest.param(4800, marks=known_bug("streams-key-lost-when-clock-set-back")), pytest.param(2400, id="control")],
-)
+@pytest.mark.parametrize("ahead_s", [4800, pytest.param(2400, id="control")])
 def test_a_send_that_is_resumed_after_the_clusters_clock_was_set_back_counts_once(tmp_path, ahead_s):
     """The only node's date runs ahead for some seconds, and is put right. The batch is then under a minute old."""
     variables, set_offset = settable_clock(tmp_path / "clock")
@@ -204,6 +201,43 @@ def test_a_send_that_is_resumed_after_the_clusters_clock_was_set_back_counts_onc
         send(env=nodes.firstlight.environment())
         store(4, 0)
         assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": number} for number in range(5)]
+
+
+@pytest.mark.parametrize(
+    "is_live", [True, pytest.param(False, marks=known_bug("streams-key-lost-when-clock-set-back"))], ids=["live", "old"]
+)
+def test_a_batch_counts_once_if_its_node_restarts_after_the_clusters_clock_was_set_back(tmp_path, is_live):
+    """Only live records take the watermark ahead with the clock, and so show the next sequencer where that has been."""
+    variables, set_offset = settable_clock(tmp_path / "clock")
+    with Nodes(tmp_path) as nodes:
+        api = nodes.start("a", variables)
+        create(api, partitions=1, idle="1s" if is_live else "30s")
+        first = scan(0, time.time() - (0 if is_live else 600))
+
+        def store(number: int, offset_s: int) -> None:
+            deliver(
+                api, [scan(number, time.time() + (offset_s if is_live else -600)) if number else first], str(number)
+            )
+            wait_until(lambda: {"id": number} in answer(api, "SELECT id FROM scans"), "the table has the record")
+
+        store(0, 0)
+        set_offset(4800)
+        store(1, 4800)
+        store(2, 4800)
+        if is_live:
+            wait_until(lambda: streams.watermark_s(api, "scans") > time.time() + 4700, "the watermark is ahead")
+        set_offset(0)
+        store(3, 0)
+        nodes.stop("a")
+        api = nodes.start("a", variables)
+        if not is_live:
+            # An idle advance replaces the last heartbeat, which was dated by the wrong clock.
+            assert within(60, lambda: streams.watermark_s(api, "scans") > time.time() - 10)
+            nodes.stop("a")
+            api = nodes.start("a", variables)
+        for number in (4, 0, 5):
+            store(number, 0)
+        assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": number} for number in range(6)]
 
 
 def as_logged(api: Api, folder: Path, name: str, row: dict, key: str | None) -> bytes:

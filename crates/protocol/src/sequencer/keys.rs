@@ -82,8 +82,9 @@ impl Keys {
     /// Expires old keys, and returns those that are new in decision `seq`.
     pub fn decide(&mut self, seq: u64, clock: Micros) -> Vec<BatchId> {
         let horizon = self.read_until.min(clock) - KEY_RETENTION;
-        // If the clock has been set back, new batches must not all seem overdue.
-        self.expired_before = self.expired_before.max(horizon).min(clock - KEY_RETENTION);
+        // If the clock has been set back, keys may have expired early. None was decided later than now, so new batches
+        // seem overdue for an hour at most.
+        self.expired_before = self.expired_before.max(horizon).min(clock);
         while let Some((_, _, old)) =
             self.decided.pop_front_if(|(_, seen, _)| *seen < horizon || self.known.len() > REMEMBERED_MAX)
         {

@@ -364,6 +364,18 @@ fn a_copy_that_a_frozen_node_appends_after_its_key_has_expired_does_not_count_ag
 }
 
 #[test]
+fn keys_that_expired_while_the_clock_was_ahead_are_searched_for_during_an_hour() {
+    let mut keys = Keys::default();
+    let [first, ahead, fresh] = [1, 2, 3].map(|key| BatchId { key, body: 0 });
+    for (seq, (batch, clock)) in (0..).zip([(first, START), (ahead, START + 24 * HOUR), (fresh, START + SECOND)]) {
+        keys.insert(batch, clock);
+        keys.decide(seq, clock);
+    }
+    assert!(keys.is_overdue(first, START + HOUR));
+    assert!(!keys.is_overdue(first, START + HOUR + SECOND));
+}
+
+#[test]
 fn an_overdue_batch_that_cannot_be_checked_is_left_out() {
     let mut sequencer = Sequencer::resume(RULES, Head::start(ME, 0), [].iter());
     let (keyed, now) = (BatchId { key: 1, body: 1 }, START + 24 * HOUR);
