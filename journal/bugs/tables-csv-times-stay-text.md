@@ -1,6 +1,6 @@
 # A CSV column of times of day, or of dates like `2026/01/02` or `2026-12-31 9:05:00`, is compared as text unless `--schema` types it
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester of SQL and files
@@ -11,7 +11,9 @@ type for each. The table shows the column as `VARCHAR`, and a cast in the query 
 
 **Cause.** Inference and the decoder read only padded ISO 8601 dates and timestamps, and inference has no `TIME`.
 
-**Tried.** Nothing was built. Inferred types also decide whether a first line is a header, and a column of lengths such as `01:30:00`
-would have bad records at its first `25:00:00` beyond the sample, so the change needs tests of both.
+**Fix.** CSV's inference knows times of day, and dates that start with the year and have slashes or fields of one digit. The
+decoder reads those dates in inferred columns only, so a stream's records keep their fates. Headers, JSON and folders' names are
+judged as before. Dates that end with the year are ambiguous, and stay text.
 
-**Cost.** None.
+**Cost.** Such a column changes its type when its table is added again. A column of lengths such as `01:30:00` becomes a `TIME` if
+inference sees none of 24 hours or more, and a later one is then a bad record. `--schema` keeps it as text.

@@ -12,6 +12,8 @@ use arrow::error::ArrowError;
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY, as_date};
 use chrono::{NaiveDate, Utc};
 
+use super::time_forms::{in_iso_form, is_time_of_day};
+
 pub const DATE_BYTES: usize = "2026-12-01".len();
 
 pub struct ColumnBuilder {
@@ -71,6 +73,9 @@ impl ColumnBuilder {
             return true;
         };
         let (data_type, trimmed) = (&self.data_type, text.trim_ascii());
+        // A declared type reads no further forms, since a stream's records must keep the fates that were stored for them.
+        let is_inferred_date = self.is_inferred && matches!(data_type, DataType::Date32 | DataType::Timestamp(..));
+        let trimmed = &*if is_inferred_date { in_iso_form(trimmed) } else { trimmed.into() };
         if self.is_inferred && would_alter(data_type, trimmed) {
             return false;
         }
@@ -129,6 +134,7 @@ fn would_alter(data_type: &DataType, text: &str) -> bool {
         DataType::Int64 => is_code(text),
         DataType::Float64 => is_code(text) || is_rounded_by_float(text),
         DataType::Date32 => text.len() != DATE_BYTES,
+        DataType::Time64(_) => !is_time_of_day(text),
         DataType::Boolean => !text.eq_ignore_ascii_case("true") && !text.eq_ignore_ascii_case("false"),
         _ => has_more_digits_than(data_type, text),
     }

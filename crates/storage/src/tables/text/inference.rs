@@ -8,6 +8,7 @@ use arrow::datatypes::{DataType, Field, TimeUnit};
 
 use super::column::{DATE_BYTES, has_more_digits_than, is_code, is_rounded_by_float, parse_float, parse_integer};
 use super::json::JsonValue;
+use super::time_forms::{in_iso_form, is_time_of_day};
 use crate::tables::column_names::folded;
 use crate::tables::types::{TIMESTAMP, TIMESTAMP_NS};
 
@@ -25,6 +26,7 @@ pub enum InferredType {
     NotFinite,
     Date(TimeUnits),
     Timestamp(TimeUnits),
+    TimeOfDay,
     Text,
 }
 
@@ -90,6 +92,16 @@ impl InferredType {
         }
     }
 
+    /// Like [`InferredType::observe`], but knows more forms of times. Headers are told from records without them, since
+    /// the name of a column may well be `09:00`.
+    pub fn observe_record_field(&mut self, text: Option<&str>) {
+        match text.map(str::trim_ascii).filter(|text| !text.is_empty() && *self != InferredType::Text) {
+            Some(text) if is_time_of_day(text) => self.merge(InferredType::TimeOfDay),
+            Some(text) => self.merge(InferredType::of(&in_iso_form(text))),
+            None => self.observe(text),
+        }
+    }
+
     /// Widens the type to fit a JSON value. A string may be a date or a time, for which JSON has no type, but a string
     /// of digits stays text.
     pub fn observe_json(&mut self, value: Option<JsonValue>) {
@@ -123,6 +135,7 @@ impl InferredType {
             InferredType::Integer | InferredType::LongInteger => DataType::Int64,
             InferredType::Float => DataType::Float64,
             InferredType::Date(_) => DataType::Date32,
+            InferredType::TimeOfDay => DataType::Time64(TimeUnit::Microsecond),
             InferredType::Timestamp(units) if units.micros || units.nanos => {
                 let unit = if units.micros { TimeUnit::Microsecond } else { TimeUnit::Nanosecond };
                 DataType::Timestamp(unit, units.is_zoned.then(|| "UTC".into()))

@@ -169,7 +169,10 @@ fn infer_block(
         }
         if let Some(csv) = &mut csv {
             let fields = csv.fields(&record).ok().filter(|fields| fields.len() == by_field.len());
-            by_field.iter_mut().zip(fields.into_iter().flatten()).for_each(|(guess, text)| guess.observe(text));
+            by_field
+                .iter_mut()
+                .zip(fields.into_iter().flatten())
+                .for_each(|(guess, text)| guess.observe_record_field(text));
             continue;
         }
         // A broken record's keys may be garbage, so it is validated to its end before any key becomes a column.

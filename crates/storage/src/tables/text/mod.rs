@@ -22,6 +22,7 @@ pub mod lines;
 mod records;
 mod split;
 mod syntax;
+mod time_forms;
 
 pub use self::column::parse_integer;
 pub use self::decode::open;
