@@ -13,6 +13,6 @@ The tester of SQL and files found the same of `coalesce(u, 0) // 7` and `(n::HUG
 length is a `UBIGINT` until coercion, and `//` of decimals was chosen before that.
 
 **Fix.** Such arithmetic, and such alternatives of a `CASE` or `coalesce`, are on `HUGEINT`s (`keep_whole` in `language/common_type.rs`),
-and every `//` is chosen after its operands are coerced (`language/division.rs`). [`list_sum`](sql-rare-values-differ.md) is still a float.
+and every `//` is chosen after its operands are coerced (`language/division.rs`). [`list_sum`](sql-rare-values-differ.md) was mended later.
 
 **Cost.** Such a result is a `DECIMAL(38,0)`, where it had fewer digits. `//` now divides `trunc` of an integer as an integer, as DuckDB does.

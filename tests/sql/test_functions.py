@@ -155,7 +155,6 @@ def test_arithmetic_on_milliseconds_keeps_microseconds(check_file, sql):
     check_file(sql)
 
 
-@known_bug("tables-csv-times-stay-text")
 @pytest.mark.parametrize(
     ("text", "sql"),
     [
@@ -166,18 +165,40 @@ def test_arithmetic_on_milliseconds_keeps_microseconds(check_file, sql):
             id="short_hour",
         ),
         pytest.param("id,t\n1,2026/12/31\n2,2026/01/02\n", "SELECT id FROM f WHERE t >= '2026-06-01'", id="slashes"),
+        pytest.param("id,t\n1,10:05\n2,9:05\n3,\n", "SELECT id FROM f ORDER BY t LIMIT 1", id="no_seconds"),
+        pytest.param("id,t\n1,10:05:00.25\n2,23:59:59\n", "SELECT t, t::VARCHAR FROM f", id="fraction"),
+        pytest.param("id,t\n1,2026/10/1\n2,2026/9/30\n", "SELECT max(t) FROM f", id="short_month"),
+        pytest.param("id,t\n1,2026/01/02 09:05:00\n", "SELECT t FROM f", id="slashes_and_clock"),
+        pytest.param("id,t\n1,01:30:00\n2,25:00:00\n", "SELECT t FROM f", id="lengths_are_text"),
+        pytest.param("id,t\n1,2026/01/02\n2,2026/13/45\n", "SELECT t FROM f", id="codes_are_text"),
+        pytest.param("id,09:00,10:00\n1,5,7\n2,6,9\n", 'SELECT sum("09:00") FROM f', id="names"),
     ],
 )
 def test_times_in_other_forms_are_inferred(check_file, text, sql):
     check_file(sql, "f.csv", text)
 
 
-@known_bug("sql-rare-values-differ")
 @cases(
     fraction_as_text="SELECT TIME '10:00:00.27'::VARCHAR",
     backward_slice="SELECT list_slice([1, 2], 3, 1, -1)",
     ago="SELECT epoch(TRY_CAST('1 day ago' AS INTERVAL))",
     sum_of_a_list="SELECT list_sum([id, 1]) // 2, list_sum([0.1, 0.2]) = 0.3 FROM t",
+    sum_of_long_integers="SELECT list_sum([9223372036854775807, id, NULL])::VARCHAR FROM t",
+    sum_of_nothing="SELECT list_sum([]::INT[]), list_sum([NULL]::INT[]), list_sum(NULL::INT[]), list_sum([0.5e0])",
+    whole_seconds_as_text="SELECT TIME '10:00:00'::VARCHAR, TIME '10:00:00.1' || 'x', concat(TIME '00:00:10.00001')",
+    parts_ago=f"""SELECT id, epoch(TRY_CAST(v AS INTERVAL))
+        FROM {over("1.5 months 2 hours AGO", "-1 day 2h ago ", "5 ago", "ago", "1 day ago ago")}""",
+    backward_bounds="""SELECT a, b, list_slice([1, 2, 3, 4], a, b, -1), list_slice([1, 2, 3, 4], a, b, -2)
+        FROM (SELECT unnest(range(-6, 7)) a) starts, (SELECT unnest(range(-6, 7)) b) ends""",
 )
 def test_rarer_functions(judge, sql):
+    judge.check(sql)
+
+
+@known_bug("sql-rare-values-differ")
+@cases(
+    computed_step="SELECT list_slice([1, 2], 3, 1, -1 - id) FROM t",
+    quarter="SELECT epoch(TRY_CAST('1 quarter' AS INTERVAL))",
+)
+def test_the_rarest_forms(judge, sql):
     judge.check(sql)

@@ -37,6 +37,9 @@ pub(super) fn with_units(text: &str) -> Result<Cow<'_, str>, ArrowError> {
     let trimmed = text.trim();
     let last = trimmed.rsplit(char::is_whitespace).next().unwrap_or_default();
     let before = &trimmed[..trimmed.len() - last.len()];
+    if last.eq_ignore_ascii_case("ago") && before.trim_end().ends_with(char::is_alphabetic) {
+        return Ok(Vec::from_iter(before.split_whitespace().map(negated)).join(" ").into());
+    }
     let (sign, amount) = last.split_at(usize::from(last.starts_with('-')));
     if !amount.bytes().all(|byte| byte.is_ascii_digit() || b":.".contains(&byte)) {
         return Ok(text.into());
@@ -52,6 +55,15 @@ pub(super) fn with_units(text: &str) -> Result<Cow<'_, str>, ArrowError> {
             Ok(format!("{before}{sign}{hours} hours {sign}{minutes} minutes {sign}{seconds} seconds").into())
         }
         _ => Err(ArrowError::CastError(format!("'{text}' is not an INTERVAL; write one as in '1 hour 30 minutes'"))),
+    }
+}
+
+/// A word of an interval, with the other sign if it starts with a number.
+fn negated(word: &str) -> Cow<'_, str> {
+    match word.as_bytes() {
+        [b'-', b'0'..=b'9' | b'.', ..] => word[1..].into(),
+        [b'0'..=b'9' | b'.' | b'+', ..] => format!("-{word}").into(),
+        _ => word.into(),
     }
 }
 

@@ -117,6 +117,7 @@ fn differs_in_arrow(from: &DataType, to: &DataType) -> bool {
             namesakes.any(|(from, to)| differs_in_arrow(from.data_type(), to.data_type()))
         }
         (DataType::Float64, DataType::Float32) | (DataType::Decimal256(..), DataType::Float64) => true,
+        (DataType::Time32(_) | DataType::Time64(_), _) if to.is_string() => true,
         (_, DataType::Time32(_) | DataType::Time64(_) | DataType::Duration(_) | &INTERVAL) => from.is_string(),
         _ if from.is_string() => is_local_time(to) || is_instant(to),
         _ => to.is_integer() && (from.is_floating() || from.is_decimal()),
@@ -145,6 +146,13 @@ fn convert(values: &ArrayRef, to: &DataType, options: &CastOptions, offset: Offs
             });
             let members = members.collect::<Result<_, _>>()?;
             Ok(Arc::new(StructArray::try_new(fields.clone(), members, values.nulls().cloned())?))
+        }
+        // Arrow would pad the fraction of a second to three, six or nine digits.
+        (DataType::Time32(_) | DataType::Time64(_), _) => {
+            let padded = cast(values, &DataType::Utf8)?;
+            let texts = padded.as_string::<i32>().iter();
+            let texts = texts.map(|text| text.map(|it| if it.contains('.') { it.trim_end_matches('0') } else { it }));
+            cast(&texts.collect::<StringArray>(), to)
         }
         // Arrow would divide by a power of ten that no float holds, and make 1.4999999999999998 of 1.5.
         (_, DataType::Float64) => cast(&cast(values, &DataType::Utf8)?, to),

@@ -38,6 +38,7 @@ mod group_by;
 mod instants;
 mod intervals;
 mod kernel;
+mod lists;
 mod lone_subquery;
 mod lookalikes;
 mod macros;
