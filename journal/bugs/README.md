@@ -2,25 +2,27 @@
 
 | Class | Fixed | Open |
 | --- | ---: | ---: |
-| Lost data | 27 | 2 |
-| Wrong answers | 146 | 10 |
-| Crashes and hangs | 47 | 0 |
+| Lost data | 28 | 2 |
+| Wrong answers | 149 | 12 |
+| Crashes and hangs | 48 | 0 |
 | Security | 18 | 1 |
-| Other broken promises | 88 | 21 |
-| **All** | 326 | 34 |
+| Other broken promises | 89 | 24 |
+| **All** | 332 | 39 |
 
 ## Open, and losing data or giving a wrong answer
 
+- The remainder of a median still has an interval that means nothing. ([More](estimates-remainder-of-a-median.md))
 - A Python job makes separate groups of equal keys of different types, such as `0` and `0.0`. ([More](programs-equal-keys-are-split.md))
 - A command of a pipeline that is killed cuts an exact answer short, unless it is the last. ([More](programs-killed-pipeline-member.md))
-- `list_sum`, a backward `list_slice`, a time's fraction as text and rare spellings of an interval differ from DuckDB's. ([More](sql-rare-values-differ.md))
+- A `sha256` that is cast to bytes, or compared with them, is taken for its hexadecimal text, as in DuckDB but not in PostgreSQL. ([More](sql-digest-is-encoded-twice.md))
+- A backward `list_slice` whose step is not a plain number, and rare spellings of an interval, differ from DuckDB's. ([More](sql-rare-values-differ.md))
 - An old copy of the shared store that is accepted can also lose the records of the last 10 s before it was made. ([More](store-accepted-copy-loses-its-last-seconds.md))
 - In an existing Kafka topic, a producer that was fast by more than `--ahead` makes records from before the stream's creation late. ([More](streams-fast-producer-in-history.md))
-- A resumed send counts a batch twice if the cluster's own clock ran over an hour ahead, and was set back. ([More](streams-key-lost-when-clock-set-back.md))
+- A resent batch can count twice if the cluster's clock ran over an hour ahead without the watermark, was set back, and the sequencer then changed. ([More](streams-key-lost-when-clock-set-back.md))
+- Misdated records in a backlog with brokers' timestamps make good records late. ([More](streams-misdated-backlog-moves-watermark.md))
 - A flipped bit gives a wrong exact answer if it is in a stream's file that `96875c7` wrote. ([More](streams-old-files-have-no-checksums.md))
 - An old backup of etcd loses records if the shared store is restored with it, and is noticed late if it is restored under running nodes. ([More](streams-restore-of-both-stores.md))
 - Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
-- A CSV column of times of day, or of dates like `2026/01/02` or `2026-12-31 9:05:00`, is compared as text unless `--schema` types it. ([More](tables-csv-times-stay-text.md))
 - A Delta Lake or Iceberg table whose log is kept elsewhere is read as plain Parquet, deleted rows and all, unless its files are marked as Iceberg's. ([More](tables-log-kept-elsewhere.md))
 - After etcd is lost, a reader that resumes a query by name skips windows, if the new query has already published as many as it had read. ([More](windows-numbers-repeat-after-recovery.md))
 
@@ -50,6 +52,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A node that wakes from a suspend can acknowledge a batch for a stream that has been dropped](streams-lease-across-suspend.md) | fixed | streams, by hand |
 | [A node with a wrong clock that is alone for a moment makes fresh records late for hours, and forgets idempotency keys](streams-lone-clock-believed.md) | fixed | streams 2, windows 5 |
 | [A lone node with a slow date cuts the retention of a query that ends there to an hour](streams-lone-slow-date-cuts-retention.md) | fixed | new |
+| [An existing topic that loses only an aborted transaction and grows again has records skipped in silence](streams-lost-aborted-tail-is-skipped.md) | fixed | new |
 | [If etcd is lost, a stream's records cannot be recovered exactly once](streams-lost-etcd-abandons-records.md) | fixed | streams (by hand) |
 | [After a long outage a stream's table never takes another record](streams-manifest-outgrows-etcd.md) | fixed | streams 9 |
 | [An old copy of the shared store that is mounted under a running node takes records, and the log is trimmed](streams-old-store-under-running-node.md) | fixed | new |
@@ -89,6 +92,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The page misplaces emoji when it sorts, and ignores a struct's field that has a comma in its name](clients-page-sort-unusual.md) | fixed | new |
 | [The page sorts lengths of time, lists and structs as text](clients-page-sort.md) | fixed | clients 11 |
 | [A prepared statement of JDBC misreads its rows once their table is added again with other columns](clients-prepared-columns-change.md) | fixed | new |
+| [A prepared statement reads one column for another if their names have an apostrophe or `cast(`](clients-prepared-quoted-columns-swap.md) | fixed | new |
 | [Python alters periods, missing values and NumPy's times on their way in](clients-python-values-in.md) | fixed | clients 7 |
 | [A send that is resumed after an hour can count one batch twice, if its machine's clock was set back meanwhile](clients-resumed-after-clock-set-back.md) | fixed | new |
 | [A `db.send` that fails midway hides what it stored, so a retry doubles it](clients-send-fails-midway.md) | fixed | clients 3 |
@@ -103,6 +107,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`--until-error` stopped with NULL in a cell that has a value](estimates-null-at-stop.md) | fixed | samples 3 |
 | [From over 1,024 blocks, a key of time that is NULL for a few times can still get an interval of no width that is far off](estimates-null-key-in-unsearched-block.md) | fixed | new |
 | [A remainder or a sine of an estimate has an interval that means nothing](estimates-remainder-has-a-false-interval.md) | fixed | new |
+| [The remainder of a median still has an interval that means nothing](estimates-remainder-of-a-median.md) | **open** | new |
 | [From blocks, a key of time that is true of NULL or of a short span gets narrow intervals that are far off](estimates-rows-outside-their-time-stratum.md) | fixed | new |
 | [Intervals from blocks were too narrow where a few unread blocks are unlike the rest](estimates-unread-blocks.md) | fixed | samples 4, batch 4 |
 | [Intervals from a sample were narrow and wrong where a few rare rows or one key decide the answer](estimates-unread-rows.md) | fixed | samples 2, samples 5, samples 7 |
@@ -128,6 +133,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A correlated subquery that has a join confuses columns of one name](sql-correlated-names.md) | fixed | sql 2 |
 | [`date_diff` of a `DATE` and a text literal keeps the literal's time of day](sql-date-diff-text-beside-a-date.md) | fixed | new |
 | [On the PostgreSQL port, `day BETWEEN $1 AND now()` refuses JDBC's dates, and loses its first day if `$1` has a time](sql-date-parameter-becomes-a-timestamp.md) | fixed | new |
+| [A `sha256` that is cast to bytes, or compared with them, is taken for its hexadecimal text, as in DuckDB but not in PostgreSQL](sql-digest-is-encoded-twice.md) | **open** | new |
 | [`'0930'::TIME` is 930 microseconds after midnight](sql-digits-read-as-a-time.md) | fixed | new |
 | [After a grouped subquery is joined and grouped again, a later `DISTINCT`, join, or key of `GROUP BY` or `ORDER BY` is dropped](sql-false-unique-keys.md) | fixed | new |
 | [A filter above a grand total leaves a row of zeros](sql-filter-below-total.md) | fixed | sql 3 |
@@ -143,6 +149,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A `WITH` query that has a `LIMIT` gives other rows at each use](sql-limit-differs-at-each-use.md) | fixed | sql 9 |
 | [`floor(log(1000))` is 2](sql-log-of-a-power-of-ten.md) | fixed | new |
 | [A sort key or an `unnest` is taken for another expression that differs only in casts or brackets](sql-lookalike-expressions.md) | fixed | new |
+| [The `median` of a `HUGEINT`, or of `ifnull` of a `UBIGINT` and 0, loses its fraction](sql-median-of-a-hugeint-is-cut.md) | fixed | new |
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
 | [A month becomes 30 days beside a difference of two timestamps](sql-months-beside-a-difference.md) | fixed | new |
 | [`now()` is the time of the node that takes the submit, even if its clock is wrong](sql-now-by-a-wrong-clock.md) | fixed | new |
@@ -158,7 +165,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`ORDER BY` an expression of two columns that are not selected gives random rows on a cluster](sql-plans-differ-between-nodes.md) | fixed | sql 1 |
 | [On the PostgreSQL port, some parameters and patterns change their meaning](sql-postgres-parameters.md) | fixed | sql 15 |
 | [A `RANGE` frame has rows from outside it if its offset is finer than the sort key](sql-range-offset-rounded.md) | fixed | new |
-| [`list_sum`, a backward `list_slice`, a time's fraction as text and rare spellings of an interval differ from DuckDB's](sql-rare-values-differ.md) | **open** | new |
+| [A backward `list_slice` whose step is not a plain number, and rare spellings of an interval, differ from DuckDB's](sql-rare-values-differ.md) | **open** | new |
 | [In some rare forms, `INTERSECT` and `EXCEPT` of unlike numbers still differ from DuckDB's](sql-set-operation-is-not-always-widened.md) | fixed | new |
 | [`INTERSECT` and `EXCEPT` keep the left side's type, so a value's text can be wrong, and a row can come twice](sql-set-operation-keeps-left-type.md) | fixed | new |
 | [A value changes silently when it is converted, as in `WHERE dt > 2024-01-01`](sql-silent-conversions.md) | fixed | sql 12 |
@@ -182,8 +189,9 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A sender that meets several frozen nodes in a row seems silent, so the rest of its old records are late](streams-frozen-nodes-hold-up-a-sender.md) | fixed | new |
 | [After a machine sleeps, good records are called `future` for up to 10 s](streams-future-after-suspend.md) | fixed | streams 13a |
 | [If no clock answers just as a machine wakes, good records are called `future` for 10 s](streams-future-until-the-next-sync.md) | fixed | new |
-| [A resumed send counts a batch twice if the cluster's own clock ran over an hour ahead, and was set back](streams-key-lost-when-clock-set-back.md) | **open** | new |
+| [A resent batch can count twice if the cluster's clock ran over an hour ahead without the watermark, was set back, and the sequencer then changed](streams-key-lost-when-clock-set-back.md) | **open** | new |
 | [A batch still counts twice after a freeze of over three hours, or one that outlasts `--history`, or a suspend](streams-long-freeze-doubles-a-batch.md) | fixed | new |
+| [Misdated records in a backlog with brokers' timestamps make good records late](streams-misdated-backlog-moves-watermark.md) | **open** | new |
 | [An embedded log whose disk has room for a probe, but not for a batch, makes the rest of a load of old records late](streams-nearly-full-log-taken-for-silence.md) | fixed | new |
 | [A flipped bit gives a wrong exact answer if it is in a stream's file that `96875c7` wrote](streams-old-files-have-no-checksums.md) | **open** | new |
 | [An outage of a few seconds during a load of old records makes all the rest late](streams-outage-taken-for-silence.md) | fixed | streams 3 |
@@ -196,7 +204,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Among several CSV files, one's first record is taken for a header, and the rest of that file is hidden](tables-csv-header-guessed-per-file.md) | fixed | tables 3 |
 | [Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one](tables-csv-lone-first-line.md) | **open** | tables 3 |
 | [Spark's CSV is mangled, and a stray quote swallows records](tables-csv-text-after-quote.md) | fixed | tables 4 |
-| [A CSV column of times of day, or of dates like `2026/01/02` or `2026-12-31 9:05:00`, is compared as text unless `--schema` types it](tables-csv-times-stay-text.md) | **open** | new |
+| [A CSV column of times of day, or of dates like `2026/01/02` or `2026-12-31 9:05:00`, is compared as text unless `--schema` types it](tables-csv-times-stay-text.md) | fixed | new |
 | [Under a declared schema, a CSV file's columns are swapped, or one is taken for another](tables-declared-position-against-headers.md) | fixed | new |
 | [A declared schema gives a column another value](tables-declared-schema-changes-values.md) | fixed | tables 20 |
 | [A declared type turns a value into another: a number into a date, or a large float into infinity](tables-declared-type-invents-values.md) | fixed | new |
@@ -272,6 +280,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Clients that do not read their replies hold unlimited memory](security-unread-replies.md) | fixed | security 12 |
 | [A correlated subquery fails on an outer column whose type coercion has changed](sql-subquery-reads-a-widened-column.md) | fixed | new |
 | [`lpad` with a negative length, a join on two functions of one column, or a huge frame fails inside the engine](sql-valid-query-fails.md) | fixed | sql 19 |
+| [Two nodes that accept one loss can make the cluster take its metadata store for restored](store-accepted-twice-condemns-metadata.md) | fixed | new |
 | [A damaged page of decisions stops a partition for ever, with no warning](streams-damaged-page-of-decisions.md) | fixed | streams 12 |
 | [An old copy of the `--store` folder that is mounted for a moment stops a stream for good](streams-old-copy-halts-a-stream.md) | fixed | new |
 | [A Kafka fetch that takes over 2 s is abandoned and repeated for ever](streams-slow-kafka-fetch.md) | fixed | streams 11 |
@@ -324,6 +333,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Starting Ray again soon after losing its head puts a second node on a machine](clients-ray-second-node.md) | fixed | clients 6 |
 | [The terminal shows an estimate's maximum of text or time as if it were final](clients-text-so-far.md) | fixed | clients 17 |
 | [Appending a tiny file ended the intervals of every sum over a sampled text table](estimates-lost-census.md) | fixed | new |
+| [`avg(epoch(b - a - grace))` has no interval from blocks, if `grace` may have months](estimates-none-for-a-difference-less-an-interval.md) | **open** | new |
 | [An estimate that is made again after a takeover can, very rarely, differ in a last digit from the one of the same `seq`](estimates-one-seq-two-versions.md) | **open** | suite 5 |
 | [Rows of a skipped block failed a query, if that block was wholly in the sample](estimates-skipped-block-in-sample.md) | fixed | samples 13 |
 | [Coverage was off for a small text table with a sample](estimates-text-coverage.md) | fixed | suite 3 |
@@ -373,6 +383,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A distinct count over a cross join can take a node to 1.5 times its `--memory`](security-cross-join-passes-the-budget.md) | fixed | new |
 | [A query that fits fails as out of memory, because another user's state is not spilled for it](security-spill-before-failing.md) | fixed | security 7 |
 | [`coalesce` of a time or a date with bare text is refused in a select list](sql-coalesce-of-time-and-text-refused.md) | fixed | new |
+| [pyarrow cannot read `date_bin` of a `TIMESTAMP` whose origin is `now()` or `to_timestamp(n)`](sql-date-bin-has-an-unreadable-zone.md) | **open** | new |
 | [`SELECT DISTINCT year(t) ... ORDER BY year(t)` is refused](sql-distinct-sort-refused.md) | fixed | new |
 | [`//` of a fraction by zero is infinity where DuckDB fails, and `//` of a `HUGEINT` of over 35 digits fails needlessly](sql-integer-division-at-its-edges.md) | fixed | new |
 | [A list that is nested over 60 deep fails its job as damaged data](sql-list-too-deep-to-send.md) | fixed | new |
@@ -396,6 +407,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A continuous query is refused if a correlated subquery has a `HAVING` on its total, or a further subquery in its value or its correlation](sql-window-subqueries-refused.md) | fixed | new |
 | [In Kafka, one node whose clock is over an hour fast stops a stream's windows during a silence, and refuses batches](streams-fast-clock-stalls-kafka-watermark.md) | fixed | new |
 | [A small node that takes in records at full speed goes over its memory budget](streams-ingest-passes-small-budget.md) | fixed | windows 6 |
+| [A healthy stream stops for good if its topic was compacted and no longer is](streams-once-compacted-topic-stops.md) | **open** | new |
 | [A node that spells --store otherwise silently founds an empty cluster of its own](streams-other-spelling-of-store.md) | fixed | streams (by hand) |
 | [A batch that takes over 5 s to reach its Kafka broker gets 503 at every try](streams-slow-kafka-append.md) | **open** | new |
 | [An empty `x.csv` among Parquet files has the table refused](tables-empty-file-mixes-formats.md) | fixed | tables (by reading) |
@@ -418,4 +430,5 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A program's windows are not the table `windows_JOB`](windows-program-has-no-table.md) | fixed | windows 8 |
 | [A continuous program's windows get errors if what it calls is down for over 10 s before it has ever succeeded](windows-program-outage-before-first-success.md) | **open** | new |
 | [A continuous program's windows get errors if what it calls is down for over 10 s on a node where it has yet to succeed](windows-program-outage-on-new-node.md) | fixed | new |
+| [A hopping query on small nodes can fall behind for ever](windows-small-cuts-never-catch-up.md) | fixed | new |
 | [An upgrade fails every continuous query, and submitting it again leaves windows out](windows-upgrade-skips-windows.md) | fixed | streams 10 |
