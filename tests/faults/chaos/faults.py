@@ -305,9 +305,11 @@ def jump_clocks(it: Strike):
 
 
 def _clock_error_s(node: Node) -> float:
+    """A query that does not read the clock is dated by the node that takes it. `now()` is the cluster's time."""
     with suppress(*NO_REPLY):
-        for answer in answers(node.api.run("SELECT now() AS at")):
-            return datetime.fromisoformat(answer["rows"][0]["at"]).timestamp() - time.time()
+        for answer in answers(node.api.run("SELECT 1 AS one")):
+            submitted = node.api.json("GET", f"/v1/jobs/{answer['job']}")["submitted"]
+            return datetime.fromisoformat(submitted).timestamp() - time.time()
     return 0.0
 
 
