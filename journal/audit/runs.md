@@ -704,6 +704,40 @@ continuous query were also run by hand; those that were accepted and could be co
   and were judged only through the checks above.
 - The rest of what the first audit lists after its first item, except for hostile statements on etcd.
 
+## 13. The build of 30da563, after the round's last fixes
+
+**No promise was broken.** A thirteenth auditor, who wrote neither the engine nor the recorders, ran each seed once and left nothing
+out. Two runs went at a time, each on six cores. The machine's load was 33 to 85.
+
+| Run | Recorder and options | Seed | Faults | Took | Broken |
+| --- | --- | --- | --- | --- | --- |
+| e24 | `streams --setup embedded --seconds 110 --fault-seconds 4 --faults missing_mount,fill_log_disk,lone_fast_clock,lone_slow_clock` | 17501 | 6 | 210 s | none |
+| t13 | `streams --setup topic --seconds 140 --fault-seconds 8` | 17502 | 8 | 286 s | none |
+| b29 | `batch --seconds 180` | 17503 | 10 | 275 s | none |
+| k18 | `streams --setup kafka --seconds 140 --fault-seconds 8` | 17504 | 8 | 277 s | none |
+
+### Held
+
+| Promise | Checks in b29 | | Promise | Checks in e24, t13 and k18 |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 195 | | P7 the same window for every reader | 21,990 |
+| P2 a refresh in 10 s | 972 | | P8 no acknowledged record is lost | 310,951 |
+| P4 exact answers of the main load | 283 | | P43 none that came in time is late | 260,232 |
+| P4 sort keys, subqueries, everyday SQL | 497 | | P44 a window equals DuckDB's | 5,097 |
+| P5 receipts recompute | 982 | | P51 just the topic's committed messages | 128,927 |
+| P6 never backward | 1,313 | | P62 just the impossible windows fail | 134 |
+
+The streams met four wrong clocks, a missing mount, two full log disks, a paused store, two cut brokers, a pause of all nodes, and twice
+the death of every process. The batch jobs met damaged samples, an absent and a slow store, cut links, `storm` and `kill_all`.
+
+### Not exercised
+
+- `slow_node`, behind the twelfth audit's one late refresh. That audit's second checker and its cases from the code were not run again.
+- The triggers of many of the last fixes, such as an old copy of the store, a topic that was cut short, a slow upload, a freeze of
+  minutes and a backlog of millions of records. These runs say nothing about those fixes, or about the bugs that are still open.
+- The other kinds of fault that these seeds did not reach, `batch --embedded`, `--wrong-clock`, `--plant` and `--corrupt`.
+- All that the first audit lists after its first item, except for hostile statements on etcd.
+
 ## make chaos
 
 **It has not passed on any build of this round, and no run of all its 950 faults has ended.** On the build of 5cdc591, its first and third
