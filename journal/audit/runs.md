@@ -756,3 +756,11 @@ One change came after that run and the eleventh audit: [a cancelled job's longer
 About 19,000 fresh queries ran on the build of 5cdc591, and found [one bug](../bugs/sql-set-operation-keeps-left-type.md). Another 18,000 ran
 on 80d8012. One differed from DuckDB, in the sign of `greatest(-0.0, 0.0)`, which are equal; [the guide](../../docs/sql.md) now says which we
 give. The last change to SQL met 2,200 more, which all agreed.
+
+After the testers' SQL fixes, 6,000 more ran, from seed 1340000. One differed, in the same sign of a zero. A few smaller SQL fixes came later.
+
+## The testers
+
+Four testers attacked the build of 9613366, each for about 40 minutes: the core, clients and connectors, the operator's tools, and SQL and
+files. They made 35 reports, some of one bug. Six more then attacked the fixes, and found 23 further faults, about half of them caused by a fix.
+[Each entry](../bugs/README.md) says who found it. Every tester found something, so more bugs are surely left.

@@ -116,4 +116,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/external/test_log_outages.py::test_a_stream_that_is_created_while_one_broker_is_up_has_a_replica_on_every_broker`: it took the only topic, but raced with the broker, which makes `__consumer_offsets` once a reader connects. It now passes over that one name, and still demands exactly one other. No assertion changed. No second reader yet.
 - `tests/faults/test_isolation.py` and `tests/faults/abuse/grammar.py` spell out the Unicode class that `\w` used to be, and split letters with `''` instead of NULL, since [those now mean what they do in DuckDB](sql-functions-of-text-differ.md) and would cost less. So the work is the same as before. No assertion, limit or seed changed.
 - `tests/faults/test_stream_clocks.py::test_a_send_that_is_resumed_after_the_clusters_clock_was_set_back_counts_once` only loses its mark, since [its case is mended](streams-key-lost-when-clock-set-back.md).
-- `tests/faults/chaos/faults.py::jump_clocks` confirmed that a node's clock had jumped by asking it for `now()`, and so relied on [a bug](sql-now-by-a-wrong-clock.md). Once that was fixed, both etcd runs of `test_faults.py` gave up there. It now reads the date that the node gives a job. The fault, its limits, its timing and its seed are unchanged.
+- `tests/faults/chaos/faults.py::jump_clocks` confirmed that a node's clock had jumped by asking it for `now()`, and so relied on [a bug](sql-now-by-a-wrong-clock.md). Once that was fixed, both etcd runs of `test_faults.py` gave up there. It now reads the date that the node gives a job. The fault, its limits, its timing and its seed are unchanged. Second reader, by reading: the old test was wrong, and the new one is as strict, since both clocks must still be seen to jump.

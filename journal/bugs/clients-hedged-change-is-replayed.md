@@ -17,6 +17,7 @@ open. The command closed it, and still dropped the new table in 4 tries of 12.
 So is a batch, which now carries its stream's id. Python also hangs up on the losers, though that alone did not pass the test.
 
 **Cost.** One more request, and the header `Firstlight-Stream`. If the node freezes just then, the call waits for it, and after 120 s fails with its outcome unknown.
+Python now gives up on these after 3 s, and not 30, if no node accepts a connection.
 
 **Attacked.** A tester dropped a table and added it again, 40 times, through a proxy that gave 504 for a frozen node and hung up on it.
 With a frozen first node, they also drained and restarted another node, and had named submits refused.

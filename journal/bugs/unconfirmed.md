@@ -31,6 +31,12 @@ These were found by reading, or seen once. None has a test yet.
 - `ORDER BY … LIMIT 200000 OFFSET 500000` ran out of memory alone at 256 MiB, in one of six tries. It has not been tried again.
 - A damaged file of a table of windows is never rebuilt (by reading).
 - After its own token is revoked, `cluster up` waits 120 s and then ends the nodes that it started (by reading).
+- `drain` is still hedged, and names its node only by name, so a node that wakes might drain one that has been started again since (by reading).
+- A proxy that answers 504 but keeps its connection to a frozen node open could still let [a late drop](clients-hedged-change-is-replayed.md) through. Forty tries did not show it.
+- A proxy that strips only `Firstlight-Time` would get 410 for every batch of a sender whose clock is over 50 minutes slow (by reading).
+- After [a loss is accepted](store-accepted-copy-leaves-stream-unreadable.md) under running nodes, a stream that lost a page of decisions gives no warning, and may stop at its next takeover. A query that survives the loss had a table of windows that could not be read. Each was seen once.
+- An upgrade from `96875c7` should [stop a stream on an existing topic](streams-truncated-topic-regrows.md) if its last chunk holds a value that is now refused, such as `23:59:60` (by reading).
+- On the PostgreSQL port, a tester saw an untyped parameter still [rounded](sql-untyped-parameter-rounded.md) in `lag(charge, 1, $1)`, and in a `UNION` under `ALL`. It was not written up.
 
 One report turned out to be no bug. `suite` 7 says that a later stage of a Rust program could mix two attempts, but
 `Registry::plan` gives such a program no stages. The guarantees said so wrongly, and have been mended.
