@@ -15,3 +15,6 @@ served under the other's name, as were `forecast(kg)` and `forecast(m3)`. The bu
 names have two quotes each could still swap unnoticed.
 
 **Cost.** None.
+
+**Attacked.** A tester ran 594 executions of statements with two parameters, of up to twelve types and with NULLs and empty lists, and none was wrongly
+refused. Swapped names with one apostrophe or with `cast(` are refused. Names with two apostrophes [still swap](clients-prepared-twice-quoted-columns-swap.md).

@@ -15,3 +15,6 @@ both `encode` and a comparison with a `BLOB` take any text for its bytes.
 **Tried.** `encode` of computed text is now refused, which ends the cases of a subquery, an alias and `max`. A digest that is cast to a `BLOB`,
 or compared with one, is still taken for its hexadecimal text. That is DuckDB's answer, and not PostgreSQL's. To undo the fix would make
 `sha256(s) = '…'` wrong again, which is the commoner use.
+
+**Attacked.** A tester ran twelve uses of `encode` and `sha256`. A digest that is encoded directly is right, one from a subquery is refused, and one that is cast to
+bytes is encoded twice, as said above. `encode` of a plain column of text, which worked before, is refused too; it works with a cast.

@@ -14,3 +14,6 @@ cut the median of `u + 1`, of a cast to `HUGEINT`, and of a union of signed inte
 **Fix.** An interpolated percentile of a `HUGEINT` is computed in doubles, as in DuckDB.
 
 **Cost.** That of a `DECIMAL(38,0)` is a double too, since the two are one type here. It holds 15 digits.
+
+**Attacked.** A tester compared medians and percentiles of huge integers with DuckDB's: in groups' sums, unions, windows, with `FILTER`, and in stages over
+600,000 rows. Those agree. The fix makes [the median of a long `DECIMAL(38,0)` wrong](sql-median-of-a-long-decimal-is-rounded.md).

@@ -19,3 +19,7 @@ A step that is computed or cast is still left to DataFusion, and an interval suc
 Nothing was built for those.
 
 **Cost.** Those sums have another type, and fail beyond 38 digits.
+
+**Attacked.** A tester compared about 60 sums, slices, intervals and times as text with DuckDB and the build before, and found no new wrong answer that matters.
+`'.5 day ago'` is now read, where DuckDB gives NULL, and `'1h30m'` is another spelling that gives NULL here. The literal `INTERVAL '1 day ago'`, and a step or a
+bound beyond 32 bits, are still refused.

@@ -15,3 +15,6 @@ loss changes the record without raising the count, so that marker is ahead of it
 **Fix.** Accepting a loss raises the count of heartbeats too, as a heartbeat that conflicts with it assumes.
 
 **Cost.** None.
+
+**Attacked.** A tester ran the test and its control again, and read every conditional write of the cluster's record. Each one that changes an existing
+record now raises the count. Nothing was found, and no other race was run.

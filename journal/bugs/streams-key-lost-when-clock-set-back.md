@@ -22,4 +22,9 @@ considered and not built: a successor could then leave out a batch whose sender 
 
 **Cost.** After the cluster's clock is set back by over five minutes, each new key is searched for in the stored decisions, for up
 to an hour, and again after each takeover while the watermark is ahead. A search may read an hour of decisions, so a busy stream
-may fall behind and answer 503. That was not timed.
+may fall behind and answer 503.
+
+**Attacked.** A tester set a loaded node's clock 80 minutes ahead and back, and sent 201 batches again: each counted once, where the build before stored 170 twice.
+With about 20 minutes of decisions in each of four partitions, on two cores, the stream then kept up with 200 batches a second. Of 600 a second it took
+about 265, with replies of up to 4.4 s and exact counts, where the build before took them all. Each new key reads every page, and only 256 are
+cached, so a full hour of decisions should be slower still.

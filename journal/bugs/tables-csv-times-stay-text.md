@@ -17,3 +17,7 @@ judged as before. Dates that end with the year are ambiguous, and stay text.
 
 **Cost.** Such a column changes its type when its table is added again. A column of lengths such as `01:30:00` becomes a `TIME` if
 inference sees none of 24 hours or more, and a later one is then a bad record. `--schema` keeps it as text.
+
+**Attacked.** A tester compared about 25 small files of odd dates and times with DuckDB and the build before, and ran groups, sorts, filters and a join over 600,000 such
+rows, also in stages. No wrong answer came of the fix. As in DuckDB, `LIKE`, functions of text and a cast of a `TIME` to `INTERVAL` are now refused for
+such a column. Minutes or seconds of one digit, and `24:00:00`, still leave a column of timestamps as text, where DuckDB infers a type.

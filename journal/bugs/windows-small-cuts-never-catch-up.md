@@ -12,6 +12,10 @@
 **Cause.** Once one hop holds a record for each 4 KiB of memory, every frontier closes a single window. Each cut also computes four open
 windows, so a query that is behind does five times the work. Before, its cuts grew as it fell behind.
 
-**Fix.** A frontier of hopping windows may always close eight, or as many as overlap. The tester's load was not run again.
+**Fix.** A frontier of hopping windows may always close eight, or as many as overlap.
 
 **Cost.** Such a cut holds up to twelve windows at once, and not five.
+
+**Attacked.** A tester ran that load again, and the lag settled at 5 s, but so did that of an optimised build from just before the fix. With 15,000 groups the lag
+stopped growing at 10 s, where the earlier build's had reached 23 s after a minute. Six queries of a backlog of hopping windows on a node of 128 MiB all finished, with a
+peak of at most 142 MiB in both builds; a distinct count took about 10 MiB more than before, and half the time.

@@ -20,6 +20,7 @@ import pytest
 from psycopg import errors
 
 from support import data, endless
+from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.processes import kill, wait_until
 
@@ -360,7 +361,14 @@ def test_jdbc_prepares_again_when_a_tables_columns_change(firstlight, tmp_path, 
             assert execute() == kg
 
 
-@pytest.mark.parametrize("names", [("sender's city", "recipient's city"), ("forecast(kg)", "forecast(m3)")])
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("sender's city", "recipient's city"),
+        ("forecast(kg)", "forecast(m3)"),
+        pytest.param(("'kg'", "'m3'"), marks=known_bug("clients-prepared-twice-quoted-columns-swap")),
+    ],
+)
 def test_a_prepared_statement_notices_that_columns_with_odd_names_have_swapped(firstlight, tmp_path, names):
     first, second = names
     (table := tmp_path / "t.csv").write_text(f"{first},{second}\n1,2\n")

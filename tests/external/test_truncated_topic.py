@@ -129,3 +129,39 @@ def test_a_topic_that_loses_an_aborted_transaction_is_read_whole_or_stops_its_st
     send(kafka.producer(enable_idempotence=False), range(200, 500))
     api = nodes.start("a")
     assert stops_before(api, 499) or answer(api, "SELECT count(*) AS n FROM scans") == [{"n": 400}]
+
+
+@pytest.mark.parametrize(
+    "is_lost",
+    [pytest.param(True, marks=known_bug("streams-lost-aborted-start-is-skipped")), pytest.param(False, id="control")],
+)
+def test_a_topic_that_loses_its_only_transaction_is_read_whole_or_stops_its_stream(tmp_path, monkeypatch, is_lost):
+    """The transaction was aborted, so the stream has had no record."""
+    alone = "transaction.state.log.replication.factor=1\ntransaction.state.log.min.isr=1\n"
+    monkeypatch.setattr("support.kafka.PROPERTIES", PROPERTIES + alone)
+    with (
+        running_kafka(tmp_path / "kafka", size=1, controllers=1) as kafka,
+        Nodes(tmp_path, kafka=kafka.addresses) as nodes,
+    ):
+        kafka.create_topic("theirs", partitions=1, replicas=1)
+        producer = kafka.producer(transactional_id="aborts")
+        producer.init_transactions()
+        producer.begin_transaction()
+        send(producer, range(100))
+        producer.abort_transaction()
+        wait_until(lambda: kafka.offsets(OffsetSpec.latest())["theirs", 0] == 101, "the abort has been logged")
+        api = nodes.start("a")
+        create(api, topic="theirs", idle="1s")
+        wait_until(lambda: status(api)["partitions"][0]["lag_messages"] == 0, "the transaction has been passed over")
+        nodes.stop("a")
+
+        (broker,) = kafka.brokers
+        broker.kill()
+        if is_lost:
+            (segment,) = (broker.folder / "data" / "theirs-0").glob("*.log")
+            os.truncate(segment, 0)
+        broker.start()
+        wait_until(kafka.is_whole, "Kafka is up again")
+        send(kafka.producer(enable_idempotence=False), range(200, 500))
+        api = nodes.start("a")
+        assert stops_before(api, 499) or answer(api, "SELECT count(*) AS n FROM scans") == [{"n": 300}]

@@ -6,6 +6,7 @@ from datetime import datetime, timedelta
 import psycopg
 import pytest
 
+from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -241,3 +242,8 @@ def test_arithmetic_on_integers_is_divided_as_an_integer(judge, sql):
 )
 def test_a_percentile_of_huge_integers_keeps_its_fraction(judge, sql):
     judge.check(sql)
+
+
+@known_bug("sql-median-of-a-long-decimal-is-rounded")
+def test_the_median_of_long_decimals_keeps_its_digits(judge):
+    judge.check("SELECT median((9007199254740993 + 2 * id)::DECIMAL(38, 0))::BIGINT FROM t WHERE id <= 3")

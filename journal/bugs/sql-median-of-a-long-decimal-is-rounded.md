@@ -1,0 +1,12 @@
+# The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new
+- **Found by:** the tester who attacked [that fix](sql-median-of-a-hugeint-is-cut.md)
+- **Tests:** `tests/sql/test_values.py::test_the_median_of_long_decimals_keeps_its_digits`
+
+**How it showed.** The median of rows that all hold 9007199254740993 is 9007199254740992. DuckDB and the build before the fix give the rows' value.
+They also give 4 for 1 to 8, where this build gives 4.5.
+
+**Cause.** A `HUGEINT` and a `DECIMAL(38,0)` are one type here, and the fix computes its percentiles in doubles.
