@@ -117,3 +117,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_isolation.py` and `tests/faults/abuse/grammar.py` spell out the Unicode class that `\w` used to be, and split letters with `''` instead of NULL, since [those now mean what they do in DuckDB](sql-functions-of-text-differ.md) and would cost less. So the work is the same as before. No assertion, limit or seed changed.
 - `tests/faults/test_stream_clocks.py::test_a_send_that_is_resumed_after_the_clusters_clock_was_set_back_counts_once` only loses its mark, since [its case is mended](streams-key-lost-when-clock-set-back.md).
 - `tests/faults/chaos/faults.py::jump_clocks` confirmed that a node's clock had jumped by asking it for `now()`, and so relied on [a bug](sql-now-by-a-wrong-clock.md). Once that was fixed, both etcd runs of `test_faults.py` gave up there. It now reads the date that the node gives a job. The fault, its limits, its timing and its seed are unchanged. Second reader, by reading: the old test was wrong, and the new one is as strict, since both clocks must still be seen to jump.
+- `tests/faults/test_stream_clocks.py::test_a_send_that_is_resumed_after_the_clusters_clock_was_set_back_counts_once` only loses its mark, since [its case is mended](streams-key-lost-when-clock-set-back.md). Second reader: stricter; the same two cases run, and the body is the same.
+- `tests/sql/test_functions.py::test_times_in_other_forms_are_inferred` and `test_rarer_functions` lose their marks, and gain cases. Second reader: stricter; every old case is still there.
+- `tests/api/test_postgres.py::test_a_prepared_statement_notices_that_columns_with_odd_names_have_swapped` gains an expected failure, for [an open bug](clients-prepared-twice-quoted-columns-swap.md). Its old cases and its body are unchanged.
