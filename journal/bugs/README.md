@@ -2,23 +2,26 @@
 
 | Class | Fixed | Open |
 | --- | ---: | ---: |
-| Lost data | 28 | 2 |
-| Wrong answers | 149 | 12 |
+| Lost data | 28 | 3 |
+| Wrong answers | 149 | 14 |
 | Crashes and hangs | 48 | 0 |
 | Security | 18 | 1 |
 | Other broken promises | 89 | 24 |
-| **All** | 332 | 39 |
+| **All** | 332 | 42 |
 
 ## Open, and losing data or giving a wrong answer
 
+- A prepared statement reads one column for another if their names have two apostrophes each. ([More](clients-prepared-twice-quoted-columns-swap.md))
 - The remainder of a median still has an interval that means nothing. ([More](estimates-remainder-of-a-median.md))
 - A Python job makes separate groups of equal keys of different types, such as `0` and `0.0`. ([More](programs-equal-keys-are-split.md))
 - A command of a pipeline that is killed cuts an exact answer short, unless it is the last. ([More](programs-killed-pipeline-member.md))
 - A `sha256` that is cast to bytes, or compared with them, is taken for its hexadecimal text, as in DuckDB but not in PostgreSQL. ([More](sql-digest-is-encoded-twice.md))
+- The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits. ([More](sql-median-of-a-long-decimal-is-rounded.md))
 - A backward `list_slice` whose step is not a plain number, and rare spellings of an interval, differ from DuckDB's. ([More](sql-rare-values-differ.md))
 - An old copy of the shared store that is accepted can also lose the records of the last 10 s before it was made. ([More](store-accepted-copy-loses-its-last-seconds.md))
 - In an existing Kafka topic, a producer that was fast by more than `--ahead` makes records from before the stream's creation late. ([More](streams-fast-producer-in-history.md))
 - A resent batch can count twice if the cluster's clock ran over an hour ahead without the watermark, was set back, and the sequencer then changed. ([More](streams-key-lost-when-clock-set-back.md))
+- A topic that loses the aborted transaction which was all that it held, and grows again, has records skipped in silence. ([More](streams-lost-aborted-start-is-skipped.md))
 - Misdated records in a backlog with brokers' timestamps make good records late. ([More](streams-misdated-backlog-moves-watermark.md))
 - A flipped bit gives a wrong exact answer if it is in a stream's file that `96875c7` wrote. ([More](streams-old-files-have-no-checksums.md))
 - An old backup of etcd loses records if the shared store is restored with it, and is noticed late if it is restored under running nodes. ([More](streams-restore-of-both-stores.md))
@@ -52,6 +55,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A node that wakes from a suspend can acknowledge a batch for a stream that has been dropped](streams-lease-across-suspend.md) | fixed | streams, by hand |
 | [A node with a wrong clock that is alone for a moment makes fresh records late for hours, and forgets idempotency keys](streams-lone-clock-believed.md) | fixed | streams 2, windows 5 |
 | [A lone node with a slow date cuts the retention of a query that ends there to an hour](streams-lone-slow-date-cuts-retention.md) | fixed | new |
+| [A topic that loses the aborted transaction which was all that it held, and grows again, has records skipped in silence](streams-lost-aborted-start-is-skipped.md) | **open** | new |
 | [An existing topic that loses only an aborted transaction and grows again has records skipped in silence](streams-lost-aborted-tail-is-skipped.md) | fixed | new |
 | [If etcd is lost, a stream's records cannot be recovered exactly once](streams-lost-etcd-abandons-records.md) | fixed | streams (by hand) |
 | [After a long outage a stream's table never takes another record](streams-manifest-outgrows-etcd.md) | fixed | streams 9 |
@@ -93,6 +97,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The page sorts lengths of time, lists and structs as text](clients-page-sort.md) | fixed | clients 11 |
 | [A prepared statement of JDBC misreads its rows once their table is added again with other columns](clients-prepared-columns-change.md) | fixed | new |
 | [A prepared statement reads one column for another if their names have an apostrophe or `cast(`](clients-prepared-quoted-columns-swap.md) | fixed | new |
+| [A prepared statement reads one column for another if their names have two apostrophes each](clients-prepared-twice-quoted-columns-swap.md) | **open** | new |
 | [Python alters periods, missing values and NumPy's times on their way in](clients-python-values-in.md) | fixed | clients 7 |
 | [A send that is resumed after an hour can count one batch twice, if its machine's clock was set back meanwhile](clients-resumed-after-clock-set-back.md) | fixed | new |
 | [A `db.send` that fails midway hides what it stored, so a retry doubles it](clients-send-fails-midway.md) | fixed | clients 3 |
@@ -150,6 +155,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`floor(log(1000))` is 2](sql-log-of-a-power-of-ten.md) | fixed | new |
 | [A sort key or an `unnest` is taken for another expression that differs only in casts or brackets](sql-lookalike-expressions.md) | fixed | new |
 | [The `median` of a `HUGEINT`, or of `ifnull` of a `UBIGINT` and 0, loses its fraction](sql-median-of-a-hugeint-is-cut.md) | fixed | new |
+| [The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits](sql-median-of-a-long-decimal-is-rounded.md) | **open** | new |
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
 | [A month becomes 30 days beside a difference of two timestamps](sql-months-beside-a-difference.md) | fixed | new |
 | [`now()` is the time of the node that takes the submit, even if its clock is wrong](sql-now-by-a-wrong-clock.md) | fixed | new |

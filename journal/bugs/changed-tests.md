@@ -111,12 +111,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/external/test_log_outages.py::test_a_stream_that_is_created_while_one_broker_is_up_has_a_replica_on_every_broker`: it took the only topic, but raced with the broker, which makes `__consumer_offsets` once a reader connects. It now passes over that one name, and still demands exactly one other. No assertion changed. Second reader, by reading: as strict. Only that exact name is passed over, and a missing or second topic of the stream still fails it.
 - `tests/faults/test_isolation.py` and `tests/faults/abuse/grammar.py` spell out the Unicode class that `\w` used to be, and split letters with `''` instead of NULL, since [those now mean what they do in DuckDB](sql-functions-of-text-differ.md) and would cost less. So the work is the same as before. No assertion, limit or seed changed. Second reader: as strict. The class is the one that `\w` stood for, and `''` now parts letters as NULL did. No other fault test's SQL uses either form, and the changed case of `test_isolation.py` passes.
 - `tests/sql/test_conversions.py`: two tests declare `ts TIMESTAMP`, since [inference now gives that text a zone](tables-zoned-text-is-a-local-time.md), and a third runs with both types. No assertion changed. Second reader, by reading: as strict; each still runs over the type that it had.
-- `tests/faults/test_stream_clocks.py::test_a_send_that_is_resumed_after_its_machines_clock_was_set_back_counts_once` only loses its mark, since [its bug is fixed](clients-resumed-after-clock-set-back.md). The gateway of `tests/streams/test_senders.py` can forward more headers, and for the old tests forwards the same one. No assertion changed.
-- `crates/storage/src/streams/tests.rs::a_file_is_not_listed_if_the_store_was_swapped_while_it_was_written` passed with [its fix](streams-heartbeat-lands-in-old-store.md) undone. It took the table's folder as the sign of a write, but a new stream has that folder, so the check before the write failed already. It now counts the folder's files, and fails without the fix.
-- `tests/external/test_log_outages.py::test_a_stream_that_is_created_while_one_broker_is_up_has_a_replica_on_every_broker`: it took the only topic, but raced with the broker, which makes `__consumer_offsets` once a reader connects. It now passes over that one name, and still demands exactly one other. No assertion changed. No second reader yet.
-- `tests/faults/test_isolation.py` and `tests/faults/abuse/grammar.py` spell out the Unicode class that `\w` used to be, and split letters with `''` instead of NULL, since [those now mean what they do in DuckDB](sql-functions-of-text-differ.md) and would cost less. So the work is the same as before. No assertion, limit or seed changed.
-- `tests/faults/test_stream_clocks.py::test_a_send_that_is_resumed_after_the_clusters_clock_was_set_back_counts_once` only loses its mark, since [its case is mended](streams-key-lost-when-clock-set-back.md).
 - `tests/faults/chaos/faults.py::jump_clocks` confirmed that a node's clock had jumped by asking it for `now()`, and so relied on [a bug](sql-now-by-a-wrong-clock.md). Once that was fixed, both etcd runs of `test_faults.py` gave up there. It now reads the date that the node gives a job. The fault, its limits, its timing and its seed are unchanged. Second reader, by reading: the old test was wrong, and the new one is as strict, since both clocks must still be seen to jump.
 - `tests/faults/test_stream_clocks.py::test_a_send_that_is_resumed_after_the_clusters_clock_was_set_back_counts_once` only loses its mark, since [its case is mended](streams-key-lost-when-clock-set-back.md). Second reader: stricter; the same two cases run, and the body is the same.
 - `tests/sql/test_functions.py::test_times_in_other_forms_are_inferred` and `test_rarer_functions` lose their marks, and gain cases. Second reader: stricter; every old case is still there.
-- `tests/api/test_postgres.py::test_a_prepared_statement_notices_that_columns_with_odd_names_have_swapped` gains an expected failure, for [an open bug](clients-prepared-twice-quoted-columns-swap.md). Its old cases and its body are unchanged.
+- `tests/api/test_postgres.py::test_a_prepared_statement_notices_that_columns_with_odd_names_have_swapped` gains an expected failure, for [an open bug](clients-prepared-twice-quoted-columns-swap.md). Its old cases and its body are unchanged. Second reader, by reading: as strict.
