@@ -6,8 +6,8 @@
 | Wrong answers | 149 | 14 |
 | Crashes and hangs | 48 | 0 |
 | Security | 18 | 1 |
-| Other broken promises | 89 | 24 |
-| **All** | 332 | 42 |
+| Other broken promises | 89 | 25 |
+| **All** | 332 | 43 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -368,6 +368,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [On a fast, quiet machine, a short job's only reducer is left on a slow node](jobs-reducer-stays-on-a-slow-node.md) | fixed | new |
 | [Under the load of 80 analysts, a refresh can be late on a virtual machine that is denied part of its time](jobs-refresh-is-late-when-time-is-stolen.md) | fixed | new |
 | [The timer of refreshes lets over 10 s pass by its own choice, and after an outage is silent for as long again](jobs-refresh-timer-passes-10-s.md) | fixed | protocol 8, batch 8 |
+| [Under 80 analysts on four cores, a slower machine refreshes jobs up to 17 s apart, with no fault](jobs-refreshes-are-late-under-80-analysts.md) | **open** | new |
 | [A submit whose hint alone is not written gets a 503, and its job starts an hour later](jobs-refused-submit-starts-an-hour-later.md) | fixed | protocol (by reading) |
 | [A scalar subquery over a large table is read whole before the first answer, if the query has a `FROM` that is not a large total](jobs-scalar-subquery-beside-a-from-is-read-whole.md) | **open** | batch, by reading |
 | [A query with no `FROM`, whose large tables were all in scalar subqueries, had no early answers](jobs-scalar-subquery-has-no-early-answer.md) | fixed | batch, by reading |

@@ -37,6 +37,7 @@ These were found by reading, or seen once. None has a test yet.
 - After [a loss is accepted](store-accepted-copy-leaves-stream-unreadable.md) under running nodes, a stream that lost a page of decisions gives no warning, and may stop at its next takeover. A query that survives the loss had a table of windows that could not be read. Each was seen once.
 - An upgrade from `96875c7` should [stop a stream on an existing topic](streams-truncated-topic-regrows.md) if its last chunk holds a value that is now refused, such as `23:59:60` (by reading).
 - On the PostgreSQL port, a tester saw an untyped parameter still [rounded](sql-untyped-parameter-rounded.md) in `lag(charge, 1, $1)`, and in a `UNION` under `ALL`. It was not written up.
+- In `make test` on b355804, `test_every_promise_holds_while_a_stream_is_struck[brokers]` failed once: a job with large state had not ended within the test's wait. The log shows that it finished. The cause was not traced, and the test is unchanged.
 
 One report turned out to be no bug. `suite` 7 says that a later stage of a Rust program could mix two attempts, but
 `Registry::plan` gives such a program no stages. The guarantees said so wrongly, and have been mended.
