@@ -345,6 +345,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Coverage was off for a small text table with a sample](estimates-text-coverage.md) | fixed | suite 3 |
 | [The coverage of a `UNION ALL` left out the branches that were read whole](estimates-union-coverage.md) | fixed | samples 11, batch 6 |
 | [A job that has just been accepted is missing from the list](jobs-accepted-job-is-not-listed.md) | fixed | new |
+| [Under 80 analysts on four cores, with no fault, a slower machine misses both the 20 s for a first estimate and the 10 s for a refresh](jobs-answers-are-late-under-80-analysts.md) | **open** | new |
 | [A running job fails if the store loses both the index of its table's sample and the jobs' copy of it](jobs-both-indexes-are-lost.md) | **open** | batch 2 |
 | [A sample's build can take a minute beside queries that refresh often](jobs-builds-starve-beside-deadlines.md) | fixed | new |
 | [A client of a busy node that is cut off from its job can wait 40 s for a refresh](jobs-busy-node-is-slow-to-see-a-partition.md) | fixed | new |
@@ -368,7 +369,6 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [On a fast, quiet machine, a short job's only reducer is left on a slow node](jobs-reducer-stays-on-a-slow-node.md) | fixed | new |
 | [Under the load of 80 analysts, a refresh can be late on a virtual machine that is denied part of its time](jobs-refresh-is-late-when-time-is-stolen.md) | fixed | new |
 | [The timer of refreshes lets over 10 s pass by its own choice, and after an outage is silent for as long again](jobs-refresh-timer-passes-10-s.md) | fixed | protocol 8, batch 8 |
-| [Under 80 analysts on four cores, a slower machine refreshes jobs up to 17 s apart, with no fault](jobs-refreshes-are-late-under-80-analysts.md) | **open** | new |
 | [A submit whose hint alone is not written gets a 503, and its job starts an hour later](jobs-refused-submit-starts-an-hour-later.md) | fixed | protocol (by reading) |
 | [A scalar subquery over a large table is read whole before the first answer, if the query has a `FROM` that is not a large total](jobs-scalar-subquery-beside-a-from-is-read-whole.md) | **open** | batch, by reading |
 | [A query with no `FROM`, whose large tables were all in scalar subqueries, had no early answers](jobs-scalar-subquery-has-no-early-answer.md) | fixed | batch, by reading |

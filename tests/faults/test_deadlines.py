@@ -195,7 +195,13 @@ def test_a_job_whose_stages_take_4_s_is_refreshed_every_10(folder, stage_s):
         assert max(client.waits()[1:]) <= REFRESH_S, client.waits()
 
 
-@pytest.mark.parametrize("analysts", [80, 0], ids=["80 analysts", "control"])
+#: It cannot be strict, since a faster machine keeps both promises.
+LATE_UNDER_FULL_LOAD = pytest.mark.xfail(
+    reason="journal/bugs/jobs-answers-are-late-under-80-analysts.md", raises=AssertionError, strict=False
+)
+
+
+@pytest.mark.parametrize("analysts", [pytest.param(80, marks=LATE_UNDER_FULL_LOAD), 0], ids=["80 analysts", "control"])
 def test_every_job_is_refreshed_within_10_s_under_the_full_load(folder, analysts):
     """Sixteen nodes share four cores, with no fault. An answer costs a heavy job 0.3 s, so there is time for all."""
     firstlight = Firstlight()
@@ -216,12 +222,7 @@ def test_every_job_is_refreshed_within_10_s_under_the_full_load(folder, analysts
         ]
         time.sleep(55)
         waits = [client.waits() for client in clients]
-    assert [each for each in waits if each[0] > FIRST_ESTIMATE_S] == []
-    late = [each for each in waits if max(each[1:], default=0) > REFRESH_S]
-    # This cannot be a strict mark, since a faster machine keeps the promise.
-    if late and analysts:
-        pytest.xfail(f"journal/bugs/jobs-refreshes-are-late-under-80-analysts.md: {len(late)} jobs were late")
-    assert late == []
+    assert [each for each in waits if each[0] > FIRST_ESTIMATE_S or max(each[1:], default=0) > REFRESH_S] == []
 
 
 @pytest.mark.parametrize("seconds", [4, pytest.param(1, id="control")])
