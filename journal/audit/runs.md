@@ -761,6 +761,6 @@ After the testers' SQL fixes, 6,000 more ran, from seed 1340000. One differed, i
 
 ## The testers
 
-Four testers attacked the build of 9613366, each for about 40 minutes: the core, clients and connectors, the operator's tools, and SQL and
+Four testers attacked the build of 9613366, each for 25 to 40 minutes: the core, clients and connectors, the operator's tools, and SQL and
 files. They made 35 reports, some of one bug. Six more then attacked the fixes, and found 24 further faults, about half of them caused by a fix.
 [Each entry](../bugs/README.md) says who found it. Every tester found something, so more bugs are surely left.
