@@ -10,6 +10,7 @@ from support.binary import Firstlight
 from support.browser import Tab, running_chromium
 from support.clients import SMALL, create_stream, eventually, line
 from support.cluster import running_cluster
+from support.processes import freeze
 
 
 @pytest.fixture
@@ -118,7 +119,7 @@ def test_the_page_shows_the_query_that_was_run_last(cluster, tab, delay_ms):
     """A second query that is run just as the first one starts is not replaced by the first."""
     tab.editor.wait_for()
     tab.page.evaluate(RUN_AGAIN_AS_THE_CARD_APPEARS, delay_ms)
-    os.kill(cluster.nodes[0].pid, signal.SIGSTOP)
+    freeze(cluster.nodes[0].pid)
     try:
         tab.run("SELECT 100")
         tab.page.keyboard.insert_text(" + 1")

@@ -19,7 +19,7 @@ from support.api import RefusedError
 from support.cluster import Cluster, Node, running_cluster
 from support.endless import next_estimate
 from support.events import final
-from support.processes import cpu_s, is_running, kill, memory_bytes, send_signal, wait_until
+from support.processes import cpu_s, freeze, is_running, kill, memory_bytes, send_signal, wait_until
 
 SMALL_BUDGET = 128 << 20
 
@@ -43,7 +43,7 @@ def trio(firstlight, tmp_path, endless_tables) -> Iterator[Cluster]:
 def test_a_cancel_survives_its_coordinator_and_a_restart_of_every_node(trio):
     job = trio.api.submit(endless.SQL)
     seen = next_estimate(trio.api.watch(job))
-    os.kill(trio.nodes[0].pid, signal.SIGSTOP)
+    freeze(trio.nodes[0].pid)
     with ThreadPoolExecutor() as pool:
         pool.submit(trio.nodes[1].api.cancel, job)
         keys = trio.folder / "shared/metadata/keys"

@@ -14,7 +14,7 @@ from support.api import RefusedError
 from support.binary import Firstlight
 from support.cluster import Cluster, running_cluster
 from support.machines import SMALL
-from support.processes import wait_until
+from support.processes import freeze, wait_until
 from support.scans import PER_SECOND, answer, create, deliver, tabled
 from support.streams import scan
 
@@ -29,7 +29,7 @@ def cluster(tmp_path) -> Iterator[Cluster]:
 def client_of_a_frozen_node(cluster: Cluster) -> Iterator[firstlight.Cluster]:
     """The client's first node is frozen meanwhile, and then has time to run whatever it was sent."""
     with firstlight.connect(cluster.urls, cluster.api.token) as db:
-        os.kill(cluster.nodes[0].pid, signal.SIGSTOP)
+        freeze(cluster.nodes[0].pid)
         try:
             yield db
         finally:

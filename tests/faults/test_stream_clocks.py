@@ -24,7 +24,7 @@ from support.live_stream import (
     stream,
 )
 from support.machines import Nodes, settable_clock, wrong_clock
-from support.processes import kill, wait_until
+from support.processes import freeze, kill, wait_until
 from support.scans import PER_SECOND, answer, create, deliver, tabled, windows, within
 from support.streams import scan
 
@@ -326,7 +326,7 @@ def test_a_request_that_waited_in_its_socket_through_a_suspend_is_not_taken_for_
         deliver(api, [scan(0, time.time())], "0")
         headers = {"Authorization": f"Bearer {api.token}", "Idempotency-Key": "1"}
         with closing(api.connect()) as held:
-            nodes.running["a"].send_signal(signal.SIGSTOP)
+            freeze(nodes.running["a"].pid)
             slept.touch()
             held.request("POST", "/v1/streams/scans/records", json.dumps(scan(1, time.time())), headers)
             nodes.running["a"].send_signal(signal.SIGCONT)

@@ -24,7 +24,7 @@ from support.binary import Firstlight
 from support.clients import SMALL, create_stream, eventually, line, started, stored
 from support.cluster import running_cluster
 from support.machines import Nodes, settable_clock, wrong_clock
-from support.processes import wait_until
+from support.processes import freeze, wait_until
 
 
 @pytest.fixture
@@ -86,7 +86,7 @@ def test_stream_send_stores_or_reports_the_lines_that_it_has_read_when_it_is_sto
     with started(cluster, "stream", "send", "s") as sender:
         sender.stdin.write(line(0))
         assert eventually(lambda: stored(node.api) == 1, 30)
-        os.kill(node.pid, signal.SIGSTOP)
+        freeze(node.pid)
         try:
             for number in range(1, 11):
                 sender.stdin.write(line(number))

@@ -96,6 +96,18 @@ def is_stopped(pid: int) -> bool:
     return _stat(pid)[0] == "T"
 
 
+def freeze(pid: int) -> None:
+    """Returns once every thread has stopped. On busy cores, they go on answering for a while after the signal."""
+    os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: set(_thread_states(pid)) <= set("TZX"), f"process {pid} has stopped")
+
+
+def _thread_states(pid: int) -> Iterator[str]:
+    for thread in os.listdir(f"/proc/{pid}/task"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            yield _stat(int(thread))[0]
+
+
 def send_signal(pid: int, number: int) -> None:
     """Signals a process that may have died long ago."""
     with suppress(ProcessLookupError):
