@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import socket
+import subprocess
 import sys
 import time
 from contextlib import contextmanager, suppress
@@ -124,6 +125,31 @@ def test_options_for_a_running_ray_cluster_are_stored_only_if_a_node_could_start
         settings.write_text("max-jobs = 7\n")
         cluster.firstlight.run(*up, f"--config={settings}")
         assert listed(cluster) == {node.id: node.pid}
+
+
+OCCUPY_EACH_MACHINE = """
+import ray, sys, time
+ray.init(sys.argv[1], log_to_driver=False)
+@ray.remote(num_cpus=1)
+class Occupant:
+    def arrive(self): pass
+occupants = [Occupant.remote(), Occupant.remote()]
+ray.get([it.arrive.remote() for it in occupants])
+print("occupied", flush=True)
+for occupant, stay_s in zip(occupants, [70, 20]):
+    time.sleep(stay_s)
+    ray.kill(occupant)
+"""
+
+
+def test_cluster_up_waits_for_the_other_machines_if_the_first_node_took_a_minute(tmp_path):
+    with running_ray(*HOSTS) as ray:
+        binary = Firstlight().with_variables(FIRSTLIGHT_PYTHON=sys.executable, **ray.variables)
+        command = [sys.executable, "-c", OCCUPY_EACH_MACHINE, ray.address]
+        with subprocess.Popen(command, env=os.environ | ray.variables, stdout=subprocess.PIPE, text=True) as others:
+            assert "occupied\n" in others.stdout
+            with running_cluster(binary, tmp_path, ray=ray.address) as cluster:
+                assert [node.id for node in cluster.nodes if node.pid] == HOSTS
 
 
 def test_cluster_up_from_another_shell_does_not_silently_drop_the_stores_keys(tmp_path):

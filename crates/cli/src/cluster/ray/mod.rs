@@ -110,13 +110,15 @@ async fn new_manifest(folder: &ClusterFolder, settings: ClusterSettings) -> Resu
 /// Polls the monitor's status until the nodes are ready. `before` lists the nodes that existed before this `up`.
 async fn await_nodes(folder: &ClusterFolder, before: &[NodeEntry]) -> Result<UpReport> {
     let (began, mut pids_seen) = (Instant::now(), HashMap::<String, HashSet<u32>>::new());
+    let (mut last_heard, mut first_served) = (began, None);
     loop {
         sleep(POLL).await;
         // The monitor does not write the file atomically, so it may be empty or incomplete.
         let Ok(status) = serde_json::from_slice::<RayStatus>(&fs::read(status_path(folder))?) else {
-            ensure!(began.elapsed() < STRAGGLER_TIMEOUT, "Ray did not answer. {}", folder.log_tail(MONITOR));
+            ensure!(last_heard.elapsed() < STRAGGLER_TIMEOUT, "Ray did not answer. {}", folder.log_tail(MONITOR));
             continue;
         };
+        last_heard = Instant::now();
         let manifest = ClusterManifest::read(folder.path())?;
         let member_views = member_views(&manifest, &manifest.nodes.iter().collect::<Vec<_>>()).await?;
         let mut missing = Vec::new();
@@ -135,7 +137,8 @@ async fn await_nodes(folder: &ClusterFolder, before: &[NodeEntry]) -> Result<UpR
             }
         }
         ensure!(!status.machines.is_empty(), "Ray has no machine with a core to offer; `ray start --address` adds one");
-        if !member_views.is_empty() && (missing.is_empty() || began.elapsed() > STRAGGLER_TIMEOUT) {
+        let served_for = (!member_views.is_empty()).then(|| first_served.get_or_insert_with(Instant::now).elapsed());
+        if served_for.is_some_and(|served_for| missing.is_empty() || served_for > STRAGGLER_TIMEOUT) {
             missing.iter().for_each(output::note);
             let is_started = |node: &&NodeEntry| before.iter().all(|old| (&old.id, old.pid) != (&node.id, node.pid));
             let silent = manifest.nodes.iter().map(|node| node.id.clone()).filter(|id| !member_views.contains_key(id));
@@ -146,7 +149,8 @@ async fn await_nodes(folder: &ClusterFolder, before: &[NodeEntry]) -> Result<UpR
                 manifest,
             });
         }
-        ensure!(began.elapsed() < READY_TIMEOUT, "no node was ready after {READY_TIMEOUT:?}: {}", missing.join("\n"));
+        let may_wait = served_for.is_some() || began.elapsed() < READY_TIMEOUT;
+        ensure!(may_wait, "no node was ready after {READY_TIMEOUT:?}: {}", missing.join("\n"));
     }
 }
 
