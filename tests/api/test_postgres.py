@@ -307,6 +307,16 @@ def test_the_jdbc_driver_browses_prepares_fetches_and_cancels(cluster):
     wait_until(lambda: not running(cluster), "the job's end")
 
 
+@pytest.mark.parametrize(
+    "value", [pytest.param("INTERVAL '7 days'", marks=known_bug("clients-jdbc-interval-is-refused")), "7"]
+)
+def test_jdbc_reads_a_value_as_an_object(cluster, value):
+    url = "jdbc:" + url_of(cluster).replace("admin@", "") + "&options=-cTimeZone=UTC"
+    java = ["java", "-cp", ROOT / ".cache/jdbc/postgresql.jar", ROOT / "tests/api/clients/Objects.java"]
+    done = subprocess.run([*java, url, cluster.api.token, f"SELECT {value}"], capture_output=True, text=True)
+    assert "7" in done.stdout, done.stderr
+
+
 def test_a_query_outlives_its_coordinator_and_a_node_keeps_its_port(firstlight, tmp_path, endless_tables):
     with running_cluster(firstlight, tmp_path, nodes=3, threads=1, memory="1GiB") as cluster:
         cluster.add_tables(endless_tables)

@@ -4,13 +4,14 @@ import gzip
 import json
 import os
 import subprocess
-from datetime import UTC, datetime
+from datetime import UTC, datetime, time
 
 import duckdb
 import pyarrow as pa
 import pytest
 
 import firstlight
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.files import (
     FIRSTLIGHT,
@@ -69,6 +70,28 @@ def test_names_in_another_case_are_matched_when_blocks_are_pruned_and_files_are_
 )
 def test_names_that_one_record_has_in_two_cases_stay_two_columns(tmp_path, files):
     assert_right(folder_of(tmp_path, files), "SELECT * FROM t", [(1, 2)])
+
+
+@known_bug("tables-second-spelling-reads-the-first")
+@pytest.mark.parametrize("files", [{"a.parquet": parquet({"id": [1], "ID": [7]})}, {"a.csv": "id,ID\n1,7\n"}])
+def test_a_name_that_a_table_has_in_two_cases_reads_its_own_column_or_is_refused(tmp_path, files):
+    table = folder_of(tmp_path, files)
+    _, shown_name = FIRSTLIGHT.events("sql", "SELECT * FROM t", table=f"t={table}")[-1]["rows"][0]
+    assert_right_or_refused(table, f'SELECT "{shown_name}" FROM t', [(7,)])
+
+
+@pytest.mark.parametrize(
+    "stored",
+    [
+        pytest.param(pa.time64("ns"), marks=known_bug("sql-times-of-two-units-refused")),
+        pytest.param(pa.time32("ms"), marks=known_bug("sql-times-of-two-units-refused")),
+        pa.time64("us"),
+    ],
+    ids=str,
+)
+def test_a_time_of_day_in_any_unit_meets_a_time(tmp_path, stored):
+    table = folder_of(tmp_path, {"a.parquet": parquet({"opens": pa.array([time(9), time(18)], stored)})})
+    assert_right(table, "SELECT count(*) FROM t WHERE opens > TIME '12:00:00'", [(1,)])
 
 
 @pytest.mark.parametrize(

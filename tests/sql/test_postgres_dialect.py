@@ -216,3 +216,30 @@ def test_the_last_bare_number_of_a_cast_to_interval_is_seconds_or_refused(judge,
     with judge.postgres() as connection, suppress(psycopg.Error):
         (span,) = connection.execute(f"SELECT {value}::interval", parameters).fetchone()
         assert span.total_seconds() == 3630
+
+
+@pytest.mark.parametrize(
+    "name", [pytest.param("t", marks=known_bug("clients-public-table-is-a-with-query")), "control"]
+)
+def test_a_table_that_is_named_with_its_schema_is_no_with_query(judge, name):
+    sql = f"WITH {name} AS (SELECT * FROM public.t WHERE id < 3) SELECT count(*) FROM public.t"
+    with judge.postgres() as connection:
+        assert connection.execute(sql).fetchone() == connection.execute("SELECT count(*) FROM t").fetchone()
+
+
+@pytest.mark.parametrize(
+    "bound",
+    [
+        pytest.param("coalesce(%s, at)", marks=known_bug("clients-untyped-time-is-moved")),
+        pytest.param("CASE WHEN id >= 0 THEN %s ELSE at END", marks=known_bug("clients-untyped-time-is-moved")),
+        "%s",
+    ],
+)
+def test_a_timestamp_parameter_of_no_stated_type_keeps_its_time_of_day(judge, tmp_path, bound):
+    """A time with the offset of its machine is what JDBC's `setTimestamp` sends."""
+    hours = tmp_path / "hours.csv"
+    hours.write_text("id,at\n" + "".join(f"{hour},2026-01-01 {hour:02}:00:00\n" for hour in range(24)))
+    judge.cluster.add_table("hours", hours)
+    with judge.postgres() as connection:
+        first = connection.execute(f"SELECT min(id) FROM hours WHERE at >= {bound}", ["2026-01-01 10:00:00+02"])
+        assert first.fetchone() == (10,)

@@ -21,6 +21,7 @@ import pytest
 import firstlight
 from support.api import Api, RefusedError
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.clients import SMALL, create_stream, eventually, line, started, stored
 from support.cluster import running_cluster
 from support.machines import Nodes, settable_clock, wrong_clock
@@ -165,6 +166,36 @@ def send(cluster, lines: bytes, url: str | None = None, **options) -> subprocess
     command = cluster.firstlight.command("stream", "send", "s", cluster=url or cluster.urls, **options)
     variables = cluster.firstlight.environment() | {"TMPDIR": str(cluster.folder.parent)}
     return subprocess.run(command, input=lines, env=variables, capture_output=True)
+
+
+@pytest.mark.parametrize(
+    "torn_bytes",
+    [pytest.param(20, marks=known_bug("clients-resume-skips-a-torn-line")), 0],
+    ids=["within-a-line", "control-between-lines"],
+)
+def test_stream_send_resumes_at_a_line_that_its_writer_left_unfinished(cluster, torn_bytes):
+    """Ctrl-C goes to a whole pipeline, and may end the writer before the sender has noticed it."""
+    create_stream(cluster)
+    node, lines = cluster.nodes[0], [line(number) for number in range(10)]
+    with started(cluster, "stream", "send", "s") as sender:
+        sender.stdin.write(lines[0])
+        wait_until(lambda: stored(node.api) == 1, "the first line is stored")
+        # A batch is kept in flight, so the piece has not been sent when the signal comes.
+        os.kill(node.pid, signal.SIGSTOP)
+        try:
+            sender.stdin.write(b"".join(lines[1:5]) + lines[5][:torn_bytes])
+            wait_until(lambda: unread(sender.stdin) == 0, "the lines are read")
+            time.sleep(0.5)
+            sender.stdin.close()
+            time.sleep(0.5)
+            sender.send_signal(signal.SIGINT)
+            time.sleep(0.3)
+        finally:
+            os.kill(node.pid, signal.SIGCONT)
+        assert sender.wait(60) != 0
+        position = re.search(r"same input with `--resume (\S+)`", sender.stderr.read().decode())[1]
+    assert send(cluster, b"".join(lines), resume=position).returncode == 0
+    assert_each_once(cluster, len(lines))
 
 
 @pytest.mark.parametrize("source", ["the same input", "the saved lines"])

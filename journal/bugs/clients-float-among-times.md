@@ -1,0 +1,12 @@
+# Python stores a float among the datetimes of a column of objects as a time in 1970
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new
+- **Found by:** a tester of the clients
+- **Tests:** `tests/api/test_python_values.py::test_a_number_among_times_does_not_become_a_time`
+
+**How it showed.** A column of `datetime(2026, 1, 1, 12)` and `45000.5`, such as a spreadsheet gives when one cell lacks its date format, was added with
+no error. The number became 1970-01-01 00:00:00.045. A NumPy integer of 45000 among dates became 2093-03-16.
+
+**Cause.** [The check for narrowing](clients-frame-parts-lost.md) refuses only Python's own `int`.

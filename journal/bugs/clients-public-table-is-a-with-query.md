@@ -1,0 +1,13 @@
+# On the PostgreSQL port, `public.t` reads a `WITH` query called `t` in place of the table
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new
+- **Found by:** a tester of the clients
+- **Tests:** `tests/sql/test_postgres_dialect.py::test_a_table_that_is_named_with_its_schema_is_no_with_query`
+
+**How it showed.** After `WITH e AS (SELECT * FROM public.e WHERE id < 6)`, `count(*)` of `public.e` was 6, and not the table's 24. So a share
+of the whole came out as 100%. Naming a `WITH` query after the table that it filters is a common style.
+
+**Cause.** `Statement::of` drops every `public.` from the text, whatever names are in scope. For the same reason, `public.x` of an alias or a
+struct that is called `public` reads another `x`.

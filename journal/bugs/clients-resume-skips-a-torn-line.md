@@ -1,0 +1,14 @@
+# `stream send --resume` skips a record if the signal that stopped the send also ended its writer in the middle of a line
+
+- **Status:** open
+- **Class:** 1
+- **Reported as:** new
+- **Found by:** a tester of the clients
+- **Tests:** `tests/streams/test_senders.py::test_stream_send_resumes_at_a_line_that_its_writer_left_unfinished`
+
+**How it showed.** `… | sed … | firstlight stream send` got Ctrl-C, which goes to the whole pipeline. `sed` writes in blocks, so its output
+ended within line 172. The sender stored that piece as a rejected line, and advised `--resume 172`, which leaves the real line 172 out.
+That happened at 6 of 25 Ctrl-Cs, and at 5 of 25 SIGTERMs to the group.
+
+**Cause.** `Backlog::read` completes a last line that has no line break, unless a signal has been noticed by then. The end of the input often
+wins that race, since the signal passes through a thread of its own. The piece then counts among the stored lines.

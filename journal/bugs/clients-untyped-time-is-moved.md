@@ -1,0 +1,13 @@
+# On the PostgreSQL port, a timestamp parameter inside `coalesce` or `CASE` is moved by its offset, if it meets a stream or a text file
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new
+- **Found by:** a tester of the clients
+- **Tests:** `tests/sql/test_postgres_dialect.py::test_a_timestamp_parameter_of_no_stated_type_keeps_its_time_of_day`
+
+**How it showed.** JDBC's `setTimestamp` sends 10:00 as `2026-01-01 10:00:00+02`, with no type, from a machine in Athens. Over 24 hourly rows of
+CSV, `at >= ?` counted 14, as it should, but `at >= coalesce(?, at)` counted 16. So did `greatest`, `CASE` and `(SELECT ?)`. Over Parquet all counted 14.
+
+**Cause.** No type is inferred for a parameter in those places, unless it is [a decimal](sql-untyped-parameter-rounded.md). It is bound as bare text,
+which is moved to UTC when it meets the times of a stream or a text file. A `timestamp` parameter ignores its offset.
