@@ -1,17 +1,21 @@
 """An ended job's rows as an Arrow stream, and results that are too large to hold, by each way out of the cluster."""
 
+import threading
 from dataclasses import replace
 from datetime import datetime, timedelta
 from decimal import Decimal
 from http.client import IncompleteRead
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+import firstlight as client
 from support import endless
 from support.api import RefusedError
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.endless import next_estimate
 from support.events import final
@@ -101,3 +105,30 @@ def test_a_large_result_breaks_off_when_its_token_is_revoked(cluster):
         wait_until(is_revoked, "the node knows of the revocation")
         with pytest.raises(IncompleteRead):
             reply.read()
+
+
+@pytest.mark.parametrize("cuts", [0, pytest.param(1, marks=known_bug("clients-cut-result-behind-a-proxy"))])
+def test_python_takes_no_cut_result_for_a_whole_one(cluster, cuts):
+    """A proxy that asks in HTTP/1.0 cannot tell that a node has died, and passes on what came as a whole reply."""
+    job = final(cluster.api.run(LARGE))["job"]
+    cuts_left = iter(range(cuts))
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self):
+            with cluster.api.open("GET", self.path) as reply:
+                body = b"[]" if self.path == "/v1/nodes" else reply.read()
+            if self.path.endswith("/result") and next(cuts_left, None) is not None:
+                pa.ipc.open_stream(source := pa.BufferReader(body)).read_next_batch()
+                body = body[: source.tell()]
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        try:
+            with client.connect(f"http://127.0.0.1:{proxy.server_port}", token=cluster.api.token) as db:
+                assert len(db.watch(job).to_arrow()) == ROWS
+        finally:
+            proxy.shutdown()

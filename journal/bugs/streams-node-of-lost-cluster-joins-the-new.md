@@ -1,0 +1,19 @@
+# A node that was frozen while its etcd was lost joins the new cluster, and takes a recovered stream's records
+
+- **Status:** open
+- **Class:** 1
+- **Reported as:** new
+- **Found by:** a tester of the operator's tools
+- **Tests:** `tests/faults/test_returning_nodes.py::test_a_node_of_a_lost_cluster_takes_no_records_of_a_recovered_stream`
+
+**How it showed.** One node was frozen, so it could not be stopped. The others were, etcd's keys were deleted, and a stream on S3 was
+recovered as the guide says. The node woke, became a member of the new cluster, and sequenced a partition. It wrote that partition's
+files and decisions below `cluster-OLD/`, which the guide says to delete, and listed them in the new cluster's manifest. Every query of
+the table then failed for a missing file, also once the node was killed, and the partition stopped for good. With a folder as the
+store the node wrote no file, but its partition gave 503 for as long as it ran.
+
+**Cause.** A node reads the cluster's id only as it starts. `RollbackDetector::check` compares counts of heartbeats, and never the
+id in the record with the node's own. Deleting the keys does not lower etcd's revision, and a lease that has expired is taken again
+with no check. On an object store a table writer commits without reading the cluster's record at all.
+
+**Tried.** Nothing yet.
