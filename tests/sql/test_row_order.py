@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -154,3 +155,18 @@ def test_control(judge, sql):
     """The same checks pass on the nearest queries that lack the trigger."""
     for _ in range(5):
         judge.check(sql, ordered="ORDER BY" in sql, reducers=3)
+
+
+@pytest.mark.parametrize(
+    "join",
+    [
+        pytest.param("JOIN", id="control"),
+        pytest.param("LEFT JOIN", id="outer", marks=known_bug("sql-pages-of-an-outer-join-overlap")),
+    ],
+)
+def test_pages_of_a_sorted_join_neither_repeat_a_row_nor_miss_one(judge, join):
+    """Ties are broken in a fixed order, so each page is a part of it."""
+    sql = f"SELECT scans.id, t.s FROM scans {join} t ON t.id = scans.id % 11 ORDER BY scans.depot"
+    pages = [row for offset in range(0, 40, 10) for row in judge.ask(f"{sql} LIMIT 10 OFFSET {offset}")]
+    assert len(set(pages)) == 40
+    assert pages == judge.ask(sql)[:40]

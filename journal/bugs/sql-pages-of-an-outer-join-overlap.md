@@ -1,0 +1,15 @@
+# Pages of a sorted outer join repeat some rows and miss others, if its `ORDER BY` has ties
+
+- **Status:** open
+- **Class:** 5
+- **Reported as:** new
+- **Found by:** a tester of the core
+- **Tests:** `tests/sql/test_row_order.py::test_pages_of_a_sorted_join_neither_repeat_a_row_nor_miss_one`
+
+**How it showed.** Ten pages of `SELECT t.id, w.name FROM t LEFT JOIN w USING (k) ORDER BY t.day LIMIT 10 OFFSET n` held only 61 different rows.
+SQL allows that, but [the guide](../../docs/sql.md) promises a fixed order for ties, and inner joins, windows and unions keep to one.
+
+**Cause.** DataFusion's `push_down_limit` copies the sort and its limit onto the side that the join preserves. The coordinator then joins
+just those rows, and gives the unmatched ones last. The sort above leaves ties in that order, so the same unmatched rows end page after page.
+
+**Tried.** Nothing yet. The rule could be kept from a sort above a join, as other rules are in `optimizer.rs`.

@@ -1,0 +1,59 @@
+"""Which windows a continuous query is given, and which of them it publishes."""
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from support.api import RefusedError
+from support.bugs import known_bug
+from support.live_stream import SCHEMA, SECONDS, record, send, stream
+from support.streams import post
+
+MOMENT = 1_700_000_000
+UNUSED_CALL = known_bug("windows-unused-call-sets-the-windows")
+NO_MATCH = known_bug("windows-left-out-for-a-join")
+
+
+@pytest.fixture(scope="module")
+def loaded(tmp_path_factory):
+    """`s` has one record in each of two seconds, and `other` has three in the first. `watched` has the second's code."""
+    folder = tmp_path_factory.mktemp("calls")
+    with stream(folder, lateness="1s", cluster_options={"nodes": 1}, idle="1s") as cluster:
+        cluster.run("stream", "create", "other", schema=SCHEMA, time="ts", lateness="1s", idle="1s")
+        send(cluster, record(MOMENT, code="y"), record(MOMENT + 1, code="x"))
+        post(cluster.api, "other", [record(MOMENT)] * 3)
+        pq.write_table(pa.table({"code": ["x"]}), folder / "watched.parquet")
+        cluster.add_table("watched", folder / "watched.parquet")
+        yield cluster
+
+
+def first_rows(cluster, sql: str) -> list[dict]:
+    job = cluster.api.submit(sql, since="start")
+    first = next(event for event in cluster.api.watch(job) if event["type"] == "window")
+    cluster.api.cancel(job)
+    return first["rows"]
+
+
+@pytest.mark.parametrize(
+    "unused",
+    [
+        pytest.param("watched", id="control"),
+        pytest.param("TUMBLE(s, ts, INTERVAL '1 hour')", id="other_size", marks=UNUSED_CALL),
+        pytest.param("TUMBLE(other, ts, INTERVAL '1 second')", id="other_stream", marks=UNUSED_CALL),
+    ],
+)
+def test_a_with_query_that_nothing_reads_does_not_choose_the_windows(loaded, unused):
+    sql = f"WITH used AS (SELECT count(*) AS n FROM {SECONDS}), spare AS (SELECT * FROM {unused}) SELECT * FROM used"
+    try:
+        assert first_rows(loaded, sql) == [{"n": 1}]
+    except RefusedError as refusal:
+        assert refusal.status == 400
+
+
+@pytest.mark.parametrize(
+    "join", [pytest.param("LEFT JOIN", id="control"), pytest.param("JOIN", id="inner", marks=NO_MATCH)]
+)
+def test_a_window_with_records_is_not_left_out_for_its_join(loaded, join):
+    """Only a window in which no record passed the WHERE is left out. This query has no WHERE, so it must say 0."""
+    sql = f"SELECT count(watched.code) AS n FROM {SECONDS} {join} watched ON s.code = watched.code"
+    assert first_rows(loaded, sql) == [{"n": 0}]
