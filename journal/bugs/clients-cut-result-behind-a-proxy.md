@@ -1,6 +1,6 @@
 # Behind a proxy that speaks HTTP/1.0, Python takes the first rows of a large answer for all of it if the node stops
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -14,4 +14,6 @@ killed meanwhile. In eight tries of eight the answer was `exact`, with no error 
 that the node broke off, and ends its own reply properly. Arrow's reader takes a stream that stops between two batches for a whole
 one. `fetch_result` looks for no end-of-stream marker, and nothing compares the rows with `row_count`.
 
-**Tried.** Nothing yet.
+**Fix.** Python takes a result only if it ends with Arrow's mark for the end of a stream, and otherwise asks another node.
+
+**Cost.** None.

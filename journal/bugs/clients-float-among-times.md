@@ -1,6 +1,6 @@
 # Python stores a float among the datetimes of a column of objects as a time in 1970
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -10,3 +10,7 @@
 no error. The number became 1970-01-01 00:00:00.045. A NumPy integer of 45000 among dates became 2093-03-16.
 
 **Cause.** [The check for narrowing](clients-frame-parts-lost.md) refuses only Python's own `int`.
+
+**Fix.** Every real number but NaN is refused among times, whether it is Python's or NumPy's.
+
+**Cost.** Such a frame must be converted first.

@@ -1,6 +1,6 @@
 # A pandas frame has an integer for a timestamp with nanoseconds inside a struct
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -9,3 +9,7 @@
 **How it showed.** `to_pandas()` gave `{'at': 1767225600123456789}`, where `rows` has a timestamp. If no value in the column has nanoseconds, all are times.
 
 **Cause.** pyarrow converts such a member to its integer. `to_pandas` takes a nested column from `to_pylist` only if it [holds integers](clients-nested-integers.md).
+
+**Fix.** A nested column with times or durations in nanoseconds is converted value by value too.
+
+**Cost.** That is slower, for those columns.

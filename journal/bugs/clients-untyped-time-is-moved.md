@@ -1,6 +1,6 @@
 # On the PostgreSQL port, a timestamp parameter inside `coalesce` or `CASE` is moved by its offset, if it meets a stream or a text file
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -11,3 +11,7 @@ CSV, `at >= ?` counted 14, as it should, but `at >= coalesce(?, at)` counted 16.
 
 **Cause.** No type is inferred for a parameter in those places, unless it is [a decimal](sql-untyped-parameter-rounded.md). It is bound as bare text,
 which is moved to UTC when it meets the times of a stream or a text file. A `timestamp` parameter ignores its offset.
+
+**Fix.** A parameter with no inferred type that coercion casts to a `TIMESTAMP` has that type. `(SELECT $1)` stays text, as in PostgreSQL.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # Pages of a sorted outer join repeat some rows and miss others, if its `ORDER BY` has ties
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** a tester of the core
@@ -12,4 +12,6 @@ SQL allows that, but [the guide](../../docs/sql.md) promises a fixed order for t
 **Cause.** DataFusion's `push_down_limit` copies the sort and its limit onto the side that the join preserves. The coordinator then joins
 just those rows, and gives the unmatched ones last. The sort above leaves ties in that order, so the same unmatched rows end page after page.
 
-**Tried.** Nothing yet. The rule could be kept from a sort above a join, as other rules are in `optimizer.rs`.
+**Fix.** A limit is pushed into a sort and no further.
+
+**Cost.** An outer join under `ORDER BY … LIMIT` now joins all its rows before the first are chosen. The time was not measured.

@@ -1,6 +1,6 @@
 # A `stat` that fails in a shared folder ends a query, or a reading of windows, as if the object were lost
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** a tester of the promises, in [the fourteenth audit](../audit/runs.md)
@@ -15,6 +15,6 @@ of its first two `stat` calls fails, for any reason. `blobs::get` and `window_st
 By reading, a missing epoch start can also make a reader take a fenced coordinator's copy of a window, and while an old copy of
 the store is being accepted, `surviving_parts` can leave a file that is there out of its table.
 
-**Tried.** Nothing yet. Listing a folder with `read_dir`, and passing on every error but `NotFound`, should mend it.
+**Fix.** A folder is listed by its own walk, which passes on every error but that a file has gone.
 
-**Cost.** None.
+**Cost.** None: it makes fewer `stat` calls.

@@ -1,6 +1,6 @@
 # If a file has the columns `id` and `ID`, a query of `"ID"` silently reads `id`
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -10,3 +10,8 @@
 So with Parquet, CSV and JSON lines, and with `s."ID"` of a struct. DuckDB also picks the first, but shows the second as `ID_1`.
 
 **Cause.** `CatalogTable::new` calls the second column `id:1` in plans, but it is shown everywhere under its stored name, which folds to the first's.
+
+**Fix.** A query that has a word spelled exactly like the later column or field is refused, since it is ambiguous.
+The refusal gives the column's other name, `"ID:1"`. `SELECT *` is unchanged.
+
+**Cost.** The word is refused wherever it stands in a query of that table, even as an alias.

@@ -1,6 +1,6 @@
 # A `TUMBLE` or `HOP` in a `WITH` query that nothing reads gives a continuous query the wrong windows, or the wrong stream
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the core
@@ -12,4 +12,6 @@ SELECT * FROM a` published counts of whole hours. With another stream in `b`, it
 **Cause.** Every call is replaced by the same table, and `pre_visit_table_factor` in `syntax.rs` keeps the arguments of the last one in the text.
 A second reading of the windows is refused only if it is in the plan, and a `WITH` query that nothing reads is not.
 
-**Tried.** Nothing yet. A query whose calls differ could be refused where they are parsed.
+**Fix.** A query whose calls of `TUMBLE` or `HOP` differ is refused, even if nothing reads one of them.
+
+**Cost.** None.

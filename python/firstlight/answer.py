@@ -140,14 +140,14 @@ class Answer:
         """As `to_arrow`. Integers and booleans have pandas' nullable types. `attrs` has `exact` and `coverage`."""
         import pandas as pd
 
-        from firstlight.arrow import holds_nested_integers
+        from firstlight.arrow import is_altered_by_pandas
 
         table = self.to_arrow(intervals=intervals)
         # NumPy's types would turn a column of integers into floats at its first null, and lose digits.
         nullable: dict[str, Any] = {type_: pd.api.types.pandas_dtype(name) for type_, name in _NULLABLE.items()}
         frame: pd.DataFrame = table.to_pandas(types_mapper=lambda type_: nullable.get(str(type_)))
         for name in table.column_names:
-            if holds_nested_integers(table[name].type):
+            if is_altered_by_pandas(table[name].type):
                 frame[name] = pd.Series(table[name].to_pylist(), dtype=object)
         frame.attrs.update(self._caveats(len(frame)).items())
         return frame

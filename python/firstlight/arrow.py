@@ -13,6 +13,8 @@ from datetime import datetime, time
 from decimal import Decimal
 from functools import partial
 from itertools import accumulate
+from math import isnan
+from numbers import Real
 from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
@@ -102,10 +104,11 @@ def displayable_rows(table: pa.Table) -> list[dict[str, Any]]:
     return [{name: shown(table[name][row]) for name in table.column_names} for row in range(len(table))]
 
 
-def holds_nested_integers(type_: pa.DataType) -> bool:
-    """Whether a list, a struct or a map has integers inside, which pandas would turn into floats beside a null."""
+def is_altered_by_pandas(type_: pa.DataType) -> bool:
+    """Whether a list, a struct or a map has integers inside, which become floats beside a null, or times in
+    nanoseconds, which become integers."""
     inner = (type_.field(place).type for place in range(type_.num_fields))
-    return any(pa.types.is_integer(it) or holds_nested_integers(it) for it in inner)
+    return any(pa.types.is_integer(it) or getattr(it, "unit", None) == "ns" or is_altered_by_pandas(it) for it in inner)
 
 
 def from_frame(frame: Frame) -> pa.Table:
@@ -150,7 +153,8 @@ def _refuse_narrowed(name: str, type_: pa.DataType, values: Iterable[Any]) -> No
 
 def _loss(type_: pa.DataType, value: object) -> str | None:
     """What is wrong with reading a Python object as a type of dates or times, if anything."""
-    if type(value) is int:
+    # NumPy counts its durations as integers, and NaN is a missing value.
+    if isinstance(value, Real) and not (type(value).__name__ == "timedelta64" or isnan(value)):
         return "mixes times and numbers: convert it with pd.to_datetime or pd.to_timedelta"
     if pa.types.is_date(type_) and isinstance(value, datetime):
         return "mixes dates and datetimes: convert it with pd.to_datetime"

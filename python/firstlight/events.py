@@ -10,6 +10,9 @@ from contextlib import closing
 
 from firstlight.nodes import PLANNING, RESTART, SILENCE_S, Json, Nodes, Reply, Request, UnavailableError, route
 
+#: What ends a whole Arrow stream. pyarrow does not demand it, and a proxy may pass on a cut reply as a whole one.
+ARROW_END = b"\xff\xff\xff\xff\0\0\0\0"
+
 
 class Events:
     """The events of one job, with failover between nodes.
@@ -119,7 +122,7 @@ def fetch_result(nodes: Nodes, job: str) -> bytes:
     failing_since = None
     while True:
         with closing(nodes.send(request, RESTART)) as reply:
-            if (stream := reply.body()) is not None:
+            if (stream := reply.body()) and stream.endswith(ARROW_END):
                 return stream
         failing_since = failing_since or time.monotonic()
         if time.monotonic() - failing_since > RESTART.total_s:

@@ -12,7 +12,6 @@ import pytest
 
 import firstlight
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.clients import SMALL, create_stream, eventually
 from support.cluster import running_cluster
 from support.processes import wait_until
@@ -150,14 +149,13 @@ def test_an_answer_keeps_a_field_whose_name_looks_like_two(db, tmp_path, rows):
     assert db.sql("SELECT * FROM t").to_arrow()["x"][0].as_py() == value
 
 
-@known_bug("clients-float-among-times")
 @pytest.mark.parametrize("values", [[datetime(2026, 1, 1, 12), 45000.5], [date(2026, 1, 1), np.int64(45000)]])
 def test_a_number_among_times_does_not_become_a_time(db, tmp_path, values):
     with pytest.raises(TypeError, match="the column x"):
         db.add_table("t", pd.DataFrame({"x": pd.Series(values, dtype=object)}), folder=tmp_path, sample="off")
 
 
-@pytest.mark.parametrize("nanos", [pytest.param(1, marks=known_bug("clients-struct-time-is-an-integer")), 0])
+@pytest.mark.parametrize("nanos", [1, 0])
 def test_a_pandas_frame_keeps_a_time_with_nanoseconds_inside_a_struct(db, tmp_path, nanos):
     at = pd.Timestamp(2026, 1, 1, nanosecond=nanos)
     db.add_table("t", pd.DataFrame({"at": [at]}), folder=tmp_path, sample="off")

@@ -15,7 +15,6 @@ import pytest
 import firstlight as client
 from support import endless
 from support.api import RefusedError
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.endless import next_estimate
 from support.events import final
@@ -107,7 +106,7 @@ def test_a_large_result_breaks_off_when_its_token_is_revoked(cluster):
             reply.read()
 
 
-@pytest.mark.parametrize("cuts", [0, pytest.param(1, marks=known_bug("clients-cut-result-behind-a-proxy"))])
+@pytest.mark.parametrize("cuts", [0, 1])
 def test_python_takes_no_cut_result_for_a_whole_one(cluster, cuts):
     """A proxy that asks in HTTP/1.0 cannot tell that a node has died, and passes on what came as a whole reply."""
     job = final(cluster.api.run(LARGE))["job"]

@@ -11,12 +11,11 @@ from pathlib import Path
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.live_stream import SCHEMA, SECONDS, eventually, restart_every_node, send_live, windows
 
 CASES = [
-    pytest.param(True, id="stat fails", marks=known_bug("store-failed-stat-passes-for-a-lost-object")),
+    pytest.param(True, id="stat fails"),
     pytest.param(False, id="control"),
 ]
 OUTAGE_S = 15

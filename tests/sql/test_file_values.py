@@ -72,12 +72,12 @@ def test_names_that_one_record_has_in_two_cases_stay_two_columns(tmp_path, files
     assert_right(folder_of(tmp_path, files), "SELECT * FROM t", [(1, 2)])
 
 
-@known_bug("tables-second-spelling-reads-the-first")
 @pytest.mark.parametrize("files", [{"a.parquet": parquet({"id": [1], "ID": [7]})}, {"a.csv": "id,ID\n1,7\n"}])
 def test_a_name_that_a_table_has_in_two_cases_reads_its_own_column_or_is_refused(tmp_path, files):
     table = folder_of(tmp_path, files)
     _, shown_name = FIRSTLIGHT.events("sql", "SELECT * FROM t", table=f"t={table}")[-1]["rows"][0]
     assert_right_or_refused(table, f'SELECT "{shown_name}" FROM t', [(7,)])
+    assert_right(table, 'SELECT id, "ID:1" FROM t', [(1, 7)])
 
 
 @pytest.mark.parametrize(

@@ -218,11 +218,9 @@ def test_the_last_bare_number_of_a_cast_to_interval_is_seconds_or_refused(judge,
         assert span.total_seconds() == 3630
 
 
-@pytest.mark.parametrize(
-    "name", [pytest.param("t", marks=known_bug("clients-public-table-is-a-with-query")), "control"]
-)
+@pytest.mark.parametrize("name", ["t", "control"])
 def test_a_table_that_is_named_with_its_schema_is_no_with_query(judge, name):
-    sql = f"WITH {name} AS (SELECT * FROM public.t WHERE id < 3) SELECT count(*) FROM public.t"
+    sql = f"WITH {name} AS (SELECT t.* FROM public.t WHERE public.t.id < 3) SELECT count(*) FROM public.t"
     with judge.postgres() as connection:
         assert connection.execute(sql).fetchone() == connection.execute("SELECT count(*) FROM t").fetchone()
 
@@ -230,8 +228,9 @@ def test_a_table_that_is_named_with_its_schema_is_no_with_query(judge, name):
 @pytest.mark.parametrize(
     "bound",
     [
-        pytest.param("coalesce(%s, at)", marks=known_bug("clients-untyped-time-is-moved")),
-        pytest.param("CASE WHEN id >= 0 THEN %s ELSE at END", marks=known_bug("clients-untyped-time-is-moved")),
+        "coalesce(%s, at)",
+        "greatest(%s, at)",
+        "CASE WHEN id >= 0 THEN %s ELSE at END",
         "%s",
     ],
 )
@@ -243,3 +242,11 @@ def test_a_timestamp_parameter_of_no_stated_type_keeps_its_time_of_day(judge, tm
     with judge.postgres() as connection:
         first = connection.execute(f"SELECT min(id) FROM hours WHERE at >= {bound}", ["2026-01-01 10:00:00+02"])
         assert first.fetchone() == (10,)
+
+
+@pytest.mark.parametrize("alias", ["public", "control"])
+def test_an_alias_may_be_called_public(judge, alias):
+    sql = f"SELECT count(*) FROM public.t AS {alias} WHERE EXISTS (SELECT 1 FROM t WHERE t.id < {alias}.id)"
+    with judge.postgres() as connection:
+        others = connection.execute("SELECT count(*) FROM t WHERE id > (SELECT min(id) FROM t)").fetchone()
+        assert connection.execute(sql).fetchone() == others

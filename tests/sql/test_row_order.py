@@ -2,7 +2,6 @@
 
 import pytest
 
-from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -161,7 +160,7 @@ def test_control(judge, sql):
     "join",
     [
         pytest.param("JOIN", id="control"),
-        pytest.param("LEFT JOIN", id="outer", marks=known_bug("sql-pages-of-an-outer-join-overlap")),
+        pytest.param("LEFT JOIN", id="outer"),
     ],
 )
 def test_pages_of_a_sorted_join_neither_repeat_a_row_nor_miss_one(judge, join):

@@ -10,13 +10,12 @@ from support.live_stream import SCHEMA, SECONDS, record, send, stream
 from support.streams import post
 
 MOMENT = 1_700_000_000
-UNUSED_CALL = known_bug("windows-unused-call-sets-the-windows")
 NO_MATCH = known_bug("windows-left-out-for-a-join")
 
 
 @pytest.fixture(scope="module")
 def loaded(tmp_path_factory):
-    """`s` has one record in each of two seconds, and `other` has three in the first. `watched` has the second's code."""
+    """`s` has one record in each of two seconds, and `other` has three in the first. `watched` has the last code."""
     folder = tmp_path_factory.mktemp("calls")
     with stream(folder, lateness="1s", cluster_options={"nodes": 1}, idle="1s") as cluster:
         cluster.run("stream", "create", "other", schema=SCHEMA, time="ts", lateness="1s", idle="1s")
@@ -38,16 +37,17 @@ def first_rows(cluster, sql: str) -> list[dict]:
     "unused",
     [
         pytest.param("watched", id="control"),
-        pytest.param("TUMBLE(s, ts, INTERVAL '1 hour')", id="other_size", marks=UNUSED_CALL),
-        pytest.param("TUMBLE(other, ts, INTERVAL '1 second')", id="other_stream", marks=UNUSED_CALL),
+        pytest.param("TUMBLE(s, ts, INTERVAL '1 hour')", id="other_size"),
+        pytest.param("TUMBLE(other, ts, INTERVAL '1 second')", id="other_stream"),
     ],
 )
 def test_a_with_query_that_nothing_reads_does_not_choose_the_windows(loaded, unused):
     sql = f"WITH used AS (SELECT count(*) AS n FROM {SECONDS}), spare AS (SELECT * FROM {unused}) SELECT * FROM used"
-    try:
+    if unused == "watched":
         assert first_rows(loaded, sql) == [{"n": 1}]
-    except RefusedError as refusal:
-        assert refusal.status == 400
+    else:
+        with pytest.raises(RefusedError, match="only once"):
+            first_rows(loaded, sql)
 
 
 @pytest.mark.parametrize(

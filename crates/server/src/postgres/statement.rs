@@ -5,6 +5,7 @@
 //!
 //! The text is edited rather than parsed and printed, so that an error's position can be traced back to it.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use sqlparser::dialect::PostgreSqlDialect;
@@ -107,11 +108,25 @@ impl Statement {
         // The catalog's own rewriting sees to its patterns.
         let is_catalog = catalog::is_catalog_query(&words);
         let pattern_ends = if is_catalog { Default::default() } else { respelling::pattern_ends(&words) };
+        let with_names = if is_catalog { HashSet::new() } else { possible_with_names(&words) };
+        let has_own_public =
+            !is_catalog && words.windows(2).any(|it| is_word(it[0], "public") && *it[1] != Token::Period);
         while let Some(&index) = indexes.get(next) {
             // There is one database, with one schema of tables and one of functions, so those qualifiers are dropped.
             let is_implied = |schema| matches!(words[next..], [name, Token::Period, ..] if is_word(name, schema));
             let is_database = is_implied("firstlight") && words.get(next + 3) == Some(&&Token::Period);
             let is_member = matches!(fragments.last(), Some((_, Fragment::Sql(text))) if text.ends_with('.'));
+            // Without its qualifier, this name could be that of a WITH query, or of another table's column.
+            let is_shadowed = is_implied("public")
+                && words
+                    .get(next + 2)
+                    .is_some_and(|name| has_own_public || with_names.contains(&word_of(name).to_lowercase()))
+                && !matches!(words.get(next + 3), Some(Token::Period | Token::LParen));
+            if !is_member && is_shadowed {
+                fragments.push((lexemes[index].start, Fragment::Sql("public.".to_owned())));
+                (next, copied_to) = (next + 2, None);
+                continue;
+            }
             if !is_member && (is_database || is_implied("public") || is_implied("pg_catalog")) {
                 next += 2;
                 continue;
@@ -204,6 +219,13 @@ impl Bound {
         };
         located().unwrap_or(error)
     }
+}
+
+/// The names of a statement's `WITH` queries, in lower case, and perhaps some others.
+fn possible_with_names(words: &[&Token]) -> HashSet<String> {
+    let may_precede = |word: &Token| *word == Token::Comma || is_word(word, "with") || is_word(word, "recursive");
+    let named = words.windows(3).filter(|it| may_precede(it[0]) && (is_word(it[2], "as") || *it[2] == Token::LParen));
+    named.map(|it| word_of(it[1]).to_lowercase()).collect()
 }
 
 fn fragment_for(lexeme: &Lexeme, is_list: bool) -> Result<Fragment> {

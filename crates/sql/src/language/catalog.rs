@@ -1,6 +1,6 @@
 //! Name resolution for DataFusion's planner: one query's tables, and the functions and types that all queries share.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
@@ -103,6 +103,35 @@ impl Catalog {
             self.sources.values().flat_map(|source| source.schema.fields().iter().zip(source.table.schema().fields()));
         columns.map(|(planned, stored)| (planned.name().clone(), stored.name().clone()))
     }
+
+    /// Refuses a query that has the word `ID`, if a table has `id` before `ID`. Names have no case, so it would read `id`.
+    pub(super) fn refuse_second_spellings(&self, words: &HashSet<String>) -> Result<(), Error> {
+        self.sources.values().try_for_each(|source| refuse_second_spellings(source.table.schema().fields(), words))
+    }
+}
+
+fn refuse_second_spellings(fields: &[FieldRef], words: &HashSet<String>) -> Result<(), Error> {
+    let mut first_spellings = HashMap::new();
+    for field in fields {
+        let name = field.name();
+        let first = *first_spellings.entry(name.to_lowercase()).or_insert(name);
+        if first != name && words.contains(name) {
+            return Err(Error::refusal(format!(
+                "{name} would read {first}, since names have no case; write {first} for that, or \"{name}:1\" for the later column"
+            )));
+        }
+        match field.data_type() {
+            DataType::Struct(members) => refuse_second_spellings(members, words)?,
+            DataType::List(item)
+            | DataType::LargeList(item)
+            | DataType::FixedSizeList(item, _)
+            | DataType::Map(item, _) => {
+                refuse_second_spellings(std::slice::from_ref(item), words)?;
+            }
+            _ => {}
+        }
+    }
+    Ok(())
 }
 
 impl ContextProvider for Catalog {

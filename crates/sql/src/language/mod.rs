@@ -153,11 +153,12 @@ impl Query {
     }
 
     fn of(
-        Syntax { statement, mentioned, mut spellings, folded_fields, window_call }: Syntax,
+        Syntax { statement, mentioned, mut spellings, folded_fields, words, window_call }: Syntax,
         tables: &Tables,
         now: DateTime<Utc>,
     ) -> Result<Query> {
         let catalog = Catalog::new(&mentioned, tables)?;
+        catalog.refuse_second_spellings(&words)?;
         for (name, spelled) in catalog.spellings() {
             spellings.entry(name).or_insert(spelled);
         }

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{NullEquality, Result, ScalarValue};
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, FetchType, LogicalPlan, Operator, SkipType, Sort};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
 use super::WINDOWED;
@@ -30,6 +30,7 @@ pub(super) static OPTIMIZER: LazyLock<Optimizer> = LazyLock::new(|| {
         "eliminate_join" => Arc::new(Except { rule, at: reads_windows }),
         "eliminate_filter" => Arc::new(Except { rule, at: rejects_all_of_windows }),
         "extract_equijoin_predicate" => Arc::new(Except { rule, at: matches_nulls }),
+        "push_down_limit" => Arc::new(StopAtSorts(rule)),
         "decorrelate_lateral_join" => Arc::new(RemoveSubqueryNodes),
         _ => rule,
     });
@@ -120,6 +121,39 @@ impl OptimizerRule for Except {
 
     fn rewrite(&self, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         if (self.at)(&node) { Ok(Transformed::no(node)) } else { self.rule.rewrite(node, config) }
+    }
+}
+
+/// Pushes a limit into a sort, and no further. DataFusion would also choose the first rows below an outer join, where
+/// ties are broken in another order, so that pages would overlap.
+#[derive(Debug)]
+struct StopAtSorts(Arc<dyn OptimizerRule + Send + Sync>);
+
+impl OptimizerRule for StopAtSorts {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.0.apply_order()
+    }
+
+    fn rewrite(&self, node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let (mut below, mut fetches) = (&node, Vec::new());
+        while let LogicalPlan::Limit(limit) = below
+            && let (SkipType::Literal(0), FetchType::Literal(fetch)) = (limit.get_skip_type()?, limit.get_fetch_type()?)
+        {
+            fetches.extend(fetch);
+            below = &limit.input;
+        }
+        match below {
+            LogicalPlan::Sort(_) if fetches.is_empty() => Ok(Transformed::no(node)),
+            LogicalPlan::Sort(sort) => {
+                let fetch = fetches.into_iter().chain(sort.fetch).min();
+                Ok(Transformed::yes(LogicalPlan::Sort(Sort { fetch, ..sort.clone() })))
+            }
+            _ => self.0.rewrite(node, config),
+        }
     }
 }
 

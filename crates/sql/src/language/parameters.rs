@@ -34,12 +34,13 @@ pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<Stri
 
     // DataFusion infers nothing inside a call or a CASE, and takes a date plus an interval for a date. The casts that
     // coercion adds show what is really wanted there.
-    let mut note_decimal = |expr: &Expr| {
-        if let (Some(name), Some(wanted)) = parameter_in(expr)
-            && wanted.is_decimal()
-        {
-            decimals.insert(name.to_owned(), wanted.clone());
+    let mut local_times = HashMap::new();
+    let mut note_cast = |expr: &Expr| match parameter_in(expr) {
+        (Some(name), Some(wanted)) if wanted.is_decimal() => _ = decimals.insert(name.to_owned(), wanted.clone()),
+        (Some(name), Some(wanted @ DataType::Timestamp(_, None))) => {
+            _ = local_times.insert(name.to_owned(), wanted.clone())
         }
+        _ => {}
     };
     if let Ok(coerced) = arithmetic::coerce_like_duckdb(plan) {
         // As in PostgreSQL, the first comparison decides.
@@ -57,14 +58,18 @@ pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<Stri
                 }
             }
         })?;
-        for_each_expr(&coerced, &mut note_decimal)?;
+        for_each_expr(&coerced, &mut note_cast)?;
         if let Ok(analysed) = Analyzer::new().execute_and_check(coerced, &CONFIG, |_, _| check_or_unwind()) {
-            for_each_expr(&analysed, &mut note_decimal)?;
+            for_each_expr(&analysed, &mut note_cast)?;
         }
     }
     // Text would be rounded to the scale of a decimal beside it, whereas a numeric parameter keeps its own.
     for (name, decimal) in decimals {
         types.entry(name).or_default().get_or_insert(decimal);
+    }
+    // Text with an offset would be moved to UTC beside a record's time, whereas a timestamp parameter ignores its offset.
+    for (name, local_time) in local_times {
+        types.entry(name).or_insert(Some(local_time));
     }
     Ok(types.into_iter().filter_map(|(name, data_type)| Some((name, sql_type_name(&data_type?)))).collect())
 }

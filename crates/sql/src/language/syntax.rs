@@ -33,6 +33,8 @@ pub(crate) struct Syntax {
     pub spellings: HashMap<String, String>,
     /// The names after a dot that were not written in lower case, in lower case.
     pub folded_fields: HashSet<String>,
+    /// Every word of the text, as it was written.
+    pub words: HashSet<String>,
     /// The query's `TUMBLE` or `HOP` call, which has been replaced by a table in the statement.
     pub window_call: Option<WindowCall>,
 }
@@ -120,7 +122,11 @@ impl Syntax {
             let place = normalizer.places.get(table.table()).copied().unwrap_or(Span::empty());
             (table.table().to_owned(), place)
         });
+        let tokens = Tokenizer::new(&DuckDbDialect, sql).tokenize().map_err(ParserError::from)?;
+        let words =
+            tokens.into_iter().filter_map(|it| if let Token::Word(word) = it { Some(word.value) } else { None });
         Ok(Syntax {
+            words: words.collect(),
             mentioned: mentioned.collect(),
             statement,
             spellings: normalizer.spellings,
@@ -186,10 +192,23 @@ impl VisitorMut for Normalizer {
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
         match using::named_join_into_subquery(factor).and_then(|()| windows::replace(factor)) {
+            // All calls become one table, so even a call that nothing reads would choose the windows.
+            Ok(Some(call)) if self.window_call.as_ref().is_some_and(|earlier| *earlier != call) => {
+                let why = "A query can read its windows only once; make a query for each TUMBLE or HOP";
+                return ControlFlow::Break(Error::refusal_at(factor.span(), why));
+            }
             Ok(call) => self.window_call = call.or(self.window_call.take()),
             Err(error) => return ControlFlow::Break(error),
         }
-        if let TableFactor::Table { name, .. } = factor {
+        if let TableFactor::Table { name, alias, .. } = factor {
+            if let [_, ast::ObjectNamePart::Identifier(table)] = &name.0[..] {
+                alias.get_or_insert_with(|| ast::TableAlias {
+                    explicit: true,
+                    name: table.clone(),
+                    columns: Vec::new(),
+                    at: None,
+                });
+            }
             self.places.entry(macros::last_part(name).to_lowercase()).or_insert(name.span());
         }
         ControlFlow::Continue(())

@@ -15,7 +15,7 @@ pub const WINDOWED: &str = "a window";
 const USAGE: &str = "Write TUMBLE(stream, time_column, INTERVAL '1 minute'), or HOP(stream, time_column, slide, size) with two intervals";
 
 /// The arguments of a continuous query's `TUMBLE` or `HOP`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct WindowCall {
     /// The stream, in lower case.
     pub stream: String,

@@ -12,6 +12,7 @@ mod frames;
 mod tests;
 
 use std::fmt::Display;
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, ObjectStoreExt};
 use url::Url;
+use walkdir::WalkDir;
 
 pub use frames::{FrameReader, FrameWriter, is_damage};
 
@@ -222,8 +224,17 @@ impl SharedStore {
 
     /// The full keys of the objects at any depth below `prefix`, in order.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Failure> {
-        let keys = self.objects.list(Some(&path_of(prefix)?)).map_ok(|object| object.location.to_string());
-        let mut keys: Vec<String> = keys.try_collect().await.map_err(|error| failed("list", prefix, error))?;
+        let path = path_of(prefix)?;
+        let mut keys = match self.root.clone() {
+            Location::Folder(root) => {
+                let listed = tokio::task::spawn_blocking(move || keys_in_folder(&root, &path)).await;
+                listed.map_err(io::Error::other).flatten().map_err(|error| failed("list", prefix, error))?
+            }
+            Location::Store(_) => {
+                let keys = self.objects.list(Some(&path)).map_ok(|object| object.location.to_string());
+                keys.try_collect().await.map_err(|error| failed("list", prefix, error))?
+            }
+        };
         keys.sort_unstable();
         self.check_mounted().await.map(|()| keys)
     }
@@ -268,6 +279,27 @@ impl SharedStore {
         let _ = tokio::fs::remove_dir_all(folder.join(path_of(prefix)?.as_ref())).await;
         Ok(())
     }
+}
+
+/// The objects below `prefix`. [`LocalFileSystem`]'s own listing leaves out a file whose `stat` fails, for any reason,
+/// and its object would then pass for lost.
+fn keys_in_folder(root: &std::path::Path, prefix: &Path) -> io::Result<Vec<String>> {
+    let mut keys = Vec::new();
+    for found in WalkDir::new(root.join(prefix.as_ref())).min_depth(1).follow_links(true) {
+        match found.map_err(io::Error::from) {
+            Ok(found) if found.file_type().is_file() && !is_unfinished(&found.file_name().to_string_lossy()) => {
+                keys.extend(found.path().strip_prefix(root).map(|key| key.to_string_lossy().into_owned()));
+            }
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => {}
+        }
+    }
+    Ok(keys)
+}
+
+/// Whether this is the name that [`LocalFileSystem`] gives a file while it writes it, such as `result#1`.
+fn is_unfinished(name: &str) -> bool {
+    name.split_once('#').is_some_and(|(_, number)| !number.is_empty() && number.bytes().all(|it| it.is_ascii_digit()))
 }
 
 fn path_of(key: &str) -> Result<Path, Failure> {
