@@ -1,5 +1,7 @@
 """Which windows a continuous query is given, and which of them it publishes."""
 
+from contextlib import nullcontext, suppress
+
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -16,7 +18,7 @@ NO_MATCH = known_bug("windows-left-out-for-a-join")
 
 @pytest.fixture(scope="module")
 def loaded(tmp_path_factory):
-    """`s` has one record in each of two seconds, and `other` has three in the first. `watched` has the second's code."""
+    """`s` has a record in each of two seconds, and `other` has three in the first. Only the last is `watched`."""
     folder = tmp_path_factory.mktemp("calls")
     with stream(folder, lateness="1s", cluster_options={"nodes": 1}, idle="1s") as cluster:
         cluster.run("stream", "create", "other", schema=SCHEMA, time="ts", lateness="1s", idle="1s")
@@ -44,10 +46,8 @@ def first_rows(cluster, sql: str) -> list[dict]:
 )
 def test_a_with_query_that_nothing_reads_does_not_choose_the_windows(loaded, unused):
     sql = f"WITH used AS (SELECT count(*) AS n FROM {SECONDS}), spare AS (SELECT * FROM {unused}) SELECT * FROM used"
-    try:
+    with nullcontext() if unused == "watched" else suppress(RefusedError):
         assert first_rows(loaded, sql) == [{"n": 1}]
-    except RefusedError as refusal:
-        assert refusal.status == 400
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,16 @@
+# `--until-error` stops with the wrong groups if an aggregate is a later key of `ORDER BY`, or an `OFFSET` hides groups
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new
+- **Found by:** a tester of the core
+- **Tests:** `tests/sql/test_early_ranking.py::test_a_job_does_not_stop_with_rows_that_noise_has_picked`
+
+**How it showed.** Under `ORDER BY region DESC, sum(v) DESC LIMIT 3`, a job stopped with groups that are not in the exact answer, and
+with no `undecided`. Under `ORDER BY sum(v) DESC LIMIT 3` it went on, as [the guide](../../docs/estimates.md#--until-error) promises.
+The last page, `LIMIT 3 OFFSET 17` of 20 groups, was as wrong, and so was an `OFFSET` with no `LIMIT`.
+
+**Cause.** `Membership::of` looks only at a sort's first key, and so finds no ranking if that is a group's key. A ranking is judged only
+at its lower end, as if the rows that `OFFSET` skips were shown.
+
+**Tried.** Nothing yet. Such a query could count as depending on other groups, as one with a rank does, and so never stop early.

@@ -1,0 +1,28 @@
+"""A job that stops early has first decided which groups its `ORDER BY` and `LIMIT` show."""
+
+import numpy as np
+import pytest
+
+from support.bugs import known_bug
+from support.seeded_jobs import DRAG, ROWS, add, exact, write
+
+UNDECIDED = known_bug("estimates-ranking-by-a-later-key")
+
+
+@pytest.mark.parametrize(
+    "ranking",
+    [
+        pytest.param("sum(v) DESC LIMIT 3", id="control"),
+        pytest.param("region DESC, sum(v) DESC LIMIT 3", id="second_key", marks=UNDECIDED),
+        pytest.param("sum(v) DESC LIMIT 3 OFFSET 17", id="last_page", marks=UNDECIDED),
+    ],
+)
+def test_a_job_does_not_stop_with_rows_that_noise_has_picked(cluster_on, tmp_path, ranking):
+    """Charges and refunds nearly cancel, so a sample knows each group's count well, and nothing of its sum's rank."""
+    cluster, random = cluster_on("embedded"), np.random.default_rng(1)
+    groups = random.integers(0, 20, ROWS)
+    table = write(tmp_path / "t" / "0.parquet", k=groups, region=groups % 2, v=random.integers(-1000, 1001, ROWS))
+    add(cluster, "charges", table, sample_seed=1)
+    sql = f"SELECT region, k, count(*) AS n FROM charges WHERE {DRAG} GROUP BY region, k ORDER BY {ranking}"
+    last = cluster.api.run(sql, seed=1, every="10ms", until_error="10%")[-1]
+    assert last.get("undecided") or {row["k"] for row in last["rows"]} == exact(sql, charges=table).keys()
