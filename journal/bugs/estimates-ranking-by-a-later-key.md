@@ -1,6 +1,6 @@
 # `--until-error` stops with the wrong groups if an aggregate is a later key of `ORDER BY`, or an `OFFSET` hides groups
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the core
@@ -13,4 +13,7 @@ The last page, `LIMIT 3 OFFSET 17` of 20 groups, was as wrong, and so was an `OF
 **Cause.** `Membership::of` looks only at a sort's first key, and so finds no ranking if that is a group's key. A ranking is judged only
 at its lower end, as if the rows that `OFFSET` skips were shown.
 
-**Tried.** Nothing yet. Such a query could count as depending on other groups, as one with a rank does, and so never stop early.
+**Fix.** A cut by a later key that is estimated, by an `OFFSET`, or by a second `LIMIT` is never taken as decided. Every group that it drops
+counts as `undecided`.
+
+**Cost.** Such a job does not stop early, even if its ranks are far apart.

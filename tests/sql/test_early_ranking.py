@@ -3,18 +3,16 @@
 import numpy as np
 import pytest
 
-from support.bugs import known_bug
 from support.seeded_jobs import DRAG, ROWS, add, exact, write
-
-UNDECIDED = known_bug("estimates-ranking-by-a-later-key")
 
 
 @pytest.mark.parametrize(
     "ranking",
     [
         pytest.param("sum(v) DESC LIMIT 3", id="control"),
-        pytest.param("region DESC, sum(v) DESC LIMIT 3", id="second_key", marks=UNDECIDED),
-        pytest.param("sum(v) DESC LIMIT 3 OFFSET 17", id="last_page", marks=UNDECIDED),
+        pytest.param("region DESC, sum(v) DESC LIMIT 3", id="second_key"),
+        pytest.param("sum(v) DESC LIMIT 3 OFFSET 17", id="last_page"),
+        pytest.param("sum(v) DESC OFFSET 17", id="offset_alone"),
     ],
 )
 def test_a_job_does_not_stop_with_rows_that_noise_has_picked(cluster_on, tmp_path, ranking):

@@ -64,6 +64,7 @@ impl Membership {
         };
 
         let (mut conditions, mut ranking, mut depends_on_other_groups) = (Vec::new(), None, false);
+        let mut is_sorted_by_estimates = false;
         let mut lineage = Lineage::new(&node.schema);
         for (place, operator) in split.on_reducers.iter().chain(&split.on_coordinator).enumerate() {
             let uses_calls = |expr: &Expr| {
@@ -85,13 +86,17 @@ impl Membership {
                     conditions.push(condition.unwrap_or(Condition::Unknown));
                 }
                 LogicalPlan::Join(_) => conditions.push(Condition::Unknown),
-                LogicalPlan::Sort(sort) if ranking.is_none() => {
-                    if let Some((first, length)) = sort.expr.first().filter(|it| uses_calls(&it.expr)).zip(sort.fetch) {
-                        let key = formula(&first.expr).and_then(estimate);
+                LogicalPlan::Sort(sort) if sort.expr.iter().any(|key| uses_calls(&key.expr)) => {
+                    is_sorted_by_estimates = true;
+                    if let Some((first, length)) = sort.expr.first().zip(sort.fetch) {
+                        // Only one cut-off can be judged, and only by its first key.
+                        let is_judged = ranking.is_none() && uses_calls(&first.expr);
+                        let key = formula(&first.expr).filter(|_| is_judged).and_then(estimate);
                         depends_on_other_groups |= key.is_none();
                         ranking = key.map(|key| Ranking { key, is_descending: !first.asc, length });
                     }
                 }
+                LogicalPlan::Limit(_) if is_sorted_by_estimates => depends_on_other_groups = true,
                 _ => {}
             }
             lineage.pass(operator);
