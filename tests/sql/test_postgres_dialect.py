@@ -243,3 +243,13 @@ def test_a_timestamp_parameter_of_no_stated_type_keeps_its_time_of_day(judge, tm
     with judge.postgres() as connection:
         first = connection.execute(f"SELECT min(id) FROM hours WHERE at >= {bound}", ["2026-01-01 10:00:00+02"])
         assert first.fetchone() == (10,)
+
+
+@pytest.mark.parametrize(
+    "otherwise", [pytest.param("day", marks=known_bug("clients-untyped-instant-loses-its-offset")), "delivered"]
+)
+def test_a_parameter_beside_dates_and_instants_keeps_its_offset(judge, otherwise):
+    one = "SELECT TIMESTAMPTZ '2026-01-01 10:00:00+00' AS delivered, DATE '2026-01-01' AS day"
+    sql = f"SELECT count(*) FROM ({one}) AS one WHERE coalesce(delivered, {otherwise}) >= %s"
+    with judge.postgres() as connection:
+        assert connection.execute(sql, ["2026-01-01 11:00:00+02"]).fetchone() == (1,)

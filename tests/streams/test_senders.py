@@ -11,7 +11,7 @@ import termios
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -194,6 +194,47 @@ def test_stream_send_resumes_at_a_line_that_its_writer_left_unfinished(cluster, 
             os.kill(node.pid, signal.SIGCONT)
         assert sender.wait(60) != 0
         position = re.search(r"same input with `--resume (\S+)`", sender.stderr.read().decode())[1]
+    assert send(cluster, b"".join(lines), resume=position).returncode == 0
+    assert_each_once(cluster, len(lines))
+
+
+@pytest.mark.parametrize("signals", [pytest.param(2, marks=known_bug("clients-batch-sent-after-position")), 1])
+def test_stream_send_stores_nothing_beyond_the_position_that_it_prints(cluster, tmp_path, signals):
+    """The cluster's time arrives while the position is being printed, and the thread that prints it is then preempted."""
+    create_stream(cluster)
+    node, lines = cluster.nodes[0], [line(0), line(1)]
+    reading_end, full_pipe = os.pipe()
+    os.write(full_pipe, b" " * fcntl.fcntl(full_pipe, fcntl.F_SETPIPE_SZ, 4096))
+    command = cluster.firstlight.with_variables(TMPDIR=str(tmp_path))
+    pipes = {"stdin": subprocess.PIPE, "stderr": full_pipe, "bufsize": 0}
+    with (
+        gateway(cluster.api, lambda body: None) as url,
+        subprocess.Popen(
+            command.command("stream", "send", "s", cluster=url), env=command.environment(), **pipes
+        ) as sender,
+        open(reading_end) as errors,
+    ):
+        os.close(full_pipe)
+        sender.stdin.write(lines[0])
+        wait_until(lambda: stored(node.api) == 1, "the first line is stored")
+        time.sleep(0.5)
+        os.kill(node.pid, signal.SIGSTOP)
+        try:
+            sender.stdin.write(lines[1])
+            wait_until(lambda: unread(sender.stdin) == 0, "the second line is read")
+            for _ in range(signals):
+                sender.terminate()
+                time.sleep(1)
+        finally:
+            os.kill(node.pid, signal.SIGCONT)
+        for thread in Path(f"/proc/{sender.pid}/task").iterdir():
+            with suppress(ProcessLookupError, FileNotFoundError):
+                os.sched_setaffinity(int(thread.name), [min(os.sched_getaffinity(0))])
+                if (thread / "comm").read_text() == "signals\n":
+                    os.sched_setscheduler(int(thread.name), os.SCHED_IDLE, os.sched_param(0))
+        time.sleep(2)
+        position = re.search(r"same input with `--resume (\S+)`", errors.read())[1]
+        time.sleep(1)
     assert send(cluster, b"".join(lines), resume=position).returncode == 0
     assert_each_once(cluster, len(lines))
 

@@ -1,0 +1,12 @@
+# On the PostgreSQL port, a parameter loses its offset if it is compared with a mix of dates and instants
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new
+- **Found by:** a tester of the clients
+- **Tests:** `tests/sql/test_postgres_dialect.py::test_a_parameter_beside_dates_and_instants_keeps_its_offset`
+
+**How it showed.** With `delivered` a `timestamptz` of 10:00 UTC, `coalesce(delivered, promised_day) >= $1` was false for `2026-01-01 11:00:00+02`.
+It is true with that text as a literal, or as a `timestamptz` parameter. So with `CASE`, `greatest` and `nullif`.
+
+**Cause.** `parameter_types` infers `timestamp` for the parameter, although the expression is a `timestamptz`, and that type ignores an offset.
