@@ -200,7 +200,7 @@ def test_stream_send_resumes_at_a_line_that_its_writer_left_unfinished(cluster, 
 
 @pytest.mark.parametrize("signals", [pytest.param(2, marks=known_bug("clients-batch-sent-after-position")), 1])
 def test_stream_send_stores_nothing_beyond_the_position_that_it_prints(cluster, tmp_path, signals):
-    """The cluster's time arrives while the position is being printed, and the thread that prints it is then preempted."""
+    """The cluster's time arrives while the position is printed, and the thread that prints it is then preempted."""
     create_stream(cluster)
     node, lines = cluster.nodes[0], [line(0), line(1)]
     reading_end, full_pipe = os.pipe()
