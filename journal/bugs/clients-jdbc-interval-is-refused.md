@@ -1,4 +1,4 @@
-# JDBC's `getObject` and `getColumnType` fail on a column of intervals
+# JDBC's `getObject` fails on a column of intervals
 
 - **Status:** open
 - **Class:** 5

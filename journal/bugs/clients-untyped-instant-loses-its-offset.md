@@ -7,6 +7,6 @@
 - **Tests:** `tests/sql/test_postgres_dialect.py::test_a_parameter_beside_dates_and_instants_keeps_its_offset`
 
 **How it showed.** With `delivered` a `timestamptz` of 10:00 UTC, `coalesce(delivered, promised_day) >= $1` was false for `2026-01-01 11:00:00+02`.
-It is true with that text as a literal, or as a `timestamptz` parameter. So with `CASE`, `greatest` and `nullif`.
+It is true with that text as a literal, or as a `timestamptz` parameter. The parameter gets the same wrong type beside `CASE`, `greatest` and `nullif`.
 
 **Cause.** `parameter_types` infers `timestamp` for the parameter, although the expression is a `timestamptz`, and that type ignores an offset.
