@@ -8,7 +8,8 @@
 
 **How it showed.** Python read an answer of 2,000,000 rows through nginx 1.22 with `proxy_buffering off`, and the node was drained or
 killed meanwhile. In eight tries of eight the answer was `exact`, with no error or warning, and had 87,886 to 178,631 rows. With
-`proxy_http_version 1.1`, or with no fault, it had them all.
+`proxy_http_version 1.1`, or with no fault, it had them all. With every setting of the proxy at its default, `db.watch` of an ended
+job was cut in the same way, four times of four.
 
 **Cause.** Unless it is told otherwise, that proxy asks in HTTP/1.0, where a body ends when its connection does. So it cannot tell
 that the node broke off, and ends its own reply properly. Arrow's reader takes a stream that stops between two batches for a whole

@@ -2,10 +2,15 @@
 
 import time
 
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.machines import SMALL
-from support.scans import answer, create, deliver
+from support.scans import PER_SECOND, answer, create, deliver, windows
 from support.streams import scan, wait_for_records
 
 SLOW = f"SELECT count(*) AS n, sum(length({'md5(' * 30}depot || id{')' * 30})) AS digits FROM scans"
@@ -28,3 +33,23 @@ def test_a_running_query_of_a_sampled_stream_outlives_a_move(tmp_path):
 
         cluster.run("table", "wait", "scans")
         assert answer(cluster.api, "SELECT sum(id) AS ids FROM scans") == [{"ids": sum(range(ROWS))}]
+
+
+@pytest.mark.parametrize(
+    "place", ["cluster", pytest.param("moved", marks=known_bug("windows-move-fails-running-query"))]
+)
+def test_a_running_query_of_a_table_of_windows_outlives_a_move(tmp_path, place):
+    pq.write_table(pa.table({"id": range(ROWS)}), tmp_path / "numbers.parquet")
+    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
+        cluster.add_table("numbers", tmp_path / "numbers.parquet")
+        create(cluster.api, "1m", idle="1s")
+        cluster.api.submit(PER_SECOND, name="busy", since="start")
+        deliver(cluster.api, [scan(0, time.time() - 3600)], "0")
+        assert windows(cluster.api, "busy", 1, 60)[0]
+        digits = f"length({'md5(' * 30}(n + id)::VARCHAR{')' * 30})"
+        job = cluster.api.submit(f"SELECT sum({digits}) AS digits FROM numbers, busy", small_rows=1000)
+        cluster.down()
+        cluster.folder = cluster.folder.rename(tmp_path / place)
+        cluster.up()
+        *_, last = cluster.api.watch(job)
+        assert last.get("rows", last) == [{"digits": 32 * ROWS}]
