@@ -1,0 +1,17 @@
+# A `stat` that fails for a moment refuses an `--output` for good
+
+- **Status:** open
+- **Class:** 5
+- **Reported as:** new
+- **Found by:** a tester of the promises, in [the fourteenth audit](../audit/runs.md)
+- **Tests:** `tests/faults/test_failed_stats.py::test_an_output_outlives_failed_stats`
+
+**How it showed.** While some of one node's `statx` calls gave `EIO`, a submit with a good `output` got 400, "cannot write to …: No
+such file or directory". A fault must give 503, so that the client tries again (P33). Nothing was lost or written.
+
+**Cause.** `resolve` in `output/allowed.rs` takes any error but `NotFound` to mean that the path exists, and `admit` makes every
+error of `resolve` permanent. `check_vacant` takes any error to mean that the path is free.
+
+**Tried.** Nothing yet.
+
+**Cost.** None.
