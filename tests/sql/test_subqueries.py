@@ -1,5 +1,8 @@
 """Subqueries, joins and totals keep their meaning when the planner rearranges them."""
 
+import pytest
+
+from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -307,4 +310,18 @@ def test_control(judge, sql):
         WHERE dt::VARCHAR LIKE '%00:00:00'""",
 )
 def test_a_filter_on_a_union_of_three_reads_each_branch_s_own_column(judge, sql):
+    judge.check(sql)
+
+
+NO_ROW = known_bug("sql-group-by-all-beside-a-subquery")
+
+
+@cases(
+    control="SELECT 'late' kind, count(*) / 8 FROM t WHERE id > 99 GROUP BY ALL",
+    share=pytest.param(
+        "SELECT 'late' kind, count(*) / (SELECT count(*) FROM t) FROM t WHERE id > 99 GROUP BY ALL", marks=NO_ROW
+    ),
+    beside=pytest.param("SELECT (SELECT max(y) FROM u), count(*) FROM t WHERE id > 99 GROUP BY ALL", marks=NO_ROW),
+)
+def test_group_by_all_with_no_column_to_group_by_is_a_total(judge, sql):
     judge.check(sql)

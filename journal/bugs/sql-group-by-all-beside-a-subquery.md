@@ -1,0 +1,15 @@
+# A total under `GROUP BY ALL` has no row for an empty input, if its select list has a constant and a subquery
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new
+- **Found by:** a tester of the core
+- **Tests:** `tests/sql/test_subqueries.py::test_group_by_all_with_no_column_to_group_by_is_a_total`
+
+**How it showed.** When no row matched, `SELECT 'late', count(*) / (SELECT count(*) FROM t) FROM t WHERE ... GROUP BY ALL` gave no row.
+DuckDB gives `late` and 0, and so does Firstlight with a number in place of the subquery. An uncorrelated subquery can itself be the constant.
+
+**Cause.** `has_only_aggregates_and_constants` in `group_by.rs` gives up on any select list with a subquery, since an aggregate in one may be
+the subquery's own. DataFusion then groups by the constants.
+
+**Tried.** Nothing yet. The search for aggregates and columns could stay out of subqueries, but must still tell a correlated one from a constant.
