@@ -8,9 +8,9 @@
 
 **How it showed.** Under `ORDER BY region DESC, sum(v) DESC LIMIT 3`, a job stopped with groups that are not in the exact answer, and
 with no `undecided`. Under `ORDER BY sum(v) DESC LIMIT 3` it went on, as [the guide](../../docs/estimates.md#--until-error) promises.
-The last page, `LIMIT 3 OFFSET 17` of 20 groups, was as wrong, and so was an `OFFSET` with no `LIMIT`.
+The last page, `LIMIT 3 OFFSET 17` of 20 groups, was as wrong, and so were an `OFFSET` with no `LIMIT`, and a second ranking of a subquery's top rows.
 
-**Cause.** `Membership::of` looks only at a sort's first key, and so finds no ranking if that is a group's key. A ranking is judged only
+**Cause.** `Membership::of` looks only at a sort's first key, and so finds no ranking if that is a group's key. Only the lowest ranking is judged, and only
 at its lower end, as if the rows that `OFFSET` skips were shown.
 
 **Tried.** Nothing yet. Such a query could count as depending on other groups, as one with a rank does, and so never stop early.
