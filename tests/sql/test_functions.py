@@ -217,3 +217,11 @@ def test_a_digest_that_is_used_as_bytes_is_right_or_refused(judge, sql):
 )
 def test_the_rarest_forms(judge, sql):
     judge.check(sql)
+
+
+@cases(
+    control="SELECT lpad(s, -1, 'x') FROM t",
+    column=pytest.param("SELECT lpad(s, -1, s) FROM t WHERE s <> ''", marks=known_bug("sql-constant-negative-padding")),
+)
+def test_padding_to_a_constant_negative_length_gives_nothing(judge, sql):
+    judge.check(sql)

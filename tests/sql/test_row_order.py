@@ -170,3 +170,13 @@ def test_pages_of_a_sorted_join_neither_repeat_a_row_nor_miss_one(judge, join):
     pages = [row for offset in range(0, 40, 10) for row in judge.ask(f"{sql} LIMIT 10 OFFSET {offset}")]
     assert len(set(pages)) == 40
     assert pages == judge.ask(sql)[:40]
+
+
+@cases(
+    control="SELECT id, unnest([k, x]) item FROM t ORDER BY id",
+    hidden=pytest.param(
+        "SELECT unnest([k, x]) item FROM t ORDER BY id", marks=known_bug("sql-hidden-sort-key-of-unnest")
+    ),
+)
+def test_unnested_rows_are_sorted_by_any_column(judge, sql):
+    judge.check(sql)
