@@ -1,6 +1,6 @@
 # On the PostgreSQL port, a parameter loses its offset if it is compared with a mix of dates and instants
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -10,3 +10,7 @@
 It is true with that text as a literal, or as a `timestamptz` parameter. The parameter gets the same wrong type beside `CASE`, `greatest` and `nullif`.
 
 **Cause.** `parameter_types` infers `timestamp` for the parameter, although the expression is a `timestamptz`, and that type ignores an offset.
+
+**Fix.** A parameter that was taken for a `timestamp`, and that its first comparison casts to a `timestamptz`, has that type.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A `stat` that fails for a moment refuses an `--output` for good
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** a tester of the promises, in [the fourteenth audit](../audit/runs.md)
@@ -12,6 +12,6 @@ such file or directory". A fault must give 503, so that the client tries again (
 **Cause.** `resolve` in `output/allowed.rs` takes any error but `NotFound` to mean that the path exists, and `admit` makes every
 error of `resolve` permanent. `check_vacant` takes any error to mean that the path is free.
 
-**Tried.** Nothing yet.
+**Fix.** An I/O error, a stale handle or a timeout there is a temporary failure, so the client tries again.
 
 **Cost.** None.

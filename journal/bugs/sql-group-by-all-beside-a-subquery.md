@@ -12,4 +12,5 @@ DuckDB gives `late` and 0, and so does Firstlight with a number in place of the 
 **Cause.** `has_only_aggregates_and_constants` in `group_by.rs` gives up on any select list with a subquery, since an aggregate in one may be
 the subquery's own. DataFusion then groups by the constants.
 
-**Tried.** Nothing yet. The search for aggregates and columns could stay out of subqueries, but must still tell a correlated one from a constant.
+**Tried.** An item that has an aggregate outside its subqueries is now no key, which mends the share above. An item that is only a
+subquery is still a key. A correlated one must be, and the text alone does not tell the two apart.

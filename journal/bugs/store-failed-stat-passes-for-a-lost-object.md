@@ -1,6 +1,6 @@
 # A `stat` that fails in a shared folder can give a reader another version of a window, or fail a query
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the promises, in [the fourteenth audit](../audit/runs.md)
@@ -15,6 +15,6 @@ first gets the dead coordinator's copy, which differs from the published one if 
 of its first two `stat` calls fails, for any reason. `blobs::get` and `window_store::epoch_starts` take that listing as whole.
 By reading, so does `surviving_parts`, which could then leave a file that is there out of its table while a loss is being accepted.
 
-**Tried.** Nothing yet. Listing a folder with `read_dir`, and passing on every error but `NotFound`, should mend it.
+**Fix.** A folder is listed by its own walk, which passes on every error but that a file has gone.
 
-**Cost.** None.
+**Cost.** None: it makes fewer `stat` calls.

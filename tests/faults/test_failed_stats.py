@@ -11,19 +11,13 @@ from pathlib import Path
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.events import parse_events
 from support.live_stream import SCHEMA, eventually, restart_every_node, send_live, windows
 from support.processes import kill
 
 OUTAGE_S = 15
-
-
-def cases(entry: str) -> pytest.MarkDecorator:
-    return pytest.mark.parametrize(
-        "fails", [pytest.param(True, id="stat fails", marks=known_bug(entry)), pytest.param(False, id="control")]
-    )
+FAILS_OR_NOT = pytest.mark.parametrize("fails", [True, False], ids=["stat fails", "control"])
 
 
 @pytest.fixture
@@ -79,7 +73,7 @@ def kill_before_publishing(cluster: Cluster, job: str) -> int:
     return seq
 
 
-@cases("store-failed-stat-passes-for-a-lost-object")
+@FAILS_OR_NOT
 def test_a_query_outlives_failed_stats(node, tmp_path, fails):
     (tmp_path / "t.csv").write_text("id\n1\n")
     node.add_table("t", tmp_path / "t.csv")
@@ -88,7 +82,7 @@ def test_a_query_outlives_failed_stats(node, tmp_path, fails):
     assert '"rows":[{"n":1}]' in lines, errors
 
 
-@cases("store-failed-stat-passes-for-a-lost-object")
+@FAILS_OR_NOT
 def test_a_window_is_the_same_for_a_reader_whose_stats_fail(node, fails):
     """A coordinator dies with a window saved and not published. The reducer gives other bytes each time, so a reader that
     gets the dead coordinator's copy shows."""
@@ -109,7 +103,7 @@ def test_a_window_is_the_same_for_a_reader_whose_stats_fail(node, fails):
     assert read == published, errors
 
 
-@cases("programs-failed-stat-refuses-an-output")
+@FAILS_OR_NOT
 def test_an_output_outlives_failed_stats(node, tmp_path, fails):
     target = tmp_path / "outputs" / "monday"
     _, errors = run_in_outage(node, str(target) if fails else None, "sql", "SELECT 1 AS n", output=target)

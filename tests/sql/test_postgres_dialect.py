@@ -252,9 +252,7 @@ def test_an_alias_may_be_called_public(judge, alias):
         assert connection.execute(sql).fetchone() == others
 
 
-@pytest.mark.parametrize(
-    "otherwise", [pytest.param("day", marks=known_bug("clients-untyped-instant-loses-its-offset")), "delivered"]
-)
+@pytest.mark.parametrize("otherwise", ["day", "delivered"])
 def test_a_parameter_beside_dates_and_instants_keeps_its_offset(judge, otherwise):
     one = "SELECT TIMESTAMPTZ '2026-01-01 10:00:00+00' AS delivered, DATE '2026-01-01' AS day"
     sql = f"SELECT count(*) FROM ({one}) AS one WHERE coalesce(delivered, {otherwise}) >= %s"

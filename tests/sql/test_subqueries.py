@@ -318,9 +318,7 @@ NO_ROW = known_bug("sql-group-by-all-beside-a-subquery")
 
 @cases(
     control="SELECT 'late' kind, count(*) / 8 FROM t WHERE id > 99 GROUP BY ALL",
-    share=pytest.param(
-        "SELECT 'late' kind, count(*) / (SELECT count(*) FROM t) FROM t WHERE id > 99 GROUP BY ALL", marks=NO_ROW
-    ),
+    share="SELECT 'late' kind, count(*) / (SELECT count(*) FROM t) FROM t WHERE id > 99 GROUP BY ALL",
     beside=pytest.param("SELECT (SELECT max(y) FROM u), count(*) FROM t WHERE id > 99 GROUP BY ALL", marks=NO_ROW),
 )
 def test_group_by_all_with_no_column_to_group_by_is_a_total(judge, sql):

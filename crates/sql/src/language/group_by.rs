@@ -3,7 +3,9 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, SelectItem, Value, visit_expressions};
+use datafusion::sql::sqlparser::ast::{
+    Expr, GroupByExpr, Select, SelectItem, Value, visit_expressions, visit_expressions_mut,
+};
 
 use super::rows::is_row;
 use super::{aggregates, macros};
@@ -76,8 +78,18 @@ fn has_only_aggregates_and_constants(projection: &[SelectItem]) -> bool {
     let is_subquery = |expr: &Expr| matches!(expr, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. });
     let is_expression =
         |item: &SelectItem| matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. });
-    // An aggregate in a subquery may be the subquery's own.
-    projection.iter().all(|item| is_expression(item) && !has(item, is_subquery))
-        && projection.iter().any(|item| has(item, is_aggregate))
-        && projection.iter().all(|item| has(item, is_aggregate) || !has(item, is_column))
+    // An aggregate in a subquery may be the subquery's own, and a subquery may read this query's columns.
+    let is_total = |item: &SelectItem| {
+        let mut outer = item.clone();
+        let _: ControlFlow<()> = visit_expressions_mut(&mut outer, |expr| {
+            if is_subquery(expr) {
+                *expr = Expr::value(Value::Null);
+            }
+            ControlFlow::Continue(())
+        });
+        has(&outer, is_aggregate)
+    };
+    projection.iter().all(is_expression)
+        && projection.iter().any(is_total)
+        && projection.iter().all(|item| is_total(item) || !(has(item, is_column) || has(item, is_subquery)))
 }

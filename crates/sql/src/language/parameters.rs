@@ -49,8 +49,12 @@ pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<Stri
             for (operand, peer) in compared_in(expr) {
                 if let (Some(name), cast_to) = parameter_in(operand)
                     && compared.insert(name.to_owned())
-                    && let Some(found @ Some(DataType::Date32)) = types.get_mut(name)
-                    && matches!(cast_to, Some(DataType::Timestamp(..)))
+                    && let Some(found) = types.get_mut(name)
+                    && matches!(
+                        (&*found, cast_to),
+                        (Some(DataType::Date32), Some(DataType::Timestamp(..)))
+                            | (Some(DataType::Timestamp(_, None)), Some(DataType::Timestamp(_, Some(_))))
+                    )
                     // A peer that was cast too is a real date, as in `day BETWEEN $1 AND now()`.
                     && !matches!(peer, Expr::Cast(_))
                 {

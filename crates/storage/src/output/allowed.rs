@@ -77,7 +77,8 @@ impl AllowedOutputs {
         // Every path outside gets the same refusal, which so tells nothing of the node's files.
         let nearest = path.ancestors().find_map(|folder| resolve(folder).ok());
         nearest.as_deref().filter(is_allowed).ok_or_else(elsewhere)?;
-        let resolved = resolve(path).map_err(|error| refusal(&error.to_string()))?;
+        let resolved =
+            resolve(path).map_err(|error| passing(path, &error).unwrap_or_else(|| refusal(&error.to_string())))?;
         crate::secrets::check(&resolved).map_err(|error| refusal(&error.to_string()))?;
         if !is_allowed(&resolved.as_path()) {
             return Err(elsewhere());
@@ -114,15 +115,24 @@ pub(super) fn resolve(path: &Path) -> io::Result<PathBuf> {
         (Err(error), Some(parent), Some(name)) if error.kind() == ErrorKind::NotFound => {
             Ok(resolve(parent)?.join(name))
         }
+        (Err(error), ..) => Err(error),
         _ => path.canonicalize(),
     }
 }
 
 pub(super) fn check_vacant(target: &Path) -> Result<(), Failure> {
-    if target.symlink_metadata().is_err() {
-        return Ok(());
+    match target.symlink_metadata() {
+        Ok(_) => Err(super::objects::occupied(target.display())),
+        Err(error) => passing(target, &error).map_or(Ok(()), Err),
     }
-    Err(super::objects::occupied(target.display()))
+}
+
+/// The failure for an error that comes of the file system's health, and says nothing of the path.
+fn passing(target: &Path, error: &io::Error) -> Option<Failure> {
+    const EIO: i32 = 5;
+    let is_passing = matches!(error.kind(), ErrorKind::StaleNetworkFileHandle | ErrorKind::TimedOut)
+        || error.raw_os_error() == Some(EIO);
+    is_passing.then(|| Failure::Transient(format!("cannot look at {}: {error}; check its disk", target.display())))
 }
 
 fn named_like_the_marker(target: &str) -> Failure {
