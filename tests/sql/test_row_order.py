@@ -2,6 +2,7 @@
 
 import pytest
 
+from support.bugs import known_bug
 from support.judge import cases
 
 
