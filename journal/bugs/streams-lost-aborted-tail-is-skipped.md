@@ -16,4 +16,4 @@ messages. The table had 299 rows of 400, and nothing said so. The build before t
 **Cost.** A sequencer that starts also reads the aborted messages after its last record.
 
 **Attacked.** A tester restarted a node after a committed transaction, an aborted one of 90,000 messages, an open one, empty messages and 35 small aborts.
-The stream never stopped wrongly, and its counts were right. A partition that has had no record [is still not checked](streams-lost-aborted-start-is-skipped.md).
+The stream never stopped wrongly, and its counts were right. A partition that has had no record [was still not checked](streams-lost-aborted-start-is-skipped.md).

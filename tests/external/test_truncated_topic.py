@@ -6,6 +6,7 @@ import time
 from contextlib import suppress
 
 import pytest
+from confluent_kafka import TopicPartition
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource, OffsetSpec
 
 from support.bugs import known_bug
@@ -131,10 +132,7 @@ def test_a_topic_that_loses_an_aborted_transaction_is_read_whole_or_stops_its_st
     assert stops_before(api, 499) or answer(api, "SELECT count(*) AS n FROM scans") == [{"n": 400}]
 
 
-@pytest.mark.parametrize(
-    "is_lost",
-    [pytest.param(True, marks=known_bug("streams-lost-aborted-start-is-skipped")), pytest.param(False, id="control")],
-)
+@pytest.mark.parametrize("is_lost", [True, pytest.param(False, id="control")])
 def test_a_topic_that_loses_its_only_transaction_is_read_whole_or_stops_its_stream(tmp_path, monkeypatch, is_lost):
     """The transaction was aborted, so the stream has had no record."""
     alone = "transaction.state.log.replication.factor=1\ntransaction.state.log.min.isr=1\n"
@@ -165,3 +163,28 @@ def test_a_topic_that_loses_its_only_transaction_is_read_whole_or_stops_its_stre
         send(kafka.producer(enable_idempotence=False), range(200, 500))
         api = nodes.start("a")
         assert stops_before(api, 499) or answer(api, "SELECT count(*) AS n FROM scans") == [{"n": 300}]
+
+
+@pytest.mark.parametrize("is_lost", [True, pytest.param(False, id="control")])
+def test_a_topic_whose_records_have_expired_is_still_checked_for_a_lost_transaction(read_topic, is_lost):
+    kafka, nodes, api, segment = read_topic
+    surviving_bytes, producer = segment.stat().st_size, kafka.producer(transactional_id="aborts")
+    producer.init_transactions()
+    producer.begin_transaction()
+    send(producer, range(100, 200))
+    producer.abort_transaction()
+    wait_until(lambda: kafka.offsets(OffsetSpec.latest())["theirs", 0] == 201, "the abort has been logged")
+    wait_until(lambda: status(api)["partitions"][0]["lag_messages"] == 0, "the transaction has been passed over")
+    nodes.stop("a")
+
+    if is_lost:
+        (broker,) = kafka.brokers
+        broker.kill()
+        os.truncate(segment, surviving_bytes)
+        broker.start()
+        wait_until(kafka.is_whole, "Kafka is up again")
+    send(kafka.producer(enable_idempotence=False), range(200, 500))
+    admin = kafka.admin()
+    (deletion,) = admin.delete_records([TopicPartition("theirs", 0, 150)]).values()
+    deletion.result()
+    assert stops_before(nodes.start("a"), 499) == is_lost

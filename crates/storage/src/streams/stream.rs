@@ -219,18 +219,28 @@ impl Stream {
         Ok(rows)
     }
 
-    /// Why the stream must stop, if its existing topic no longer holds what `last` read from it. A topic that was cut
-    /// short and has grown again has the same id and offsets, so only its contents tell. It blocks.
-    pub fn check_not_rewritten(&self, partition: u32, last: &Decision) -> Result<Option<String>, Failure> {
-        let holds_range = || {
-            let log = self.log(partition).clone();
-            let (first, end) = objects::wait(async move { log.bounds().await })?;
-            Ok::<_, Failure>(first <= last.from.offset && last.to.offset <= end)
-        };
-        // If the range has expired, nothing can be compared. If the log is still short, its reader will say so.
-        if !holds_range()? {
+    /// Why the stream must stop, if its existing topic no longer holds what was read from it. A topic that was cut short
+    /// and has grown again has the same id and offsets, so only its contents tell. The first of `ranges` that has not
+    /// expired is compared. It blocks.
+    pub fn check_not_rewritten(&self, partition: u32, mut ranges: Vec<Decision>) -> Result<Option<String>, Failure> {
+        ranges.retain(|range| range.from.offset < range.to.offset);
+        if ranges.is_empty() {
             return Ok(None);
         }
+        let bounds = || {
+            let log = self.log(partition).clone();
+            objects::wait(async move { log.bounds().await })
+        };
+        let (first, end) = bounds()?;
+        // Whatever is left of a range without records must still have none.
+        for empty in ranges.iter_mut().filter(|range| range.from.counts == range.to.counts) {
+            empty.from.offset = empty.from.offset.max(first);
+        }
+        // If all have expired, nothing can be compared. If the log is still short, its reader will say so.
+        let is_held = |range: &Decision, (first, end)| {
+            (first..range.to.offset).contains(&range.from.offset) && range.to.offset <= end
+        };
+        let Some(last) = ranges.iter().find(|range| is_held(range, (first, end))) else { return Ok(None) };
         let why = match self.rebuild(partition, &mut *self.log(partition).reader(last.from.offset)?, last) {
             Err(Failure::Permanent(why)) => why,
             outcome => return outcome.map(|_| None),
@@ -238,7 +248,7 @@ impl Stream {
         // Compaction changes old offsets too, and skips nothing new.
         let (logs, topic) = (self.log_store.clone(), self.entry.topic().name);
         let may_be_compacted = objects::wait(async move { logs.backend().inspect(&topic).await })?.may_be_compacted();
-        Ok((!may_be_compacted && holds_range()?).then(|| {
+        Ok((!may_be_compacted && is_held(last, bounds()?)).then(|| {
             format!(
                 "{why}. The stream has stopped rather than skip records: its table can still be queried, and a new \
                  stream can read what the topic holds now"

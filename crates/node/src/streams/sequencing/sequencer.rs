@@ -50,8 +50,8 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
     driver.check_topic()?;
     // A reader that sees its log cut short fails, so that case comes through here too.
     if owned.stream.definition().topic.is_some()
-        && let Some(last) = owned.wait(last_chunk_with_records(owned, driver.sequencer.head()))?
-        && let Some(why) = owned.stream.check_not_rewritten(owned.partition, &last)?
+        && let ranges = owned.wait(ranges_to_compare(owned, driver.sequencer.head()))?
+        && let Some(why) = owned.stream.check_not_rewritten(owned.partition, ranges)?
     {
         return Err(driver.halt(why));
     }
@@ -102,23 +102,27 @@ async fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), Failu
     Ok((Sequencer::resume(stream.rules(), head, pages.iter().flat_map(|page| page.iter())), version))
 }
 
-/// The last decision that has any record, unless its page is gone. It is stretched over the empty ones that follow it,
-/// whose offsets held only aborted messages and markers.
-async fn last_chunk_with_records(owned: &OwnedPartition, head: &Head) -> Result<Option<Decision>, Failure> {
-    let last_in = |page: &[Decision]| page.iter().rfind(|it| it.from.counts != head.position.counts).cloned();
-    let mut last = last_in(&head.page);
+/// The last decision that has any record, and then the first of the empty ones that follow it, if their pages are kept.
+/// Each is stretched to the head, over offsets that held only aborted messages and markers.
+async fn ranges_to_compare(owned: &OwnedPartition, head: &Head) -> Result<Vec<Decision>, Failure> {
+    let split = |page: &[Decision]| {
+        let (before, empty) = page.split_at(page.partition_point(|it| it.from.counts != head.position.counts));
+        (before.last().cloned(), empty.first().cloned())
+    };
+    let (mut last, mut first_empty) = split(&head.page);
     let earlier_pages = head.page.first().filter(|_| last.is_none()).map_or(0, |first| first.from.seq / PAGE_DECISIONS);
     let (mut low, mut high) = (0, earlier_pages);
     while low < high {
         let middle = low.midpoint(high);
-        match owned.stream.page(owned.partition, middle).await.map(|page| last_in(&page)) {
-            Ok(None) => high = middle,
-            Ok(found) => (last, low) = (found, middle + 1),
+        match owned.stream.page(owned.partition, middle).await.map(|page| split(&page)) {
+            Ok((None, empty)) => (first_empty, high) = (empty, middle),
+            Ok((found, empty)) => (last, first_empty, low) = (found, empty.or(first_empty), middle + 1),
             Err(Failure::Permanent(_)) => low = middle + 1,
             Err(failure) => return Err(failure),
         }
     }
-    Ok(last.map(|last| Decision { to: Position { offset: head.position.offset, ..last.to }, ..last }))
+    let stretch = |it: Decision| Decision { to: Position { offset: head.position.offset, ..it.to }, ..it };
+    Ok(last.into_iter().chain(first_empty).map(stretch).collect())
 }
 
 /// A head that is stored with a full page writes that page to the shared store, and the next head drops it. So the
