@@ -20,5 +20,5 @@ or if the new messages have the same counts and leave the greatest event time as
 
 **Attacked.** A tester upgraded two nodes from the build before, and then killed, paused or restarted them, or deleted records, 57 times, under topics with transactions,
 bad records, brokers' timestamps, retention and compaction. No stream stopped, every count was exact, and a cut was also noticed by a node that had only been paused.
-But a topic that [is no longer compacted stops its stream](streams-once-compacted-topic-stops.md), and [a lost aborted transaction goes unnoticed](streams-lost-aborted-tail-is-skipped.md).
+But a topic that [was no longer compacted stopped its stream](streams-once-compacted-topic-stops.md), and [a lost aborted transaction goes unnoticed](streams-lost-aborted-tail-is-skipped.md).
 By reading, an upgrade from 96875c7 stops a stream whose last chunk has a value that is now refused, such as `1e999`.

@@ -4,6 +4,7 @@ import json
 import os
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from confluent_kafka import TopicPartition
@@ -92,23 +93,60 @@ def read_topic(tmp_path, monkeypatch):
         yield kafka, nodes, api, segment
 
 
-@known_bug("streams-once-compacted-topic-stops")
-def test_a_topic_that_is_no_longer_compacted_does_not_stop_its_stream(read_topic):
-    kafka, nodes, _, segment = read_topic
-    nodes.stop("a")
+def compact_once(kafka: Kafka, segment: Path, newer: range) -> None:
+    """Compacts `segment` under these `newer` records, and then turns compaction off."""
     whole_bytes = segment.stat().st_size
     configure(kafka, {"cleanup.policy": "compact", "segment.ms": "100", "min.cleanable.dirty.ratio": "0.01"})
 
     def is_compacted() -> bool:
-        send(kafka.producer(), range(100, 101))
+        send(kafka.producer(), newer)
         with suppress(FileNotFoundError):
             return segment.stat().st_size < whole_bytes / 2
         return False
 
     wait_until(is_compacted, "the first segment has been compacted")
     configure(kafka, {"cleanup.policy": "delete"})
+
+
+def test_a_topic_that_is_no_longer_compacted_does_not_stop_its_stream(read_topic):
+    kafka, nodes, _, segment = read_topic
+    nodes.stop("a")
+    compact_once(kafka, segment, range(100, 101))
     send(kafka.producer(), range(200, 300))
     assert not stops_before(nodes.start("a"), 299)
+
+
+@known_bug("streams-wholly-compacted-chunk-stops")
+def test_a_topic_whose_last_chunk_was_all_compacted_away_does_not_stop_its_stream(read_topic):
+    kafka, nodes, _, segment = read_topic
+    nodes.stop("a")
+    # These replace every key, in a segment that is closed before the first cleaning.
+    configure(kafka, {"segment.ms": "1"})
+    send(kafka.producer(), range(100, 110))
+    send(kafka.producer(), range(110, 111))
+    compact_once(kafka, segment, range(110, 111))
+    send(kafka.producer(), range(200, 300))
+    assert not stops_before(nodes.start("a"), 299)
+
+
+@pytest.mark.parametrize("committed", [0, 50])
+def test_a_topic_that_grows_again_with_fewer_records_is_not_taken_for_compacted(read_topic, committed):
+    """An aborted transaction takes the rest of the offsets that were read."""
+    kafka, nodes, _, segment = read_topic
+    nodes.stop("a")
+    (broker,) = kafka.brokers
+    broker.kill()
+    os.truncate(segment, 0)
+    broker.start()
+    wait_until(kafka.is_whole, "Kafka is up again")
+    send(kafka.producer(enable_idempotence=False), range(100, 100 + committed))
+    producer = kafka.producer(transactional_id="aborts")
+    producer.init_transactions()
+    producer.begin_transaction()
+    send(producer, range(200, 300))
+    producer.abort_transaction()
+    send(kafka.producer(enable_idempotence=False), range(300, 301))
+    assert stops_before(nodes.start("a"), 300)
 
 
 def test_a_topic_that_loses_an_aborted_transaction_is_read_whole_or_stops_its_stream(read_topic):

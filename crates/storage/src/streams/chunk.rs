@@ -164,7 +164,7 @@ impl ChunkBuilder<'_> {
     }
 
     /// Returns the rows of a chunk that has been decided, or `None` if the messages no longer yield that decision.
-    pub(super) fn replay(mut self, decision: &Decision) -> Result<Option<ChunkRows>, Failure> {
+    pub(super) fn replay(&mut self, decision: &Decision) -> Result<Option<ChunkRows>, Failure> {
         self.end_batch().map_err(|error| self.failure(&error))?;
         // Each rule makes late every record that the one before does, and of the others makes `future` every one that
         // it does. So if two yield the decision's counts, they yield the same rows.

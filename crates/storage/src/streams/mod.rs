@@ -29,6 +29,7 @@ mod decisions;
 mod log;
 mod pins;
 mod recovery;
+mod remnant;
 mod salvage;
 mod shared_read;
 mod sparse;

@@ -241,9 +241,16 @@ impl Stream {
             (first..range.to.offset).contains(&range.from.offset) && range.to.offset <= end
         };
         let Some(last) = ranges.iter().find(|range| is_held(range, (first, end))) else { return Ok(None) };
-        let why = match self.rebuild(partition, &mut *self.log(partition).reader(last.from.offset)?, last) {
+        let replayed = self.read_range(partition, &mut *self.log(partition).reader(last.from.offset)?, last);
+        let why = match replayed {
+            Ok(mut builder) => {
+                if builder.replay(last)?.is_some() || self.is_remnant(partition, last, builder)? {
+                    return Ok(None);
+                }
+                self.rewritten(last)
+            }
             Err(Failure::Permanent(why)) => why,
-            outcome => return outcome.map(|_| None),
+            Err(failure) => return Err(failure),
         };
         // Compaction changes old offsets too, and skips nothing new.
         let (logs, topic) = (self.log_store.clone(), self.entry.topic().name);
@@ -258,6 +265,17 @@ impl Stream {
 
     /// Replays a decision's range of the log, and checks that it yields what the sequencer recorded.
     fn rebuild(&self, partition: u32, reader: &mut dyn Reader, decision: &Decision) -> Result<ChunkRows, Failure> {
+        let rows = self.read_range(partition, reader, decision)?.replay(decision)?;
+        rows.ok_or_else(|| Failure::Permanent(self.rewritten(decision)))
+    }
+
+    /// Gathers the messages that a decision's range of the log holds now.
+    fn read_range(
+        &self,
+        partition: u32,
+        reader: &mut dyn Reader,
+        decision: &Decision,
+    ) -> Result<ChunkBuilder<'_>, Failure> {
         let Decision { from, to, duplicates, .. } = decision;
         let (mut builder, mut offset) = (ChunkBuilder::new(self), from.offset);
         let backoff = &self.views[partition as usize].replay_backoff;
@@ -281,14 +299,16 @@ impl Stream {
             let now = objects::wait(async move { logs.backend().describe(&topic).await })?;
             self.replaced(now).map_or(Ok(()), |why| Err(Failure::Permanent(why)))?;
         }
-        builder.replay(decision)?.ok_or_else(|| {
-            Failure::Permanent(format!(
-                "offsets {} to {} in the log of the stream {} no longer hold what they did: check whether its topic \
-                 is compacted, or has had an unclean election",
-                from.offset,
-                to.offset,
-                self.name()
-            ))
-        })
+        Ok(builder)
+    }
+
+    fn rewritten(&self, decision: &Decision) -> String {
+        format!(
+            "offsets {} to {} in the log of the stream {} no longer hold what they did: check whether its topic is \
+             compacted, or has had an unclean election",
+            decision.from.offset,
+            decision.to.offset,
+            self.name()
+        )
     }
 }
