@@ -16,7 +16,7 @@ just the missing heartbeat marker, so nothing could tell that a loss had been ac
 writer acts on that count once, before it writes a checkpoint. It replaces each missing part with the files that the store's old checkpoint
 has for those rows, and with a gap for the rest, so rows keep their numbers. The same write of the manifest adds a row to `NAME_rejected`.
 A continuous query that needs a gap's rows fails. A file that is missing at any other time is never dropped: queries of its table fail, as
-does `table list`, until it is back. [One case is still open](store-accepted-copy-loses-its-last-seconds.md).
+does `table list`, until it is back. [One case was fixed later](store-accepted-copy-loses-its-last-seconds.md).
 
 **Cost.** The cluster's record and a manifest may end with a count, and a manifest may list gaps. A table writer reads one more key as it starts.
 

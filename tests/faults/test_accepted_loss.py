@@ -11,7 +11,6 @@ from pathlib import Path
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.machines import SMALL, Nodes
 from support.processes import wait_until
@@ -136,7 +135,6 @@ def test_an_old_stores_file_that_was_merged_away_is_read_again_though_the_stream
     assert f"lost {records} of its records" in str(answer(cluster.api, NOTES))
 
 
-@known_bug("store-accepted-copy-loses-its-last-seconds")
 def test_an_old_stores_file_that_is_newer_than_its_checkpoint_is_read_again(cluster, tmp_path):
     create(cluster.api, "1h", partitions=1, idle="1h")
     store_record(cluster, 0)
@@ -147,6 +145,27 @@ def test_an_old_stores_file_that_is_newer_than_its_checkpoint_is_read_again(clus
     restore_and_accept(cluster, backup)
     store_record(cluster, MERGED_AT)
     assert answer(cluster.api, IDS) == [{"id": 0}, {"id": MERGED_AT}]
+
+
+def test_an_old_stores_unlisted_files_give_each_record_once_though_one_is_doubled_and_one_is_torn(cluster, tmp_path):
+    create(cluster.api, "1h", partitions=1, idle="1h")
+    written: list[Path] = []
+    for number in range(3):
+        store_record(cluster, number)
+        written += files(cluster) - set(written)
+    backup = back_up(cluster, tmp_path)
+    shutil.rmtree(next(backup.glob("streams/*")) / "checkpoints", ignore_errors=True)
+    doubled, torn, _ = (backup / file.relative_to(cluster.store_folder) for file in written)
+    # A writer that was replaced may have stored the same rows, and never committed them.
+    shutil.copy(doubled, doubled.with_name("0-0-0.parquet"))
+    torn.write_bytes(torn.read_bytes()[:100])
+    for number in range(3, MERGED_AT):
+        store_record(cluster, number)
+    wait_until(lambda: len(files(cluster)) > MERGED_AT, "the files have been merged")
+    restore_and_accept(cluster, backup)
+    store_record(cluster, MERGED_AT)
+    assert answer(cluster.api, IDS) == [{"id": 0}, {"id": 2}, {"id": MERGED_AT}]
+    assert f"lost {MERGED_AT - 2} of its records" in str(answer(cluster.api, NOTES))
 
 
 @pytest.mark.parametrize(

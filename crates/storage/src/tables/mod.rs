@@ -66,6 +66,7 @@ pub use self::sample::{
     Census, EXAMINED_ROWS, Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen,
     Segment, SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows, decoded_bytes,
 };
+pub(crate) use self::seal::SealedFooter;
 pub use self::seal::finish_sealed;
 pub use self::statistics::ColumnStatistics;
 pub(crate) use self::text::JsonColumns;

@@ -18,10 +18,11 @@ use firstlight_model::Failure;
 use parquet::arrow::ArrowWriter;
 use parquet::errors::ParquetError;
 use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{KeyValue, ParquetMetaDataReader};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::files::OpenFile;
+use super::files::{Folder, OpenFile};
 use super::index::Block;
 
 const MAGIC: u64 = u64::from_le_bytes(*b"flseal01");
@@ -60,6 +61,30 @@ pub fn finish_sealed(mut writer: ArrowWriter<Vec<u8>>) -> Result<Bytes, ParquetE
     file.put_u64_le(hash_of(&file[index_start as usize..], &footer));
     file.extend(footer);
     Ok(file.into())
+}
+
+/// What the footer of a file that Firstlight wrote says of the whole file.
+pub(crate) struct SealedFooter {
+    pub(crate) rows: u64,
+    pub(crate) file_bytes: u64,
+    entries: Vec<KeyValue>,
+}
+
+impl SealedFooter {
+    /// Reads the footer of the file at `location`, and checks it against the seal. It blocks.
+    pub(crate) fn read(location: &str) -> Result<SealedFooter, Failure> {
+        let (folder, files) = Folder::list_managed(location)?;
+        let file = folder.open(files.first().ok_or_else(|| Failure::Permanent(format!("{location} is gone")))?)?;
+        verify_footer(&file)?;
+        let footer = ParquetMetaDataReader::new().parse_and_finish(&file).map_err(|error| file.failure(error))?;
+        let entries = footer.file_metadata().key_value_metadata().cloned().unwrap_or_default();
+        Ok(SealedFooter { rows: footer.file_metadata().num_rows() as u64, file_bytes: file.size_bytes(), entries })
+    }
+
+    /// What the file's writer stored under `key`.
+    pub(crate) fn value(&self, key: &str) -> Option<&str> {
+        self.entries.iter().find(|entry| entry.key == key)?.value.as_deref()
+    }
 }
 
 /// Fails if the file's footer is not what was written.

@@ -13,6 +13,7 @@
 
 mod manifest;
 mod memory;
+mod unlisted;
 mod writer;
 
 use std::collections::HashSet;
@@ -197,7 +198,8 @@ impl Stream {
     /// stream is newer than that copy, its tables are created again.
     async fn surviving_parts(&self, partition: u32, manifest: &Manifest) -> Result<[Vec<TablePart>; 2], Failure> {
         let stored = HashSet::from_iter(self.stores.store.list(&format!("streams/{}", self.id())).await?);
-        let earlier = self.checkpointed_manifest(partition, &stored).await?;
+        let mut earlier = self.checkpointed_manifest(partition, &stored).await?;
+        self.add_unlisted_files(partition, &mut earlier, manifest.position.counts.rows(), &stored).await?;
         let mut surviving: [Vec<TablePart>; 2] = Default::default();
         for kind in StreamTable::BOTH {
             if !stored.contains(&kind.key(self.id(), FIRST_FILE)) {
@@ -299,7 +301,9 @@ fn overlapping<Piece>(
     })
 }
 
-async fn off_the_runtime(work: impl FnOnce() -> Result<Table, Failure> + Send + 'static) -> Result<Table, Failure> {
+async fn off_the_runtime<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+) -> Result<T, Failure> {
     let outcome = tokio::task::spawn_blocking(work).await;
     outcome.map_err(|error| Failure::Transient(format!("cannot index a stream's table: {error}")))?
 }

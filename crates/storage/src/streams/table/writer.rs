@@ -21,6 +21,7 @@ use parquet::schema::types::ColumnPath;
 
 use super::StreamTable;
 use super::manifest::{FULL_BYTES, Manifest, Merge, TablePart, merged, next_merge};
+use super::unlisted::first_row_entry;
 use crate::meta::Version;
 use crate::streams::recovery::Checkpoint;
 use crate::streams::{ChunkBuilder, ChunkRows, Stream, decode, encode, fenced_put};
@@ -186,8 +187,13 @@ impl TableWriter {
         check_store()?;
         let mut written = Vec::new();
         for kind in StreamTable::BOTH {
-            let Some(buffer) = self.buffers[kind as usize].take() else { continue };
+            let Some(mut buffer) = self.buffers[kind as usize].take() else { continue };
             let (name, rows) = (self.next_name("parquet"), buffer.rows);
+            let first_row: u64 = self.manifest.parts[kind as usize].iter().map(|part| part.rows).sum();
+            // Decisions fix the numbers of records, but not those of salvaged rows or of notes among the rejected lines.
+            if kind == StreamTable::Records && first_row + rows == self.position.counts.rows() {
+                buffer.writer.append_key_value_metadata(first_row_entry(first_row));
+            }
             let bytes = self.store_file(kind, &name, buffer)?;
             written.push(kind.key(self.stream.id(), &name));
             let full_bytes = self.full_bytes();
