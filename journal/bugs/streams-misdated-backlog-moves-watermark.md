@@ -1,10 +1,10 @@
 # Misdated records in a backlog with brokers' timestamps make good records late
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](streams-slow-broker-makes-records-future.md)
-- **Tests:** `tests/external/test_topic_clocks.py::test_misdated_records_in_a_backlog_with_brokers_timestamps_make_no_other_late`
+- **Tests:** `tests/external/test_topic_clocks.py::test_misdated_records_in_a_backlog_with_brokers_timestamps_make_no_other_late`, `tests/external/test_topic_clocks.py::test_a_broker_with_a_slow_clock_does_not_hold_the_watermark_of_a_busy_stream`
 
 **How it showed.** A topic with `LogAppendTime` got records in order, each a minute after its time. In their midst were two chunks of records
 that were dated well over `--ahead` after their arrival. Read as a backlog, all 20 good records that followed were late. The build from before
@@ -13,6 +13,11 @@ that fix made the misdated ones `future`, and none late.
 **Cause.** A record whose time has passed when it is read is now on time, whatever the broker's timestamp. So it moves the watermark, as far as
 that timestamp, which is ahead of any records that lag their arrival by more than `--lateness`.
 
-**Tried.** Weighed, and not built: such records could count in their windows without moving the watermark. But with a slow broker every record is
-one of them, and no window would close. Nothing in a backlog tells the two apart. The fix stays, since the old bug took every record of a slow
-broker out of its windows, and topics with producers' timestamps already behave like this.
+**Fix.** A record that is dated over `--ahead` after its broker's timestamp counts in its window, but does not move the watermark. With a slow
+broker every record is such a one, and nothing in a backlog tells the two apart. The sequencer's heartbeat does: what is read after a heartbeat
+arrived after it, by the cluster's clock. So a record is also believed if it is dated at most `--ahead` and 3 s after the last heartbeat.
+A doubted record makes a heartbeat due: without that, the first build of this fix held the watermark of a busy stream with a slow broker for
+ever. Timings and replays are as they were.
+
+**Cost.** If a broker is slow by more than `--ahead`, the windows of a backlog stay open until all of it has been read, and three newer
+records have come or the stream is idle.

@@ -17,4 +17,4 @@ A replay tries the old rule too, so that stored decisions yield the rows that th
 producers' timestamps.
 
 **Attacked.** A tester reran its test, and read one backlog with this build and the one before. The replay of an earlier build's decisions
-was only read. The fix caused a bug: [misdated records can now make good ones late](streams-misdated-backlog-moves-watermark.md).
+was only read. The fix caused a bug: [misdated records could make good ones late](streams-misdated-backlog-moves-watermark.md).

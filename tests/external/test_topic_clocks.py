@@ -3,13 +3,13 @@
 import json
 import subprocess
 import time
+from datetime import datetime
 from pathlib import Path
 
 import pytest
 from confluent_kafka.admin import NewTopic
 
 from faults.chaos.rigs import FAKETIME
-from support.bugs import known_bug
 from support.kafka import running_kafka
 from support.machines import Nodes, wrong_clock
 from support.processes import wait_until
@@ -36,6 +36,35 @@ def test_a_broker_with_a_slow_clock_makes_no_record_future(tmp_path, monkeypatch
             wait_until(lambda: tabled(api) == 3, "the table has every record")
             found = answer(api, "SELECT _timing FROM scans ORDER BY id")
             assert [row["_timing"] for row in found] == ["on_time", "on_time", "future"]
+
+
+def test_a_broker_with_a_slow_clock_does_not_hold_the_watermark_of_a_busy_stream(tmp_path, monkeypatch):
+    for name, value in (wrong_clock("-5m") | {"FAKETIME_FORCE_MONOTONIC_FIX": "0"}).items():
+        monkeypatch.setenv(name, value)
+    with running_kafka(tmp_path / "kafka", size=1, controllers=1) as kafka:
+        monkeypatch.undo()
+        admin = kafka.admin()
+        topic = NewTopic("theirs", 1, 1, config={"message.timestamp.type": "LogAppendTime"})
+        admin.create_topics([topic])["theirs"].result()
+        wait_until(kafka.is_whole, "the topic is there")
+        producer, began_s = kafka.producer(), time.time()
+
+        def send() -> None:
+            producer.produce("theirs", json.dumps(scan(0, time.time())))
+            assert producer.flush() == 0
+
+        def has_watermark_moved() -> bool:
+            send()
+            watermark = status(api)["watermark"]
+            return watermark is not None and datetime.fromisoformat(watermark).timestamp() > began_s
+
+        for _ in range(10):
+            send()
+        with Nodes(tmp_path, kafka=kafka.addresses) as nodes:
+            api = nodes.start("a")
+            create(api, "2s", topic="theirs", ahead="1s", idle="1h")
+            wait_until(has_watermark_moved, "the watermark has passed the backlog")
+            assert status(api)["records"]["future"] == 0
 
 
 def test_a_stream_that_is_created_at_a_fast_node_trusts_no_producer_from_then_on(tmp_path):
@@ -66,13 +95,7 @@ def test_a_stream_that_is_created_at_a_fast_node_trusts_no_producer_from_then_on
         assert status(api)["records"]["on_time"] == 21
 
 
-@pytest.mark.parametrize(
-    "is_misdated",
-    [
-        pytest.param(True, marks=known_bug("streams-misdated-backlog-moves-watermark")),
-        pytest.param(False, id="control"),
-    ],
-)
+@pytest.mark.parametrize("is_misdated", [True, pytest.param(False, id="control")])
 def test_misdated_records_in_a_backlog_with_brokers_timestamps_make_no_other_late(tmp_path, is_misdated):
     """Records reach the topic in order, a minute after their time. In their midst, some are dated 8 s after arrival."""
     with running_kafka(tmp_path / "kafka", size=1, controllers=1) as kafka:

@@ -220,6 +220,8 @@ pub struct EventTimes {
     pub medians: Vec<Micros>,
     /// A time by which some message of the chunk had not yet been acknowledged, and so nor had any later one.
     pub arrived: Option<Micros>,
+    /// The least and the greatest time of the records that count in windows, but must not move the watermark.
+    pub doubted: Option<(Micros, Micros)>,
 }
 
 impl EventTimes {
@@ -235,7 +237,18 @@ impl EventTimes {
         self.arrived = self.arrived.max(Some(arrival.earliest));
     }
 
-    /// The least and the greatest of the times.
+    /// Adds a time that is on time, but may be misdated.
+    pub fn push_doubted(&mut self, time: Micros) {
+        self.doubted =
+            Some(self.doubted.map_or((time, time), |(least, greatest)| (least.min(time), greatest.max(time))));
+    }
+
+    /// The least and the greatest time of all that are on time, doubted or not.
+    pub fn whole_span(&self) -> Option<(Micros, Micros)> {
+        self.span().into_iter().chain(self.doubted).reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)))
+    }
+
+    /// The least and the greatest of the times that are not doubted.
     pub fn span(&self) -> Option<(Micros, Micros)> {
         self.times.iter().copied().min().zip(self.times.iter().copied().max())
     }

@@ -72,6 +72,8 @@ pub struct Sequencer {
     may_have_overdue: bool,
     /// Whether that chunk has a [`BatchId::NOTICE`].
     has_notice: bool,
+    /// Whether a record has been doubted since the last heartbeat. A new one would vouch for a slow broker's records.
+    has_doubts: bool,
     /// A probe, and the end that the log gave.
     confirmed: Option<(Probe, u64)>,
     /// When the partition may next be probed for silence.
@@ -117,6 +119,7 @@ impl Sequencer {
             latest_arrival: MIN_TIME,
             may_have_overdue: false,
             has_notice: false,
+            has_doubts: false,
             confirmed: None,
             next_probe: MIN_TIME,
         }
@@ -125,6 +128,12 @@ impl Sequencer {
     /// The head to store.
     pub fn head(&self) -> &Head {
         &self.head
+    }
+
+    /// The time at which the next messages may be taken to have arrived, if their broker's timestamps are earlier. They
+    /// came after the last heartbeat, so this is about now, unless they are a backlog.
+    pub fn presumed_arrival(&self) -> Micros {
+        self.head.caught_up.saturating_add(OUTAGE_MIN)
     }
 
     /// If the batch could repeat one whose key has expired, the time since which the stored decisions before
@@ -221,6 +230,7 @@ impl Sequencer {
         let mut to = Position { seq: from.seq + 1, offset, ..classified };
         // A probe takes effect only once the log has been read up to the end that it confirmed.
         let probe = self.confirmed.take_if(|&mut (_, end)| offset >= end).map(|(probe, _)| probe);
+        self.has_doubts = probe.is_none() && (self.has_doubts || chunk.doubted.is_some());
         if !chunk.times.is_empty() {
             self.weigh_first_batches(chunk, clock);
             self.front.follow(chunk, self.rules.lateness, clock.saturating_sub(self.active).clamp(0, SENDER_PAUSE));
@@ -248,7 +258,7 @@ impl Sequencer {
         let conflicts = std::mem::take(&mut self.conflicts);
         (self.latest_arrival, self.may_have_overdue, self.has_notice) = (MIN_TIME, false, false);
         let keys = self.keys.decide(from.seq, clock);
-        let decision = Decision { from, to, times: chunk.span(), clock, duplicates, conflicts, keys };
+        let decision = Decision { from, to, times: chunk.whole_span(), clock, duplicates, conflicts, keys };
         self.record(decision.clone());
         self.head.keys_from = self.keys.first_seq().unwrap_or(to.seq);
         Some(decision)
@@ -292,7 +302,7 @@ impl Sequencer {
         let lacks_bound = self.rules.is_external || self.head.position.watermark == MIN_TIME;
         let is_waiting = self.first_arrived.is_some() && self.is_unsettled();
         let is_wait_over = is_waiting && (self.head.caught_up + 1..=clock).contains(&self.first_batch_deadline());
-        let is_due = is_heartbeat || (lacks_bound && is_held_back) || is_wait_over;
+        let is_due = is_heartbeat || (lacks_bound && is_held_back) || is_wait_over || self.has_doubts;
         (is_due && self.confirmed.is_none()).then_some(Probe { asked: clock, reached: None })
     }
 

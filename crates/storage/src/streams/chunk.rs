@@ -97,6 +97,8 @@ pub struct ChunkBuilder<'a> {
     bytes: usize,
     /// The least that a record takes, however few values it has.
     row_bytes: usize,
+    /// See [`ChunkBuilder::presume_arrival`].
+    presumed_arrival: Micros,
 }
 
 impl ChunkBuilder<'_> {
@@ -113,7 +115,14 @@ impl ChunkBuilder<'_> {
             rows: 0,
             bytes: 0,
             row_bytes: sparse::row_bytes(&stream.declared),
+            presumed_arrival: MIN_TIME,
         }
+    }
+
+    /// A record that is dated too far ahead of its broker's timestamp is misdated, or its broker is slow. It moves the
+    /// watermark only if it could have arrived at `time` instead. The rows do not depend on this.
+    pub fn presume_arrival(&mut self, time: Micros) {
+        self.presumed_arrival = time;
     }
 
     /// Whether the chunk should end here.
@@ -273,17 +282,20 @@ impl ChunkBuilder<'_> {
                 && let Some(&(mut arrival, rows)) = messages.next()
             {
                 // A broker's clock may be slow, so only the time of reading shows that a record is dated too far ahead.
+                let mut trusted_until = Micros::MAX;
                 if rules.is_external && rule == TimingRule::Current {
+                    trusted_until = arrival.latest.max(self.presumed_arrival).saturating_add(rules.ahead);
                     arrival.latest = clock;
                 }
                 let (first, arrival) = (timings.len(), arrival.no_later_than(clock));
                 let times = &times[first..][..rows];
                 position.classify(rules, arrival, times, |timing| timings.push(timing as i32));
                 let judged = times.iter().zip(&timings[first..]);
-                on_time.push(
-                    arrival,
-                    judged.filter(|(_, timing)| **timing == Timing::OnTime as i32).map(|(&time, _)| time),
-                );
+                let counted = judged.filter(|(_, timing)| **timing == Timing::OnTime as i32).map(|(&time, _)| time);
+                on_time.push(arrival, counted.clone().filter(|&time| time <= trusted_until));
+                if trusted_until < Micros::MAX {
+                    counted.filter(|&time| time > trusted_until).for_each(|time| on_time.push_doubted(time));
+                }
                 if rule == TimingRule::MovingWatermark {
                     let reached = position.greatest.min(arrival.earliest);
                     position.watermark = position.watermark.max(reached.saturating_sub(rules.lateness));

@@ -247,6 +247,7 @@ impl SequencerDriver<'_> {
             }
         }
         let sequencer = &mut self.sequencer;
+        builder.presume_arrival(sequencer.presumed_arrival());
         let (rows, classified, times) = builder.finish(sequencer.head().position, clock)?;
         if !is_alone && sequencer.is_beginning(&times) {
             sequencer.check_beginning(&times, &other_heads(owned)?, clock);
