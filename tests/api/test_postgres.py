@@ -20,7 +20,6 @@ import pytest
 from psycopg import errors
 
 from support import data, endless
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.processes import kill, wait_until
 
@@ -366,7 +365,7 @@ def test_jdbc_prepares_again_when_a_tables_columns_change(firstlight, tmp_path, 
     [
         ("sender's city", "recipient's city"),
         ("forecast(kg)", "forecast(m3)"),
-        pytest.param(("'kg'", "'m3'"), marks=known_bug("clients-prepared-twice-quoted-columns-swap")),
+        ("'kg'", "'m3'"),
     ],
 )
 def test_a_prepared_statement_notices_that_columns_with_odd_names_have_swapped(firstlight, tmp_path, names):
@@ -382,3 +381,16 @@ def test_a_prepared_statement_notices_that_columns_with_odd_names_have_swapped(f
             cluster.add_table("t", table)
             result = session.exec_prepared(b"all", [])
             assert b"cached plan" in result.error_message or result.get_value(0, 0) == b"1"
+
+
+def test_a_statement_with_parameters_notices_that_quoted_columns_have_swapped(firstlight, tmp_path):
+    (table := tmp_path / "t.csv").write_text("'kg','m3'\n1,2\n")
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=1) as cluster:
+        cluster.add_table("t", table)
+        with psycopg.connect(cluster.nodes[0].postgres, password=cluster.api.token, autocommit=True) as connection:
+            session = connection.pgconn
+            session.prepare(b"some", b"SELECT * FROM t WHERE 'a' = $1")
+            assert session.describe_prepared(b"some").fname(0) == b"'kg'"
+            table.write_text("'m3','kg'\n2,1\n")
+            cluster.add_table("t", table)
+            assert b"cached plan" in session.exec_prepared(b"some", [b"a"]).error_message

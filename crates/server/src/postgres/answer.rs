@@ -17,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::error::{COLUMNS_CHANGED, Error, Result, code};
 use super::rows::PendingRows;
+use super::statement::{Bound, BoundValues};
 use super::types::Field;
 use super::values::Value;
 use crate::admission::Quotas;
@@ -50,6 +51,7 @@ pub(super) struct JobAnswer {
     job: JobHandle,
     /// The column types that the client has been told to expect.
     described: Vec<Field>,
+    values: BoundValues,
     events: mpsc::Receiver<Delivery>,
     /// Notices that are waiting to be sent. They go before the rows.
     notices: VecDeque<String>,
@@ -72,7 +74,7 @@ impl JobAnswer {
     pub(super) async fn start(
         runner: JobRunner,
         user: String,
-        sql: String,
+        Bound { sql, values, .. }: Bound,
         until_error: Option<Fraction>,
         described: Vec<Field>,
     ) -> Result<JobAnswer> {
@@ -91,6 +93,7 @@ impl JobAnswer {
                 runner,
                 job,
                 described,
+                values,
                 events,
                 notices: VecDeque::new(),
                 rows: PendingRows::default(),
@@ -158,7 +161,8 @@ impl JobAnswer {
     async fn on_event(&mut self, Delivery { event, more_rows }: Delivery) -> Result<()> {
         let answer = match event.decode()? {
             Event::Started(started) => {
-                return check_columns(&Vec::from_iter(started.columns.into_iter().map(Field::from)), &self.described);
+                let found = Vec::from_iter(started.columns.into_iter().map(Field::from));
+                return check_columns(&found, &self.described, &self.values);
             }
             Event::Estimate(_) => {
                 self.lost_at = None;
@@ -224,14 +228,12 @@ impl Drop for JobAnswer {
 }
 
 /// Fails if the columns differ from those that the client was told, as when a table has been replaced since.
-pub(super) fn check_columns(found: &[Field], described: &[Field]) -> Result<()> {
-    // A computed column's name may hold a parameter's value, as a string or a cast. Other names count if they have moved.
-    let may_hold_a_value = |name: &str| {
-        name.matches('\'').count() >= 2 || ["cast(null ", "cast([] "].iter().any(|it| name.to_lowercase().contains(it))
-    };
+pub(super) fn check_columns(found: &[Field], described: &[Field], values: &BoundValues) -> Result<()> {
+    // A computed column's name may hold a parameter's value. Other names count if they have moved.
     let is_same = |(new, old): (&Field, &Field)| {
-        let has_moved =
-            new.name != old.name && !may_hold_a_value(&old.name) && found.iter().any(|other| other.name == old.name);
+        let has_moved = new.name != old.name
+            && !values.may_rename(&old.name, &new.name)
+            && found.iter().any(|other| other.name == old.name);
         new.pg_type.oid() == old.pg_type.oid() && !has_moved
     };
     (found.len() == described.len() && found.iter().zip(described).all(is_same))

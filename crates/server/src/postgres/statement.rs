@@ -5,6 +5,7 @@
 //!
 //! The text is edited rather than parsed and printed, so that an error's position can be traced back to it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use sqlparser::dialect::PostgreSqlDialect;
@@ -63,6 +64,29 @@ pub(crate) struct Bound {
     pub(crate) sql: String,
     /// For each fragment, its range of characters in `sql`, and its offset in the client's text.
     origins: Vec<(Range<usize>, usize)>,
+    pub(crate) values: BoundValues,
+}
+
+/// How the values of a statement's parameters begin, by which they are recognised in the names of computed columns.
+#[derive(Clone, Default)]
+pub(crate) struct BoundValues(BTreeSet<Option<String>>);
+
+impl BoundValues {
+    /// The start of each piece of `sql` that follows a quote.
+    fn after_quotes(sql: &str) -> impl DoubleEndedIterator<Item = String> {
+        let pieces = sql.split_once('\'').into_iter().flat_map(|(_, rest)| rest.split('\''));
+        pieces.map(|piece| piece[..piece.floor_char_boundary(32)].to_lowercase())
+    }
+
+    /// Whether these values may be why a column that was described as `old` is now named `new`.
+    pub(crate) fn may_rename(&self, old: &str, new: &str) -> bool {
+        // NULL and the empty list have no quotes, and a long name may have lost them.
+        let hides_a_value = |name: &str| {
+            ["cast(null ", "cast([] ", " bytes left out "].iter().any(|it| name.to_lowercase().contains(it))
+        };
+        let shows_a_value = || Self::after_quotes(new).rev().skip(1).any(|start| self.0.contains(&Some(start)));
+        !self.0.is_empty() && (hides_a_value(old) || hides_a_value(new) || shows_a_value())
+    }
 }
 
 /// A token, where it starts, and how it was written.
@@ -161,7 +185,8 @@ impl Statement {
     /// Puts the [literals](super::parameters::literal) in place of the parameters. A parameter that has none stays as
     /// `$N`, for the planner to infer its type.
     pub(crate) fn bind(&self, literals: &[String]) -> Result<Bound> {
-        let (mut bound, mut length) = (Bound { sql: String::new(), origins: Vec::new() }, 0);
+        let (mut bound, mut length) =
+            (Bound { sql: String::new(), origins: Vec::new(), values: BoundValues::default() }, 0);
         for (origin, fragment) in &self.fragments {
             let text = match fragment {
                 Fragment::Sql(text) => text,
@@ -169,7 +194,10 @@ impl Statement {
                     &respelling::numeric_for(literals.get(*index).map_or("", String::as_str))
                 }
                 Fragment::Parameter { index, .. } => &match literals.get(*index) {
-                    Some(literal) => format!(" {literal} "),
+                    Some(literal) => {
+                        bound.values.0.insert(BoundValues::after_quotes(literal).next());
+                        format!(" {literal} ")
+                    }
                     None => format!("${}", index + 1),
                 },
             };

@@ -121,6 +121,7 @@ impl Session<'_> {
                 check_columns(
                     cursor.fields.as_deref().unwrap_or_default(),
                     portal.fields.as_deref().unwrap_or_default(),
+                    &cursor.bound.values,
                 )?;
                 cursor.formats = portal.formats.clone();
                 let count = self.put_rows(&mut cursor, rows_max).await?;
@@ -210,19 +211,18 @@ impl Session<'_> {
     async fn open(&mut self, portal: &Portal, described: Vec<Field>) -> Result<RowSource> {
         let runner = &self.backend.runner;
         let user = &self.caller.user;
-        let sql = portal.bound.sql.clone();
         let rows = match portal.kind {
             StatementKind::Query => {
-                let answer =
-                    JobAnswer::start(runner.clone(), user.clone(), sql, self.settings.until_error(), described);
+                let (bound, until_error) = (portal.bound.clone(), self.settings.until_error());
+                let answer = JobAnswer::start(runner.clone(), user.clone(), bound, until_error, described);
                 return Ok(RowSource::Job(Box::new(self.unless_cancelled(answer).await?)));
             }
             StatementKind::Catalog => {
                 let (fields, rows) = self.query_catalog(&portal.bound).await?;
-                check_columns(&fields, &described).map(|()| rows)?
+                check_columns(&fields, &described, &portal.bound.values).map(|()| rows)?
             }
             StatementKind::Explain => {
-                let submission = Submission { sql: Some(sql), ..Submission::default() };
+                let submission = Submission { sql: Some(portal.bound.sql.clone()), ..Submission::default() };
                 let text = self.unless_cancelled(runner.jobs.explain(user, submission)).await?;
                 Vec::from_iter(text.lines().map(|line| vec![line.into()])).into()
             }
