@@ -2,13 +2,13 @@
 
 import numpy as np
 
-from support.bugs import known_bug
 from support.seeded_jobs import DRAG, ROWS, add, early, write
 
 WRAPPING = {
     "remainder": "count(*) % 1000",
     "spelled_out": "count(*) - 1000 * (count(*) // 1000)",
     "sine": "sin(sum(v))",
+    "beside_a_large_number": "1e10 + count(*) % 1000",
     "of_two_calls": "(count(*) + sum(v)) % 1000",
 }
 
@@ -26,7 +26,6 @@ def test_intervals_of_remainders_and_sines_hold_or_are_left_out(cluster_on, tmp_
     assert not [cell for cell in cells if cell.keys() & WRAPPING.keys()]
 
 
-@known_bug("estimates-remainder-of-a-median")
 def test_the_remainder_of_a_median_has_no_interval(cluster_on, tmp_path):
     cluster, random = cluster_on("embedded"), np.random.default_rng(1)
     table = write(tmp_path / "t" / "0.parquet", k=random.integers(0, 20, ROWS), v=random.integers(0, 100_000, ROWS))

@@ -16,12 +16,7 @@ use super::percentiles::{PercentileEstimate, Percentiles};
 use super::precision::{Grade, proportion_error_scale};
 use super::reason::Reason;
 use super::selection_bias::{Selection, SelectionBias};
-
-/// Where an expression is tried within a call's margin, as shares of it. They are uneven, so that no period fits them.
-const TRIAL_SHARES: [f64; 11] = [-1.0, -0.97, -0.71, -0.43, -0.19, 0.0, 0.23, 0.47, 0.73, 0.97, 1.0];
-
-/// A relative change that may be only the rounding of floats.
-const ROUNDING: f64 = 1e-6;
+use super::trials::{TRIAL_SHARES, turns};
 
 /// The intervals of some rows.
 #[derive(Debug)]
@@ -233,8 +228,13 @@ impl ShownRows<'_> {
             cells.iter_mut().zip(further).filter(|(cell, _)| is_flat(cell)).for_each(|(cell, wider)| *cell = wider);
         }
         for (nth, estimate) in estimates.iter().enumerate() {
-            for row in self.rows_that_wrap(output, nth, estimate, &margins) {
-                cells[row] = cells[row].and(Err(Reason::Erratic));
+            // A remainder or a sine turns again and again. The values at the ends of the margin then say nothing of
+            // those between them.
+            let trials = self.trials(output, nth, estimate, &margins);
+            for (row, cell) in cells.iter_mut().enumerate() {
+                if cell.is_ok_and(|cell| turns(&trials, row, cell.high - cell.low) > 1) {
+                    *cell = Err(Reason::Erratic);
+                }
             }
         }
         let whole = match output.quantity {
@@ -254,15 +254,14 @@ impl ShownRows<'_> {
         Ok(cells)
     }
 
-    /// The rows in which the output changes direction more than once while its `nth` call alone crosses its margin, as
-    /// a remainder or a sine does. The values at the ends of the margin then say nothing of those between them.
-    fn rows_that_wrap(
+    /// The output's values while its `nth` call alone crosses its margin.
+    fn trials(
         &self,
         output: &OutputColumn<'_>,
         nth: usize,
         estimate: &CallEstimate<'_>,
         margins: &[Result<Vec<Margin>, Reason>],
-    ) -> Vec<usize> {
+    ) -> Vec<Vec<f64>> {
         let at = |share: f64| -> Result<Vec<f64>> {
             let moved = margins.iter().enumerate().map(|(row, margins)| {
                 let ends = margins.iter().flatten().flat_map(|margin| [margin.down[nth], margin.up[nth]]);
@@ -274,15 +273,7 @@ impl ShownRows<'_> {
             *column = from_floats(&Float64Array::new(moved.collect(), column.nulls().cloned()), column.data_type())?;
             floats(&(output.evaluate)(&columns)?)
         };
-        let trials: Vec<_> = TRIAL_SHARES.into_iter().filter_map(|share| at(share).ok()).collect();
-        let wraps = |&row: &usize| {
-            let steps = trials.windows(2).map(|pair| (pair[0][row], pair[1][row]));
-            let steps = steps.filter(|(from, to)| (to - from).abs() > ROUNDING * from.abs());
-            let mut rises: Vec<bool> = steps.map(|(from, to)| to > from).collect();
-            rises.dedup();
-            rises.len() > 2
-        };
-        (0..self.rows).filter(wraps).collect()
+        TRIAL_SHARES.into_iter().filter_map(|share| at(share).ok()).collect()
     }
 
     /// Evaluates the output at both ends of each margin times `multiplier`, and adds the effects in quadrature.

@@ -63,6 +63,7 @@ mod stratum_keys;
 mod take_all;
 #[cfg(test)]
 mod tests;
+mod trials;
 mod unseen;
 
 pub use self::block_statistics::{ArgumentBounds, BlockStatistics, ExpressionBounds, Role, RowBounds, ValueRange};

@@ -6,16 +6,17 @@
 
 use std::collections::BTreeMap;
 
-use arrow::array::{ArrayRef, BooleanArray};
+use arrow::array::{ArrayRef, BooleanArray, Float64Array};
 use arrow::compute::kernels::zip::zip;
 use firstlight_compute::aggregate::{Aggregation, Distributions, Function};
 use firstlight_compute::{Page, Result};
 
 use super::cell::{CellEstimate, OutputColumn};
 use super::cut_sample::CutSample;
-use super::floats::{failure, floats};
+use super::floats::{failure, floats, from_floats};
 use super::linearisation::{Groups, UNSEEN_ROWS};
 use super::reason::Reason;
+use super::trials::{TRIAL_SHARES, turns};
 
 /// The standard errors on each side of a 95% interval.
 const NORMAL_LIMIT: f64 = 1.96;
@@ -71,24 +72,41 @@ impl PercentileEstimate<'_> {
     pub(super) fn widen(&self, output: &OutputColumn<'_>, extra: f64, cells: &mut [Result<CellEstimate, Reason>]) {
         let errors = NORMAL_LIMIT + extra;
         // An expression that fails at a trial value must not fail the query.
-        let at = |errors| {
-            let values = self.limits(errors).and_then(|limits| {
-                let mut columns = self.columns.to_vec();
-                columns[self.column] = limits;
-                floats(&(output.evaluate)(&columns)?)
-            });
-            values.unwrap_or_else(|_| vec![f64::NAN; self.groups.frames.len()])
+        let with = |call: Result<ArrayRef>| {
+            let mut columns = self.columns.to_vec();
+            columns[self.column] = call?;
+            floats(&(output.evaluate)(&columns)?)
         };
+        let at = |errors| with(self.limits(errors)).unwrap_or_else(|_| vec![f64::NAN; self.groups.frames.len()]);
         let ends = [-errors, errors, -errors - FAR_LIMIT, errors + FAR_LIMIT].map(at);
+        let trials = Vec::from_iter(self.trial_values(errors).into_iter().flatten().filter_map(|it| with(Ok(it)).ok()));
         for (row, cell) in cells.iter_mut().enumerate() {
             *cell = cell.and_then(|cell| {
                 if !(0.0 <= self.share_at(row, -errors) && self.share_at(row, errors) < 1.0) {
                     return Err(Reason::RareGroup);
                 }
                 let (below, above) = reach(ends.each_ref().map(|end| end[row] - cell.value)).ok_or(Reason::Erratic)?;
+                if turns(&trials, row, below + above) > 0 {
+                    return Err(Reason::Erratic);
+                }
                 Ok(CellEstimate { low: cell.low - below, high: cell.high + above, ..cell })
             });
         }
+    }
+
+    /// Values of the call from its lower limit to its upper. Those of a number need not have been sampled, since a small
+    /// group has too few between its limits.
+    fn trial_values(&self, errors: f64) -> Result<Vec<ArrayRef>> {
+        let data_type = self.columns[self.column].data_type();
+        if !data_type.is_numeric() {
+            return TRIAL_SHARES.into_iter().map(|share| self.limits(share * errors)).collect();
+        }
+        let [low, high] = [floats(&self.limits(-errors)?)?, floats(&self.limits(errors)?)?];
+        let at = |share: f64| {
+            let points = low.iter().zip(&high).map(|(low, high)| low + (high - low) * (share + 1.0) / 2.0);
+            from_floats(&Float64Array::from_iter(points.map(|it| it.is_finite().then_some(it))), data_type)
+        };
+        TRIAL_SHARES.into_iter().map(at).collect()
     }
 
     /// Each group's value and variance, as if its errors were normal.
