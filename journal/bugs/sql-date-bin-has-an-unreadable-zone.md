@@ -1,6 +1,6 @@
 # pyarrow cannot read `date_bin` of a `TIMESTAMP` whose origin is `now()` or `to_timestamp(n)`
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](sql-now-is-a-local-time.md)
@@ -9,6 +9,8 @@
 **How it showed.** `date_bin(INTERVAL '1 hour', ts, to_timestamp(0))` has the zone `+00` in the Arrow result, and pyarrow fails to make Python values of it.
 The rows in JSON are right. The build before the fix has this only with an origin that is written as a `TIMESTAMPTZ`.
 
-**Cause.** Probably DataFusion's coercion, which names that zone when it casts a time with no zone for a signature that wants one.
+**Cause.** DataFusion's coercion, which names that zone when it casts a time with no zone for a signature that wants one.
 
-**Tried.** Nothing, for lack of time. Cast the result to `TIMESTAMP`.
+**Fix.** If the origin has a zone and the time has none, the time is cast to UTC before DataFusion's coercion sees it (`language/times.rs`).
+
+**Cost.** None.

@@ -1,6 +1,5 @@
 """`now()` and `to_timestamp` of a number are instants, and months are kept beside a difference of times."""
 
-from support.bugs import known_bug
 from support.judge import cases
 
 SECONDS = "(SELECT id, 1800000000 + 3600 * x AS n FROM t)"
@@ -52,7 +51,6 @@ def test_the_greatest_of_months_and_a_difference_is_right_or_refused(judge):
     judge.check(f"SELECT id, ts + greatest(wait, INTERVAL 1 MONTH) FROM {WAITS}", may_refuse=True)
 
 
-@known_bug("sql-date-bin-has-an-unreadable-zone")
 def test_bins_from_an_instant_can_be_read(judge):
     got = judge.ask("SELECT date_bin(INTERVAL '1 hour', ts, to_timestamp(0)) FROM t WHERE id = 7")
     assert got == judge.ask("SELECT TIMESTAMP '2024-03-31 01:00:00'")

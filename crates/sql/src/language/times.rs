@@ -78,6 +78,15 @@ pub(super) fn conform(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
                 "Cast this text to TIMESTAMP if it is a local time, or to TIMESTAMPTZ if it is an instant"
             );
         }
+        // DataFusion would give the time a zone that it names `+00`, which other readers of Arrow do not know.
+        ("date_bin", [_, time, DataType::Timestamp(_, Some(_))])
+            if !matches!(time, DataType::Timestamp(_, Some(_))) =>
+        {
+            let mut arguments = call.args.clone();
+            let instant = DataType::Timestamp(TimeUnit::Nanosecond, Some("UTC".into()));
+            arguments[1] = cast(std::mem::take(&mut arguments[1]), instant);
+            expr = call.func.call(arguments);
+        }
         ("time_bucket", [width, _]) if width.is_string() => {
             expr = call.func.call(vec![with_seconds(call.args[0].clone()), call.args[1].clone()]);
         }
