@@ -210,10 +210,20 @@ def test_a_digest_that_is_used_as_bytes_is_right_or_refused(judge, sql):
     assert is_refusal(got) or got == [(True,)]
 
 
-@known_bug("sql-rare-values-differ")
 @cases(
     computed_step="SELECT list_slice([1, 2], 3, 1, -1 - id) FROM t",
     quarter="SELECT epoch(TRY_CAST('1 quarter' AS INTERVAL))",
+    any_step="""SELECT a, b, c, list_slice([1, 2, 3, 4], a, b, c) FROM (SELECT unnest(range(-6, 7)) a) starts,
+        (SELECT unnest(range(-6, 7)) b) ends, (SELECT unnest([-2, -1, 1, 3, NULL]) c) steps""",
+    cast_step="SELECT list_slice([1, 2], 3, 1, (-1)::INT), list_slice([1, 2, 3], 1, 3, 2::INT)",
+    units=f"""SELECT id, TIMESTAMP '2024-01-31' + TRY_CAST(v AS INTERVAL)
+        FROM {over("-1.5 Quarters", "2 millennia", "1 quarter 1 month ago", "1 quart", "- quarter")}""",
+    terms=f"""SELECT id, epoch(TRY_CAST(v AS INTERVAL))
+        FROM {over("1h30m", "-1h30m", "1h30m ago", "@ 1 day", "1 day  1 day", "1 hour 01:30:00", "1h30")}""",
 )
 def test_the_rarest_forms(judge, sql):
     judge.check(sql)
+
+
+def test_slices_with_computed_steps_cannot_double_the_plan_without_end(judge):
+    assert "Too many slices" in judge.ask(f"SELECT {'list_slice(' * 6}[1, 2]{', 1, 2, id)' * 6} FROM t")

@@ -5,13 +5,13 @@
 use std::borrow::Cow;
 
 use arrow::array::timezone::Tz;
-use arrow::compute::kernels::cast_utils::string_to_datetime;
+use arrow::compute::kernels::cast_utils::{parse_interval_month_day_nano, string_to_datetime};
 use arrow::datatypes::{IntervalMonthDayNano, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use chrono::Utc;
 
-use super::conversion::{Offset, with_two_digits};
+use super::conversion::{Offset, dropped_fractions, with_two_digits};
 use super::times::ticks_in_a_second;
 
 /// The text that Arrow is to read as a `TIME`: the clock alone, with no date before it or zone after it.
@@ -32,8 +32,61 @@ pub(super) fn time_of_day(text: &str) -> Result<Cow<'_, str>, ArrowError> {
     Ok(if is_zone { with_two_digits(clock).into() } else { text.into() })
 }
 
-/// The text that Arrow is to read as an `INTERVAL`, in which every number has a unit.
-pub(super) fn with_units(text: &str) -> Result<Cow<'_, str>, ArrowError> {
+/// The text that Arrow is to read as an `INTERVAL`.
+pub(super) fn interval(text: &str) -> Result<Cow<'_, str>, ArrowError> {
+    let plain = with_units(text);
+    if plain.as_ref().is_ok_and(|plain| parse_interval_month_day_nano(plain).is_ok()) {
+        return plain;
+    }
+    let respelled = with_units(&spaced(text)).ok().and_then(|terms| sum_of_terms(&terms));
+    // If that fails too, the error quotes what was written.
+    respelled.map_or(plain, |sum| Ok(sum.into()))
+}
+
+/// `text` with a space between each number and a unit beside it, and without the `@` that may lead it.
+fn spaced(text: &str) -> String {
+    let (mut spaced, mut was_letter) = (String::new(), false);
+    for letter in text.trim_start().strip_prefix('@').unwrap_or(text).chars() {
+        if letter.is_alphabetic() != std::mem::replace(&mut was_letter, letter.is_alphabetic()) {
+            spaced.push(' ');
+        }
+        spaced.push(letter);
+    }
+    spaced
+}
+
+/// Adds up numbers that are each followed by a unit. Arrow allows each unit only once, and lacks some.
+fn sum_of_terms(terms: &str) -> Option<String> {
+    let words = Vec::from_iter(terms.split_whitespace());
+    let (terms @ [_, ..], []) = words.as_chunks::<2>() else { return None };
+    let mut sum = IntervalMonthDayNano::ZERO;
+    for [amount, unit] in terms {
+        let term = match unit.to_lowercase().as_str() {
+            "quarter" | "quarters" => format!("{} months", times(amount, 3)?),
+            "mil" | "mils" | "millennium" | "millenniums" | "millennia" | "millenium" => {
+                format!("{} years", times(amount, 1000)?)
+            }
+            "dayofmonth" => format!("{amount} days"),
+            "weekofyear" => format!("{amount} weeks"),
+            _ => format!("{amount} {unit}"),
+        };
+        sum = sum.checked_add(parse_interval_month_day_nano(&term).ok()?)?.checked_add(dropped_fractions(&term))?;
+    }
+    Some(format!("{} months {} days {} nanoseconds", sum.months, sum.days, sum.nanoseconds))
+}
+
+/// The exact product of a decimal number and `factor`.
+fn times(amount: &str, factor: u64) -> Option<String> {
+    let (sign, amount) = amount.split_at(usize::from(amount.starts_with('-')));
+    let (whole, fraction) = amount.split_once('.').unwrap_or((amount, ""));
+    whole.bytes().next().filter(u8::is_ascii_digit)?;
+    let product = format!("{whole}{fraction}").parse::<u64>().ok()?.checked_mul(factor)?;
+    let (places, one) = (fraction.len(), 10_u64.checked_pow(fraction.len().try_into().ok()?)?);
+    Some(format!("{sign}{}.{:0places$}", product / one, product % one))
+}
+
+/// The text of an interval, in which every number has a unit.
+fn with_units(text: &str) -> Result<Cow<'_, str>, ArrowError> {
     let trimmed = text.trim();
     let last = trimmed.rsplit(char::is_whitespace).next().unwrap_or_default();
     let before = &trimmed[..trimmed.len() - last.len()];

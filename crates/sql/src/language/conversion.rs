@@ -47,7 +47,7 @@ pub(super) fn correct(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         let is_plain = match to {
             DataType::Time32(_) | DataType::Time64(_) => clocks::time_of_day(text).map(|read| read == *text),
-            DataType::Interval(_) => clocks::with_units(text)
+            DataType::Interval(_) => clocks::interval(text)
                 .map(|read| read == *text && dropped_fractions(text) == IntervalMonthDayNano::ZERO),
             _ => Ok(false),
         };
@@ -179,7 +179,7 @@ fn convert(values: &ArrayRef, to: &DataType, options: &CastOptions, offset: Offs
         (from, _) if from.is_string() => {
             let read = |text| match to {
                 DataType::Time32(_) | DataType::Time64(_) => clocks::time_of_day(text),
-                DataType::Interval(_) => clocks::with_units(text),
+                DataType::Interval(_) => clocks::interval(text),
                 _ if is_instant(to) => Offset::Applied.read(text),
                 _ => offset.read(text),
             };

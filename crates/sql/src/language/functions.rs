@@ -19,7 +19,7 @@ use super::{frames, lists, nested, texts, times};
 /// Rewrites one expression node to have DuckDB's meaning. Its children must have been rewritten already.
 pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     let type_of = |expr: &Expr| expr.get_type(schema).unwrap_or(DataType::Null);
-    let expr = lists::conform(texts::conform(expr, schema), schema);
+    let expr = lists::conform(texts::conform(expr, schema), schema)?;
     Ok(match expr {
         // Negating the least integer would wrap, whereas a subtraction is checked.
         Expr::Negative(value) if type_of(&value).is_signed_integer() => {
