@@ -7,7 +7,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from support.bugs import known_bug
 from support.judge import cases, is_refusal
 
 
@@ -200,14 +199,29 @@ def test_a_digest_from_a_subquery_is_not_encoded_again(judge):
     assert "takes a BLOB" in judge.ask("SELECT encode(h, 'hex') FROM (SELECT sha256(s) AS h FROM t)")
 
 
-@known_bug("sql-digest-is-encoded-twice")
 @cases(
     cast="SELECT encode(sha256(s)::BYTEA, 'hex') = '{}' FROM t WHERE id = 1",
     compared="SELECT sha256(s) = decode('{}', 'hex') FROM t WHERE id = 1",
+    subquery="SELECT h = decode('{}', 'hex') FROM (SELECT max(sha256(s)) FROM t WHERE id = 1) d(h)",
+    scalar="SELECT (SELECT sha256(s) FROM t WHERE id = 1) = decode('{}', 'hex')",
+    among="SELECT decode('{}', 'hex') IN (SELECT sha256(s) FROM t)",
+    union="SELECT bool_or(h = decode('{}', 'hex')) FROM (SELECT s AS h FROM t UNION SELECT sha256(s) FROM t)",
+    window="SELECT max(sha256(s)) OVER () = decode('{}', 'hex') FROM t WHERE id = 1",
+    join="SELECT count(*) = 1 FROM t JOIN (SELECT decode('{}', 'hex') AS b) known ON sha256(s) = b",
 )
 def test_a_digest_that_is_used_as_bytes_is_right_or_refused(judge, sql):
     got = judge.ask(sql.format(sha256(b"a_b").hexdigest()))
     assert is_refusal(got) or got == [(True,)]
+
+
+@cases(
+    of_bytes="SELECT sha256(s::BYTEA) = '{}' FROM t WHERE id = 1",
+    decoded="SELECT decode(h, 'hex') = decode('{}', 'hex') FROM (SELECT sha256(s) AS h FROM t WHERE id = 1)",
+    beside="SELECT h = '{}' AND s::BLOB = 'a_b'::BLOB FROM (SELECT s, sha256(s) AS h FROM t WHERE id = 1)",
+    same_name="SELECT s = '{}' FROM (SELECT sha256(s::BLOB) AS s FROM t WHERE id = 1)",
+)
+def test_bytes_beside_a_digest_are_not_refused(judge, sql):
+    assert judge.ask(sql.format(sha256(b"a_b").hexdigest())) == [(True,)]
 
 
 @cases(

@@ -35,6 +35,7 @@ mod frames;
 mod functions;
 mod generators;
 mod group_by;
+mod hashes;
 mod instants;
 mod intervals;
 mod kernel;
@@ -181,6 +182,7 @@ impl Query {
         let plan = offsets::read_like_records(plan)?;
         plan_limits::check_inlining(&plan)?;
         checks::check_types(&plan, &folded_fields)?;
+        hashes::check(&plan)?;
         let plan = conversion::correct_casts(plan)?;
         // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
         let context = OptimizerContext::new_with_config_options(CONFIG.clone())
