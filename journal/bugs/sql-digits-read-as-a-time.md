@@ -13,7 +13,7 @@ as an `INTERVAL`, so rows dropped out of sums.
 **Cause.** Those casts were Arrow's, which takes bare digits for a count of the type's unit, and reads fewer forms.
 
 **Fix.** Written and implied casts of text to a time or a length of time go through `language/clocks.rs`. Digits alone are no `TIME`,
-and are seconds as a length. [Rarer spellings](sql-rare-values-differ.md) are still not read.
+and are seconds as a length. [Rarer spellings](sql-rare-values-differ.md) were mended later.
 
 **Cost.** Such a cast of a column copies its text once more.
 
