@@ -7,7 +7,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from support.bugs import known_bug
 from support.judge import cases, is_refusal
 
 
@@ -200,20 +199,41 @@ def test_a_digest_from_a_subquery_is_not_encoded_again(judge):
     assert "takes a BLOB" in judge.ask("SELECT encode(h, 'hex') FROM (SELECT sha256(s) AS h FROM t)")
 
 
-@known_bug("sql-digest-is-encoded-twice")
 @cases(
     cast="SELECT encode(sha256(s)::BYTEA, 'hex') = '{}' FROM t WHERE id = 1",
     compared="SELECT sha256(s) = decode('{}', 'hex') FROM t WHERE id = 1",
+    subquery="SELECT h = decode('{}', 'hex') FROM (SELECT max(sha256(s)) FROM t WHERE id = 1) d(h)",
+    scalar="SELECT (SELECT sha256(s) FROM t WHERE id = 1) = decode('{}', 'hex')",
+    among="SELECT decode('{}', 'hex') IN (SELECT sha256(s) FROM t)",
+    union="SELECT bool_or(h = decode('{}', 'hex')) FROM (SELECT s AS h FROM t UNION SELECT sha256(s) FROM t)",
+    window="SELECT max(sha256(s)) OVER () = decode('{}', 'hex') FROM t WHERE id = 1",
+    join="SELECT count(*) = 1 FROM t JOIN (SELECT decode('{}', 'hex') AS b) known ON sha256(s) = b",
 )
 def test_a_digest_that_is_used_as_bytes_is_right_or_refused(judge, sql):
     got = judge.ask(sql.format(sha256(b"a_b").hexdigest()))
     assert is_refusal(got) or got == [(True,)]
 
 
-@known_bug("sql-rare-values-differ")
+@cases(
+    of_bytes="SELECT sha256(s::BYTEA) = '{}' FROM t WHERE id = 1",
+    decoded="SELECT decode(h, 'hex') = decode('{}', 'hex') FROM (SELECT sha256(s) AS h FROM t WHERE id = 1)",
+    beside="SELECT h = '{}' AND s::BLOB = 'a_b'::BLOB FROM (SELECT s, sha256(s) AS h FROM t WHERE id = 1)",
+    same_name="SELECT s = '{}' FROM (SELECT sha256(s::BLOB) AS s FROM t WHERE id = 1)",
+)
+def test_bytes_beside_a_digest_are_not_refused(judge, sql):
+    assert judge.ask(sql.format(sha256(b"a_b").hexdigest())) == [(True,)]
+
+
 @cases(
     computed_step="SELECT list_slice([1, 2], 3, 1, -1 - id) FROM t",
     quarter="SELECT epoch(TRY_CAST('1 quarter' AS INTERVAL))",
+    any_step="""SELECT a, b, c, list_slice([1, 2, 3, 4], a, b, c) FROM (SELECT unnest(range(-6, 7)) a) starts,
+        (SELECT unnest(range(-6, 7)) b) ends, (SELECT unnest([-2, -1, 1, 3, NULL]) c) steps""",
+    cast_step="SELECT list_slice([1, 2], 3, 1, (-1)::INT), list_slice([1, 2, 3], 1, 3, 2::INT)",
+    units=f"""SELECT id, TIMESTAMP '2024-01-31' + TRY_CAST(v AS INTERVAL)
+        FROM {over("-1.5 Quarters", "2 millennia", "1 quarter 1 month ago", "1 quart", "- quarter")}""",
+    terms=f"""SELECT id, epoch(TRY_CAST(v AS INTERVAL))
+        FROM {over("1h30m", "-1h30m", "1h30m ago", "@ 1 day", "1 day  1 day", "1 hour 01:30:00", "1h30")}""",
 )
 def test_the_rarest_forms(judge, sql):
     judge.check(sql)
@@ -225,3 +245,7 @@ def test_the_rarest_forms(judge, sql):
 )
 def test_padding_to_a_constant_negative_length_gives_nothing(judge, sql):
     judge.check(sql)
+
+
+def test_slices_with_computed_steps_cannot_double_the_plan_without_end(judge):
+    assert "Too many slices" in judge.ask(f"SELECT {'list_slice(' * 6}[1, 2]{', 1, 2, id)' * 6} FROM t")
