@@ -1,6 +1,6 @@
 # A node that was frozen while its etcd was lost joins the new cluster, and takes a recovered stream's records
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 1
 - **Reported as:** new
 - **Found by:** a tester of the operator's tools
@@ -16,4 +16,11 @@ store the node wrote no file, but its partition gave 503 for as long as it ran.
 id in the record with the node's own. Deleting the keys does not lower etcd's revision, and a lease that has expired is taken again
 with no check. On an object store a table writer commits without reading the cluster's record at all.
 
-**Tried.** Nothing yet.
+**Fix.** Every write to etcd, and every lease's key, is a transaction that also compares the cluster's id with the node's own. So no
+pause can come between the check and the write. A node that is refused exits, and says to restart it. `RollbackDetector::check` compares
+the ids too. The Rust test `a_fenced_client_changes_nothing_once_its_cluster_is_gone` tries each kind of write.
+
+Reads are not fenced, so the node may read the new cluster's records until its first write or renewal, which is due as it wakes. The embedded
+store has only the second check, since all its nodes are on the operator's own machine.
+
+**Cost.** Two more comparisons, of under 100 bytes together, in each write to etcd, and one more read within a write that conflicts. Neither was measured.

@@ -27,9 +27,7 @@ def cluster_folders(s3: S3) -> set[str]:
     return {"store/" + path.split("/")[0] for path in s3.list("store")}
 
 
-@pytest.mark.parametrize(
-    "fate", ["SIGKILL", pytest.param("SIGCONT", marks=known_bug("streams-node-of-lost-cluster-joins-the-new"))]
-)
+@pytest.mark.parametrize("fate", ["SIGKILL", "SIGCONT"])
 def test_a_node_of_a_lost_cluster_takes_no_records_of_a_recovered_stream(tmp_path, fate):
     """The steps are the guide's, on an etcd whose keys are deleted."""
     with (

@@ -68,6 +68,7 @@ struct StoredCluster {
 pub(crate) struct RollbackDetector {
     meta: MetaStore,
     store: SharedStore,
+    cluster_id: u64,
 }
 
 impl RollbackDetector {
@@ -76,12 +77,15 @@ impl RollbackDetector {
     pub(crate) async fn open(meta: &MetaStore, root: &SharedStore, name: &str) -> Result<RollbackDetector, Failure> {
         let drawn_id = rand::random();
         let cluster = retry_transient(|| read_or_create(meta, root, name, drawn_id)).await?;
-        let store = part_of(root, cluster.record.id)?;
+        let cluster_id = cluster.record.id;
+        // The id is the record's first field, so every value of the key starts with these bytes.
+        meta.fence(CLUSTER_KEY, encode(&cluster_id));
+        let store = part_of(root, cluster_id)?;
         // An older release left no id. Its markers show as well that this is the store which it used.
         if cluster.marked.is_none() && !retry_transient(|| store.list(MARKERS)).await?.is_empty() {
             retry_transient(|| store.write_identity(name)).await?;
         }
-        let detector = RollbackDetector { meta: meta.clone(), store: store.identified() };
+        let detector = RollbackDetector { meta: meta.clone(), store: store.identified(), cluster_id };
         retry_transient(|| detector.store.check_identity().and_then(|()| detector.check())).await?;
         Ok(detector)
     }
@@ -205,6 +209,9 @@ impl RollbackDetector {
             let markers = self.store.list(MARKERS).await?;
             let lost = || self.meta.report_rollback("it has lost the cluster's id");
             let cluster = read(&self.meta).await?.ok_or_else(lost)?;
+            if cluster.record.id != self.cluster_id {
+                return Err(self.meta.report_other_cluster());
+            }
             let last = markers.iter().filter_map(|key| count_of(key)).max().unwrap_or(0);
             let (count, seen) = (cluster.record.heartbeats, cluster.marked.unwrap_or(0));
             if last > count {
@@ -333,7 +340,7 @@ mod tests {
     async fn an_old_copy_is_refused_though_a_slow_heartbeat_marks_the_last_count_seen_in_it() {
         let (dir, real) = new_cluster().await;
         let root = SharedStore::open(&dir.path().join("copy").to_string_lossy()).unwrap();
-        let copy = RollbackDetector { meta: real.meta.clone(), store: root };
+        let copy = RollbackDetector { meta: real.meta.clone(), store: root, cluster_id: real.cluster_id };
         copy.store.write_identity("store").await.unwrap();
         let (markers, cluster) = real.check().await.unwrap();
         real.beat().await.unwrap();

@@ -98,6 +98,20 @@ impl MetaStore {
         self.rollback.report(evidence)
     }
 
+    /// Records that the store holds another cluster than this process joined, and returns the error to show.
+    pub fn report_other_cluster(&self) -> Failure {
+        self.rollback.report_other_cluster()
+    }
+
+    /// From now on, etcd takes a write or an announcement from this handle and its clones only while the value of `key`
+    /// is `cluster_id` and then more bytes. A refusal counts as a rollback. Only the first call has an effect.
+    ///
+    /// This stops a node that was out of reach while its cluster was replaced. The embedded store has no fence, since
+    /// all its processes are on the operator's own machine.
+    pub fn fence(&self, key: &str, cluster_id: Bytes) {
+        self.backend.fence(key, cluster_id);
+    }
+
     /// Reads `key`.
     pub async fn get(&self, key: &str) -> Result<Option<Entry>, Failure> {
         with_timeout("read", key, self.backend.get(key)).await
@@ -166,6 +180,7 @@ trait MetaBackend: Send + Sync {
         Ok(self.list(prefix).await?.len())
     }
     async fn compact(&self) -> Result<(), Failure>;
+    fn fence(&self, _key: &str, _cluster_id: Bytes) {}
     /// Starts to publish the prefix's changes, until no one is watching.
     fn follow(self: Arc<Self>, prefix: String, snapshots: watch::Sender<Snapshot>) -> Result<(), Failure>;
     /// Writes a key that vanishes unless it is renewed within `ttl`.

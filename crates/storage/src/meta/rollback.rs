@@ -12,11 +12,22 @@ pub(super) struct Rollback(SetOnce<Failure>);
 impl Rollback {
     /// Records the rollback, and returns the error to show the operator.
     pub fn report(&self, evidence: &str) -> Failure {
-        let failure = Failure::Permanent(format!(
+        self.record(format!(
             "the metadata store has gone back in time, as it does when restored from a backup ({evidence}). \
              Answers and windows could be wrong, so no node runs on it. Start a new cluster on an empty metadata \
              store: see \"If etcd is lost or restored\" in docs/operations.md"
-        ));
+        ))
+    }
+
+    /// Records that the store has been emptied and now holds another cluster, and returns the error to show.
+    pub fn report_other_cluster(&self) -> Failure {
+        let why = "the metadata store now holds another cluster than the one that this node joined. Restart the node to \
+                   join the new cluster: see \"If etcd is lost or restored\" in docs/operations.md";
+        self.record(why.to_owned())
+    }
+
+    fn record(&self, why: String) -> Failure {
+        let failure = Failure::Permanent(why);
         let _first_report_wins = self.0.set(failure.clone());
         failure
     }

@@ -9,13 +9,14 @@
 //! Reads and writes are linearizable, so a reply never has a lower revision than one received before its request was
 //! sent. A reply that does is rejected, and if a second read agrees with it, etcd has been restored from a backup.
 
+mod fence;
 mod follow;
 mod login;
 mod members;
 mod wire;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -28,6 +29,7 @@ use tokio::sync::watch;
 use url::Url;
 
 use super::{Entry, LeaseId, Listing, MetaBackend, Put, Rollback, Snapshot, Version};
+use fence::Fence;
 pub use login::EtcdCredentials;
 use members::{EtcdMembers, RequestError};
 
@@ -45,6 +47,7 @@ pub(super) struct Etcd {
     /// The highest revision in any reply so far.
     newest: AtomicI64,
     rollback: Arc<Rollback>,
+    fence: OnceLock<Fence>,
 }
 
 impl Etcd {
@@ -65,6 +68,7 @@ impl Etcd {
             compactable: AtomicI64::new(0),
             newest: AtomicI64::new(0),
             rollback,
+            fence: OnceLock::new(),
             place: endpoints.join(","),
             namespace: format!("{}/", namespace.trim_end_matches('/')),
         })
@@ -147,7 +151,7 @@ impl Etcd {
         let revision = expected.map_or(0, |version| version.0).to_string();
         let condition =
             json!({"key": self.stored_key(key), "target": "MOD", "result": "EQUAL", "mod_revision": revision});
-        let request = json!({"compare": [condition], "success": [write]});
+        let request = self.transaction(vec![condition], write);
         let revision_of = |txn: &wire::Txn| txn.header.revision;
         let outcome = match expected {
             Some(_) => self.in_order(self.update(priority, &request), revision_of).await,
@@ -156,7 +160,21 @@ impl Etcd {
             None => self.in_order(self.members.once(priority, wire::TXN, &request), revision_of).await,
         };
         let txn = outcome.map_err(self.failed("write", key))?;
+        self.check_fence(&txn, key)?;
         Ok(if txn.succeeded { Put::Written(Version(txn.header.revision as u64)) } else { Put::Conflict })
+    }
+
+    fn transaction(&self, conditions: Vec<Value>, write: Value) -> Value {
+        match self.fence.get() {
+            Some(fence) => fence.transaction(conditions, write),
+            None => json!({"compare": conditions, "success": [write]}),
+        }
+    }
+
+    /// The failure is transient, as after any rollback: this node is about to stop, and its clients must try another.
+    fn check_fence(&self, txn: &wire::Txn, key: &str) -> Result<(), Failure> {
+        let checked = self.fence.get().map_or(Ok(()), |fence| fence.check(txn, &self.rollback));
+        checked.map_err(|failure| Failure::Transient(format!("cannot write {key:?}: {failure}")))
     }
 
     /// Sends a compare-and-swap with hedging. A failed comparison is a conflict only if no other copy could have won.
@@ -223,6 +241,10 @@ impl MetaBackend for Etcd {
         }
     }
 
+    fn fence(&self, key: &str, cluster_id: Bytes) {
+        self.fence.get_or_init(|| Fence { stored_key: self.stored_key(key), cluster_id });
+    }
+
     fn follow(self: Arc<Self>, prefix: String, snapshots: watch::Sender<Snapshot>) -> Result<(), Failure> {
         tokio::spawn(vital::task("a watch on etcd", async move { follow::follow(&self, &prefix, &snapshots).await }));
         Ok(())
@@ -234,7 +256,9 @@ impl MetaBackend for Etcd {
         let lease: wire::LeaseReply =
             self.members.any(Priority::Vital, wire::LEASE_GRANT, &grant).await.map_err(self.failed("announce", key))?;
         let put = json!({"key": self.stored_key(key), "value": wire::encode(&value), "lease": lease.id.to_string()});
-        self.members.any::<IgnoredAny>(Priority::Vital, wire::PUT, &put).await.map_err(self.failed("announce", key))?;
+        let request = self.transaction(Vec::new(), json!({"request_put": put}));
+        let txn = self.members.any(Priority::Vital, wire::TXN, &request).await.map_err(self.failed("announce", key))?;
+        self.check_fence(&txn, key)?;
         Ok(LeaseId(lease.id as u64))
     }
 

@@ -7,7 +7,6 @@ use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
 pub(super) const RANGE: &str = "kv/range";
-pub(super) const PUT: &str = "kv/put";
 pub(super) const TXN: &str = "kv/txn";
 pub(super) const COMPACTION: &str = "kv/compaction";
 pub(super) const WATCH: &str = "watch";
@@ -48,6 +47,20 @@ pub(super) struct Txn {
     pub header: Header,
     #[serde(default)]
     pub succeeded: bool,
+    #[serde(default)]
+    pub responses: Vec<TxnResponse>,
+}
+
+/// The outcome of one operation of a transaction. Only a read's is kept.
+#[derive(Deserialize)]
+pub(super) struct TxnResponse {
+    pub response_range: Option<TxnRange>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct TxnRange {
+    #[serde(default)]
+    pub kvs: Vec<KeyValue>,
 }
 
 #[derive(Deserialize)]
