@@ -1,6 +1,6 @@
 # After a second signal, `stream send` can store a batch beyond the position that it prints, so `--resume` doubles it
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -11,3 +11,7 @@ and yet the second line was stored. Resuming stored it again. With one signal th
 
 **Cause.** The thread that handles signals prints the position, releases the backlog's lock, and then exits. If it is held up between those, the main thread
 takes the lock, makes a key and sends the next batch. The test makes that certain by giving that thread the lowest priority.
+
+**Fix.** Whichever thread prints the position keeps the backlog's lock until the process has ended. No batch gets a key without that lock.
+
+**Cost.** None.

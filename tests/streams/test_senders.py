@@ -21,7 +21,6 @@ import pytest
 import firstlight
 from support.api import Api, RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.clients import SMALL, create_stream, eventually, line, started, stored
 from support.cluster import running_cluster
 from support.machines import Nodes, settable_clock, wrong_clock
@@ -168,11 +167,7 @@ def send(cluster, lines: bytes, url: str | None = None, **options) -> subprocess
     return subprocess.run(command, input=lines, env=variables, capture_output=True)
 
 
-@pytest.mark.parametrize(
-    "torn_bytes",
-    [pytest.param(20, marks=known_bug("clients-resume-skips-a-torn-line")), 0],
-    ids=["within-a-line", "control-between-lines"],
-)
+@pytest.mark.parametrize("torn_bytes", [20, 0], ids=["within-a-line", "control-between-lines"])
 def test_stream_send_resumes_at_a_line_that_its_writer_left_unfinished(cluster, torn_bytes):
     """Ctrl-C goes to a whole pipeline, and may end the writer before the sender has noticed it."""
     create_stream(cluster)
@@ -181,7 +176,7 @@ def test_stream_send_resumes_at_a_line_that_its_writer_left_unfinished(cluster, 
         sender.stdin.write(lines[0])
         wait_until(lambda: stored(node.api) == 1, "the first line is stored")
         # A batch is kept in flight, so the piece has not been sent when the signal comes.
-        os.kill(node.pid, signal.SIGSTOP)
+        freeze(node.pid)
         try:
             sender.stdin.write(b"".join(lines[1:5]) + lines[5][:torn_bytes])
             wait_until(lambda: unread(sender.stdin) == 0, "the lines are read")
@@ -198,7 +193,36 @@ def test_stream_send_resumes_at_a_line_that_its_writer_left_unfinished(cluster, 
     assert_each_once(cluster, len(lines))
 
 
-@pytest.mark.parametrize("signals", [pytest.param(2, marks=known_bug("clients-batch-sent-after-position")), 1])
+@pytest.mark.parametrize("missing_bytes", [20, 1], ids=["torn", "control-lacks-only-its-line-break"])
+def test_stream_send_resumes_exactly_if_it_is_stopped_with_an_unfinished_line_in_flight(cluster, missing_bytes):
+    create_stream(cluster)
+    lines, is_in_flight = [line(number) for number in range(10)], threading.Event()
+    piece = lines[5][:-missing_bytes]
+
+    def lose_the_piece(body: bytes) -> str | None:
+        if body.endswith(piece + b"\n"):
+            is_in_flight.set()
+            return "lose"
+        return None
+
+    with gateway(cluster.api, lose_the_piece) as url:
+        command = cluster.firstlight.with_variables(TMPDIR=str(cluster.folder.parent))
+        pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE}
+        with subprocess.Popen(
+            command.command("stream", "send", "s", cluster=url), env=command.environment(), **pipes
+        ) as sender:
+            sender.stdin.write(b"".join(lines[:5]) + piece)
+            sender.stdin.close()
+            assert is_in_flight.wait(60)
+            while sender.poll() is None:
+                sender.terminate()
+                time.sleep(0.5)
+            position = re.search(r"same input with `--resume (\S+)`", sender.stderr.read().decode())[1]
+    assert send(cluster, b"".join(lines), resume=position).returncode == 0
+    assert_each_once(cluster, len(lines))
+
+
+@pytest.mark.parametrize("signals", [2, 1])
 def test_stream_send_stores_nothing_beyond_the_position_that_it_prints(cluster, tmp_path, signals):
     """The cluster's time arrives while the position is printed, and the thread that prints it is then preempted."""
     create_stream(cluster)
@@ -218,7 +242,7 @@ def test_stream_send_stores_nothing_beyond_the_position_that_it_prints(cluster, 
         sender.stdin.write(lines[0])
         wait_until(lambda: stored(node.api) == 1, "the first line is stored")
         time.sleep(0.5)
-        os.kill(node.pid, signal.SIGSTOP)
+        freeze(node.pid)
         try:
             sender.stdin.write(lines[1])
             wait_until(lambda: unread(sender.stdin) == 0, "the second line is read")
@@ -237,6 +261,13 @@ def test_stream_send_stores_nothing_beyond_the_position_that_it_prints(cluster, 
         time.sleep(1)
     assert send(cluster, b"".join(lines), resume=position).returncode == 0
     assert_each_once(cluster, len(lines))
+
+
+def test_stream_send_reports_an_unfinished_last_line_as_rejected(cluster):
+    create_stream(cluster)
+    done = send(cluster, line(0) + line(1)[:20])
+    assert (done.returncode, b"line 2 was rejected" in done.stderr) == (0, True), done.stderr
+    assert_each_once(cluster, 1)
 
 
 @pytest.mark.parametrize("source", ["the same input", "the saved lines"])

@@ -3,6 +3,9 @@
 //! Invariant: the input is always some lines that are stored, then at most one batch that may be, and then lines that
 //! are not. A [`Position`] says where those parts meet, and a send that is cut short prints it, so that another can go
 //! on from there and store each line once. One batch at a time also keeps a backfill in order.
+//!
+//! A last line with no line break that is not JSON may have been torn by the end of its writer. No position that is
+//! printed covers it, since the same input may have the whole record there.
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
@@ -15,7 +18,8 @@ use std::{fmt, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use firstlight_client::{BatchKey, Client, Error};
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use serde::de::IgnoredAny;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -72,6 +76,8 @@ struct BacklogState {
     is_all_stored: bool,
     /// Whether the batch in flight has been found too old to be sent again.
     has_expired: bool,
+    /// The position before a torn last line, once that line is being sent to be rejected.
+    before_torn_line: Option<Position>,
 }
 
 /// Sends standard input from `start` on. At a first signal it stops reading, and still sends what it has read.
@@ -90,7 +96,8 @@ pub async fn send(client: &Client, stream: &str, start: Position) -> Result<Exit
     let (signals, backlog) = (Signals::listen_for_any_stop()?, Arc::new(Backlog::default()));
     backlog.state.lock().position = start;
     let (left, filled, stop) = (backlog.clone(), backlog.clone(), signals.interrupt());
-    signals.at_exit(move || left.state.lock().report_unless_done(can_be_read_again));
+    // The lock is kept until the process has ended, so that no batch starts beyond the position that is printed.
+    signals.at_exit(move || MutexGuard::leak(left.state.lock()).report_unless_done(can_be_read_again));
     thread::spawn(move || {
         let end = filled.read(input, start.stored_lines, &stop).context("cannot read standard input");
         filled.state.lock().end = Some(end);
@@ -146,8 +153,7 @@ impl Backlog {
             };
             let (count, mut state) = (read.len(), self.state.lock());
             if count == 0 {
-                // A signal may have ended the input's writer too, in the middle of a line.
-                if state.bytes.len() > state.whole_bytes && !stop.is_cancelled() {
+                if !stop.is_cancelled() && is_json(&state.bytes[state.whole_bytes..]) {
                     state.append(b"\n");
                 }
                 return Ok(());
@@ -166,6 +172,21 @@ impl Backlog {
     /// Waits for the next batch. Returns its number of lines and its bytes, or `None` once all that will be read is
     /// stored.
     async fn next_batch(&self, lines_max: usize, signals: &Signals) -> Result<Option<(usize, Vec<u8>)>> {
+        if let Some(batch) = self.next_whole_lines(lines_max, signals).await? {
+            return Ok(Some(batch));
+        }
+        // What is left is a torn line. A signal that ended its writer may have yet to be noticed here.
+        let is_all_sent = self.state.lock().bytes.is_empty();
+        if is_all_sent || signals.unless_interrupted(sleep(LAST_READ_WAIT)).await.is_none() {
+            return Ok(None);
+        }
+        let mut state = self.state.lock();
+        state.before_torn_line = Some(state.position);
+        state.append(b"\n");
+        Ok(state.cut_batch(lines_max))
+    }
+
+    async fn next_whole_lines(&self, lines_max: usize, signals: &Signals) -> Result<Option<(usize, Vec<u8>)>> {
         loop {
             {
                 let mut state = self.state.lock();
@@ -173,7 +194,7 @@ impl Backlog {
                     return Ok(Some(batch));
                 }
                 if state.end.is_some() || state.is_full() {
-                    state.end.take().transpose()?;
+                    state.end = state.end.take().transpose()?.map(Ok);
                     let is_short = state.position.in_flight.is_some() && !signals.is_interrupted();
                     ensure!(!is_short, "this is not the input of the send that printed the position for --resume");
                     return Ok(None);
@@ -231,7 +252,7 @@ impl BacklogState {
         if self.is_all_stored {
             return;
         }
-        let position = self.position;
+        let position = self.before_torn_line.unwrap_or(self.position);
         let known =
             format!("Only the first {} of the input are known to be stored.", counted(position.stored_lines, "line"));
         let advice = match position.in_flight {
@@ -239,7 +260,7 @@ impl BacklogState {
             _ => format!("To store the rest once, send the same input with `--resume {position}`"),
         };
         output::note(format!("{known} {advice}."));
-        if !can_be_read_again && self.whole_bytes > 0 {
+        if !can_be_read_again && self.whole_bytes > 0 && self.before_torn_line.is_none() {
             let position = Position { stored_lines: 0, ..position };
             output::note(match save(&self.bytes[..self.whole_bytes]) {
                 Ok(path) => {
@@ -249,6 +270,11 @@ impl BacklogState {
             });
         }
     }
+}
+
+/// Whether `line` is a whole JSON value, as no shorter part of a record is.
+fn is_json(line: &[u8]) -> bool {
+    serde_json::from_slice::<IgnoredAny>(line.trim_ascii()).is_ok()
 }
 
 /// Writes `lines` to a new file that only its owner can read, and returns its path.
