@@ -117,3 +117,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_postgres.py::test_a_prepared_statement_notices_that_columns_with_odd_names_have_swapped` gains an expected failure, for [an open bug](clients-prepared-twice-quoted-columns-swap.md). Its old cases and its body are unchanged. Second reader, by reading: as strict.
 - `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load` is not wrong: it shows [an open bug](jobs-answers-are-late-under-80-analysts.md). With 80 analysts a late refresh is now an expected failure, which is not strict, so that case no longer guards against slower refreshes. Its limits, load and seed are unchanged. Second reader, by reading: it is weaker, with no new fix tried, so it is right only as the mark of a bug that stays open. That the machine is the cause is inferred. After that reading, first estimates were late too, so the mark now covers the whole case. Another reader, of that change: the limits, load and seed are unchanged, and it is right only as the mark of an open bug. It also excuses a failed assertion in the harness, and a regression is not ruled out.
 - `tests/faults/test_late_requests.py`, and one test each of `tests/faults/{test_cancellation,test_stream_clocks}.py`, `tests/streams/test_senders.py` and `tests/api/test_web_answers.py`: they now wait until the node has stopped, with `freeze`. Two tests of the first file had failed in CI. A node on busy cores goes on answering after it is sent SIGSTOP: it answered a request that came after the signal in 3 to 253 tries of 300, by the load. So it could pass the client's probe, and freeze before the request. The client then waits 120 s and reports an unknown outcome, which is [that fix's stated cost](clients-hedged-change-is-replayed.md), and not the case that these tests describe. No assertion or limit changed.
+- `tests/faults/test_returning_nodes.py::test_a_node_of_a_lost_cluster_takes_no_records_of_a_recovered_stream`: it demanded an empty table if the woken node gave no reply, but a node that exits may have logged the batch. Such a batch is now repeated under its key, and the table must always have the record once. An acknowledged batch is not repeated. Second reader: none yet.

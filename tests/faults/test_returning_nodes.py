@@ -53,16 +53,19 @@ def test_a_node_of_a_lost_cluster_takes_no_records_of_a_recovered_stream(tmp_pat
         # While the other node is restarted, one that has woken sequences the stream.
         nodes.stop("a")
         frozen.send_signal(signal.Signals[fate])
-        acknowledged = []
-        while frozen.poll() is None and not acknowledged:
+        batch, is_acknowledged = [scan(0, time.time())], False
+        while frozen.poll() is None and not is_acknowledged:
             with suppress(RefusedError, *NO_REPLY):
-                deliver(old_api, [scan(0, time.time())], "0")
-                acknowledged.append({"id": 0})
+                deliver(old_api, batch, "0")
+                is_acknowledged = True
                 within(60, lambda: tabled(old_api) == 1)
         frozen.kill()
         api = nodes.start("a", s3.variables)
-        within(60, lambda: tabled(api) == len(acknowledged))
-        assert answer(api, "SELECT id FROM scans") == acknowledged
+        # A batch that got no reply may have been logged, so its sender repeats it.
+        if not is_acknowledged:
+            deliver(api, batch, "0")
+        within(60, lambda: tabled(api) == 1)
+        assert answer(api, "SELECT id FROM scans") == [{"id": 0}]
 
 
 @pytest.mark.parametrize(
