@@ -1,6 +1,6 @@
 # `lpad` and `rpad` panic for a constant negative length, if the filling is a column or NULL
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** a tester of the core
@@ -11,4 +11,6 @@
 **Cause.** [The earlier fix](sql-valid-query-fails.md), in `generators.rs`, raises a negative length to zero only if it is an array.
 DataFusion makes a constant into one later, unless the filling is constant text too.
 
-**Tried.** Nothing yet. A constant needs the same treatment.
+**Fix.** A constant length is raised to zero, as a column of them already was.
+
+**Cost.** None.

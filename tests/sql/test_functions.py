@@ -241,7 +241,7 @@ def test_the_rarest_forms(judge, sql):
 
 @cases(
     control="SELECT lpad(s, -1, 'x') FROM t",
-    column=pytest.param("SELECT lpad(s, -1, s) FROM t WHERE s <> ''", marks=known_bug("sql-constant-negative-padding")),
+    column="SELECT lpad(s, -1, s) FROM t WHERE s <> ''",
 )
 def test_padding_to_a_constant_negative_length_gives_nothing(judge, sql):
     judge.check(sql)

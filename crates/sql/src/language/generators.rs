@@ -100,6 +100,11 @@ impl ScalarUDFImpl for SizeChecked {
         {
             *lengths = Arc::new(signed.unary::<_, Int64Type>(|length| length.max(0)));
         }
+        if let ("lpad" | "rpad", [_, ColumnarValue::Scalar(ScalarValue::Int64(Some(length))), ..]) =
+            (name, &mut call.args[..])
+        {
+            *length = (*length).max(0);
+        }
         let size = ByteSize((self.estimate_bytes(&call.args)? * rows.max(1) as f64) as u64);
         if size > RESULT_MAX {
             let whose = if rows > 1 { format!(" for a batch of {rows} rows") } else { String::new() };
