@@ -2,27 +2,20 @@
 
 | Class | Fixed | Open |
 | --- | ---: | ---: |
-| Lost data | 28 | 3 |
-| Wrong answers | 149 | 14 |
+| Lost data | 32 | 1 |
+| Wrong answers | 166 | 9 |
 | Crashes and hangs | 48 | 0 |
 | Security | 18 | 1 |
-| Other broken promises | 89 | 25 |
-| **All** | 332 | 43 |
+| Other broken promises | 95 | 30 |
+| **All** | 359 | 41 |
 
 ## Open, and losing data or giving a wrong answer
 
-- A prepared statement reads one column for another if their names have two apostrophes each. ([More](clients-prepared-twice-quoted-columns-swap.md))
-- The remainder of a median still has an interval that means nothing. ([More](estimates-remainder-of-a-median.md))
 - A Python job makes separate groups of equal keys of different types, such as `0` and `0.0`. ([More](programs-equal-keys-are-split.md))
 - A command of a pipeline that is killed cuts an exact answer short, unless it is the last. ([More](programs-killed-pipeline-member.md))
-- A `sha256` that is cast to bytes, or compared with them, is taken for its hexadecimal text, as in DuckDB but not in PostgreSQL. ([More](sql-digest-is-encoded-twice.md))
-- The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits. ([More](sql-median-of-a-long-decimal-is-rounded.md))
-- A backward `list_slice` whose step is not a plain number, and rare spellings of an interval, differ from DuckDB's. ([More](sql-rare-values-differ.md))
-- An old copy of the shared store that is accepted can also lose the records of the last 10 s before it was made. ([More](store-accepted-copy-loses-its-last-seconds.md))
+- A total under `GROUP BY ALL` has no row for an empty input, if its select list has a constant and a subquery. ([More](sql-group-by-all-beside-a-subquery.md))
 - In an existing Kafka topic, a producer that was fast by more than `--ahead` makes records from before the stream's creation late. ([More](streams-fast-producer-in-history.md))
 - A resent batch can count twice if the cluster's clock ran over an hour ahead without the watermark, was set back, and the sequencer then changed. ([More](streams-key-lost-when-clock-set-back.md))
-- A topic that loses the aborted transaction which was all that it held, and grows again, has records skipped in silence. ([More](streams-lost-aborted-start-is-skipped.md))
-- Misdated records in a backlog with brokers' timestamps make good records late. ([More](streams-misdated-backlog-moves-watermark.md))
 - A flipped bit gives a wrong exact answer if it is in a stream's file that `96875c7` wrote. ([More](streams-old-files-have-no-checksums.md))
 - An old backup of etcd loses records if the shared store is restored with it, and is noticed late if it is restored under running nodes. ([More](streams-restore-of-both-stores.md))
 - Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
@@ -45,20 +38,22 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | Bug | Status | Reported as |
 | --- | --- | --- |
 | [A node that wakes runs Python's hedged `drop_table` or `cancel`, on the table or query that has the name by then](clients-hedged-change-is-replayed.md) | fixed | new |
+| [`stream send --resume` skips a record if the signal that stopped the send also ended its writer in the middle of a line](clients-resume-skips-a-torn-line.md) | fixed | new |
 | [`stream send` drops what it has read when it is stopped, and cannot be resumed exactly](clients-stream-send-stopped.md) | fixed | clients 4 |
 | [A node deletes a `programs` folder that it did not make](programs-node-deletes-users-folder.md) | fixed | tables 26 |
 | [A node deletes a file in `spills` that it did not make, if its name ends in `.spill`](programs-node-deletes-users-spill-file.md) | fixed | new |
 | [Once an old copy of the shared store is accepted, a stream's whole table is unreadable](store-accepted-copy-leaves-stream-unreadable.md) | fixed | new |
-| [An old copy of the shared store that is accepted can also lose the records of the last 10 s before it was made](store-accepted-copy-loses-its-last-seconds.md) | **open** | new |
+| [An old copy of the shared store that is accepted can also lose the records of the last 10 s before it was made](store-accepted-copy-loses-its-last-seconds.md) | fixed | new |
 | [One damaged batch in the log keeps all later ones out of the table](streams-damaged-batch-strands-others.md) | fixed | streams 12 |
 | [An old copy of the `--store` folder takes a stream's records if it is mounted under a running node in the middle of a heartbeat](streams-heartbeat-lands-in-old-store.md) | fixed | new |
 | [A node that wakes from a suspend can acknowledge a batch for a stream that has been dropped](streams-lease-across-suspend.md) | fixed | streams, by hand |
 | [A node with a wrong clock that is alone for a moment makes fresh records late for hours, and forgets idempotency keys](streams-lone-clock-believed.md) | fixed | streams 2, windows 5 |
 | [A lone node with a slow date cuts the retention of a query that ends there to an hour](streams-lone-slow-date-cuts-retention.md) | fixed | new |
-| [A topic that loses the aborted transaction which was all that it held, and grows again, has records skipped in silence](streams-lost-aborted-start-is-skipped.md) | **open** | new |
+| [A topic that loses the aborted transaction which was all that it held, and grows again, has records skipped in silence](streams-lost-aborted-start-is-skipped.md) | fixed | new |
 | [An existing topic that loses only an aborted transaction and grows again has records skipped in silence](streams-lost-aborted-tail-is-skipped.md) | fixed | new |
 | [If etcd is lost, a stream's records cannot be recovered exactly once](streams-lost-etcd-abandons-records.md) | fixed | streams (by hand) |
 | [After a long outage a stream's table never takes another record](streams-manifest-outgrows-etcd.md) | fixed | streams 9 |
+| [A node that was frozen while its etcd was lost joins the new cluster, and takes a recovered stream's records](streams-node-of-lost-cluster-joins-the-new.md) | fixed | new |
 | [An old copy of the shared store that is mounted under a running node takes records, and the log is trimmed](streams-old-store-under-running-node.md) | fixed | new |
 | [A stream that is created while only one broker is up has one replica for good](streams-one-replica-while-brokers-are-down.md) | fixed | streams (by reading) |
 | [A restore of etcd loses records if no heartbeat was recorded after its backup](streams-restore-before-a-heartbeat.md) | fixed | new |
@@ -80,8 +75,11 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 
 | Bug | Status | Reported as |
 | --- | --- | --- |
+| [After a second signal, `stream send` can store a batch beyond the position that it prints, so `--resume` doubles it](clients-batch-sent-after-position.md) | fixed | new |
 | [A job that someone else cancels passes for a success, with an estimate for its answer](clients-cancel-as-success.md) | fixed | tables 6, clients 8 |
+| [Behind a proxy that speaks HTTP/1.0, Python takes the first rows of a large answer for all of it if the node stops](clients-cut-result-behind-a-proxy.md) | fixed | new |
 | [The frame of an early stop silently lacks all but 10,000 of its groups](clients-early-stop-lacks-rows.md) | fixed | clients 10 |
+| [Python stores a float among the datetimes of a column of objects as a time in 1970](clients-float-among-times.md) | fixed | new |
 | [Python drops an index called 0, and narrows times in an index, a list or a column of objects](clients-frame-parts-lost.md) | fixed | new |
 | [A stored batch counts twice if its retry meets a proxy that refuses it in JSON](clients-halved-for-a-json-proxy.md) | fixed | new |
 | [A batch that is stored counts twice if its retry meets a proxy with a smaller limit](clients-halved-for-a-proxy.md) | fixed | new |
@@ -97,12 +95,16 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The page sorts lengths of time, lists and structs as text](clients-page-sort.md) | fixed | clients 11 |
 | [A prepared statement of JDBC misreads its rows once their table is added again with other columns](clients-prepared-columns-change.md) | fixed | new |
 | [A prepared statement reads one column for another if their names have an apostrophe or `cast(`](clients-prepared-quoted-columns-swap.md) | fixed | new |
-| [A prepared statement reads one column for another if their names have two apostrophes each](clients-prepared-twice-quoted-columns-swap.md) | **open** | new |
+| [A prepared statement reads one column for another if their names have two apostrophes each](clients-prepared-twice-quoted-columns-swap.md) | fixed | new |
+| [On the PostgreSQL port, `public.t` reads a `WITH` query called `t` in place of the table](clients-public-table-is-a-with-query.md) | fixed | new |
 | [Python alters periods, missing values and NumPy's times on their way in](clients-python-values-in.md) | fixed | clients 7 |
 | [A send that is resumed after an hour can count one batch twice, if its machine's clock was set back meanwhile](clients-resumed-after-clock-set-back.md) | fixed | new |
 | [A `db.send` that fails midway hides what it stored, so a retry doubles it](clients-send-fails-midway.md) | fixed | clients 3 |
 | [The shell runs other SQL than it was given](clients-shell-rewrites.md) | fixed | clients 16 |
 | [The page replaces a query with the one before it](clients-stale-query.md) | fixed | clients 18 |
+| [A pandas frame has an integer for a timestamp with nanoseconds inside a struct](clients-struct-time-is-an-integer.md) | fixed | new |
+| [On the PostgreSQL port, a parameter loses its offset if it is compared with a mix of dates and instants](clients-untyped-instant-loses-its-offset.md) | fixed | new |
+| [On the PostgreSQL port, a timestamp parameter inside `coalesce` or `CASE` is moved by its offset, if it meets a stream or a text file](clients-untyped-time-is-moved.md) | fixed | new |
 | [The table's blocks replaced one group's right interval with a narrow, wrong one](estimates-handover.md) | fixed | samples 1 |
 | [With `--sample-by`, `unseen` was too small for a key that recurs at the survey's stride](estimates-key-at-the-surveys-stride.md) | fixed | new |
 | [With `--sample-by`, a job stopped without a large group and said that none could be missing](estimates-large-key.md) | fixed | samples 9 |
@@ -111,8 +113,9 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A sum that is infinite or NaN had a narrow, finite interval from the sample](estimates-not-finite.md) | fixed | samples 10 |
 | [`--until-error` stopped with NULL in a cell that has a value](estimates-null-at-stop.md) | fixed | samples 3 |
 | [From over 1,024 blocks, a key of time that is NULL for a few times can still get an interval of no width that is far off](estimates-null-key-in-unsearched-block.md) | fixed | new |
+| [`--until-error` stops with the wrong groups if an aggregate is a later key of `ORDER BY`, or an `OFFSET` hides groups](estimates-ranking-by-a-later-key.md) | fixed | new |
 | [A remainder or a sine of an estimate has an interval that means nothing](estimates-remainder-has-a-false-interval.md) | fixed | new |
-| [The remainder of a median still has an interval that means nothing](estimates-remainder-of-a-median.md) | **open** | new |
+| [The remainder of a median still has an interval that means nothing](estimates-remainder-of-a-median.md) | fixed | new |
 | [From blocks, a key of time that is true of NULL or of a short span gets narrow intervals that are far off](estimates-rows-outside-their-time-stratum.md) | fixed | new |
 | [Intervals from blocks were too narrow where a few unread blocks are unlike the rest](estimates-unread-blocks.md) | fixed | samples 4, batch 4 |
 | [Intervals from a sample were narrow and wrong where a few rare rows or one key decide the answer](estimates-unread-rows.md) | fixed | samples 2, samples 5, samples 7 |
@@ -138,7 +141,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A correlated subquery that has a join confuses columns of one name](sql-correlated-names.md) | fixed | sql 2 |
 | [`date_diff` of a `DATE` and a text literal keeps the literal's time of day](sql-date-diff-text-beside-a-date.md) | fixed | new |
 | [On the PostgreSQL port, `day BETWEEN $1 AND now()` refuses JDBC's dates, and loses its first day if `$1` has a time](sql-date-parameter-becomes-a-timestamp.md) | fixed | new |
-| [A `sha256` that is cast to bytes, or compared with them, is taken for its hexadecimal text, as in DuckDB but not in PostgreSQL](sql-digest-is-encoded-twice.md) | **open** | new |
+| [A `sha256` that is cast to bytes, or compared with them, is taken for its hexadecimal text, as in DuckDB but not in PostgreSQL](sql-digest-is-encoded-twice.md) | fixed | new |
 | [`'0930'::TIME` is 930 microseconds after midnight](sql-digits-read-as-a-time.md) | fixed | new |
 | [After a grouped subquery is joined and grouped again, a later `DISTINCT`, join, or key of `GROUP BY` or `ORDER BY` is dropped](sql-false-unique-keys.md) | fixed | new |
 | [A filter above a grand total leaves a row of zeros](sql-filter-below-total.md) | fixed | sql 3 |
@@ -147,6 +150,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`sqrt` of a `FLOAT` has seven digits, `trunc` of a `BIGINT` sixteen, and lengths of lists cannot be subtracted](sql-functions-in-narrow-types.md) | fixed | new |
 | [`trim`, `lower`, `\w`, `string_to_array` and `sha256` give other values than DuckDB's](sql-functions-of-text-differ.md) | fixed | new |
 | [`round` and `trunc` of the greatest double to negative digits can give 0](sql-greatest-double-cut-to-zero.md) | fixed | new |
+| [A total under `GROUP BY ALL` has no row for an empty input, if its select list has a constant and a subquery](sql-group-by-all-beside-a-subquery.md) | **open** | new |
 | [`ifnull` of a `UBIGINT` and a signed integer is a `FLOAT`](sql-ifnull-is-a-float.md) | fixed | new |
 | [`'1 hour 30'::interval` is 30 months longer than an hour, and so is such a parameter with a cast](sql-interval-cast-ends-in-months.md) | fixed | new |
 | [A condition that tells `-0.0` from `0.0` is applied to both sides of a join on floats](sql-join-copies-sign-of-zero.md) | fixed | new |
@@ -155,7 +159,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`floor(log(1000))` is 2](sql-log-of-a-power-of-ten.md) | fixed | new |
 | [A sort key or an `unnest` is taken for another expression that differs only in casts or brackets](sql-lookalike-expressions.md) | fixed | new |
 | [The `median` of a `HUGEINT`, or of `ifnull` of a `UBIGINT` and 0, loses its fraction](sql-median-of-a-hugeint-is-cut.md) | fixed | new |
-| [The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits](sql-median-of-a-long-decimal-is-rounded.md) | **open** | new |
+| [The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits](sql-median-of-a-long-decimal-is-rounded.md) | fixed | new |
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
 | [A month becomes 30 days beside a difference of two timestamps](sql-months-beside-a-difference.md) | fixed | new |
 | [`now()` is the time of the node that takes the submit, even if its clock is wrong](sql-now-by-a-wrong-clock.md) | fixed | new |
@@ -171,7 +175,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`ORDER BY` an expression of two columns that are not selected gives random rows on a cluster](sql-plans-differ-between-nodes.md) | fixed | sql 1 |
 | [On the PostgreSQL port, some parameters and patterns change their meaning](sql-postgres-parameters.md) | fixed | sql 15 |
 | [A `RANGE` frame has rows from outside it if its offset is finer than the sort key](sql-range-offset-rounded.md) | fixed | new |
-| [A backward `list_slice` whose step is not a plain number, and rare spellings of an interval, differ from DuckDB's](sql-rare-values-differ.md) | **open** | new |
+| [A backward `list_slice` whose step is not a plain number, and rare spellings of an interval, differ from DuckDB's](sql-rare-values-differ.md) | fixed | new |
 | [In some rare forms, `INTERSECT` and `EXCEPT` of unlike numbers still differ from DuckDB's](sql-set-operation-is-not-always-widened.md) | fixed | new |
 | [`INTERSECT` and `EXCEPT` keep the left side's type, so a value's text can be wrong, and a row can come twice](sql-set-operation-keeps-left-type.md) | fixed | new |
 | [A value changes silently when it is converted, as in `WHERE dt > 2024-01-01`](sql-silent-conversions.md) | fixed | sql 12 |
@@ -186,6 +190,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Over a window, a percentile is right to only six digits, and a mean of decimals is summed in floats](sql-window-aggregates-inexact.md) | fixed | new |
 | [`nth_value(x, -1)` counts from the frame's end, and `regr_avgx` of an infinity is NaN](sql-window-functions-at-their-edges.md) | fixed | new |
 | [Zeros and NaNs inside lists compare by their bits, and -0.0 loses its sign](sql-zeros-and-nans.md) | fixed | sql 18 |
+| [A `stat` that fails in a shared folder can give a reader another version of a window, or fail a query](store-failed-stat-passes-for-a-lost-object.md) | fixed | new |
 | [A stream that is created at a node with a fast clock goes on trusting its topic's producers](streams-created-by-a-wrong-clock.md) | fixed | new |
 | [On an existing topic, a deposed Kafka leader makes records late, or stops the stream for good](streams-deposed-kafka-leader.md) | fixed | streams 7 |
 | [On an existing topic, a deposed Kafka leader is believed if a follower is cut off with it](streams-deposed-leader-with-follower.md) | fixed | new |
@@ -197,7 +202,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [If no clock answers just as a machine wakes, good records are called `future` for 10 s](streams-future-until-the-next-sync.md) | fixed | new |
 | [A resent batch can count twice if the cluster's clock ran over an hour ahead without the watermark, was set back, and the sequencer then changed](streams-key-lost-when-clock-set-back.md) | **open** | new |
 | [A batch still counts twice after a freeze of over three hours, or one that outlasts `--history`, or a suspend](streams-long-freeze-doubles-a-batch.md) | fixed | new |
-| [Misdated records in a backlog with brokers' timestamps make good records late](streams-misdated-backlog-moves-watermark.md) | **open** | new |
+| [Misdated records in a backlog with brokers' timestamps make good records late](streams-misdated-backlog-moves-watermark.md) | fixed | new |
 | [An embedded log whose disk has room for a probe, but not for a batch, makes the rest of a load of old records late](streams-nearly-full-log-taken-for-silence.md) | fixed | new |
 | [A flipped bit gives a wrong exact answer if it is in a stream's file that `96875c7` wrote](streams-old-files-have-no-checksums.md) | **open** | new |
 | [An outage of a few seconds during a load of old records makes all the rest late](streams-outage-taken-for-silence.md) | fixed | streams 3 |
@@ -227,6 +232,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An exact answer leaves out files that arrived after `table add`, and does not say so](tables-new-files-unmentioned.md) | fixed | tables 19 |
 | [Partition values that are not UTF-8 are merged into one](tables-partition-bytes-merged.md) | fixed | new |
 | [A pipe is read as an empty file](tables-pipe-read-as-empty.md) | fixed | tables 13 |
+| [If a file has the columns `id` and `ID`, a query of `"ID"` silently reads `id`](tables-second-spelling-reads-the-first.md) | fixed | new |
 | [Records that are skipped in a joined or united table are not reported](tables-skipped-records-unreported.md) | fixed | tables 8 |
 | [`WHERE day = 2` misses the folder `day=2` if its files store another day](tables-stored-column-beats-folder.md) | fixed | tables 22 |
 | [A time in CSV or JSON loses its digits after the microsecond](tables-text-loses-nanoseconds.md) | fixed | new |
@@ -243,6 +249,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A restore of etcd that loses under a second can publish a window again with other rows](windows-reissued-after-restore.md) | fixed | streams 14 |
 | [`--since 1h` skips windows if the node that takes the submit has a fast clock](windows-since-by-a-wrong-clock.md) | fixed | new |
 | [Two misdated batches among a stream's first three make the rest of a backfill late](windows-two-misdated-first-batches.md) | fixed | new |
+| [A `TUMBLE` or `HOP` in a `WITH` query that nothing reads gives a continuous query the wrong windows, or the wrong stream](windows-unused-call-sets-the-windows.md) | fixed | new |
 
 ### Crashes and hangs
 
@@ -331,12 +338,14 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A damaged large result is retried for minutes and then blamed on the connection, and a damaged index takes a minute to be named](clients-damaged-result-blames-connection.md) | fixed | tables, seen once |
 | [A command whose output is redirected dies at a hang-up without cleaning up](clients-hang-up-unheard.md) | fixed | new |
 | [A reader that resumes a job by its id in capitals gets 409](clients-id-in-capitals-gets-409.md) | fixed | new |
+| [JDBC's `getObject` fails on a column of intervals](clients-jdbc-interval-is-refused.md) | **open** | new |
 | [A long run of short bad lines stops a send, and stops it again at every resume](clients-many-bad-lines.md) | fixed | new |
 | [A stopped cluster with TLS cannot start once its folder has been moved](clients-moved-cluster-keeps-old-paths.md) | fixed | new |
 | [A client that runs for long dies once the nodes that it first knew have been replaced](clients-new-members.md) | fixed | clients 1 |
 | [A prepared statement is refused as changed when a new value gives one computed column another's old name](clients-prepared-values-rename-columns.md) | fixed | new |
 | [`cluster down` on Ray reports success and leaves a node running](clients-ray-down.md) | fixed | clients 2 |
 | [Starting Ray again soon after losing its head puts a second node on a machine](clients-ray-second-node.md) | fixed | clients 6 |
+| [After its first minute, `cluster up` on Ray returns as soon as one node answers, or says that Ray did not answer](clients-ray-up-ends-early.md) | fixed | new |
 | [The terminal shows an estimate's maximum of text or time as if it were final](clients-text-so-far.md) | fixed | clients 17 |
 | [Appending a tiny file ended the intervals of every sum over a sampled text table](estimates-lost-census.md) | fixed | new |
 | [`avg(epoch(b - a - grace))` has no interval from blocks, if `grace` may have months](estimates-none-for-a-difference-less-an-interval.md) | **open** | new |
@@ -360,6 +369,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A job can crawl for minutes on a node that other jobs keep busy, with late refreshes, while the other nodes are idle](jobs-last-maps-wait-for-a-busy-node.md) | fixed | new |
 | [A client hears nothing while an answer takes over 10 s, or while cuts have no answer](jobs-late-answer-is-not-announced.md) | fixed | protocol (by reading) |
 | [With the embedded store, a node that is paused can take away a healthy node's lease](jobs-live-node-loses-its-lease.md) | fixed | suite 2 |
+| [A node that was frozen during an upgrade rejoins with its old build, and then no node of the new one can start](jobs-old-build-wakes-and-rejoins.md) | **open** | new |
 | [When one link between two nodes is down, a job in stages can go over 10 s without a refresh](jobs-one-link-down-delays-a-refresh.md) | **open** | new |
 | [A plain HTTP client waits 4 s for each node that it tries on the smaller side of a partition](jobs-plain-client-tries-cut-off-nodes.md) | fixed | new |
 | [A query is refused, or not, by whether its planning sample runs out of memory before it runs out of time](jobs-planning-sample-runs-out-of-memory.md) | fixed | new |
@@ -383,6 +393,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A `UNION ALL` of unlike aggregates had no estimate until all but one branch had been read whole](jobs-union-of-unlike-branches.md) | fixed | batch 5 |
 | [A `UNION ALL` of large aggregates failed with "No field named", if a column had a subquery and the union was sorted or filtered](jobs-united-aggregates-lose-their-names.md) | fixed | found by random queries, while mending [unlike aggregates](jobs-union-of-unlike-branches.md) |
 | [A job with a combiner gives another result once its table's sample is built](programs-combiner-depends-on-sample.md) | fixed | tables 28 |
+| [A `stat` that fails for a moment refuses an `--output` for good](programs-failed-stat-refuses-an-output.md) | fixed | new |
 | [A job is `finished` although its output is partial, or is another job's](programs-finished-with-partial-output.md) | fixed | tables 11, tables (by reading), tables (seen once) |
 | [A command with no cluster leaves its output's hidden folder when it is terminated](programs-hidden-folder-after-sigterm.md) | fixed | tables (seen once) |
 | [A reducer's output loses each CR before an LF](programs-reducer-output-altered.md) | fixed | tables 23 |
@@ -390,14 +401,17 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A distinct count over a cross join can take a node to 1.5 times its `--memory`](security-cross-join-passes-the-budget.md) | fixed | new |
 | [A query that fits fails as out of memory, because another user's state is not spilled for it](security-spill-before-failing.md) | fixed | security 7 |
 | [`coalesce` of a time or a date with bare text is refused in a select list](sql-coalesce-of-time-and-text-refused.md) | fixed | new |
-| [pyarrow cannot read `date_bin` of a `TIMESTAMP` whose origin is `now()` or `to_timestamp(n)`](sql-date-bin-has-an-unreadable-zone.md) | **open** | new |
+| [`lpad` and `rpad` panic for a constant negative length, if the filling is a column or NULL](sql-constant-negative-padding.md) | fixed | new |
+| [pyarrow cannot read `date_bin` of a `TIMESTAMP` whose origin is `now()` or `to_timestamp(n)`](sql-date-bin-has-an-unreadable-zone.md) | fixed | new |
 | [`SELECT DISTINCT year(t) ... ORDER BY year(t)` is refused](sql-distinct-sort-refused.md) | fixed | new |
+| [A select list with `unnest` cannot be sorted by a column that it does not show](sql-hidden-sort-key-of-unnest.md) | **open** | new |
 | [`//` of a fraction by zero is infinity where DuckDB fails, and `//` of a `HUGEINT` of over 35 digits fails needlessly](sql-integer-division-at-its-edges.md) | fixed | new |
 | [A list that is nested over 60 deep fails its job as damaged data](sql-list-too-deep-to-send.md) | fixed | new |
 | [A query fails if a `UNION` or `coalesce` combines a column of nanoseconds with times before 1678 or after 2261](sql-nanoseconds-meet-far-dates.md) | **open** | new |
 | [On the PostgreSQL port, a cast to a bare `numeric` fails for a float below 1e-24 or above 1e38, or below 0.000001 in a product of two floats](sql-numeric-float-refused.md) | **open** | new |
 | [A time with an offset, written as bare text, cannot be compared with a stream's or a text file's](sql-offset-text-refused.md) | fixed | new |
 | [A subquery cannot read an outer table that has the name of one of its own columns](sql-outer-table-named-like-a-column.md) | fixed | new |
+| [Pages of a sorted outer join repeat some rows and miss others, if its `ORDER BY` has ties](sql-pages-of-an-outer-join-overlap.md) | fixed | new |
 | [A sort key that computes with a qualified column is refused if an alias has that column's name](sql-qualified-sort-key-refused.md) | fixed | new |
 | [Some valid SQL is refused, such as `ROLLUP((a, b))`, a column as `lag`'s default, or `list[array_length(list)]`](sql-rare-forms-refused.md) | **open** | new |
 | [A `SET` stays in force though a later statement of the same message fails](sql-setting-outlives-failed-message.md) | fixed | new |
@@ -405,6 +419,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A subquery in `ORDER BY` is refused if it negates an alias, and `grouping()` of a subquery is refused](sql-sort-subquery-alias-refused.md) | fixed | new |
 | [Some valid subqueries are refused, such as a correlated one in `ORDER BY` or `GROUP BY`](sql-subqueries-refused.md) | fixed | new |
 | [A query is refused as ambiguous if a subquery with no alias shares a column's name with a table](sql-subquery-without-alias.md) | fixed | new |
+| [A Parquet column of times of day cannot be compared with a `TIME`, unless it is in microseconds](sql-times-of-two-units-refused.md) | **open** | new |
 | [A sorted query of wide rows runs out of memory for its early answer, though its exact answer fits](sql-top-k-pins-text.md) | fixed | suite 4 |
 | [`NOT IN` is refused if its subquery has a correlated subquery that is built on a total](sql-total-within-not-in-refused.md) | fixed | new |
 | [A column that nothing reads fails the query, if its subquery has a `LIMIT` and is used twice](sql-unread-column-fails.md) | fixed | new |
@@ -414,9 +429,10 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A continuous query is refused if a correlated subquery has a `HAVING` on its total, or a further subquery in its value or its correlation](sql-window-subqueries-refused.md) | fixed | new |
 | [In Kafka, one node whose clock is over an hour fast stops a stream's windows during a silence, and refuses batches](streams-fast-clock-stalls-kafka-watermark.md) | fixed | new |
 | [A small node that takes in records at full speed goes over its memory budget](streams-ingest-passes-small-budget.md) | fixed | windows 6 |
-| [A healthy stream stops for good if its topic was compacted and no longer is](streams-once-compacted-topic-stops.md) | **open** | new |
+| [A healthy stream stops for good if its topic was compacted and no longer is](streams-once-compacted-topic-stops.md) | fixed | new |
 | [A node that spells --store otherwise silently founds an empty cluster of its own](streams-other-spelling-of-store.md) | fixed | streams (by hand) |
 | [A batch that takes over 5 s to reach its Kafka broker gets 503 at every try](streams-slow-kafka-append.md) | **open** | new |
+| [A healthy stream stops if compaction left no record of its last chunk, and was then turned off](streams-wholly-compacted-chunk-stops.md) | **open** | new |
 | [An empty `x.csv` among Parquet files has the table refused](tables-empty-file-mixes-formats.md) | fixed | tables (by reading) |
 | [A query that returns DuckDB's infinite date fails](tables-infinite-date.md) | fixed | tables 30 |
 | [Python cannot add a Polars frame with a Categorical column](tables-polars-categorical.md) | fixed | tables 29 |
@@ -428,9 +444,11 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A few records with huge keys end another user's continuous query](windows-huge-keys-end-a-query.md) | fixed | new |
 | [One group that outgrows a merge ends a continuous job](windows-large-group-ends-a-query.md) | **open** | new |
 | [A reader of windows is not told that records were left out as late](windows-late-records-not-reported.md) | fixed | windows 3 |
+| [A window with records is left out if an inner join matches none of them](windows-left-out-for-a-join.md) | **open** | new |
 | [A window with records is left out if a HAVING on its group key removes them all](windows-left-out-for-having.md) | fixed | windows 8 |
 | [A window with records is left out if a QUALIFY on its partition key removes them all](windows-left-out-for-qualify.md) | fixed | new |
 | [Another user's large job, or one large window, ends a continuous query for good](windows-memory-ends-query.md) | fixed | security 7, windows 4 |
+| [A running query of a table of windows fails if its cluster is stopped and moved](windows-move-fails-running-query.md) | **open** | new |
 | [A query's name can give no table, or another one](windows-name-gives-another-table.md) | fixed | new |
 | [A named query that is submitted again on a stream that was made again is given the old stream's job](windows-name-gives-dropped-streams-job.md) | fixed | new |
 | [A query's name gives 404 while it is being used again](windows-name-unknown-while-reused.md) | fixed | windows 7 |

@@ -20,6 +20,7 @@ import pytest
 from psycopg import errors
 
 from support import data, endless
+from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.processes import kill, wait_until
 
