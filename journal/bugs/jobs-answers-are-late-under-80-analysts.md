@@ -8,7 +8,10 @@
 
 **How it showed.** In `make test`, 11 of 84 jobs waited over 10 s for a refresh. Four more runs of that build all failed, and so did two of 9613366,
 which had passed on another machine by about a second. Side by side, the worst refreshes took 17.3 and 16.7 s, and in another pair 31 and 32 first
-estimates took over 20 s. In two runs of the newer build alone, some jobs had no estimate after 55 s. The older was not run like that, so the newer may be worse.
+estimates took over 20 s. In two runs of the newer build alone, some jobs had no estimate after 55 s. The older was not run like that.
+
+On an idle machine whose cores were not shared, four runs each of c8e7282 and 9bfe988 all passed. The slowest first estimates took 5.6 to 6.3 s and
+5.4 to 6.3 s. The slowest refreshes took 5.9 to 7.0 s and 6.6 to 8.6 s, so the fixes between those builds may have cost a refresh about 1.5 s.
 
 **Cause.** Not traced. The load takes all four cores, and [the scheduler's last fix](jobs-refresh-is-late-when-time-is-stolen.md) left little margin.
 That the machine's speed decides is inferred.

@@ -37,7 +37,13 @@ These were found by reading, or seen once. None has a test yet.
 - After [a loss is accepted](store-accepted-copy-leaves-stream-unreadable.md) under running nodes, a stream that lost a page of decisions gives no warning, and may stop at its next takeover. A query that survives the loss had a table of windows that could not be read. Each was seen once.
 - An upgrade from `96875c7` should [stop a stream on an existing topic](streams-truncated-topic-regrows.md) if its last chunk holds a value that is now refused, such as `23:59:60` (by reading).
 - On the PostgreSQL port, a tester saw an untyped parameter still [rounded](sql-untyped-parameter-rounded.md) in `lag(charge, 1, $1)`, and in a `UNION` under `ALL`. It was not written up.
-- In `make test` on b355804, `test_every_promise_holds_while_a_stream_is_struck[brokers]` failed once: a job with large state had not ended within the test's wait. The log shows that it finished. The cause was not traced, and the test is unchanged.
+- In `make test` on b355804, `test_every_promise_holds_while_a_stream_is_struck[brokers]` failed once: a job with large state had not ended within the test's wait. The log shows that it finished. Six more runs on contended cores passed, though large jobs took up to 162 s. In one, every work item was logged. The node with the single reducers spent most of its time on the continuous program and on the job's own estimates, and under a tenth on the job's chunks. That this also caused the failure is inferred. The scheduler and the test are unchanged.
+- Testers saw these differ from DuckDB or PostgreSQL, and had no time to write them up: `k < 3 BETWEEN false AND true`; `SELECT 1 FROM t GROUP BY ALL`; `x = ANY` of a NULL list; the order of `SELECT $1 UNION ALL SELECT id`; `sqrt` of a `real` compared with an untyped parameter; and `1.5::int` in a query that calls a catalog function. A sliding `sum(DISTINCT)` or `string_agg` failed while it ran.
+- `--output` writes durations to Parquet in a form that DuckDB reads as integers (seen once).
+- A ranking above a join that repeats groups may misjudge its cut-off (by reading).
+- A node that woke after its name had been given to another kept taking partitions and jobs from it. Nothing was lost (seen once).
+- After etcd is lost, a first token that had been revoked is valid again; and a later `cluster up -- X` forgets earlier options of the nodes (both by reading).
+- A mapper whose node could not open files was tried three times on that node, and failed its job ([the fourteenth audit](../audit/runs.md)).
 
 One report turned out to be no bug. `suite` 7 says that a later stage of a Rust program could mix two attempts, but
 `Registry::plan` gives such a program no stages. The guarantees said so wrongly, and have been mended.
