@@ -738,6 +738,75 @@ the death of every process. The batch jobs met damaged samples, an absent and a 
 - The other kinds of fault that these seeds did not reach, `batch --embedded`, `--wrong-clock`, `--plant` and `--corrupt`.
 - All that the first audit lists after its first item, except for hostile statements on etcd.
 
+## 14. The build of 9bfe988f
+
+**In the recorded runs no record was lost or doubled, and no answer or window was wrong. But disk errors failed queries, and a case
+written from their cause gives a reader a wrong window. P2 was broken in 78 of 3,750 waits, and P24 once.** A fourteenth auditor, who
+wrote neither the engine nor the recorders, ran each seed once. Up to three runs shared six cores, and the machine's load was 14 to 140.
+
+| Run | Recorder and options | Seed | Faults | Broken |
+| --- | --- | --- | --- | --- |
+| b30 | `batch --nodes 3 --seconds 260`, with 11 kinds of fault | 17601 | 14 | P2: 12 of 787 |
+| k19 | `streams --setup kafka --nodes 2 --seconds 300 --fault-seconds 14` | 17602 | 13 | none |
+| b31 | `batch --embedded --seconds 300` | 17603 | 17 | P2: 9 of 1,041 |
+| t14 | `streams --setup topic --nodes 6 --seconds 260 --fault-seconds 40`, with 6 kinds | 17604 | 6 | P24: 1 of 15 |
+| e25 | `streams --setup embedded --seconds 200`, with new faults of links and nodes | 17606 | 13 | none |
+| e26, e27 | the same, with disk errors; e27 also with kills and damaged checkpoints | 17607, 17612 | 7, 10 | P23: 2 of 116, 2 of 228 |
+| k20 | `streams --setup kafka --seconds 330`, with new faults of links, nodes and services | 17608 | 13 | none |
+| b32 | `batch --seconds 230`, with new faults of all four sorts | 17609 | 13 | P2: 52 of 663; P22, P30, P65 |
+| b33 | `batch --embedded --seconds 200`, with disk errors | 17611 | 11 | P23: 2 of 154; P37: 3 of 91; P33 and P2 once |
+| h3 | a new checker: the command, Python and psycopg, with `--retention 40s` and their connections reset | 17610 | 24 | none |
+| e28 | `streams --setup embedded --seconds 130 --fault-seconds 4`, with a missing mount, full disks and wrong clocks | 17613 | 6 | none |
+| b34 | `batch --seconds 130`, with 8 kinds, such as `store_away`, `store_slow` and `kill_all` | 17614 | 8 | P2: 4 of 458 |
+
+The new faults were added for these runs only, as were five more continuous queries, with medians, ranks and a `ROLLUP`.
+
+- **Links:** random resets, lost packets, flipped bits between nodes, and lost replies from etcd, Kafka, the store and peers.
+- **Nodes:** all drained at once, a second node with a frozen one's name, two more that come and go, a folder wiped under its node,
+  and a stopped cluster's stores replaced by copies.
+- **Services:** etcd's leases revoked, its history compacted, its leader moved and its quota's alarm raised; a broker that lost its partitions.
+- **Disk errors:** one node's `fsync`, `rename`, `open`, `stat` and reads fail now and then, or its writes stall.
+
+### Broken
+
+| Run | Promise | What happened | Cause |
+| --- | --- | --- | --- |
+| e26, e27, b33 | P23, P37 | Five queries and three builds of samples failed: "the index of table … is gone". | New: [a listing leaves out a file whose `stat` fails](../bugs/store-failed-stat-passes-for-a-lost-object.md). |
+| a case | P7 | A reader got a dead coordinator's copy of a window. | The same. |
+| b33 | P33 | A good `output` got 400. | New: [an error is taken for a bad path](../bugs/programs-failed-stat-refuses-an-output.md). |
+| b33 | P23 | A mapper failed three times, since its node's `open` did. | P77 allows that, but the tries are all on one node, and four others were healthy. |
+| b30, b31, b33 | P2 | 22 waits of 10.2 to 18.5 s, all but two around a fault. | Not traced. Most were of unions. |
+| b34 | P2 | Four waits of 10.5 to 11.2 s, around `isolate`, 5 s after a restart of all nodes. | In the one traced, the work moved after 2 s, and redoing it took 7 s. |
+| b32 | P2 | 11 waits of up to 33.4 s overlap an outage of all nodes or of etcd, which the checker did not know as such. 41 others took up to 24.1 s. | 36 of the 41 came beside the statement below. |
+| t14 | P24 | A continuous program gave no window in a cut of 40 s. | Its reducers left that node within 2 s, but it was 85 s behind after earlier faults, and fell further. Not traced further. |
+
+**b32.** A hostile distinct count lost the reply to its submit, so the recorder never cancelled it. It was still running at the end, which
+accounts for P30, P65 and one failure of P22. The other four are clients that gave up while still getting estimates; their jobs finished.
+
+**e25.** Two of the new queries were misjudged at first. One's rows were held to an order that it did not ask for, and were right when judged
+again. The other's last two windows were not yet published at its cancel; later runs made them shorter. Seed 17605 ended early, when the
+machine refused to lower a node's limit on open files, so that fault was dropped.
+
+### Held
+
+| Promise | Checks in b30 to b34 | | Promise | Checks in the seven runs of streams |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 262 | | P7 the same window for every reader | 87,071 |
+| P4 exact answers of the main load | 358 | | P8 no acknowledged record is lost | 1,093,469 |
+| P4 sort keys, subqueries, everyday SQL | 1,815 | | P43 none that came in time is late | 809,992 |
+| P5 receipts recompute | 3,570 | | P44 a window equals DuckDB's | 21,338 |
+| P6 never backward | 4,787 | | P51 just the topic's committed messages | 240,900 |
+| P38 memory within 1.25 budgets | 95 | | P62 just the impossible windows fail | 418 |
+
+The recorders' other checks held too. In h3, 1,099,865 records counted once (P73), two readers each got all 200 windows (P72), and
+125 large results and 52 outputs were right (P27, P35, P68). `--corrupt` found all 15 errors in e28's record.
+
+### Not exercised
+
+- A quiet machine, a loss of power, a shortage of open files, a slow link, `--wrong-clock` and `--plant`.
+- An old copy of the store or of etcd, a topic that was cut short, a freeze of minutes, upgrades, and the tests of the known open bugs.
+- P10 to P13, P25, P40, P53 to P58, and most of P66 to P80.
+
 ## make chaos
 
 **It has not passed on any build of this round, and no run of all its 950 faults has ended.** On the build of 5cdc591, its first and third

@@ -90,8 +90,8 @@ def test_a_query_outlives_failed_stats(node, tmp_path, fails):
 
 @cases("store-failed-stat-passes-for-a-lost-object")
 def test_a_window_is_the_same_for_a_reader_whose_stats_fail(node, fails):
-    """A coordinator dies with a window saved and not published. The reducer gives other bytes each time, so a reader that
-    gets the dead coordinator's copy shows."""
+    """A coordinator dies with a window saved and not published. The reducer gives other bytes each time, so a reader
+    that gets the dead coordinator's copy shows."""
     node.run("stream", "create", "s", schema=SCHEMA, time="ts", lateness="1s")
     steps = [{"mapper": "cut -c1", "reducer": "cat >/dev/null; date +%N"}]
     program = {"input": {"windows": {"stream": "s", "size": "1s"}}, "code": {"commands": {"steps": steps}}}
