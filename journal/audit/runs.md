@@ -741,7 +741,7 @@ the death of every process. The batch jobs met damaged samples, an absent and a 
 ## 14. The build of 9bfe988f
 
 **In the recorded runs no record was lost or doubled, and no answer or window was wrong. But disk errors failed queries, and a case
-written from their cause gives a reader a wrong window. P2 was broken in 74 of 3,292 waits, and P24 once.** A fourteenth auditor, who
+written from their cause gives a reader a wrong window. P2 was broken in 78 of 3,750 waits, and P24 once.** A fourteenth auditor, who
 wrote neither the engine nor the recorders, ran each seed once. Up to three runs shared six cores, and the machine's load was 14 to 140.
 
 | Run | Recorder and options | Seed | Faults | Broken |
@@ -756,6 +756,8 @@ wrote neither the engine nor the recorders, ran each seed once. Up to three runs
 | b32 | `batch --seconds 230`, with new faults of all four sorts | 17609 | 13 | P2: 52 of 663; P22, P30, P65 |
 | b33 | `batch --embedded --seconds 200`, with disk errors | 17611 | 11 | P23: 2 of 154; P37: 3 of 91; P33 and P2 once |
 | h3 | a new checker: the command, Python and psycopg, with `--retention 40s` and their connections reset | 17610 | 24 | none |
+| e28 | `streams --setup embedded --seconds 130 --fault-seconds 4`, with a missing mount, full disks and wrong clocks | 17613 | 6 | none |
+| b34 | `batch --seconds 130`, with 8 kinds, such as `store_away`, `store_slow` and `kill_all` | 17614 | 8 | P2: 4 of 458 |
 
 The new faults were added for these runs only, as were five more continuous queries, with medians, ranks and a `ROLLUP`.
 
@@ -774,6 +776,7 @@ The new faults were added for these runs only, as were five more continuous quer
 | b33 | P33 | A good `output` got 400. | New: [an error is taken for a bad path](../bugs/programs-failed-stat-refuses-an-output.md). |
 | b33 | P23 | A mapper failed three times, since its node's `open` did. | P77 allows that, but the tries are all on one node, and four others were healthy. |
 | b30, b31, b33 | P2 | 22 waits of 10.2 to 18.5 s, all but two around a fault. | Not traced. Most were of unions. |
+| b34 | P2 | Four waits of 10.5 to 11.2 s, around `isolate`, 5 s after a restart of all nodes. | In the one traced, the work moved after 2 s, and redoing it took 7 s. |
 | b32 | P2 | 11 waits of up to 33.4 s overlap an outage of all nodes or of etcd, which the checker did not know as such. 41 others took up to 24.1 s. | 36 of the 41 came beside the statement below. |
 | t14 | P24 | A continuous program gave no window in a cut of 40 s. | Its reducers left that node within 2 s, but it was 85 s behind after earlier faults, and fell further. Not traced further. |
 
@@ -786,21 +789,21 @@ machine refused to lower a node's limit on open files, so that fault was dropped
 
 ### Held
 
-| Promise | Checks in b30 to b33 | | Promise | Checks in the six runs of streams |
+| Promise | Checks in b30 to b34 | | Promise | Checks in the seven runs of streams |
 | --- | ---: | --- | --- | ---: |
-| P1 a first answer in 20 s | 217 | | P7 the same window for every reader | 80,404 |
-| P4 exact answers of the main load | 288 | | P8 no acknowledged record is lost | 1,015,586 |
-| P4 sort keys, subqueries, everyday SQL | 1,574 | | P43 none that came in time is late | 755,527 |
-| P5 receipts recompute | 3,106 | | P44 a window equals DuckDB's | 19,810 |
-| P6 never backward | 4,199 | | P51 just the topic's committed messages | 240,900 |
-| P38 memory within 1.25 budgets | 80 | | P62 just the impossible windows fail | 389 |
+| P1 a first answer in 20 s | 262 | | P7 the same window for every reader | 87,071 |
+| P4 exact answers of the main load | 358 | | P8 no acknowledged record is lost | 1,093,469 |
+| P4 sort keys, subqueries, everyday SQL | 1,815 | | P43 none that came in time is late | 809,992 |
+| P5 receipts recompute | 3,570 | | P44 a window equals DuckDB's | 21,338 |
+| P6 never backward | 4,787 | | P51 just the topic's committed messages | 240,900 |
+| P38 memory within 1.25 budgets | 95 | | P62 just the impossible windows fail | 418 |
 
 The recorders' other checks held too. In h3, 1,099,865 records counted once (P73), two readers each got all 200 windows (P72), and
-125 large results and 52 outputs were right (P27, P35, P68).
+125 large results and 52 outputs were right (P27, P35, P68). `--corrupt` found all 15 errors in e28's record.
 
 ### Not exercised
 
-- A quiet machine, a loss of power, a shortage of open files, a slow link, `missing_mount`, full disks, `--wrong-clock`, `--plant` and `--corrupt`.
+- A quiet machine, a loss of power, a shortage of open files, a slow link, `--wrong-clock` and `--plant`.
 - An old copy of the store or of etcd, a topic that was cut short, a freeze of minutes, upgrades, and the tests of the known open bugs.
 - P10 to P13, P25, P40, P53 to P58, and most of P66 to P80.
 
