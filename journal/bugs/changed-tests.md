@@ -116,3 +116,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_functions.py::test_times_in_other_forms_are_inferred` and `test_rarer_functions` lose their marks, and gain cases. Second reader: stricter; every old case is still there.
 - `tests/api/test_postgres.py::test_a_prepared_statement_notices_that_columns_with_odd_names_have_swapped` gains an expected failure, for [an open bug](clients-prepared-twice-quoted-columns-swap.md). Its old cases and its body are unchanged. Second reader, by reading: as strict.
 - `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load` is not wrong: it shows [an open bug](jobs-answers-are-late-under-80-analysts.md). With 80 analysts a late refresh is now an expected failure, which is not strict, so that case no longer guards against slower refreshes. Its limits, load and seed are unchanged. Second reader, by reading: it is weaker, with no new fix tried, so it is right only as the mark of a bug that stays open. That the machine is the cause is inferred. After that reading, first estimates were late too, so the mark now covers the whole case. Another reader, of that change: the limits, load and seed are unchanged, and it is right only as the mark of an open bug. It also excuses a failed assertion in the harness, and a regression is not ruled out.
+- `tests/external/test_truncated_topic.py::test_a_topic_that_is_no_longer_compacted_does_not_stop_its_stream` loses its mark, since [its bug is fixed](streams-once-compacted-topic-stops.md), and its setup moves to the helper `compact_once`. Three more tests only lose their marks: those of [a lost first transaction](streams-lost-aborted-start-is-skipped.md), [a misdated backlog](streams-misdated-backlog-moves-watermark.md) and [a copy's last seconds](store-accepted-copy-loses-its-last-seconds.md). Second reader, by reading and running them: stricter. The helper takes the same steps in the same order with the same records, and no assertion, limit or workload changed.

@@ -22,3 +22,7 @@ earlier build's, so they still come back only if the checkpoint lists them. The 
 By reading, a copy that is made just after `stream recover` may give back a record with the `_timing` that the old cluster gave it.
 
 **Cost.** A file's footer has one more entry. Accepting a loss reads the footers of the files that are newer than the checkpoint.
+
+**Attacked.** A tester accepted four copies, two in each cluster, that were made while two nodes took records into three partitions, twice just after a node was killed.
+Every record in a copy's files came back once and unchanged, and the notes counted exactly the rest. An empty or zeroed file is left out, but one with a sound footer and
+[damaged rows is taken back](store-accepted-copy-takes-damaged-file.md), which the fix caused. A copy made after `stream recover` was not tried.

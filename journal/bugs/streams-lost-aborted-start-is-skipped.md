@@ -16,3 +16,6 @@ expired from the topic, and the fix did not cause either gap.
 no message there.
 
 **Cost.** A sequencer that starts reads those aborted messages again.
+
+**Attacked.** A tester reran its tests, and killed one or both of two nodes 28 times under four topics with transactions, of which none, some, most or all were
+aborted. Old offsets were deleted in between. No stream stopped, and every table had exactly the committed records. A very large aborted start was not tried.

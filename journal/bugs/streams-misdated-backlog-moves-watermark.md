@@ -21,3 +21,7 @@ ever. Timings and replays are as they were.
 
 **Cost.** If a broker is slow by more than `--ahead`, the windows of a backlog stay open until all of it has been read, and three newer
 records have come or the stream is idle.
+
+**Attacked.** A tester reran its tests, restarted a node after a backlog of only misdated records, and killed nodes 28 times under short transactions, with a right
+and with a slow broker. No record was late, and the watermarks of the busy topics kept moving. The fix caused a bug: with a slow broker,
+[long transactions hold the watermark for ever](streams-long-transactions-hold-watermark.md).

@@ -16,3 +16,6 @@ those rows, in order, and no other record. Counts alone would not do: a topic wi
 records too. [A chunk of which nothing is left](streams-wholly-compacted-chunk-stops.md) still stops the stream.
 
 **Cost.** A sequencer that finds a smaller range reads one chunk from the table.
+
+**Attacked.** A tester reran its tests, and by reading found no likely way to pass off new records as a remnant. The fix caused a bug: on a topic that is still
+compacted, [the stream now waits for a missing file of its table](streams-compacted-topic-waits-for-table.md).

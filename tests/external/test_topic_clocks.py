@@ -10,11 +10,12 @@ import pytest
 from confluent_kafka.admin import NewTopic
 
 from faults.chaos.rigs import FAKETIME
-from support.kafka import running_kafka
+from support.bugs import known_bug
+from support.kafka import PROPERTIES, running_kafka
 from support.machines import Nodes, wrong_clock
 from support.processes import wait_until
 from support.scans import answer, create, status, tabled
-from support.streams import scan
+from support.streams import scan, watermark_s
 
 
 def test_a_broker_with_a_slow_clock_makes_no_record_future(tmp_path, monkeypatch):
@@ -65,6 +66,49 @@ def test_a_broker_with_a_slow_clock_does_not_hold_the_watermark_of_a_busy_stream
             create(api, "2s", topic="theirs", ahead="1s", idle="1h")
             wait_until(has_watermark_moved, "the watermark has passed the backlog")
             assert status(api)["records"]["future"] == 0
+
+
+@pytest.mark.parametrize(
+    "offset",
+    [
+        pytest.param("-5m", marks=known_bug("streams-long-transactions-hold-watermark")),
+        pytest.param("+0", id="control"),
+    ],
+)
+def test_a_broker_with_a_slow_clock_does_not_hold_the_watermark_under_long_transactions(tmp_path, monkeypatch, offset):
+    """Two producers take turns, so that a transaction is always open. Each is committed in the end."""
+    for name, value in (wrong_clock(offset) | {"FAKETIME_FORCE_MONOTONIC_FIX": "0"}).items():
+        monkeypatch.setenv(name, value)
+    alone = "transaction.state.log.replication.factor=1\ntransaction.state.log.min.isr=1\n"
+    monkeypatch.setattr("support.kafka.PROPERTIES", PROPERTIES + alone)
+    with running_kafka(tmp_path / "kafka", size=1, controllers=1) as kafka:
+        monkeypatch.undo()
+        admin = kafka.admin()
+        topic = NewTopic("theirs", 1, 1, config={"message.timestamp.type": "LogAppendTime"})
+        admin.create_topics([topic])["theirs"].result()
+        wait_until(kafka.is_whole, "the topic is there")
+        current, following = (kafka.producer(transactional_id=name) for name in "ab")
+        current.init_transactions(), following.init_transactions()
+
+        def send(producer) -> None:
+            producer.produce("theirs", json.dumps(scan(0, time.time())))
+            assert producer.flush() == 0
+
+        with Nodes(tmp_path, kafka=kafka.addresses) as nodes:
+            api = nodes.start("a")
+            current.begin_transaction()
+            send(current)
+            create(api, "2s", topic="theirs", ahead="1s")
+            began_s = time.time()
+            for _ in range(4):
+                for _ in range(50):
+                    send(current)
+                    time.sleep(0.2)
+                following.begin_transaction()
+                send(following)
+                current.commit_transaction()
+                current, following = following, current
+            assert watermark_s(api, "scans") > began_s + 12, status(api)["records"]
 
 
 def test_a_stream_that_is_created_at_a_fast_node_trusts_no_producer_from_then_on(tmp_path):

@@ -14,7 +14,7 @@ from support.bugs import known_bug
 from support.kafka import PROPERTIES, Kafka, running_kafka
 from support.machines import Nodes
 from support.processes import wait_until
-from support.scans import answer, create, status, tabled
+from support.scans import answer, create, status, tabled, within
 from support.streams import scan
 
 
@@ -114,6 +114,18 @@ def test_a_topic_that_is_no_longer_compacted_does_not_stop_its_stream(read_topic
     compact_once(kafka, segment, range(100, 101))
     send(kafka.producer(), range(200, 300))
     assert not stops_before(nodes.start("a"), 299)
+
+
+@known_bug("streams-compacted-topic-waits-for-table")
+def test_a_stream_on_a_compacted_topic_goes_on_while_a_file_of_its_table_is_missing(read_topic):
+    kafka, nodes, _, segment = read_topic
+    nodes.stop("a")
+    compact_once(kafka, segment, range(100, 101))
+    configure(kafka, {"cleanup.policy": "compact"})
+    for file in nodes.folder.glob("shared/store/*/streams/*/table/0-*.parquet"):
+        file.unlink()
+    api = nodes.start("a")
+    assert within(20, lambda: sum(status(api)["records"].values()) > 100)
 
 
 @known_bug("streams-wholly-compacted-chunk-stops")

@@ -11,8 +11,9 @@ from pathlib import Path
 import pytest
 
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
-from support.machines import SMALL, Nodes
+from support.machines import SMALL, Nodes, flip_a_bit
 from support.processes import wait_until
 from support.scans import answer, create, deliver, status, within
 from support.streams import scan, wait_for_records
@@ -166,6 +167,20 @@ def test_an_old_stores_unlisted_files_give_each_record_once_though_one_is_double
     store_record(cluster, MERGED_AT)
     assert answer(cluster.api, IDS) == [{"id": 0}, {"id": 2}, {"id": MERGED_AT}]
     assert f"lost {MERGED_AT - 2} of its records" in str(answer(cluster.api, NOTES))
+
+
+@known_bug("store-accepted-copy-takes-damaged-file")
+def test_an_old_stores_unlisted_file_is_left_out_if_its_rows_are_damaged(cluster, tmp_path):
+    create(cluster.api, "1h", partitions=1, idle="1h")
+    store_record(cluster, 0)
+    [first] = files(cluster)
+    backup = back_up(cluster, tmp_path)
+    shutil.rmtree(next(backup.glob("streams/*")) / "checkpoints", ignore_errors=True)
+    flip_a_bit(backup / first.relative_to(cluster.store_folder), 10)
+    merge_the_first_file_away(cluster)
+    restore_and_accept(cluster, backup)
+    store_record(cluster, MERGED_AT)
+    assert answer(cluster.api, "SELECT id FROM scans WHERE scan_time IS NOT NULL") == [{"id": MERGED_AT}]
 
 
 @pytest.mark.parametrize(
