@@ -1,6 +1,6 @@
 # An accepted copy's unlisted file is taken back though its rows are damaged, and the table's queries fail
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](store-accepted-copy-loses-its-last-seconds.md)
@@ -10,3 +10,7 @@
 of the table failed, and named that file as corrupt. The build before the fix counts its records as lost, and answers.
 
 **Cause.** Only the footer is checked before a file is listed. By reading, a damaged file that the checkpoint lists has always been taken back in this way.
+
+**Fix.** The whole of such a file is checked against its seal first, and a damaged one is left out.
+
+**Cost.** Accepting a loss reads those files, which hold about 10 s of records.

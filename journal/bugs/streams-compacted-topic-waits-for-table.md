@@ -1,6 +1,6 @@
 # A stream on a compacted topic reads nothing while a file of its table is missing
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](streams-once-compacted-topic-stops.md)
@@ -11,3 +11,7 @@ stayed `compact`. The stream read no further record. The build before the fix go
 
 **Cause.** The range is compared with the table before the topic's policy is looked at. A file that cannot be read is a transient failure there, so
 the sequencer starts again and again.
+
+**Fix.** The table is read only if the topic is no longer compacted.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # No window closes if a broker's clock is slow and long transactions follow each other
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](streams-misdated-backlog-moves-watermark.md)
@@ -11,3 +11,7 @@ was 1 s. Every record was on time, but the watermark never moved. It does with t
 
 **Cause.** A probe takes effect only when the transaction that was open has been read. So each transaction is judged by a heartbeat from the start of the
 one before. If they last over `--ahead` and 3 s, all its records are doubted. The stream hears records, so it never goes idle either.
+
+**Fix.** A message that lies past the end which a pending probe confirmed came after that probe, and is now judged by its time.
+
+**Cost.** None.

@@ -38,6 +38,13 @@ def from_json(rows: list[dict[str, Any]], columns: list[Column]) -> pa.Table:
     return pa.table({name: (_decoder(type_) or pa.array)([row[name] for row in rows]) for name, type_ in columns})
 
 
+def count_rows(stream: bytes) -> int | None:
+    """The rows in an Arrow stream, or `None` if it ends within a batch."""
+    with suppress(pa.ArrowInvalid, OSError):
+        return sum(len(batch) for batch in pa.ipc.open_stream(stream))
+    return None
+
+
 def read_result(stream: bytes, columns: list[Column]) -> pa.Table:
     """A result's Arrow stream, in the types that `from_json` would give, so that they do not depend on its size."""
     table = pa.ipc.open_stream(stream).read_all()
@@ -154,7 +161,8 @@ def _refuse_narrowed(name: str, type_: pa.DataType, values: Iterable[Any]) -> No
 def _loss(type_: pa.DataType, value: object) -> str | None:
     """What is wrong with reading a Python object as a type of dates or times, if anything."""
     # NumPy counts its durations as integers, and NaN is a missing value.
-    if isinstance(value, Real) and not (type(value).__name__ == "timedelta64" or isnan(value)):
+    kind = type(value).__name__
+    if kind in ("bool", "bool_") or (isinstance(value, Real | Decimal) and kind != "timedelta64" and not isnan(value)):
         return "mixes times and numbers: convert it with pd.to_datetime or pd.to_timedelta"
     if pa.types.is_date(type_) and isinstance(value, datetime):
         return "mixes dates and datetimes: convert it with pd.to_datetime"

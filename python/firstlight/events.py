@@ -5,13 +5,10 @@ has less, and each window passes once, whichever nodes they came from. Reading m
 """
 
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing
 
 from firstlight.nodes import PLANNING, RESTART, SILENCE_S, Json, Nodes, Reply, Request, UnavailableError, route
-
-#: What ends a whole Arrow stream. pyarrow does not demand it, and a proxy may pass on a cut reply as a whole one.
-ARROW_END = b"\xff\xff\xff\xff\0\0\0\0"
 
 
 class Events:
@@ -116,13 +113,16 @@ def events_of(job: str, after: int) -> Request:
     return Request("GET", f"{route('jobs', job, 'events')}?after={after}&omit_large=true", follows=True)
 
 
-def fetch_result(nodes: Nodes, job: str) -> bytes:
-    """An ended job's rows, as an Arrow stream. If a node fails halfway, another is asked for all of it."""
+def fetch_result(nodes: Nodes, job: str, is_whole: Callable[[bytes], bool]) -> bytes:
+    """An ended job's rows, as an Arrow stream. If a node fails halfway, another is asked for all of it.
+
+    A proxy may pass on a cut reply as a whole one, so only `is_whole` can tell.
+    """
     request = Request("GET", route("jobs", job, "result"), follows=True, accept="application/vnd.apache.arrow.stream")
     failing_since = None
     while True:
         with closing(nodes.send(request, RESTART)) as reply:
-            if (stream := reply.body()) and stream.endswith(ARROW_END):
+            if (stream := reply.body()) and is_whole(stream):
                 return stream
         failing_since = failing_since or time.monotonic()
         if time.monotonic() - failing_since > RESTART.total_s:

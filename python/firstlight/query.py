@@ -165,9 +165,10 @@ class Query:
         """The node leaves a large exact answer's rows out of its event, and they are fetched as Arrow."""
         if event["type"] != "final" or "output" in event or len(event["rows"]) == event["row_count"]:
             return Answer(self.columns, event)
-        from firstlight.arrow import read_result
+        from firstlight.arrow import count_rows, read_result
 
-        return Answer(self.columns, event, read_result(fetch_result(self._nodes, self.job), self.columns))
+        stream = fetch_result(self._nodes, self.job, lambda it: count_rows(it) == event["row_count"])
+        return Answer(self.columns, event, read_result(stream, self.columns))
 
     def _cancel(self) -> None:
         if self._end is None and not self._nodes.has_ended():

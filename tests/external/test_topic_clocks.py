@@ -10,7 +10,6 @@ import pytest
 from confluent_kafka.admin import NewTopic
 
 from faults.chaos.rigs import FAKETIME
-from support.bugs import known_bug
 from support.kafka import PROPERTIES, running_kafka
 from support.machines import Nodes, wrong_clock
 from support.processes import wait_until
@@ -71,7 +70,7 @@ def test_a_broker_with_a_slow_clock_does_not_hold_the_watermark_of_a_busy_stream
 @pytest.mark.parametrize(
     "offset",
     [
-        pytest.param("-5m", marks=known_bug("streams-long-transactions-hold-watermark")),
+        pytest.param("-5m"),
         pytest.param("+0", id="control"),
     ],
 )

@@ -116,7 +116,6 @@ def test_a_topic_that_is_no_longer_compacted_does_not_stop_its_stream(read_topic
     assert not stops_before(nodes.start("a"), 299)
 
 
-@known_bug("streams-compacted-topic-waits-for-table")
 def test_a_stream_on_a_compacted_topic_goes_on_while_a_file_of_its_table_is_missing(read_topic):
     kafka, nodes, _, segment = read_topic
     nodes.stop("a")

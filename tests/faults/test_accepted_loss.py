@@ -11,7 +11,6 @@ from pathlib import Path
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.machines import SMALL, Nodes, flip_a_bit
 from support.processes import wait_until
@@ -169,7 +168,6 @@ def test_an_old_stores_unlisted_files_give_each_record_once_though_one_is_double
     assert f"lost {MERGED_AT - 2} of its records" in str(answer(cluster.api, NOTES))
 
 
-@known_bug("store-accepted-copy-takes-damaged-file")
 def test_an_old_stores_unlisted_file_is_left_out_if_its_rows_are_damaged(cluster, tmp_path):
     create(cluster.api, "1h", partitions=1, idle="1h")
     store_record(cluster, 0)

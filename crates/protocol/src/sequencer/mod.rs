@@ -130,10 +130,11 @@ impl Sequencer {
         &self.head
     }
 
-    /// The time at which the next messages may be taken to have arrived, if their broker's timestamps are earlier. They
-    /// came after the last heartbeat, so this is about now, unless they are a backlog.
-    pub fn presumed_arrival(&self) -> Micros {
-        self.head.caught_up.saturating_add(OUTAGE_MIN)
+    /// The time at which the message at `offset` may be taken to have arrived, if its broker's timestamp is earlier. It
+    /// came after the last probe whose end it is past, so this is about now, unless it is in a backlog.
+    pub fn presumed_arrival(&self, offset: u64) -> Micros {
+        let passed = self.confirmed.filter(|&(_, end)| offset >= end);
+        passed.map_or(self.head.caught_up, |(probe, _)| probe.asked).saturating_add(OUTAGE_MIN)
     }
 
     /// If the batch could repeat one whose key has expired, the time since which the stored decisions before

@@ -64,7 +64,7 @@ impl Membership {
         };
 
         let (mut conditions, mut ranking, mut depends_on_other_groups) = (Vec::new(), None, false);
-        let mut is_sorted_by_estimates = false;
+        let (mut is_sorted_by_estimates, mut is_numbered_by_estimates) = (false, false);
         let mut lineage = Lineage::new(&node.schema);
         for (place, operator) in split.on_reducers.iter().chain(&split.on_coordinator).enumerate() {
             let uses_calls = |expr: &Expr| {
@@ -76,6 +76,11 @@ impl Membership {
                 Origin::Opaque(_) => None,
             };
             match &operator.plan {
+                // A window function with no order of its own, such as `row_number() OVER ()`, sees that of its input.
+                LogicalPlan::Window(_) => is_numbered_by_estimates |= is_sorted_by_estimates,
+                LogicalPlan::Filter(_) | LogicalPlan::Join(_) if is_numbered_by_estimates => {
+                    depends_on_other_groups = true
+                }
                 LogicalPlan::Filter(_) | LogicalPlan::Join(_)
                     if !operator.plan.expressions().iter().any(uses_calls) => {}
                 LogicalPlan::Filter(_) | LogicalPlan::Join(_) if place >= split.on_reducers.len() => {

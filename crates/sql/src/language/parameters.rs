@@ -35,12 +35,18 @@ pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<Stri
     // DataFusion infers nothing inside a call or a CASE, and takes a date plus an interval for a date. The casts that
     // coercion adds show what is really wanted there.
     let mut local_times = HashMap::new();
-    let mut note_cast = |expr: &Expr| match parameter_in(expr) {
-        (Some(name), Some(wanted)) if wanted.is_decimal() => _ = decimals.insert(name.to_owned(), wanted.clone()),
-        (Some(name), Some(wanted @ DataType::Timestamp(_, None))) => {
-            _ = local_times.insert(name.to_owned(), wanted.clone())
+    let mut note_cast = |expr: &Expr| {
+        if let (Some(name), Some(wanted)) = parameter_in(expr)
+            && wanted.is_decimal()
+        {
+            decimals.insert(name.to_owned(), wanted.clone());
         }
-        _ => {}
+        // Any other function's cast says only what it accepts, and not that the parameter is a local time.
+        for choice in choices_in(expr) {
+            if let (Some(name), Some(wanted @ DataType::Timestamp(_, None))) = parameter_in(choice) {
+                local_times.insert(name.to_owned(), wanted.clone());
+            }
+        }
     };
     if let Ok(coerced) = arithmetic::coerce_like_duckdb(plan) {
         // As in PostgreSQL, the first comparison decides.
@@ -86,6 +92,19 @@ fn parameter_in(expr: &Expr) -> (Option<&str>, Option<&DataType>) {
             (Some(&parameter.id), Some(field.data_type()))
         }
         _ => (None, None),
+    }
+}
+
+/// The values from which `expr` picks its own.
+fn choices_in(expr: &Expr) -> Vec<&Expr> {
+    match expr {
+        Expr::Case(case) => {
+            case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr).map(AsRef::as_ref).collect()
+        }
+        Expr::ScalarFunction(call) if ["coalesce", "nvl", "nullif", "greatest", "least"].contains(&call.name()) => {
+            call.args.iter().collect()
+        }
+        _ => Vec::new(),
     }
 }
 

@@ -74,6 +74,11 @@ impl AllowedOutputs {
             return Err(refusal("give a folder's full path, with no `..` in it"));
         }
         let is_allowed = |folder: &&Path| self.0.iter().any(|place| folder.starts_with(place));
+        if is_allowed(&path)
+            && let Some(failure) = resolve(path).err().and_then(|error| passing(path, &error))
+        {
+            return Err(failure);
+        }
         // Every path outside gets the same refusal, which so tells nothing of the node's files.
         let nearest = path.ancestors().find_map(|folder| resolve(folder).ok());
         nearest.as_deref().filter(is_allowed).ok_or_else(elsewhere)?;
@@ -87,8 +92,11 @@ impl AllowedOutputs {
             return Err(named_like_the_marker(target));
         }
         check_vacant(&resolved)?;
-        if let Some(finished) = resolved.ancestors().take_while(is_allowed).find(|it| it.join(SUCCESS).is_file()) {
-            return Err(inside(target, finished.display()));
+        for folder in resolved.ancestors().take_while(is_allowed) {
+            match folder.join(SUCCESS).metadata() {
+                Ok(marker) if marker.is_file() => return Err(inside(target, folder.display())),
+                looked => looked.err().and_then(|error| passing(folder, &error)).map_or(Ok(()), Err)?,
+            }
         }
         resolved.into_os_string().into_string().map_err(|_| refusal("its true path is not UTF-8"))
     }

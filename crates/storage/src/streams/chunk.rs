@@ -89,8 +89,8 @@ pub struct ChunkBuilder<'a> {
     /// For our own topics: the logged batches that are waiting to be concatenated into one of a useful size.
     small: Vec<RecordBatch>,
     batches: Vec<RecordBatch>,
-    /// For each message with rows, its arrival time and its row count.
-    messages: Vec<(Arrival, usize)>,
+    /// For each message with rows, its arrival time, its row count and its presumed arrival.
+    messages: Vec<(Arrival, usize, Micros)>,
     rejected: Vec<Rejected>,
     batched_rows: usize,
     rows: usize,
@@ -120,7 +120,8 @@ impl ChunkBuilder<'_> {
     }
 
     /// A record that is dated too far ahead of its broker's timestamp is misdated, or its broker is slow. It moves the
-    /// watermark only if it could have arrived at `time` instead. The rows do not depend on this.
+    /// watermark only if it could have arrived at `time` instead. This holds for the messages that are pushed from now
+    /// on. The rows do not depend on it.
     pub fn presume_arrival(&mut self, time: Micros) {
         self.presumed_arrival = time;
     }
@@ -248,7 +249,7 @@ impl ChunkBuilder<'_> {
     }
 
     fn count(&mut self, arrival: Arrival, rows: usize) {
-        self.messages.push((arrival, rows));
+        self.messages.push((arrival, rows, self.presumed_arrival));
         self.rows += rows;
     }
 
@@ -279,12 +280,12 @@ impl ChunkBuilder<'_> {
             let mut timings: Vec<i32> = Vec::with_capacity(times.len());
             // A message never spans two batches, so this ends exactly at the batch's last row.
             while timings.len() < times.len()
-                && let Some(&(mut arrival, rows)) = messages.next()
+                && let Some(&(mut arrival, rows, presumed_arrival)) = messages.next()
             {
                 // A broker's clock may be slow, so only the time of reading shows that a record is dated too far ahead.
                 let mut trusted_until = Micros::MAX;
                 if rules.is_external && rule == TimingRule::Current {
-                    trusted_until = arrival.latest.max(self.presumed_arrival).saturating_add(rules.ahead);
+                    trusted_until = arrival.latest.max(presumed_arrival).saturating_add(rules.ahead);
                     arrival.latest = clock;
                 }
                 let (first, arrival) = (timings.len(), arrival.no_later_than(clock));

@@ -242,20 +242,23 @@ impl Stream {
         };
         let Some(last) = ranges.iter().find(|range| is_held(range, (first, end))) else { return Ok(None) };
         let replayed = self.read_range(partition, &mut *self.log(partition).reader(last.from.offset)?, last);
-        let why = match replayed {
+        let (why, held) = match replayed {
             Ok(mut builder) => {
-                if builder.replay(last)?.is_some() || self.is_remnant(partition, last, builder)? {
+                if builder.replay(last)?.is_some() {
                     return Ok(None);
                 }
-                self.rewritten(last)
+                (self.rewritten(last), Some(builder))
             }
-            Err(Failure::Permanent(why)) => why,
+            Err(Failure::Permanent(why)) => (why, None),
             Err(failure) => return Err(failure),
         };
         // Compaction changes old offsets too, and skips nothing new.
         let (logs, topic) = (self.log_store.clone(), self.entry.topic().name);
         let may_be_compacted = objects::wait(async move { logs.backend().inspect(&topic).await })?.may_be_compacted();
-        Ok((!may_be_compacted && is_held(last, bounds()?)).then(|| {
+        if may_be_compacted || held.map_or(Ok(false), |held| self.is_remnant(partition, last, held))? {
+            return Ok(None);
+        }
+        Ok(is_held(last, bounds()?).then(|| {
             format!(
                 "{why}. The stream has stopped rather than skip records: its table can still be queried, and a new \
                  stream can read what the topic holds now"

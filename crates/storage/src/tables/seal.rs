@@ -71,11 +71,11 @@ pub(crate) struct SealedFooter {
 }
 
 impl SealedFooter {
-    /// Reads the footer of the file at `location`, and checks it against the seal. It blocks.
+    /// Reads the footer of the file at `location`, and checks the whole file against its seal. It blocks.
     pub(crate) fn read(location: &str) -> Result<SealedFooter, Failure> {
         let (folder, files) = Folder::list_managed(location)?;
         let file = folder.open(files.first().ok_or_else(|| Failure::Permanent(format!("{location} is gone")))?)?;
-        verify_footer(&file)?;
+        read_seal(&file)?.into_iter().try_for_each(|chunk| verify_chunk(&file, chunk))?;
         let footer = ParquetMetaDataReader::new().parse_and_finish(&file).map_err(|error| file.failure(error))?;
         let entries = footer.file_metadata().key_value_metadata().cloned().unwrap_or_default();
         Ok(SealedFooter { rows: footer.file_metadata().num_rows() as u64, file_bytes: file.size_bytes(), entries })
@@ -98,12 +98,11 @@ pub(super) fn verify(file: &OpenFile, block: Block, columns: &[usize]) -> Result
         columns.contains(&chunk.column) && chunk.rows.start < block.end() && block.start < chunk.rows.end
     };
     let chunks = if columns.is_empty() { Vec::new() } else { read_seal(file)? };
-    for chunk in chunks.into_iter().filter(is_read) {
-        if xxh3_64(&read(file, chunk.bytes)?) != chunk.hash {
-            return Err(mismatch(file));
-        }
-    }
-    Ok(())
+    chunks.into_iter().filter(is_read).try_for_each(|chunk| verify_chunk(file, chunk))
+}
+
+fn verify_chunk(file: &OpenFile, chunk: ColumnChunk) -> Result<(), Failure> {
+    if xxh3_64(&read(file, chunk.bytes)?) == chunk.hash { Ok(()) } else { Err(mismatch(file)) }
 }
 
 /// The file's column chunks, or none if it has no seal.

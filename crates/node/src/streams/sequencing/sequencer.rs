@@ -197,6 +197,7 @@ impl SequencerDriver<'_> {
             // Duplicates and key conflicts are left out. A message without a key cannot be deduplicated, so it always
             // counts.
             if admission.is_none_or(|admission| admission == Admission::First) {
+                builder.presume_arrival(sequencer.presumed_arrival(message.offset));
                 builder.push(&message)?;
             }
             Ok(!(builder.is_full() || sequencer.is_full() || (ends_at_first_batch && builder.has_rows())))
@@ -247,7 +248,6 @@ impl SequencerDriver<'_> {
             }
         }
         let sequencer = &mut self.sequencer;
-        builder.presume_arrival(sequencer.presumed_arrival());
         let (rows, classified, times) = builder.finish(sequencer.head().position, clock)?;
         if !is_alone && sequencer.is_beginning(&times) {
             sequencer.check_beginning(&times, &other_heads(owned)?, clock);
