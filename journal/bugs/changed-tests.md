@@ -116,5 +116,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_functions.py::test_times_in_other_forms_are_inferred` and `test_rarer_functions` lose their marks, and gain cases. Second reader: stricter; every old case is still there.
 - `tests/api/test_postgres.py::test_a_prepared_statement_notices_that_columns_with_odd_names_have_swapped` gains an expected failure, for [an open bug](clients-prepared-twice-quoted-columns-swap.md). Its old cases and its body are unchanged. Second reader, by reading: as strict.
 - `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load` is not wrong: it shows [an open bug](jobs-answers-are-late-under-80-analysts.md). With 80 analysts a late refresh is now an expected failure, which is not strict, so that case no longer guards against slower refreshes. Its limits, load and seed are unchanged. Second reader, by reading: it is weaker, with no new fix tried, so it is right only as the mark of a bug that stays open. That the machine is the cause is inferred. After that reading, first estimates were late too, so the mark now covers the whole case. Another reader, of that change: the limits, load and seed are unchanged, and it is right only as the mark of an open bug. It also excuses a failed assertion in the harness, and a regression is not ruled out.
-- `tests/faults/test_late_requests.py`, and one test each of `tests/faults/{test_cancellation,test_stream_clocks}.py`, `tests/streams/test_senders.py` and `tests/api/test_web_answers.py`: they now wait until the node has stopped, with `freeze`. Two tests of the first file had failed in CI. A node on busy cores goes on answering after it is sent SIGSTOP: it answered a request that came after the signal in 3 to 253 tries of 300, by the load. So it could pass the client's probe, and freeze before the request. The client then waits 120 s and reports an unknown outcome, which is [that fix's stated cost](clients-hedged-change-is-replayed.md), and not the case that these tests describe. No assertion or limit changed.
-- `tests/faults/test_returning_nodes.py::test_a_node_of_a_lost_cluster_takes_no_records_of_a_recovered_stream`: it demanded an empty table if the woken node gave no reply, but a node that exits may have logged the batch. Such a batch is now repeated under its key, and the table must always have the record once. An acknowledged batch is not repeated. Second reader: none yet.
+- `tests/faults/test_late_requests.py`, and one test each of `tests/faults/{test_cancellation,test_stream_clocks}.py`, `tests/streams/test_senders.py` and `tests/api/test_web_answers.py`: they now wait until the node has stopped, with `freeze`. Two tests of the first file had failed in CI. A node on busy cores goes on answering after it is sent SIGSTOP: it answered a request that came after the signal in 3 to 253 tries of 300, by the load. So it could pass the client's probe, and freeze before the request. The client then waits 120 s and reports an unknown outcome, which is [that fix's stated cost](clients-hedged-change-is-replayed.md), and not the case that these tests describe. No assertion or limit changed. Second reader: the old tests were wrong, since each took a signal that was sent for a node that had stopped. On busy cores a node answered 76 of 200 requests after the bare signal, and none of 200 after `freeze`. The new ones are as strict. They no longer meet a freeze between the probe and the request by chance, and nothing in them asserted what is promised for that.
+- `tests/faults/test_returning_nodes.py::test_a_node_of_a_lost_cluster_takes_no_records_of_a_recovered_stream`: it demanded an empty table if the woken node gave no reply, but a node that exits may have logged the batch. Such a batch is now repeated under its key, and the table must always have the record once. An acknowledged batch is not repeated. Second reader: the old test was wrong, since a batch with no reply may be stored or not. The new one is stricter: both cases must now end with the record once, a refusal for good still fails it, and it fails on the build before the fix.
+- `tests/api/test_result.py::test_python_takes_no_cut_result_for_a_whole_one`: its proxy has moved to a function that a second test shares. `tests/faults/failing_stat.c` can now fail folders too, if a test asks for it. No case or assertion changed.

@@ -15,3 +15,6 @@ takes the lock, makes a key and sends the next batch. The test makes that certai
 **Fix.** Whichever thread prints the position keeps the backlog's lock until the process has ended. No batch gets a key without that lock.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the test, and [stopped and resumed 504 sends](clients-resume-skips-a-torn-line.md), some with two signals in a row. No record was doubled,
+and no sender hung on the lock.

@@ -18,3 +18,6 @@ one. `fetch_result` looks for no end-of-stream marker, and nothing compares the 
 **Fix.** Python takes a result only if it ends with Arrow's mark for the end of a stream, and otherwise asks another node.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the test, and killed or drained a node in about 100 downloads through a relay that asks in HTTP/1.0. Python got every row,
+unless [the last values before the cut looked like the mark](clients-cut-result-ends-like-a-whole-one.md).

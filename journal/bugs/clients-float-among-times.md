@@ -14,3 +14,6 @@ no error. The number became 1970-01-01 00:00:00.045. A NumPy integer of 45000 am
 **Fix.** Every real number but NaN is refused among times, whether it is Python's or NumPy's.
 
 **Cost.** Such a frame must be converted first.
+
+**Attacked.** A tester reran the test, and mixed 15 kinds of value with dates, times and durations, alone and in lists. No missing value is newly refused.
+[A `Decimal` or NumPy's boolean](clients-decimal-among-times.md) still becomes a time.

@@ -15,3 +15,5 @@ other is for a status from the monitor, whose file is empty for a moment each ti
 **Fix.** The first is counted from when a node first serves, and the second from the last status that was read.
 
 **Cost.** If a machine is busy or frozen, `up` returns later, by the time that the first node took.
+
+**Attacked.** A tester reran the test and read the change, and found nothing. No other case was run on Ray.

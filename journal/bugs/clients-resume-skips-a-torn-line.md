@@ -17,3 +17,7 @@ wins that race, since the signal passes through a thread of its own. The piece t
 rejected, once all before it is stored and 200 ms have passed with no signal. No position that is printed covers it, however late the signal comes.
 
 **Cost.** An input that ends so takes 200 ms longer. If that last batch is cut short and the send is resumed, the line may be in `NAME_rejected` twice.
+
+**Attacked.** A tester reran the tests, and sent 404 inputs through pipelines whose writers wrote in blocks, while nodes and etcd were frozen and nodes killed.
+One or two signals to the whole pipeline stopped 504 sends, which were resumed as advised, and the table had each of 606,000 records once. Fifteen odd last lines
+were each stored or rejected alike with and without a line break. Nothing was found.

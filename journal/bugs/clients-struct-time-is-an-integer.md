@@ -13,3 +13,6 @@
 **Fix.** A nested column with times or durations in nanoseconds is converted value by value too.
 
 **Cost.** That is slower, for those columns.
+
+**Attacked.** A tester reran the test, and read timestamps and durations with nanoseconds in lists, structs and maps, in small and large answers. None became
+an integer. A list of such timestamps is now a Python list, where it was a NumPy array.

@@ -15,3 +15,7 @@ error of `resolve` permanent. `check_vacant` takes any error to mean that the pa
 **Fix.** An I/O error, a stale handle or a timeout there is a temporary failure, so the client tries again.
 
 **Cost.** None.
+
+**Attacked.** A tester reran the test, and failed the other `stat` calls on an output's way. Three faults remain, none of them caused by the fix:
+[a nested output is admitted](programs-failed-stat-admits-a-nested-output.md), [a good one is refused](programs-failed-mount-refuses-an-output.md) if the allowed
+folder fails too, and [a finished job is listed as failed](programs-failed-stat-fails-a-finished-job.md).

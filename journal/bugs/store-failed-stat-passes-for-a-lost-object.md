@@ -18,3 +18,6 @@ By reading, so does `surviving_parts`, which could then leave a file that is the
 **Fix.** A folder is listed by its own walk, which passes on every error but that a file has gone.
 
 **Cost.** None: it makes fewer `stat` calls.
+
+**Attacked.** A tester reran the tests, and ran a stream on a shared folder while nodes were killed and frozen, and found nothing. By reading, the walk follows
+a `--store` that is a symbolic link anew each time, while reads and writes keep its first target; that was not run.

@@ -24,3 +24,7 @@ Reads are not fenced, so the node may read the new cluster's records until its f
 store has only the second check, since all its nodes are on the operator's own machine.
 
 **Cost.** Two more comparisons, of under 100 bytes together, in each write to etcd, and one more read within a write that conflicts. Neither was measured.
+
+**Attacked.** A tester reran the test, and in 14 runs woke the old node with batches in its sockets: on an empty etcd, before the streams were moved, and after their
+recovery, on S3 and on a folder. Every record was in the table once, and in 200 s of load with etcd's members frozen no node was refused wrongly. A renewal is not fenced, though.
+So a node that woke in the new cluster before its old lease had expired, and had nothing to write, was still running 20 s later.

@@ -2,6 +2,7 @@
 
 from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta
+from decimal import Decimal
 
 import duckdb
 import numpy as np
@@ -12,6 +13,7 @@ import pytest
 
 import firstlight
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.clients import SMALL, create_stream, eventually
 from support.cluster import running_cluster
 from support.processes import wait_until
@@ -151,6 +153,13 @@ def test_an_answer_keeps_a_field_whose_name_looks_like_two(db, tmp_path, rows):
 
 @pytest.mark.parametrize("values", [[datetime(2026, 1, 1, 12), 45000.5], [date(2026, 1, 1), np.int64(45000)]])
 def test_a_number_among_times_does_not_become_a_time(db, tmp_path, values):
+    with pytest.raises(TypeError, match="the column x"):
+        db.add_table("t", pd.DataFrame({"x": pd.Series(values, dtype=object)}), folder=tmp_path, sample="off")
+
+
+@known_bug("clients-decimal-among-times")
+@pytest.mark.parametrize("values", [[datetime(2026, 1, 1, 12), Decimal(45000)], [date(2026, 1, 1), np.True_]])
+def test_a_decimal_or_a_boolean_among_times_does_not_become_a_time(db, tmp_path, values):
     with pytest.raises(TypeError, match="the column x"):
         db.add_table("t", pd.DataFrame({"x": pd.Series(values, dtype=object)}), folder=tmp_path, sample="off")
 

@@ -13,8 +13,10 @@ import pyarrow.parquet as pq
 import pytest
 
 import firstlight as client
+from firstlight.events import ARROW_END
 from support import endless
 from support.api import RefusedError
+from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.endless import next_estimate
 from support.events import final
@@ -106,19 +108,20 @@ def test_a_large_result_breaks_off_when_its_token_is_revoked(cluster):
             reply.read()
 
 
-@pytest.mark.parametrize("cuts", [0, 1])
-def test_python_takes_no_cut_result_for_a_whole_one(cluster, cuts):
-    """A proxy that asks in HTTP/1.0 cannot tell that a node has died, and passes on what came as a whole reply."""
-    job = final(cluster.api.run(LARGE))["job"]
-    cuts_left = iter(range(cuts))
+def rows_through_a_proxy(cluster, sql: str, cut_after: bytes | None) -> int:
+    """How many rows Python gets if its first download stops after the first batch that ends in `cut_after`.
+
+    A proxy that asks in HTTP/1.0 cannot tell that a node has died, and passes on what came as a whole reply."""
+    job, cuts = final(cluster.api.run(sql))["job"], [] if cut_after is None else [cut_after]
 
     class Proxy(BaseHTTPRequestHandler):
         def do_GET(self):
             with cluster.api.open("GET", self.path) as reply:
                 body = b"[]" if self.path == "/v1/nodes" else reply.read()
-            if self.path.endswith("/result") and next(cuts_left, None) is not None:
-                pa.ipc.open_stream(source := pa.BufferReader(body)).read_next_batch()
-                body = body[: source.tell()]
+            if self.path.endswith("/result") and cuts:
+                source, ending = pa.BufferReader(body), cuts.pop()
+                ends = (source.tell() for _ in pa.ipc.open_stream(source))
+                body = body[: next(end for end in ends if body.endswith(ending, 0, end))]
             self.send_response(200)
             self.send_header("Content-Length", str(len(body)))
             self.end_headers()
@@ -128,6 +131,17 @@ def test_python_takes_no_cut_result_for_a_whole_one(cluster, cuts):
         threading.Thread(target=proxy.serve_forever, daemon=True).start()
         try:
             with client.connect(f"http://127.0.0.1:{proxy.server_port}", token=cluster.api.token) as db:
-                assert len(db.watch(job).to_arrow()) == ROWS
+                return len(db.watch(job).to_arrow())
         finally:
             proxy.shutdown()
+
+
+@pytest.mark.parametrize("cut_after", [None, b""], ids=["control", "cut"])
+def test_python_takes_no_cut_result_for_a_whole_one(cluster, cut_after):
+    assert rows_through_a_proxy(cluster, LARGE, cut_after) == ROWS
+
+
+@known_bug("clients-cut-result-ends-like-a-whole-one")
+def test_python_takes_no_last_value_of_a_cut_result_for_the_end_of_the_stream(cluster):
+    sql = "SELECT id, lpad(id::VARCHAR, 200, '.') AS name, 4294967295 AS unknown FROM numbers ORDER BY id"
+    assert rows_through_a_proxy(cluster, sql, ARROW_END) == ROWS

@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.events import parse_events
 from support.live_stream import SCHEMA, eventually, restart_every_node, send_live, windows
@@ -108,3 +109,45 @@ def test_an_output_outlives_failed_stats(node, tmp_path, fails):
     target = tmp_path / "outputs" / "monday"
     _, errors = run_in_outage(node, str(target) if fails else None, "sql", "SELECT 1 AS n", output=target)
     assert (target / "_SUCCESS").exists(), errors
+
+
+@pytest.mark.parametrize(
+    "fails",
+    [pytest.param(True, marks=known_bug("programs-failed-stat-admits-a-nested-output")), False],
+    ids=["stat fails", "control"],
+)
+def test_no_output_is_put_inside_a_finished_one_while_stats_fail(node, tmp_path, fails):
+    finished = tmp_path / "outputs" / "monday"
+    node.run("sql", "SELECT 1 AS n", output=finished)
+    run_in_outage(node, f"{finished}/_SUCCESS" if fails else None, "sql", "SELECT 2 AS n", output=finished / "late")
+    assert not (finished / "late").exists()
+
+
+@pytest.mark.parametrize(
+    "fails",
+    [pytest.param(True, marks=known_bug("programs-failed-mount-refuses-an-output")), False],
+    ids=["stat fails", "control"],
+)
+def test_an_output_outlives_failed_stats_of_the_allowed_folder(node, tmp_path, fails):
+    target = tmp_path / "outputs" / "monday"
+    _, errors = run_in_outage(node, f"+{target.parent}" if fails else None, "sql", "SELECT 1 AS n", output=target)
+    assert (target / "_SUCCESS").exists(), errors
+
+
+@pytest.mark.parametrize(
+    "fails",
+    [pytest.param(True, marks=known_bug("programs-failed-stat-fails-a-finished-job")), False],
+    ids=["stat fails", "control"],
+)
+def test_a_job_whose_output_is_in_place_is_finished_though_stats_fail(node, tmp_path, fails):
+    """Its coordinator dies between the rename and the record of the job's end."""
+    target, hold = tmp_path / "outputs" / "monday", tmp_path / "holds" / "ended%2F"
+    hold.touch()
+    job = node.api.submit("SELECT 1 AS n", output=str(target))
+    assert eventually(lambda: target.exists() and hold.with_suffix(".waiting").exists(), 60)
+    kill(node.nodes[0].pid)
+    hold.unlink()
+    with failing_stats(node, f"{target}/_SUCCESS" if fails else None):
+        node.up()
+        eventually((node.folder / "shared/metadata/keys/ended%2F" / f"ended%2F{job}").exists, 2 * OUTAGE_S)
+    assert eventually(lambda: [it["state"] for it in node.api.json("GET", "/v1/jobs")] == ["finished"], OUTAGE_S)
