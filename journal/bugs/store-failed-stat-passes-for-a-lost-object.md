@@ -19,5 +19,5 @@ By reading, so does `surviving_parts`, which could then leave a file that is the
 
 **Cost.** None: it makes fewer `stat` calls.
 
-**Attacked.** A tester reran the tests, and ran a stream on a shared folder while nodes were killed and frozen, and found nothing. By reading, the walk follows
-a `--store` that is a symbolic link anew each time, while reads and writes keep its first target; that was not run.
+**Attacked.** A tester reran the tests, and ran a stream on a shared folder while nodes were killed and frozen, and lost no record. The fix
+causes [one new bug](store-absent-link-passes-for-a-lost-object.md), if `--store` is a symbolic link that goes away for a while.

@@ -151,3 +151,25 @@ def test_a_job_whose_output_is_in_place_is_finished_though_stats_fail(node, tmp_
         node.up()
         eventually((node.folder / "shared/metadata/keys/ended%2F" / f"ended%2F{job}").exists, 2 * OUTAGE_S)
     assert eventually(lambda: [it["state"] for it in node.api.json("GET", "/v1/jobs")] == ["finished"], OUTAGE_S)
+
+
+@pytest.mark.parametrize(
+    "is_away",
+    [pytest.param(True, marks=known_bug("store-absent-link-passes-for-a-lost-object")), False],
+    ids=["link is away", "control"],
+)
+def test_a_query_outlives_the_absence_of_a_link_to_the_store(tmp_path, is_away):
+    (store := tmp_path / "store").mkdir()
+    (link := tmp_path / "link").symlink_to(store)
+    (tmp_path / "t.csv").write_text("id\n1\n")
+    with running_cluster(Firstlight(), tmp_path, shared_store=link, nodes=1, threads=2, memory="512MiB") as cluster:
+        cluster.add_table("t", tmp_path / "t.csv")
+        restart_every_node(cluster)
+        if is_away:
+            link.unlink()
+        client = cluster.firstlight.start("sql", "SELECT count(*) AS n FROM t", format="jsonl", cluster=cluster.urls)
+        eventually(lambda: client.poll() is not None, OUTAGE_S)
+        if is_away:
+            link.symlink_to(store)
+        lines, errors = client.communicate(timeout=60)
+        assert '"rows":[{"n":1}]' in lines, errors
