@@ -15,7 +15,8 @@ job was cut in the same way, four times of four.
 that the node broke off, and ends its own reply properly. Arrow's reader takes a stream that stops between two batches for a whole
 one. `fetch_result` looks for no end-of-stream marker, and nothing compares the rows with `row_count`.
 
-**Fix.** Python takes a result only if it ends with Arrow's mark for the end of a stream, and otherwise asks another node.
+**Fix.** Python takes a result only if it has as many rows as the answer's event says, and otherwise asks another node.
+A first form looked for Arrow's end mark, which [data can imitate](clients-cut-result-ends-like-a-whole-one.md).
 
 **Cost.** None.
 

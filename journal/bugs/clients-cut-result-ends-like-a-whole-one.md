@@ -1,6 +1,6 @@
 # Python takes a cut result for a whole one if its last values look like the end of the stream
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](clients-cut-result-behind-a-proxy.md)
@@ -12,4 +12,6 @@ was an `INTEGER` of -1 and 0. In 2 of 40 tries the answer was `exact`, and had 2
 **Cause.** `fetch_result` looks only at the last eight bytes, and a batch can end in the same ones: with the integers -1 and 0, with -1
 and padding, or with a `BIGINT` of 4294967295. Nothing compares the rows with `row_count`.
 
-**Tried.** Nothing yet.
+**Fix.** Python counts the stream's rows, and asks again unless they are as many as the answer's event says.
+
+**Cost.** The batches' headers are read twice.

@@ -1,6 +1,6 @@
 # Python stores a `Decimal` among the datetimes of a column of objects as a time in 1970
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](clients-float-among-times.md)
@@ -11,4 +11,6 @@
 
 **Cause.** `_loss` refuses a `numbers.Real`, which none of those is. pyarrow takes each for a count of the column's unit.
 
-**Tried.** Nothing yet.
+**Fix.** Those are refused too.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # An `--output` is refused for good while `stat` fails for the allowed folder itself
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](programs-failed-stat-refuses-an-output.md)
@@ -12,4 +12,6 @@ was told that "--allow-output lets jobs write only below" that very folder. A fa
 **Cause.** `AllowedOutputs::admit` first looks for the nearest folder that it can resolve, and passes over every error. That folder is then
 above the allowed one.
 
-**Tried.** Nothing yet.
+**Fix.** Such an error is a temporary failure if the path, as it is written, lies in an allowed folder.
+
+**Cost.** None.

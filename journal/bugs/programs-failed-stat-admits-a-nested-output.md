@@ -1,6 +1,6 @@
 # While a `stat` fails, a job may write its output inside another job's finished one
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](programs-failed-stat-refuses-an-output.md)
@@ -11,4 +11,6 @@ So the first job's folder held the second one's rows too.
 
 **Cause.** `AllowedOutputs::admit` looks for the marker with `is_file`, which takes any error to mean that there is none.
 
-**Tried.** Nothing yet.
+**Fix.** Such an error while looking for a marker is a temporary failure.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # A job whose output is in place is listed as failed, if its coordinator dies and a `stat` then fails
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](programs-failed-stat-refuses-an-output.md)
@@ -12,4 +12,6 @@ successor `EIO` for `_SUCCESS`. From then on `/v1/jobs` said `failed`, although 
 **Cause.** `Output::rename_into_place` looks for the marker with `exists`, which takes any error to mean that there is none. The clean-up
 records that outcome for good.
 
-**Tried.** Nothing yet.
+**Fix.** The error is passed on, so the publication is tried again.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # While a symbolic link to the shared folder is away, its objects pass for lost
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](store-failed-stat-passes-for-a-lost-object.md)
@@ -12,4 +12,6 @@ of table t is gone from the store", though it was there (P23). Queries worked ag
 **Cause.** `LocalFileSystem` resolves its root once, but `keys_in_folder` walks the path as it was given, and takes a missing folder
 for an empty one. `check_mounted` still finds the store's id through the resolved root, so the empty listing is believed.
 
-**Tried.** Nothing yet.
+**Fix.** The walk starts at the same resolved path as reads and writes do.
+
+**Cost.** None.

@@ -13,7 +13,6 @@ import pytest
 
 import firstlight
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.clients import SMALL, create_stream, eventually
 from support.cluster import running_cluster
 from support.processes import wait_until
@@ -157,7 +156,6 @@ def test_a_number_among_times_does_not_become_a_time(db, tmp_path, values):
         db.add_table("t", pd.DataFrame({"x": pd.Series(values, dtype=object)}), folder=tmp_path, sample="off")
 
 
-@known_bug("clients-decimal-among-times")
 @pytest.mark.parametrize("values", [[datetime(2026, 1, 1, 12), Decimal(45000)], [date(2026, 1, 1), np.True_]])
 def test_a_decimal_or_a_boolean_among_times_does_not_become_a_time(db, tmp_path, values):
     with pytest.raises(TypeError, match="the column x"):

@@ -16,7 +16,6 @@ import firstlight as client
 from firstlight.events import ARROW_END
 from support import endless
 from support.api import RefusedError
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.endless import next_estimate
 from support.events import final
@@ -141,7 +140,6 @@ def test_python_takes_no_cut_result_for_a_whole_one(cluster, cut_after):
     assert rows_through_a_proxy(cluster, LARGE, cut_after) == ROWS
 
 
-@known_bug("clients-cut-result-ends-like-a-whole-one")
 def test_python_takes_no_last_value_of_a_cut_result_for_the_end_of_the_stream(cluster):
     sql = "SELECT id, lpad(id::VARCHAR, 200, '.') AS name, 4294967295 AS unknown FROM numbers ORDER BY id"
     assert rows_through_a_proxy(cluster, sql, ARROW_END) == ROWS

@@ -11,7 +11,6 @@ from pathlib import Path
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.events import parse_events
 from support.live_stream import SCHEMA, eventually, restart_every_node, send_live, windows
@@ -113,7 +112,7 @@ def test_an_output_outlives_failed_stats(node, tmp_path, fails):
 
 @pytest.mark.parametrize(
     "fails",
-    [pytest.param(True, marks=known_bug("programs-failed-stat-admits-a-nested-output")), False],
+    [pytest.param(True), False],
     ids=["stat fails", "control"],
 )
 def test_no_output_is_put_inside_a_finished_one_while_stats_fail(node, tmp_path, fails):
@@ -125,7 +124,7 @@ def test_no_output_is_put_inside_a_finished_one_while_stats_fail(node, tmp_path,
 
 @pytest.mark.parametrize(
     "fails",
-    [pytest.param(True, marks=known_bug("programs-failed-mount-refuses-an-output")), False],
+    [pytest.param(True), False],
     ids=["stat fails", "control"],
 )
 def test_an_output_outlives_failed_stats_of_the_allowed_folder(node, tmp_path, fails):
@@ -136,7 +135,7 @@ def test_an_output_outlives_failed_stats_of_the_allowed_folder(node, tmp_path, f
 
 @pytest.mark.parametrize(
     "fails",
-    [pytest.param(True, marks=known_bug("programs-failed-stat-fails-a-finished-job")), False],
+    [pytest.param(True), False],
     ids=["stat fails", "control"],
 )
 def test_a_job_whose_output_is_in_place_is_finished_though_stats_fail(node, tmp_path, fails):
@@ -155,7 +154,7 @@ def test_a_job_whose_output_is_in_place_is_finished_though_stats_fail(node, tmp_
 
 @pytest.mark.parametrize(
     "is_away",
-    [pytest.param(True, marks=known_bug("store-absent-link-passes-for-a-lost-object")), False],
+    [pytest.param(True), False],
     ids=["link is away", "control"],
 )
 def test_a_query_outlives_the_absence_of_a_link_to_the_store(tmp_path, is_away):

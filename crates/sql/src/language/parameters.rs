@@ -6,7 +6,8 @@ use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, LogicalPlan};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan};
 use datafusion::optimizer::Analyzer;
 use firstlight_compute::budget::check_or_unwind;
 use firstlight_storage::tables::sql_type_name;
@@ -55,12 +56,8 @@ pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<Stri
             for (operand, peer) in compared_in(expr) {
                 if let (Some(name), cast_to) = parameter_in(operand)
                     && compared.insert(name.to_owned())
-                    && let Some(found) = types.get_mut(name)
-                    && matches!(
-                        (&*found, cast_to),
-                        (Some(DataType::Date32), Some(DataType::Timestamp(..)))
-                            | (Some(DataType::Timestamp(_, None)), Some(DataType::Timestamp(_, Some(_))))
-                    )
+                    && let Some(found @ Some(DataType::Date32)) = types.get_mut(name)
+                    && matches!(cast_to, Some(DataType::Timestamp(..)))
                     // A peer that was cast too is a real date, as in `day BETWEEN $1 AND now()`.
                     && !matches!(peer, Expr::Cast(_))
                 {
@@ -71,6 +68,7 @@ pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<Stri
         for_each_expr(&coerced, &mut note_cast)?;
         if let Ok(analysed) = Analyzer::new().execute_and_check(coerced, &CONFIG, |_, _| check_or_unwind()) {
             for_each_expr(&analysed, &mut note_cast)?;
+            note_instants(&analysed, &mut types)?;
         }
     }
     // Text would be rounded to the scale of a decimal beside it, whereas a numeric parameter keeps its own.
@@ -82,6 +80,30 @@ pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<Stri
         types.entry(name).or_insert(Some(local_time));
     }
     Ok(types.into_iter().filter_map(|(name, data_type)| Some((name, sql_type_name(&data_type?)))).collect())
+}
+
+/// Gives a zone to each `TIMESTAMP` parameter that is first compared with an instant. Before coercion, DataFusion takes a
+/// choice between an instant and a date for a local time.
+fn note_instants(analysed: &LogicalPlan, types: &mut HashMap<String, Option<DataType>>) -> Result<()> {
+    let mut compared = HashSet::new();
+    analysed.apply_with_subqueries(|node| {
+        let schema = merge_schema(&node.inputs());
+        let mut note = |expr: &Expr| {
+            for (operand, peer) in compared_in(expr) {
+                let peer = if let Expr::Cast(cast) = peer { &cast.expr } else { peer };
+                if let (Some(name), _) = parameter_in(operand)
+                    && compared.insert(name.to_owned())
+                    && let Some(found @ Some(DataType::Timestamp(_, None))) = types.get_mut(name)
+                    && let Ok(instant @ DataType::Timestamp(_, Some(_))) = peer.get_type(&schema)
+                {
+                    *found = Some(instant);
+                }
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        node.apply_expressions(|expr| expr.apply(&mut note))
+    })?;
+    Ok(())
 }
 
 /// The name of the parameter that `expr` is, if it is one, and the type to which it is cast.

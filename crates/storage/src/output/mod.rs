@@ -177,7 +177,7 @@ impl Output {
         match fs::rename(&folder, &self.target) {
             Ok(()) => {}
             // Someone else has renamed it, and may not have synced that yet.
-            Err(error) if error.kind() == ErrorKind::NotFound && self.target.join(SUCCESS).exists() => {}
+            Err(error) if error.kind() == ErrorKind::NotFound && self.target.join(SUCCESS).try_exists()? => {}
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Publication::NotFound),
             Err(_) if folder.exists() && self.target.symlink_metadata().is_ok() => {
                 return Ok(Publication::taken(self.target.display(), folder.display()));

@@ -39,6 +39,8 @@ const IDENTITY: &str = "id";
 pub struct SharedStore {
     objects: Arc<dyn ObjectStore>,
     root: Location,
+    /// A folder's path as `objects` has it, with the symbolic links resolved that it had when the store was opened.
+    true_folder: Option<PathBuf>,
     /// Whether the store must hold the object [`IDENTITY`]. See [`SharedStore::identified`].
     is_identified: bool,
 }
@@ -59,13 +61,19 @@ impl SharedStore {
             folder.ok_or_else(|| unusable(&"give a folder's full path"))?
         } else if let Some(address) = Address::parse(location)? {
             let objects = Arc::new(PrefixStore::new(address.store().clone(), address.key().clone()));
-            return Ok(Self { objects, root: Location::Store(address), is_identified: false });
+            return Ok(Self { objects, root: Location::Store(address), true_folder: None, is_identified: false });
         } else {
             location.into()
         };
         crate::durable::create_folder(&folder).map_err(|error| unusable(&error))?;
-        let files = LocalFileSystem::new_with_prefix(&folder).map_err(|error| unusable(&error))?;
-        Ok(Self { objects: Arc::new(files.with_fsync(true)), root: Location::Folder(folder), is_identified: false })
+        let true_folder = folder.canonicalize().map_err(|error| unusable(&error))?;
+        let files = LocalFileSystem::new_with_prefix(&true_folder).map_err(|error| unusable(&error))?;
+        Ok(Self {
+            objects: Arc::new(files.with_fsync(true)),
+            root: Location::Folder(folder),
+            true_folder: Some(true_folder),
+            is_identified: false,
+        })
     }
 
     /// The part of this store that is below `prefix`, as a store of its own.
@@ -77,6 +85,7 @@ impl SharedStore {
         Ok(Self {
             objects: Arc::new(PrefixStore::new(self.objects.clone(), path_of(prefix)?)),
             root,
+            true_folder: self.true_folder.as_ref().map(|folder| folder.join(prefix)),
             is_identified: false,
         })
     }
@@ -225,12 +234,12 @@ impl SharedStore {
     /// The full keys of the objects at any depth below `prefix`, in order.
     pub async fn list(&self, prefix: &str) -> Result<Vec<String>, Failure> {
         let path = path_of(prefix)?;
-        let mut keys = match self.root.clone() {
-            Location::Folder(root) => {
+        let mut keys = match self.true_folder.clone() {
+            Some(root) => {
                 let listed = tokio::task::spawn_blocking(move || keys_in_folder(&root, &path)).await;
                 listed.map_err(io::Error::other).flatten().map_err(|error| failed("list", prefix, error))?
             }
-            Location::Store(_) => {
+            None => {
                 let keys = self.objects.list(Some(&path)).map_ok(|object| object.location.to_string());
                 keys.try_collect().await.map_err(|error| failed("list", prefix, error))?
             }
