@@ -16,3 +16,6 @@ bound now (`BoundValues`, in `postgres/statement.rs`). A name that casts NULL or
 So a table's columns could swap unnoticed only if they are named like that, or each after a value that is bound at that execution.
 
 **Cost.** A portal keeps up to 32 bytes of each distinct value.
+
+**Attacked.** A tester ran 504 statements whose columns are named after parameters of many types, and each gave what the build before gives.
+Swaps other than those of the tests were only read for.

@@ -16,3 +16,6 @@ struct that is called `public` reads another `x`.
 It is also kept if something else in the statement is called `public`. Before a function, or a name of two parts, it is still dropped.
 
 **Cost.** `FROM public.t` is now accepted from every client.
+
+**Attacked.** A tester ran 34 statements with quoted names, joins, subqueries and aliases, and `public.t` never read a `WITH` query.
+[An alias `public` that ends the statement](clients-alias-public-ends-a-statement.md) is still dropped. `1::public.int4` is now refused if something else is called `public`.

@@ -14,3 +14,6 @@ It is true with that text as a literal, or as a `timestamptz` parameter. The par
 **Fix.** A parameter that was taken for a `timestamp`, and that its first comparison casts to a `timestamptz`, has that type.
 
 **Cost.** None.
+
+**Attacked.** A tester ran the first form of the fix, and it changed nothing: its test failed, and beside `coalesce`, `greatest`, `CASE` and `nullif`
+of an instant and a date the parameter was still a `timestamp`. Later forms of the fix were not run.

@@ -15,3 +15,7 @@ which is moved to UTC when it meets the times of a stream or a text file. A `tim
 **Fix.** A parameter with no inferred type that coercion casts to a `TIMESTAMP` has that type. `(SELECT $1)` stays text, as in PostgreSQL.
 
 **Cost.** None.
+
+**Attacked.** A tester ran about 180 statements with an untyped time on this build and the one before. The fix made
+[`date_diff` drop an offset](clients-date-diff-drops-a-parameters-offset.md). A parameter in `coalesce` now also loses digits beyond microseconds,
+and is no longer its own text where the statement uses it as text too.

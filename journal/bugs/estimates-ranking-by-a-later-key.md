@@ -17,3 +17,6 @@ at its lower end, as if the rows that `OFFSET` skips were shown.
 counts as `undecided`.
 
 **Cost.** Such a job does not stop early, even if its ranks are far apart.
+
+**Attacked.** A tester ran 26 rankings with `--until-error` on this build and the one before. Later keys, offsets and second limits now go on to the exact answer,
+and so does `ORDER BY k, count(*) LIMIT 5`, whose first key has no ties. [A cut by `row_number() OVER ()`](estimates-ranking-by-a-bare-row-number.md) still stops with the wrong groups.

@@ -15,3 +15,6 @@
 A step is taken for rounding only if it is also under a thousandth of the interval's width, or within the rounding of doubles.
 
 **Cost.** Eleven more evaluations of each shown column for each of its percentiles. It has not been measured.
+
+**Attacked.** A tester compared the intervals of 31 expressions with the build before, in four jobs on one sample. Remainders and sines of a median
+have none now, and every expression that does not turn has kept its own.

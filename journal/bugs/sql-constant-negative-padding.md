@@ -14,3 +14,5 @@ DataFusion makes a constant into one later, unless the filling is constant text 
 **Fix.** A constant length is raised to zero, as a column of them already was.
 
 **Cost.** None.
+
+**Attacked.** A tester ran six paddings to a negative length, with a cast, a NULL and an empty filling. None panicked.

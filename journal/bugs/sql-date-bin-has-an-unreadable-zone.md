@@ -14,3 +14,5 @@ The rows in JSON are right. The build before the fix has this only with an origi
 **Fix.** If the origin has a zone and the time has none, the time is cast to UTC before DataFusion's coercion sees it (`language/times.rs`).
 
 **Cost.** None.
+
+**Attacked.** A tester binned times, dates, text and NULL from an origin with a zone, in seven queries. pyarrow read every answer, and none that was answered before is refused.

@@ -24,3 +24,6 @@ bytes is encoded twice, as said above. `encode` of a plain column of text, which
 
 **Cost.** DuckDB's `sha256(s)::BLOB` is refused, and so is such a cast of anything that is computed from a digest's text. Columns are followed by
 name, so in a join a namesake of a digest may be refused too.
+
+**Attacked again.** A tester compared 33 uses of `sha256` with DuckDB and the build before, and found no wrong answer. Digests of digests still work.
+Four casts to `BLOB` are newly refused, two of them of a `CASE` that has a digest only in its condition.

@@ -14,3 +14,5 @@ the subquery's own. DataFusion then groups by the constants.
 
 **Tried.** An item that has an aggregate outside its subqueries is now no key, which mends the share above. An item that is only a
 subquery is still a key. A correlated one must be, and the text alone does not tell the two apart.
+
+**Attacked.** A tester compared 32 such select lists with DuckDB and the build before, and none got worse. `'a', sum(x) IN (SELECT ...)` also still has no row for an empty input.

@@ -16,3 +16,6 @@ still 4.5, which DuckDB cuts to 4 for a decimal.
 
 **Cost.** The types change, so JSON has them as text. A value of 38 digits fails the median, and one of over 23 fails another percentile. The product of
 two such percentiles overflows at about 100 million. Each is an error, and a cast of the argument to `DOUBLE` avoids it.
+
+**Attacked.** A tester compared 80 uses of such percentiles with DuckDB and the build before. The percentiles are right, but
+[two casts of them differ](sql-percentile-of-a-hugeint-is-a-decimal.md). The overflow above also fails a sum of squared distances from a `quantile_cont`, which was answered before.

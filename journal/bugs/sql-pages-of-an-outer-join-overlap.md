@@ -15,3 +15,6 @@ just those rows, and gives the unmatched ones last. The sort above leaves ties i
 **Fix.** A limit is pushed into a sort and no further.
 
 **Cost.** An outer join under `ORDER BY … LIMIT` now joins all its rows before the first are chosen. The time was not measured.
+
+**Attacked.** A tester compared 21 sorted joins of 6 million rows with DuckDB. All were right, and took up to about four times as long as before, on busy cores.
+Others now [run out of memory, or take very long](sql-top-rows-of-an-outer-join-need-it-whole.md).

@@ -30,3 +30,6 @@ Of 51 odd spellings that were compared with DuckDB, three still differ. `ago` af
 the type cannot hold, fail a cast and give NULL in a `TRY_CAST`. Halves of a microsecond are added before they are rounded.
 
 **Cost of that.** Text is parsed twice when it is cast to an interval. About five slices with computed steps, one inside another, are refused.
+
+**Attacked again.** A tester compared 130 queries of slices and about 60 spellings of an interval with DuckDB and the build before. None that was right has become wrong or refused.
+`'1.h'` and `'1 day 10:00:00Z'` still give NULL, and `'.5h'` is read, where DuckDB gives NULL.

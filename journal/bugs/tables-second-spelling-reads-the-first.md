@@ -15,3 +15,6 @@ So with Parquet, CSV and JSON lines, and with `s."ID"` of a struct. DuckDB also 
 The refusal gives the column's other name, `"ID:1"`. `SELECT *` is unchanged.
 
 **Cost.** The word is refused wherever it stands in a query of that table, even as an alias.
+
+**Attacked.** A tester ran twelve queries of a file with such columns and fields, and none silently read the wrong one. The refusal
+[misnames a third spelling](tables-third-spelling-is-misnamed.md). A table with `Count` and `count` now refuses `count(*)`, as the cost above implies.

@@ -15,3 +15,5 @@ A second reading of the windows is refused only if it is in the plan, and a `WIT
 **Fix.** A query whose calls of `TUMBLE` or `HOP` differ is refused, even if nothing reads one of them.
 
 **Cost.** None.
+
+**Attacked.** A tester read the change and reran its test. Calls are compared by stream, time column, size and slide, and no way past that was found.

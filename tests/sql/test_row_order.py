@@ -1,9 +1,13 @@
 """Which rows a sort or a limit gives, and in what order, when it is nested or reads columns that are not shown."""
 
+import numpy as np
 import pytest
 
+from support.binary import Firstlight
 from support.bugs import known_bug
+from support.cluster import running_cluster
 from support.judge import cases
+from support.seeded_jobs import write
 
 
 @cases(
@@ -180,3 +184,20 @@ def test_pages_of_a_sorted_join_neither_repeat_a_row_nor_miss_one(judge, join):
 )
 def test_unnested_rows_are_sorted_by_any_column(judge, sql):
     judge.check(sql)
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        pytest.param(20_000, id="control"),
+        pytest.param(140_000, id="more", marks=known_bug("sql-top-rows-of-an-outer-join-need-it-whole")),
+    ],
+)
+def test_the_first_rows_of_a_sorted_outer_join_need_little_memory(tmp_path, rows):
+    ids, totals = np.arange(rows), "(SELECT k, count(*) AS n FROM scans GROUP BY k) totals"
+    notes = write(tmp_path / "notes" / "0.parquet", id=ids, k=ids % 20, body=[f"{it:x>500}" for it in ids])
+    with running_cluster(Firstlight(), tmp_path, nodes=1, threads=2, memory="256MiB") as cluster:
+        cluster.add_table("notes", notes)
+        cluster.add_table("scans", write(tmp_path / "scans" / "0.parquet", k=np.arange(1_000_000) % 20))
+        last = cluster.api.run(f"SELECT * FROM notes LEFT JOIN {totals} USING (k) ORDER BY id DESC LIMIT 2")[-1]
+    assert [row["id"] for row in last.get("rows", [])] == [rows - 1, rows - 2], last

@@ -6,6 +6,7 @@ from datetime import datetime, timedelta
 import psycopg
 import pytest
 
+from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -254,3 +255,12 @@ def test_the_median_of_long_decimals_keeps_its_digits(judge):
 )
 def test_a_percentile_of_long_decimals_keeps_its_digits_and_its_fraction(judge, sql):
     assert judge.ask(sql.format("(SELECT 90071992547409930000::DECIMAL(38, 0) + id AS v FROM t)")) == [(5,)]
+
+
+@known_bug("sql-percentile-of-a-hugeint-is-a-decimal")
+@cases(
+    rounded="SELECT median(id::HUGEINT)::INT FROM t WHERE id IN (2, 3)",
+    printed="SELECT quantile_cont(id::HUGEINT, 0.5)::VARCHAR FROM t WHERE id IN (2, 3)",
+)
+def test_a_percentile_of_huge_integers_is_cast_as_a_double_is(judge, sql):
+    judge.check(sql)
