@@ -1,6 +1,6 @@
 # On the PostgreSQL port, an alias `public` is still dropped if it is the statement's last word
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](clients-public-table-is-a-with-query.md)
@@ -10,3 +10,7 @@
 The build before the fix does the same.
 
 **Cause.** `has_own_public` in `Statement::of` looks at pairs of words, and the last word starts none.
+
+**Fix.** The last word is looked at too.
+
+**Cost.** None.

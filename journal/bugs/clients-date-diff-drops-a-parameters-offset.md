@@ -1,6 +1,6 @@
 # On the PostgreSQL port, `date_diff` drops the offset of a parameter beside an instant
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](clients-untyped-time-is-moved.md)
@@ -10,3 +10,7 @@
 text as a literal, in DuckDB, and in the build before the fix. A parameter of `time_bucket`, `strftime` or `to_char` now loses its offset too.
 
 **Cause.** `parameter_types` takes any cast of a parameter to a `TIMESTAMP` for its type, even one that coercion adds only for a function's signature.
+
+**Fix.** Only a parameter that is itself a choice of `coalesce`, `nullif`, `greatest`, `least` or `CASE` takes the type of its cast.
+
+**Cost.** None.

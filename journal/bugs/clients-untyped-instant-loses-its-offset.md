@@ -11,7 +11,8 @@ It is true with that text as a literal, or as a `timestamptz` parameter. The par
 
 **Cause.** `parameter_types` infers `timestamp` for the parameter, although the expression is a `timestamptz`, and that type ignores an offset.
 
-**Fix.** A parameter that was taken for a `timestamp`, and that its first comparison casts to a `timestamptz`, has that type.
+**Fix.** A parameter that was taken for a `timestamp`, and that is first compared with a `timestamptz` in the analysed plan, has that type.
+A first form looked at the plan before analysis, and did nothing.
 
 **Cost.** None.
 

@@ -1,6 +1,6 @@
 # `--until-error` stops with the wrong groups under a filter on `row_number() OVER ()` of a sorted subquery
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](estimates-ranking-by-a-later-key.md)
@@ -10,3 +10,7 @@
 exact answer, and with no `undecided`. With the order in the window it goes on. The build before the fix does the same.
 
 **Cause.** Such a window reads no column, so `Membership::of` finds no estimate in the filter. It allows for the order below only at a `LIMIT`.
+
+**Fix.** A filter or a join above a window function over rows that are sorted by an estimate is never decided.
+
+**Cost.** Such a job does not stop early if it drops any row.

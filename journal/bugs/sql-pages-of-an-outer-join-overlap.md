@@ -14,7 +14,8 @@ just those rows, and gives the unmatched ones last. The sort above leaves ties i
 
 **Fix.** A limit is pushed into a sort and no further.
 
-**Cost.** An outer join under `ORDER BY … LIMIT` now joins all its rows before the first are chosen. The time was not measured.
+**Cost.** An outer join under `ORDER BY … LIMIT` now joins all its rows before the first are chosen. On busy cores, equijoins took up to 4 times as long, or 13 with wide rows.
+Range joins that had taken under 4 s were cancelled after 15, and [some now run out of memory](sql-top-rows-of-an-outer-join-need-it-whole.md).
 
 **Attacked.** A tester compared 21 sorted joins of 6 million rows with DuckDB. All were right, and took up to about four times as long as before, on busy cores.
 Others now [run out of memory, or take very long](sql-top-rows-of-an-outer-join-need-it-whole.md).

@@ -1,6 +1,6 @@
 # A percentile of a `HUGEINT` is rounded and printed as a decimal, where DuckDB has a double
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](sql-median-of-a-long-decimal-is-rounded.md)
@@ -10,3 +10,7 @@
 the fix give 2 and `2.5`. The percentiles themselves are right.
 
 **Cause.** A `HUGEINT` and a `DECIMAL(38,0)` are one type here, whose percentiles are now decimals. A decimal's half is rounded up, and a double's to even.
+
+**Fix.** That fix is undone, since it harmed commoner queries than it mended.
+
+**Cost.** [The rounding beyond 15 digits](sql-median-of-a-long-decimal-is-rounded.md) is back.

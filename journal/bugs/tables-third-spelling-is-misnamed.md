@@ -1,6 +1,6 @@
 # The refusal of a column's third spelling advises the name of the second
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](tables-second-spelling-reads-the-first.md)
@@ -9,3 +9,7 @@
 **How it showed.** In a file with `id`, `ID` and `Id`, `"Id"` is refused with the advice to write `"Id:1"`. That reads `ID`, and `"Id:2"` is the one.
 
 **Cause.** `refuse_second_spellings` always advises `:1`.
+
+**Fix.** The refusal counts the earlier columns of that name.
+
+**Cost.** None.

@@ -13,7 +13,6 @@ import pyarrow.parquet as pq
 import pytest
 
 import firstlight as client
-from firstlight.events import ARROW_END
 from support import endless
 from support.api import RefusedError
 from support.cluster import running_cluster
@@ -142,4 +141,4 @@ def test_python_takes_no_cut_result_for_a_whole_one(cluster, cut_after):
 
 def test_python_takes_no_last_value_of_a_cut_result_for_the_end_of_the_stream(cluster):
     sql = "SELECT id, lpad(id::VARCHAR, 200, '.') AS name, 4294967295 AS unknown FROM numbers ORDER BY id"
-    assert rows_through_a_proxy(cluster, sql, ARROW_END) == ROWS
+    assert rows_through_a_proxy(cluster, sql, b"\xff\xff\xff\xff\0\0\0\0") == ROWS

@@ -313,9 +313,7 @@ def test_windows_that_are_printed_as_csv_mention_skipped_records(tmp_path):
         )
 
 
-@pytest.mark.parametrize(
-    ("name", "value"), [("ID", 2), pytest.param("Id", 3, marks=known_bug("tables-third-spelling-is-misnamed"))]
-)
+@pytest.mark.parametrize(("name", "value"), [("ID", 2), pytest.param("Id", 3)])
 def test_the_name_that_a_refusal_advises_reads_the_column_that_was_meant(tmp_path, name, value):
     table = folder_of(tmp_path, {"a.parquet": parquet({"id": [1], "ID": [2], "Id": [3]})})
     _, advised, _ = FIRSTLIGHT.fail("sql", f"SELECT {name} FROM t", table=f"t={table}").split('"')

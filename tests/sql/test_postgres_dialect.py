@@ -264,7 +264,7 @@ def test_a_parameter_beside_dates_and_instants_keeps_its_offset(judge, otherwise
     "start",
     [
         pytest.param("%s::timestamptz", id="control"),
-        pytest.param("%s", id="untyped", marks=known_bug("clients-date-diff-drops-a-parameters-offset")),
+        pytest.param("%s", id="untyped"),
     ],
 )
 def test_a_parameter_of_date_diff_keeps_its_offset_beside_an_instant(judge, start):
@@ -273,9 +273,7 @@ def test_a_parameter_of_date_diff_keeps_its_offset_beside_an_instant(judge, star
         assert connection.execute(sql, ["2026-01-01 10:00:00+02"]).fetchone() == (4,)
 
 
-@pytest.mark.parametrize(
-    "alias", ["control", pytest.param("public", marks=known_bug("clients-alias-public-ends-a-statement"))]
-)
+@pytest.mark.parametrize("alias", ["control", pytest.param("public")])
 def test_an_alias_called_public_may_end_the_statement(judge, alias):
     sql = f"SELECT sum((SELECT count(*) FROM u WHERE u.id < {alias}.id)) FROM t AS {alias}"
     with judge.postgres() as connection:

@@ -132,8 +132,8 @@ impl Statement {
         let is_catalog = catalog::is_catalog_query(&words);
         let pattern_ends = if is_catalog { Default::default() } else { respelling::pattern_ends(&words) };
         let with_names = if is_catalog { HashSet::new() } else { possible_with_names(&words) };
-        let has_own_public =
-            !is_catalog && words.windows(2).any(|it| is_word(it[0], "public") && *it[1] != Token::Period);
+        let has_own_public = !is_catalog
+            && (0..words.len()).any(|at| is_word(words[at], "public") && words.get(at + 1) != Some(&&Token::Period));
         while let Some(&index) = indexes.get(next) {
             // There is one database, with one schema of tables and one of functions, so those qualifiers are dropped.
             let is_implied = |schema| matches!(words[next..], [name, Token::Period, ..] if is_word(name, schema));

@@ -114,10 +114,11 @@ fn refuse_second_spellings(fields: &[FieldRef], words: &HashSet<String>) -> Resu
     let mut first_spellings = HashMap::new();
     for field in fields {
         let name = field.name();
-        let first = *first_spellings.entry(name.to_lowercase()).or_insert(name);
-        if first != name && words.contains(name) {
+        let (first, seen) = first_spellings.entry(name.to_lowercase()).or_insert((name, 0));
+        let earlier = std::mem::replace(seen, *seen + 1);
+        if *first != name && words.contains(name) {
             return Err(Error::refusal(format!(
-                "{name} would read {first}, since names have no case; write {first} for that, or \"{name}:1\" for the later column"
+                "{name} would read {first}, since names have no case; write {first} for that, or \"{name}:{earlier}\" for the later column"
             )));
         }
         match field.data_type() {
