@@ -3,17 +3,18 @@
 | Class | Fixed | Open |
 | --- | ---: | ---: |
 | Lost data | 32 | 1 |
-| Wrong answers | 166 | 9 |
+| Wrong answers | 171 | 10 |
 | Crashes and hangs | 48 | 0 |
 | Security | 18 | 1 |
-| Other broken promises | 95 | 30 |
-| **All** | 359 | 41 |
+| Other broken promises | 103 | 31 |
+| **All** | 372 | 43 |
 
 ## Open, and losing data or giving a wrong answer
 
 - A Python job makes separate groups of equal keys of different types, such as `0` and `0.0`. ([More](programs-equal-keys-are-split.md))
 - A command of a pipeline that is killed cuts an exact answer short, unless it is the last. ([More](programs-killed-pipeline-member.md))
 - A total under `GROUP BY ALL` has no row for an empty input, if its select list has a constant and a subquery. ([More](sql-group-by-all-beside-a-subquery.md))
+- The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits. ([More](sql-median-of-a-long-decimal-is-rounded.md))
 - In an existing Kafka topic, a producer that was fast by more than `--ahead` makes records from before the stream's creation late. ([More](streams-fast-producer-in-history.md))
 - A resent batch can count twice if the cluster's clock ran over an hour ahead without the watermark, was set back, and the sequencer then changed. ([More](streams-key-lost-when-clock-set-back.md))
 - A flipped bit gives a wrong exact answer if it is in a stream's file that `96875c7` wrote. ([More](streams-old-files-have-no-checksums.md))
@@ -75,9 +76,13 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 
 | Bug | Status | Reported as |
 | --- | --- | --- |
+| [On the PostgreSQL port, an alias `public` is still dropped if it is the statement's last word](clients-alias-public-ends-a-statement.md) | fixed | new |
 | [After a second signal, `stream send` can store a batch beyond the position that it prints, so `--resume` doubles it](clients-batch-sent-after-position.md) | fixed | new |
 | [A job that someone else cancels passes for a success, with an estimate for its answer](clients-cancel-as-success.md) | fixed | tables 6, clients 8 |
 | [Behind a proxy that speaks HTTP/1.0, Python takes the first rows of a large answer for all of it if the node stops](clients-cut-result-behind-a-proxy.md) | fixed | new |
+| [Python takes a cut result for a whole one if its last values look like the end of the stream](clients-cut-result-ends-like-a-whole-one.md) | fixed | new |
+| [On the PostgreSQL port, `date_diff` drops the offset of a parameter beside an instant](clients-date-diff-drops-a-parameters-offset.md) | fixed | new |
+| [Python stores a `Decimal` among the datetimes of a column of objects as a time in 1970](clients-decimal-among-times.md) | fixed | new |
 | [The frame of an early stop silently lacks all but 10,000 of its groups](clients-early-stop-lacks-rows.md) | fixed | clients 10 |
 | [Python stores a float among the datetimes of a column of objects as a time in 1970](clients-float-among-times.md) | fixed | new |
 | [Python drops an index called 0, and narrows times in an index, a list or a column of objects](clients-frame-parts-lost.md) | fixed | new |
@@ -113,6 +118,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A sum that is infinite or NaN had a narrow, finite interval from the sample](estimates-not-finite.md) | fixed | samples 10 |
 | [`--until-error` stopped with NULL in a cell that has a value](estimates-null-at-stop.md) | fixed | samples 3 |
 | [From over 1,024 blocks, a key of time that is NULL for a few times can still get an interval of no width that is far off](estimates-null-key-in-unsearched-block.md) | fixed | new |
+| [`--until-error` stops with the wrong groups under a filter on `row_number() OVER ()` of a sorted subquery](estimates-ranking-by-a-bare-row-number.md) | fixed | new |
 | [`--until-error` stops with the wrong groups if an aggregate is a later key of `ORDER BY`, or an `OFFSET` hides groups](estimates-ranking-by-a-later-key.md) | fixed | new |
 | [A remainder or a sine of an estimate has an interval that means nothing](estimates-remainder-has-a-false-interval.md) | fixed | new |
 | [The remainder of a median still has an interval that means nothing](estimates-remainder-of-a-median.md) | fixed | new |
@@ -159,7 +165,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`floor(log(1000))` is 2](sql-log-of-a-power-of-ten.md) | fixed | new |
 | [A sort key or an `unnest` is taken for another expression that differs only in casts or brackets](sql-lookalike-expressions.md) | fixed | new |
 | [The `median` of a `HUGEINT`, or of `ifnull` of a `UBIGINT` and 0, loses its fraction](sql-median-of-a-hugeint-is-cut.md) | fixed | new |
-| [The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits](sql-median-of-a-long-decimal-is-rounded.md) | fixed | new |
+| [The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits](sql-median-of-a-long-decimal-is-rounded.md) | **open** | new |
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
 | [A month becomes 30 days beside a difference of two timestamps](sql-months-beside-a-difference.md) | fixed | new |
 | [`now()` is the time of the node that takes the submit, even if its clock is wrong](sql-now-by-a-wrong-clock.md) | fixed | new |
@@ -172,6 +178,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Arithmetic on constants, and a window's sum of wide decimals, wrap around](sql-overflow-wraps.md) | fixed | sql 16 |
 | [On the PostgreSQL port, a parameter beside a date plus an interval loses its time of day](sql-parameter-loses-its-time-of-day.md) | fixed | new |
 | [On the PostgreSQL port, a parameter of `03:00:00 PM` is 3 a.m., and `12-01-2026` is in the year 12](sql-parameter-tail-dropped.md) | fixed | new |
+| [A percentile of a `HUGEINT` is rounded and printed as a decimal, where DuckDB has a double](sql-percentile-of-a-hugeint-is-a-decimal.md) | fixed | new |
 | [`ORDER BY` an expression of two columns that are not selected gives random rows on a cluster](sql-plans-differ-between-nodes.md) | fixed | sql 1 |
 | [On the PostgreSQL port, some parameters and patterns change their meaning](sql-postgres-parameters.md) | fixed | sql 15 |
 | [A `RANGE` frame has rows from outside it if its offset is finer than the sort key](sql-range-offset-rounded.md) | fixed | new |
@@ -393,6 +400,9 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A `UNION ALL` of unlike aggregates had no estimate until all but one branch had been read whole](jobs-union-of-unlike-branches.md) | fixed | batch 5 |
 | [A `UNION ALL` of large aggregates failed with "No field named", if a column had a subquery and the union was sorted or filtered](jobs-united-aggregates-lose-their-names.md) | fixed | found by random queries, while mending [unlike aggregates](jobs-union-of-unlike-branches.md) |
 | [A job with a combiner gives another result once its table's sample is built](programs-combiner-depends-on-sample.md) | fixed | tables 28 |
+| [An `--output` is refused for good while `stat` fails for the allowed folder itself](programs-failed-mount-refuses-an-output.md) | fixed | new |
+| [While a `stat` fails, a job may write its output inside another job's finished one](programs-failed-stat-admits-a-nested-output.md) | fixed | new |
+| [A job whose output is in place is listed as failed, if its coordinator dies and a `stat` then fails](programs-failed-stat-fails-a-finished-job.md) | fixed | new |
 | [A `stat` that fails for a moment refuses an `--output` for good](programs-failed-stat-refuses-an-output.md) | fixed | new |
 | [A job is `finished` although its output is partial, or is another job's](programs-finished-with-partial-output.md) | fixed | tables 11, tables (by reading), tables (seen once) |
 | [A command with no cluster leaves its output's hidden folder when it is terminated](programs-hidden-folder-after-sigterm.md) | fixed | tables (seen once) |
@@ -421,14 +431,19 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A query is refused as ambiguous if a subquery with no alias shares a column's name with a table](sql-subquery-without-alias.md) | fixed | new |
 | [A Parquet column of times of day cannot be compared with a `TIME`, unless it is in microseconds](sql-times-of-two-units-refused.md) | **open** | new |
 | [A sorted query of wide rows runs out of memory for its early answer, though its exact answer fits](sql-top-k-pins-text.md) | fixed | suite 4 |
+| [The first rows of a sorted outer join can run out of memory, or take very long](sql-top-rows-of-an-outer-join-need-it-whole.md) | **open** | new |
 | [`NOT IN` is refused if its subquery has a correlated subquery that is built on a total](sql-total-within-not-in-refused.md) | fixed | new |
 | [A column that nothing reads fails the query, if its subquery has a `LIMIT` and is used twice](sql-unread-column-fails.md) | fixed | new |
 | [A `USING` column of a subquery that has no alias is refused as ambiguous in `WHERE`](sql-using-beside-subquery-without-alias.md) | fixed | new |
 | [A partitioned window function runs out of memory on a table of just under 4 million rows](sql-window-over-a-middling-table-is-held-whole.md) | fixed | new |
 | [A partitioned window function over under 4 million groups, or rows of a second table, can run out of memory](sql-window-over-groups-or-a-second-table-is-held-whole.md) | **open** | new |
 | [A continuous query is refused if a correlated subquery has a `HAVING` on its total, or a further subquery in its value or its correlation](sql-window-subqueries-refused.md) | fixed | new |
+| [While a symbolic link to the shared folder is away, its objects pass for lost](store-absent-link-passes-for-a-lost-object.md) | fixed | new |
+| [An accepted copy's unlisted file is taken back though its rows are damaged, and the table's queries fail](store-accepted-copy-takes-damaged-file.md) | fixed | new |
+| [A stream on a compacted topic reads nothing while a file of its table is missing](streams-compacted-topic-waits-for-table.md) | fixed | new |
 | [In Kafka, one node whose clock is over an hour fast stops a stream's windows during a silence, and refuses batches](streams-fast-clock-stalls-kafka-watermark.md) | fixed | new |
 | [A small node that takes in records at full speed goes over its memory budget](streams-ingest-passes-small-budget.md) | fixed | windows 6 |
+| [No window closes if a broker's clock is slow and long transactions follow each other](streams-long-transactions-hold-watermark.md) | fixed | new |
 | [A healthy stream stops for good if its topic was compacted and no longer is](streams-once-compacted-topic-stops.md) | fixed | new |
 | [A node that spells --store otherwise silently founds an empty cluster of its own](streams-other-spelling-of-store.md) | fixed | streams (by hand) |
 | [A batch that takes over 5 s to reach its Kafka broker gets 503 at every try](streams-slow-kafka-append.md) | **open** | new |
@@ -438,6 +453,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Python cannot add a Polars frame with a Categorical column](tables-polars-categorical.md) | fixed | tables 29 |
 | [Python cannot print a large answer that has a date after the year 9999](tables-python-distant-dates-printed.md) | fixed | new |
 | [Python raises `ArrowInvalid` for a date after the year 9999](tables-python-distant-dates.md) | fixed | tables (seen once) |
+| [The refusal of a column's third spelling advises the name of the second](tables-third-spelling-is-misnamed.md) | fixed | new |
 | [A continuous query does not report the records that are skipped in a table that it joins](tables-windows-hide-skipped-records.md) | fixed | new |
 | [A backlog of large chunks or wide records can still end a continuous query on small nodes](windows-backlog-of-full-chunks.md) | **open** | new |
 | [A continuous query with a HAVING that is never true is refused, with a message about unions](windows-false-condition-is-refused.md) | fixed | new |
