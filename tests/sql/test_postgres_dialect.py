@@ -278,3 +278,17 @@ def test_an_alias_called_public_may_end_the_statement(judge, alias):
     sql = f"SELECT sum((SELECT count(*) FROM u WHERE u.id < {alias}.id)) FROM t AS {alias}"
     with judge.postgres() as connection:
         assert connection.execute(sql).fetchone() == (27,)
+
+
+@pytest.mark.parametrize(
+    "bound",
+    [
+        pytest.param("%s::timestamp", id="control"),
+        pytest.param("%s", id="untyped", marks=known_bug("clients-parameter-beside-a-cast-instant-is-moved")),
+    ],
+)
+def test_a_parameter_beside_an_instant_cast_to_a_timestamp_keeps_its_time_of_day(judge, bound):
+    one = "SELECT TIMESTAMPTZ '2026-01-01 09:00:00+00' AS delivered"
+    sql = f"SELECT count(*) FROM ({one}) AS one WHERE delivered::timestamp >= {bound}"
+    with judge.postgres() as connection:
+        assert connection.execute(sql, ["2026-01-01 10:00:00+02"]).fetchone() == (0,)
