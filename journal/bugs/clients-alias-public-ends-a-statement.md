@@ -14,3 +14,6 @@ The build before the fix does the same.
 **Fix.** The last word is looked at too.
 
 **Cost.** None.
+
+**Attacked.** A tester ran the test, and statements that end in an alias or a column `public`, with and without a semicolon or a comment. Nothing was
+found.

@@ -15,3 +15,6 @@ and padding, or with a `BIGINT` of 4294967295. Nothing compares the rows with `r
 **Fix.** Python counts the stream's rows, and asks again unless they are as many as the answer's event says.
 
 **Cost.** The batches' headers are read twice.
+
+**Attacked.** A tester ran the test, and read 14 results of up to 400,000 rows through Python, with offsets, joins, `unnest` and set operations. Each
+had as many rows as in DuckDB, and none was refused as cut. No node was killed.

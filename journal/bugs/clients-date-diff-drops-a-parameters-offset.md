@@ -14,3 +14,6 @@ text as a literal, in DuckDB, and in the build before the fix. A parameter of `t
 **Fix.** Only a parameter that is itself a choice of `coalesce`, `nullif`, `greatest`, `least` or `CASE` takes the type of its cast.
 
 **Cost.** None.
+
+**Attacked.** A tester ran 434 statements with an untyped time, over Parquet and CSV, on this build and the one before the fixes. Those with
+`date_diff` gave the same answers on both. Another fix [moves a parameter beside a cast](clients-parameter-beside-a-cast-instant-is-moved.md).

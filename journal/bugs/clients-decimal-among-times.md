@@ -14,3 +14,6 @@
 **Fix.** Those are refused too.
 
 **Cost.** None.
+
+**Attacked.** A tester added columns of a datetime and one of ten other values. Five kinds of missing value are still NULL, and a `Decimal` or a
+boolean is refused. [An array of no dimensions](clients-array-among-times.md) still becomes a time in 1970.

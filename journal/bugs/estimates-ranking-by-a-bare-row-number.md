@@ -14,3 +14,7 @@ exact answer, and with no `undecided`. With the order in the window it goes on. 
 **Fix.** A filter or a join above a window function over rows that are sorted by an estimate is never decided.
 
 **Cost.** Such a job does not stop early if it drops any row.
+
+**Attacked.** A tester ran ten rankings with `--until-error` on this build and the one before the fixes. Filters on `row_number`, `lag` and `ntile`
+gave the right groups, and a clear top three still stopped early. [A sort by the number with a limit](estimates-limit-by-a-bare-row-number.md) still
+stops with wrong groups.

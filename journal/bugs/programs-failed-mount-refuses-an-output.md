@@ -15,3 +15,5 @@ above the allowed one.
 **Fix.** Such an error is a temporary failure if the path, as it is written, lies in an allowed folder.
 
 **Cost.** None.
+
+**Attacked.** A tester ran the test and read the change. Nothing was found, and no other fault was tried.

@@ -14,3 +14,6 @@ So the first job's folder held the second one's rows too.
 **Fix.** Such an error while looking for a marker is a temporary failure.
 
 **Cost.** None.
+
+**Attacked.** A tester ran the test and read the change, and found nothing else. By reading, only `EIO`, a stale handle and a timeout count as
+temporary, so any other error still passes for no marker.

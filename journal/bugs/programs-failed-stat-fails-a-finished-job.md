@@ -15,3 +15,6 @@ records that outcome for good.
 **Fix.** The error is passed on, so the publication is tried again.
 
 **Cost.** None.
+
+**Attacked.** A tester ran the test and read the change, and found nothing. `is_in_place` still takes an error for no marker, which by reading only
+shows the job as running for longer.

@@ -14,3 +14,6 @@ the fix give 2 and `2.5`. The percentiles themselves are right.
 **Fix.** That fix is undone, since it harmed commoner queries than it mended.
 
 **Cost.** [The rounding beyond 15 digits](sql-median-of-a-long-decimal-is-rounded.md) is back.
+
+**Attacked.** A tester ran the test, and medians and percentiles of `HUGEINT`s and of sums, in casts, in a product and over a window. Nothing was
+found but the rounding that is known.

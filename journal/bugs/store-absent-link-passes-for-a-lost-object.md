@@ -15,3 +15,7 @@ for an empty one. `check_mounted` still finds the store's id through the resolve
 **Fix.** The walk starts at the same resolved path as reads and writes do.
 
 **Cost.** None.
+
+**Attacked.** A tester ran the test, and took the link away for 35 s under a stream and a continuous query, and then killed the node. No record was
+lost, and the continuous query went on. [A query of the stream's table failed](store-absent-link-fails-a-streams-query.md) meanwhile, as it does on
+the build before.

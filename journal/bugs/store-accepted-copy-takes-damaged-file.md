@@ -14,3 +14,6 @@ of the table failed, and named that file as corrupt. The build before the fix co
 **Fix.** The whole of such a file is checked against its seal first, and a damaged one is left out.
 
 **Cost.** Accepting a loss reads those files, which hold about 10 s of records.
+
+**Attacked.** A tester ran the test and read the change. Only the acceptance of a loss reads a file in this way, so plain use is not touched. Nothing
+was found, and no other damage was tried.

@@ -15,3 +15,5 @@ the sequencer starts again and again.
 **Fix.** The table is read only if the topic is no longer compacted.
 
 **Cost.** None.
+
+**Attacked.** A tester ran the test against a broker and read the change. Nothing was found, and no other case was tried.

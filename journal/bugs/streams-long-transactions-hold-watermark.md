@@ -15,3 +15,6 @@ one before. If they last over `--ahead` and 3 s, all its records are doubted. Th
 **Fix.** A message that lies past the end which a pending probe confirmed came after that probe, and is now judged by its time.
 
 **Cost.** None.
+
+**Attacked.** A tester ran the tests of topics' clocks against a broker, those of misdated backlogs among them, and read the change. Nothing was
+found, and no other case was tried.

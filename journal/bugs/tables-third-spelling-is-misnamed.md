@@ -13,3 +13,5 @@
 **Fix.** The refusal counts the earlier columns of that name.
 
 **Cost.** None.
+
+**Attacked.** A tester ran the test, and a file with four spellings of one name. Each refusal advised the name that reads the column that was meant.

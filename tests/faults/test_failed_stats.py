@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.events import parse_events
 from support.live_stream import SCHEMA, eventually, restart_every_node, send_live, windows
@@ -172,3 +173,19 @@ def test_a_query_outlives_the_absence_of_a_link_to_the_store(tmp_path, is_away):
             link.symlink_to(store)
         lines, errors = client.communicate(timeout=60)
         assert '"rows":[{"n":1}]' in lines, errors
+
+
+@known_bug("store-absent-link-fails-a-streams-query")
+def test_a_query_of_a_stream_outlives_the_absence_of_a_link_to_the_store(tmp_path):
+    (store := tmp_path / "store").mkdir()
+    (link := tmp_path / "link").symlink_to(store)
+    with running_cluster(Firstlight(), tmp_path, shared_store=link, nodes=1, threads=2, memory="512MiB") as cluster:
+        cluster.run("stream", "create", "s", schema=SCHEMA, time="ts", lateness="1s")
+        sent, sql = send_live(cluster, 1, id=1), "SELECT sum(id) AS n FROM s"
+        assert eventually(lambda: f'"rows":[{{"n":{sent}}}]' in cluster.run("sql", sql, format="jsonl"), 60)
+        link.unlink()
+        client = cluster.firstlight.start("sql", "SELECT max(code || id) FROM s", cluster=cluster.urls)
+        eventually(lambda: client.poll() is not None, OUTAGE_S)
+        link.symlink_to(store)
+        _, errors = client.communicate(timeout=60)
+        assert client.returncode == 0, errors

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from support.bugs import known_bug
 from support.seeded_jobs import DRAG, ROWS, add, exact, write
 
 
@@ -39,5 +40,22 @@ def test_a_job_does_not_stop_with_rows_that_noise_has_numbered(cluster_on, tmp_p
     add(cluster, "charges", table, sample_seed=1)
     ranked = f"SELECT k, count(*) AS n, sum(v) AS total FROM charges WHERE {DRAG} GROUP BY k ORDER BY total DESC"
     sql = f"SELECT k, n FROM ({ranked}) QUALIFY row_number() OVER ({order}) <= 3"
+    last = cluster.api.run(sql, seed=1, every="10ms", until_error="10%")[-1]
+    assert last.get("undecided") or {row["k"] for row in last["rows"]} == exact(sql, charges=table).keys()
+
+
+@pytest.mark.parametrize(
+    "order",
+    [
+        pytest.param("ORDER BY total DESC", id="control"),
+        pytest.param("", id="bare", marks=known_bug("estimates-limit-by-a-bare-row-number")),
+    ],
+)
+def test_a_job_does_not_stop_with_the_first_rows_that_noise_has_numbered(cluster_on, tmp_path, order):
+    cluster, random = cluster_on("embedded"), np.random.default_rng(1)
+    table = write(tmp_path / "t" / "0.parquet", k=random.integers(0, 20, ROWS), v=random.integers(-1000, 1001, ROWS))
+    add(cluster, "charges", table, sample_seed=1)
+    ranked = f"SELECT k, count(*) AS n, sum(v) AS total FROM charges WHERE {DRAG} GROUP BY k ORDER BY total DESC"
+    sql = f"SELECT k, n FROM ({ranked}) ORDER BY row_number() OVER ({order}) LIMIT 3"
     last = cluster.api.run(sql, seed=1, every="10ms", until_error="10%")[-1]
     assert last.get("undecided") or {row["k"] for row in last["rows"]} == exact(sql, charges=table).keys()

@@ -1,0 +1,12 @@
+# `--until-error` stops with the wrong groups under `ORDER BY row_number() OVER () LIMIT` of a sorted subquery
+
+- **Status:** open
+- **Class:** 2
+- **Reported as:** new
+- **Found by:** the tester who attacked [that fix](estimates-ranking-by-a-bare-row-number.md)
+- **Tests:** `tests/sql/test_early_ranking.py::test_a_job_does_not_stop_with_the_first_rows_that_noise_has_numbered`
+
+**How it showed.** Groups were sorted by `sum(v) DESC` in a subquery and numbered by `row_number() OVER ()`, and the first three by that number were kept.
+The job stopped with groups that are not in the exact answer, and with no `undecided`. The build before the fix does the same.
+
+**Cause.** `Membership::of` allows for such a number at a filter or a join, but not at a sort that has a limit.
