@@ -833,3 +833,7 @@ After the testers' SQL fixes, 6,000 more ran, from seed 1340000. One differed, i
 Four testers attacked the build of 9613366, each for 25 to 40 minutes: the core, clients and connectors, the operator's tools, and SQL and
 files. They made 35 reports, some of one bug. Six more then attacked the fixes, and found 24 further faults, about half of them caused by a fix.
 [Each entry](../bugs/README.md) says who found it. Every tester found something, so more bugs are surely left.
+
+Four more attacked the build of 9bfe988, each for about 45 minutes: the core, clients and connectors, the operator's tools, and the
+promises. They reported 23 bugs. Four others attacked the fixes, and reported 19 more, 10 of them caused by a fix. One fix was undone.
+Meanwhile the fuzzer ran 6,600 queries, from seed 1341000, and none was wrong. The last three mends have not been attacked.

@@ -3,11 +3,11 @@
 | Class | Fixed | Open |
 | --- | ---: | ---: |
 | Lost data | 32 | 1 |
-| Wrong answers | 171 | 10 |
+| Wrong answers | 174 | 10 |
 | Crashes and hangs | 48 | 0 |
 | Security | 18 | 1 |
-| Other broken promises | 103 | 31 |
-| **All** | 372 | 43 |
+| Other broken promises | 103 | 32 |
+| **All** | 375 | 44 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -77,6 +77,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | Bug | Status | Reported as |
 | --- | --- | --- |
 | [On the PostgreSQL port, an alias `public` is still dropped if it is the statement's last word](clients-alias-public-ends-a-statement.md) | fixed | new |
+| [Python stores a NumPy array of no dimensions among the datetimes of a column of objects as a time in 1970](clients-array-among-times.md) | fixed | new |
 | [After a second signal, `stream send` can store a batch beyond the position that it prints, so `--resume` doubles it](clients-batch-sent-after-position.md) | fixed | new |
 | [A job that someone else cancels passes for a success, with an estimate for its answer](clients-cancel-as-success.md) | fixed | tables 6, clients 8 |
 | [Behind a proxy that speaks HTTP/1.0, Python takes the first rows of a large answer for all of it if the node stops](clients-cut-result-behind-a-proxy.md) | fixed | new |
@@ -98,6 +99,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The page does not sort structs past an inner struct that is always NULL, if one of its fields has an unmatched parenthesis in its name](clients-page-sort-unseen-field.md) | fixed | new |
 | [The page misplaces emoji when it sorts, and ignores a struct's field that has a comma in its name](clients-page-sort-unusual.md) | fixed | new |
 | [The page sorts lengths of time, lists and structs as text](clients-page-sort.md) | fixed | clients 11 |
+| [On the PostgreSQL port, a parameter is moved by its offset beside an instant that is cast to a `TIMESTAMP`](clients-parameter-beside-a-cast-instant-is-moved.md) | fixed | new |
 | [A prepared statement of JDBC misreads its rows once their table is added again with other columns](clients-prepared-columns-change.md) | fixed | new |
 | [A prepared statement reads one column for another if their names have an apostrophe or `cast(`](clients-prepared-quoted-columns-swap.md) | fixed | new |
 | [A prepared statement reads one column for another if their names have two apostrophes each](clients-prepared-twice-quoted-columns-swap.md) | fixed | new |
@@ -113,6 +115,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The table's blocks replaced one group's right interval with a narrow, wrong one](estimates-handover.md) | fixed | samples 1 |
 | [With `--sample-by`, `unseen` was too small for a key that recurs at the survey's stride](estimates-key-at-the-surveys-stride.md) | fixed | new |
 | [With `--sample-by`, a job stopped without a large group and said that none could be missing](estimates-large-key.md) | fixed | samples 9 |
+| [`--until-error` stops with the wrong groups under `ORDER BY row_number() OVER () LIMIT` of a sorted subquery](estimates-limit-by-a-bare-row-number.md) | fixed | new |
 | [Without a sample, a sum has a finite interval until the block with its NaN is read, if the table is large or remote and its files do not count NaNs](estimates-nan-in-an-unread-block.md) | fixed | samples 10 |
 | [The bound on an unread row was too narrow for some expressions, and for a crowded compressed file](estimates-narrow-bounds.md) | fixed | new |
 | [A sum that is infinite or NaN had a narrow, finite interval from the sample](estimates-not-finite.md) | fixed | samples 10 |
@@ -438,6 +441,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A partitioned window function runs out of memory on a table of just under 4 million rows](sql-window-over-a-middling-table-is-held-whole.md) | fixed | new |
 | [A partitioned window function over under 4 million groups, or rows of a second table, can run out of memory](sql-window-over-groups-or-a-second-table-is-held-whole.md) | **open** | new |
 | [A continuous query is refused if a correlated subquery has a `HAVING` on its total, or a further subquery in its value or its correlation](sql-window-subqueries-refused.md) | fixed | new |
+| [While a symbolic link to the shared folder is away, a query of a stream's table fails](store-absent-link-fails-a-streams-query.md) | **open** | new |
 | [While a symbolic link to the shared folder is away, its objects pass for lost](store-absent-link-passes-for-a-lost-object.md) | fixed | new |
 | [An accepted copy's unlisted file is taken back though its rows are damaged, and the table's queries fail](store-accepted-copy-takes-damaged-file.md) | fixed | new |
 | [A stream on a compacted topic reads nothing while a file of its table is missing](streams-compacted-topic-waits-for-table.md) | fixed | new |

@@ -1,6 +1,6 @@
 # On the PostgreSQL port, a parameter is moved by its offset beside an instant that is cast to a `TIMESTAMP`
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](clients-untyped-instant-loses-its-offset.md)
@@ -10,3 +10,7 @@
 `to_timestamp(seconds)::timestamp >= $1`. The parameter is a `timestamp` there, which ignores its offset, and the build before the fix starts at 10:00.
 
 **Cause.** `note_instants` looks through any cast of what the parameter is compared with, even one that the query wrote to drop the zone.
+
+**Fix.** Only a cast to an instant is looked through.
+
+**Cost.** None.

@@ -1,6 +1,6 @@
 # `--until-error` stops with the wrong groups under `ORDER BY row_number() OVER () LIMIT` of a sorted subquery
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](estimates-ranking-by-a-bare-row-number.md)
@@ -10,3 +10,7 @@
 The job stopped with groups that are not in the exact answer, and with no `undecided`. The build before the fix does the same.
 
 **Cause.** `Membership::of` allows for such a number at a filter or a join, but not at a sort that has a limit.
+
+**Fix.** A sort with a limit above such a window function is never decided either.
+
+**Cost.** Such a job does not stop early if it drops any row.

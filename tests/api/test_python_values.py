@@ -13,7 +13,6 @@ import pytest
 
 import firstlight
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.clients import SMALL, create_stream, eventually
 from support.cluster import running_cluster
 from support.processes import wait_until
@@ -163,7 +162,6 @@ def test_a_decimal_or_a_boolean_among_times_does_not_become_a_time(db, tmp_path,
         db.add_table("t", pd.DataFrame({"x": pd.Series(values, dtype=object)}), folder=tmp_path, sample="off")
 
 
-@known_bug("clients-array-among-times")
 def test_an_array_of_no_dimensions_among_times_does_not_become_a_time(db, tmp_path):
     values = pd.Series([datetime(2026, 1, 1, 12), np.array(45000)], dtype=object)
     with pytest.raises(TypeError, match="the column x"):

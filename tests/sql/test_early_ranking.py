@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from support.bugs import known_bug
 from support.seeded_jobs import DRAG, ROWS, add, exact, write
 
 
@@ -48,7 +47,7 @@ def test_a_job_does_not_stop_with_rows_that_noise_has_numbered(cluster_on, tmp_p
     "order",
     [
         pytest.param("ORDER BY total DESC", id="control"),
-        pytest.param("", id="bare", marks=known_bug("estimates-limit-by-a-bare-row-number")),
+        pytest.param("", id="bare"),
     ],
 )
 def test_a_job_does_not_stop_with_the_first_rows_that_noise_has_numbered(cluster_on, tmp_path, order):

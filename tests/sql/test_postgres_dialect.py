@@ -284,7 +284,7 @@ def test_an_alias_called_public_may_end_the_statement(judge, alias):
     "bound",
     [
         pytest.param("%s::timestamp", id="control"),
-        pytest.param("%s", id="untyped", marks=known_bug("clients-parameter-beside-a-cast-instant-is-moved")),
+        pytest.param("%s", id="untyped"),
     ],
 )
 def test_a_parameter_beside_an_instant_cast_to_a_timestamp_keeps_its_time_of_day(judge, bound):

@@ -91,6 +91,9 @@ impl Membership {
                     conditions.push(condition.unwrap_or(Condition::Unknown));
                 }
                 LogicalPlan::Join(_) => conditions.push(Condition::Unknown),
+                LogicalPlan::Sort(sort) if is_numbered_by_estimates && sort.fetch.is_some() => {
+                    depends_on_other_groups = true
+                }
                 LogicalPlan::Sort(sort) if sort.expr.iter().any(|key| uses_calls(&key.expr)) => {
                     is_sorted_by_estimates = true;
                     if let Some((first, length)) = sort.expr.first().zip(sort.fetch) {

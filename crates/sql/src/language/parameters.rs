@@ -90,7 +90,11 @@ fn note_instants(analysed: &LogicalPlan, types: &mut HashMap<String, Option<Data
         let schema = merge_schema(&node.inputs());
         let mut note = |expr: &Expr| {
             for (operand, peer) in compared_in(expr) {
-                let peer = if let Expr::Cast(cast) = peer { &cast.expr } else { peer };
+                // A local time is cast to an instant too, in `at BETWEEN $1 AND now()`.
+                let peer = match peer {
+                    Expr::Cast(cast) if matches!(cast.field.data_type(), DataType::Timestamp(_, Some(_))) => &cast.expr,
+                    _ => peer,
+                };
                 if let (Some(name), _) = parameter_in(operand)
                     && compared.insert(name.to_owned())
                     && let Some(found @ Some(DataType::Timestamp(_, None))) = types.get_mut(name)
