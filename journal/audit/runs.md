@@ -807,6 +807,46 @@ The recorders' other checks held too. In h3, 1,099,865 records counted once (P73
 - An old copy of the store or of etcd, a topic that was cut short, a freeze of minutes, upgrades, and the tests of the known open bugs.
 - P10 to P13, P25, P40, P53 to P58, and most of P66 to P80.
 
+## 15. The build of 900f6cbf, after the round's last fixes
+
+**No record was lost or doubled, and no answer or window was wrong. P2 was broken in 5 of 625 waits.** A fifteenth auditor, who wrote
+neither the engine nor the recorders, ran each seed once and left nothing out. Two runs went at a time, each on six cores. The machine's
+load was 39 to 107.
+
+| Run | Recorder and options | Seed | Faults | Took | Broken |
+| --- | --- | --- | --- | --- | --- |
+| b35 | `batch --seconds 180` | 17701 | 9 | 314 s | P2: 5 of 625 |
+| t15 | `streams --setup topic --seconds 140 --fault-seconds 8` | 17702 | 7 | 301 s | none |
+| k21 | `streams --setup kafka --seconds 140 --fault-seconds 8` | 17703 | 9 | 280 s | none |
+| e29 | `streams --setup embedded --seconds 110 --fault-seconds 4 --faults missing_mount,fill_log_disk,lone_fast_clock,lone_slow_clock` | 17704 | 5 | 207 s | none |
+
+### Broken
+
+| Run | Promise | What happened | Cause |
+| --- | --- | --- | --- |
+| b35 | P2 | Two unions and a large join had five waits of 10.6 to 12.6 s. Three came while `minority_with_etcd` cut off two of the five nodes, and two ran into the `kill_two` that followed. The load was 75 to 107. | Not traced, so it is not known whether an open bug explains them. |
+
+### Held
+
+| Promise | Checks in b35 | | Promise | Checks in t15, k21 and e29 |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 65 | | P7 the same window for every reader | 18,680 |
+| P4 exact answers of the main load | 86 | | P8 no acknowledged record is lost | 283,694 |
+| P4 sort keys, subqueries, everyday SQL | 261 | | P43 none that came in time is late | 235,982 |
+| P5 receipts recompute | 482 | | P44 a window equals DuckDB's | 4,498 |
+| P6 never backward | 767 | | P51 just the topic's committed messages | 104,380 |
+| P23 no job fails | 119 | | P62 just the impossible windows fail | 120 |
+
+The recorders' other checks held too. The streams met four wrong clocks, two missing mounts, a full log disk, cut links, a pause of all
+nodes, the death of a broker and of etcd, and twice that of every process. The batch jobs also met damaged samples, a paused etcd and a drain.
+
+### Not exercised
+
+- The fourteenth audit's added faults, among them the disk errors behind its failed queries and its wrong window, and its new checker.
+  These runs say nothing about the fixes for those, or about the bugs that are still open.
+- `storm`, `slow_node`, `kill_all`, an absent or slow store, and the other kinds of fault that these seeds did not reach.
+- `batch --embedded`, `--wrong-clock`, `--plant` and `--corrupt`, and all that the fourteenth audit lists as not exercised.
+
 ## make chaos
 
 **It has not passed on any build of this round, and no run of all its 950 faults has ended.** On the build of 5cdc591, its first and third
