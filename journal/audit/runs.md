@@ -876,4 +876,4 @@ files. They made 35 reports, some of one bug. Six more then attacked the fixes, 
 
 Four more attacked the build of 9bfe988, each for about 45 minutes: the core, clients and connectors, the operator's tools, and the
 promises. They reported 23 bugs. Four others attacked the fixes, and reported 19 more, nine of them caused by a fix. One fix was undone.
-Meanwhile the fuzzer ran 6,600 queries, from seed 1341000, and none was wrong. The last three mends, of a parameter, a ranking and a frame, came after the fifteenth audit, and have not been attacked.
+Meanwhile the fuzzer ran 6,600 queries, from seed 1341000, and none was wrong. Three mends, of a parameter, a ranking and a frame, and [one of a late SIGTERM](../bugs/security-stop-just-before-a-restart.md), came after the fifteenth audit.

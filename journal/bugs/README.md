@@ -4,10 +4,10 @@
 | --- | ---: | ---: |
 | Lost data | 32 | 1 |
 | Wrong answers | 174 | 10 |
-| Crashes and hangs | 48 | 0 |
+| Crashes and hangs | 49 | 0 |
 | Security | 18 | 1 |
 | Other broken promises | 103 | 32 |
-| **All** | 375 | 44 |
+| **All** | 376 | 44 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -299,6 +299,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A node that must restart comes back after being told to stop, or dies if its file was replaced](security-restart-at-the-wrong-time.md) | fixed | new |
 | [A step that ignores the memory alarm or a cancel kills or wedges its node](security-runaway-threads.md) | fixed | security 6, security 16 |
 | [One acknowledged batch of sparse records kills each node that sequences it](security-sparse-batches.md) | fixed | security 2 |
+| [A node that must restart comes back, if it is told to stop in the last moment before that](security-stop-just-before-a-restart.md) | fixed | new |
 | [Some functions, `unnest`s and long lists take a node's memory or thread in one step](security-underestimated-steps.md) | fixed | security 6, security 16, sql 6, sql 7 |
 | [Clients that do not read their replies hold unlimited memory](security-unread-replies.md) | fixed | security 12 |
 | [A correlated subquery fails on an outer column whose type coercion has changed](sql-subquery-reads-a-widened-column.md) | fixed | new |

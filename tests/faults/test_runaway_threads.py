@@ -6,6 +6,7 @@ If a better estimate comes to refuse one of these queries, give the test another
 import os
 import shutil
 import signal
+import subprocess
 import time
 from contextlib import suppress
 from http.client import HTTPException
@@ -100,6 +101,23 @@ def test_a_node_that_is_told_to_stop_while_it_drains_to_restart_stays_stopped(tm
                 wait_until(lambda: restarts(cluster), "the node begins to restart")
             send_signal(node.pid, signal.SIGTERM)
             assert happens(lambda: not is_running(node.pid), 20), "the node came back"
+
+
+def test_a_node_that_is_told_to_stop_just_before_it_is_replaced_stays_stopped(tmp_path, monkeypatch):
+    library, hold = tmp_path / "held_exec.so", tmp_path / "hold"
+    subprocess.run(["cc", "-shared", "-fPIC", Path(__file__).with_name("held_exec.c"), "-o", library], check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    monkeypatch.setenv("HOLD", str(hold))
+    with guarded(tmp_path) as cluster:
+        cluster.add_scans()
+        ana, (node,) = cluster.user("ana"), cluster.nodes
+        hold.touch()
+        with request_unread(ana, "POST", "/v1/jobs", {"sql": UNFORESEEN}):
+            wait_until(hold.read_text, "the node is about to be replaced")
+        send_signal(node.pid, signal.SIGTERM)
+        time.sleep(1)
+        hold.unlink()
+        assert happens(lambda: not is_running(node.pid), 20), "the node came back"
 
 
 def test_a_node_that_an_operator_drains_while_it_drains_to_restart_stays_stopped(tmp_path):

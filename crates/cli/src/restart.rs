@@ -5,13 +5,15 @@
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use std::{env, thread};
 
 use anyhow::{Context, Result};
 use firstlight_node::runaway;
-use tokio::signal::unix::{SignalKind, signal};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::flag;
 use tokio_util::sync::CancellationToken;
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
@@ -19,18 +21,23 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// The runaway thread may hold a lock that draining needs, and the node is short of a thread or of memory meanwhile.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
 
-static IS_CALLED_OFF: AtomicBool = AtomicBool::new(false);
+/// Whether the node has been told to stop, and so must not come back.
+static IS_CALLED_OFF: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+
+/// Whether [`now`] may be past its look at that, so that a signal must end the process itself.
+static IS_BEING_REPLACED: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 /// Returns a token that is cancelled when the node should drain and call [`now`]. If it does not, it restarts anyway.
 /// A signal to stop, or `drain_requested`, calls the restart off.
 pub fn when_needed(drain_requested: impl Future<Output = ()> + Send + 'static) -> Result<CancellationToken> {
     tokio::spawn(async {
         drain_requested.await;
-        call_off();
+        IS_CALLED_OFF.store(true, SeqCst);
     });
-    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
-        let mut signals = signal(kind)?;
-        tokio::spawn(async move { signals.recv().await.inspect(|()| call_off()) });
+    // These act in the signal's handler. A task might not run before the process is replaced.
+    for signal in [SIGTERM, SIGINT] {
+        flag::register(signal, IS_CALLED_OFF.clone())?;
+        flag::register_conditional_shutdown(signal, 0, IS_BEING_REPLACED.clone())?;
     }
     let needed = CancellationToken::new();
     let tell = needed.clone();
@@ -49,15 +56,11 @@ pub fn when_needed(drain_requested: impl Future<Output = ()> + Send + 'static) -
     Ok(needed)
 }
 
-/// Notes that the node has been told to stop, and so must not come back.
-fn call_off() {
-    IS_CALLED_OFF.store(true, Relaxed);
-}
-
 /// Runs this command again in place of this process, or exits if that is called off. It returns only if it
 /// fails.
 pub fn now() -> anyhow::Error {
-    if IS_CALLED_OFF.load(Relaxed) {
+    IS_BEING_REPLACED.store(true, SeqCst);
+    if IS_CALLED_OFF.load(SeqCst) {
         std::process::exit(0)
     }
     // An upgrade may have replaced the file. Linux can still run the old one, but then names the process `exe`.
