@@ -13,6 +13,7 @@ import pytest
 
 import firstlight
 from support.binary import Firstlight
+from support.bugs import known_bug
 from support.clients import SMALL, create_stream, eventually
 from support.cluster import running_cluster
 from support.processes import wait_until
@@ -164,6 +165,13 @@ def test_a_decimal_or_a_boolean_among_times_does_not_become_a_time(db, tmp_path,
 
 def test_an_array_of_no_dimensions_among_times_does_not_become_a_time(db, tmp_path):
     values = pd.Series([datetime(2026, 1, 1, 12), np.array(45000)], dtype=object)
+    with pytest.raises(TypeError, match="the column x"):
+        db.add_table("t", pd.DataFrame({"x": values}), folder=tmp_path, sample="off")
+
+
+@known_bug("clients-masked-array-among-times")
+def test_a_masked_array_among_times_does_not_become_a_time(db, tmp_path):
+    values = pd.Series([datetime(2026, 1, 1, 12), np.ma.array(45000)], dtype=object)
     with pytest.raises(TypeError, match="the column x"):
         db.add_table("t", pd.DataFrame({"x": values}), folder=tmp_path, sample="off")
 
