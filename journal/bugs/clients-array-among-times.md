@@ -13,3 +13,6 @@
 **Fix.** An array among times is refused.
 
 **Cost.** None.
+
+**Attacked.** A tester converted 13 columns of times, with arrays among them and inside lists and structs. Arrays of times are still taken, and plain arrays of a
+number are refused. [A masked one is not](clients-masked-array-among-times.md).

@@ -14,3 +14,5 @@
 **Fix.** Only a cast to an instant is looked through.
 
 **Cost.** None.
+
+**Attacked.** A tester compared a parameter with 24 kinds of time, cast and not, in six forms of comparison. All 144 chose the expected row.

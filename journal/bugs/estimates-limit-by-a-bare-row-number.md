@@ -14,3 +14,6 @@ The job stopped with groups that are not in the exact answer, and with no `undec
 **Fix.** A sort with a limit above such a window function is never decided either.
 
 **Cost.** Such a job does not stop early if it drops any row.
+
+**Attacked.** A tester ran eight such queries with `--until-error`, with offsets, inner limits and further keys. All gave DuckDB's groups, and the two that
+are cut off by the group's key still stopped early.

@@ -14,3 +14,7 @@ were not kept. In others, the node had nobody to drain to, so the signal raced w
 **Fix.** The signal's own handler makes the note, and ends the process if it is already being replaced. The old test is unchanged.
 
 **Cost.** None.
+
+**Attacked.** A tester sent SIGTERM or SIGINT to 107 nodes, in the first 0.3 s of a restart or once it was over, and none kept running. 82 exited with 0,
+and 25 died of the signal, as a process does that is still starting. Single and repeated signals to a busy lone node gave 0, as before the fix. A job stayed exact
+through each of three drains and a SIGINT on three nodes.
