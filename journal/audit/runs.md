@@ -847,6 +847,11 @@ nodes, the death of a broker and of etcd, and twice that of every process. The b
 - `storm`, `slow_node`, `kill_all`, an absent or slow store, and the other kinds of fault that these seeds did not reach.
 - `batch --embedded`, `--wrong-clock`, `--plant` and `--corrupt`, and all that the fourteenth audit lists as not exercised.
 
+### The last build
+
+A tester then ran `batch --seconds 120` once on the build of 961e2a6f, with seed 17801, seven faults and nothing left out, on six cores at a load of 19 to 33.
+No promise was broken, in 120 exact answers, 565 receipts and 613 waits among other checks; the streams' recorder was not run again.
+
 ## make chaos
 
 **It has not passed on any build of this round, and no run of all its 950 faults has ended.** On the build of 5cdc591, its first and third
