@@ -3,11 +3,11 @@
 | Class | Fixed | Open |
 | --- | ---: | ---: |
 | Lost data | 32 | 1 |
-| Wrong answers | 174 | 10 |
+| Wrong answers | 175 | 10 |
 | Crashes and hangs | 49 | 0 |
 | Security | 18 | 1 |
 | Other broken promises | 103 | 32 |
-| **All** | 376 | 44 |
+| **All** | 377 | 44 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -91,6 +91,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A batch that is stored counts twice if its retry meets a proxy with a smaller limit](clients-halved-for-a-proxy.md) | fixed | new |
 | [A small answer loses an interval's nanoseconds](clients-interval-nanoseconds.md) | fixed | clients 21 |
 | [A batch that is retried after its key's hour counts twice](clients-key-expired.md) | fixed | clients (by reading) |
+| [Python stores a masked NumPy array of no dimensions among the datetimes of a column of objects as a time in 1970](clients-masked-array-among-times.md) | fixed | new |
 | [Large integers inside lists and structs are rounded in pandas, and saved as strings by the page](clients-nested-integers.md) | fixed | clients 14, clients 19 |
 | [Different maps are sent as the same text, and a struct can lose a field on its way to a client](clients-nested-values-merged.md) | fixed | new |
 | [The page shows an open window's count as if it were final](clients-open-window-bare.md) | fixed | clients 12 |

@@ -162,9 +162,9 @@ def _loss(type_: pa.DataType, value: object) -> str | None:
     """What is wrong with reading a Python object as a type of dates or times, if anything."""
     # NumPy counts its durations as integers, and NaN is a missing value.
     kind = type(value).__name__
-    if kind in ("bool", "bool_", "ndarray") or (
-        isinstance(value, Real | Decimal) and kind != "timedelta64" and not isnan(value)
-    ):
+    is_number = isinstance(value, Real | Decimal) and kind != "timedelta64" and not isnan(value)
+    is_array = hasattr(value, "__array_finalize__")
+    if is_number or is_array or kind in ("bool", "bool_"):
         return "mixes times and numbers: convert it with pd.to_datetime or pd.to_timedelta"
     if pa.types.is_date(type_) and isinstance(value, datetime):
         return "mixes dates and datetimes: convert it with pd.to_datetime"

@@ -13,7 +13,6 @@ import pytest
 
 import firstlight
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.clients import SMALL, create_stream, eventually
 from support.cluster import running_cluster
 from support.processes import wait_until
@@ -169,7 +168,6 @@ def test_an_array_of_no_dimensions_among_times_does_not_become_a_time(db, tmp_pa
         db.add_table("t", pd.DataFrame({"x": values}), folder=tmp_path, sample="off")
 
 
-@known_bug("clients-masked-array-among-times")
 def test_a_masked_array_among_times_does_not_become_a_time(db, tmp_path):
     values = pd.Series([datetime(2026, 1, 1, 12), np.ma.array(45000)], dtype=object)
     with pytest.raises(TypeError, match="the column x"):
