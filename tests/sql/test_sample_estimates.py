@@ -130,8 +130,9 @@ def widths(estimate: Event) -> dict[tuple, float]:
 @pytest.mark.parametrize("key", ["sorted", "mixed"])
 def test_intervals_do_not_widen_when_the_tables_own_blocks_begin(cluster, tables, key):
     cluster.add_sampled_table("t", tables["t"], "1/8")
-    slower = Case(key, "drifting").query().sql.replace(", 8)", ", 40)")
-    events = cluster.api.run(slower, every="10ms", receipt=True)
+    # `DRAG` reads a column of few values, and would let the job end within one refresh.
+    drag = "levenshtein(repeat(drifting::VARCHAR, 16), repeat('x', 16)) >= 0"
+    events = cluster.api.run(Case(key, "drifting").query().sql.replace(DRAG, drag), every="10ms", receipt=True)
     in_sample = [sum("sample" in chunk[0] for chunk in chunks) for chunks in events[0]["plan"]["maps"]]
     has_whole_sample = lambda it: all(map(int.__ge__, it["receipt"]["cut"], in_sample))  # noqa: E731
     first, *later = map(widths, filter(has_whole_sample, estimates(events)))
