@@ -56,12 +56,6 @@ def common_options(description: str) -> argparse.ArgumentParser:
     return parser
 
 
-def sample_for(options: argparse.Namespace) -> str:
-    """`--sample`, with the default of a build from before there were samples spelt out as `off`."""
-    keeps_samples = Firstlight(options.binary.resolve()).has_option("table add", "--sample")
-    return "off" if options.sample == "default" and not keeps_samples else options.sample
-
-
 def add_with_sample(cluster: Cluster, name: str, table: Table, sample: str, seed: int) -> None:
     """Adds a table, and waits until its sample, if it has one, is whole."""
     if sample == "off":
@@ -83,7 +77,7 @@ def set_stage(options: argparse.Namespace) -> Iterator[Stage]:
             running_cluster(firstlight, Path(scratch), options.store, nodes=options.nodes) as cluster,
         ):
             cluster.add_table("depots", tables["depots"].path)
-            add_with_sample(cluster, "scans", tables["scans"], sample_for(options), options.seed)
+            add_with_sample(cluster, "scans", tables["scans"], options.sample, options.seed)
             rows = peer.run("SELECT count(*) AS n FROM scans").rows[0]["n"]
             cores = len(os.sched_getaffinity(0))
             print(f"{rows:,} rows in the page cache; {options.nodes} nodes on {cores} cores; seed {options.seed}")
@@ -116,9 +110,7 @@ def prepare_tables(
         folder.mkdir(parents=True, exist_ok=True)
         rows = options.rows or min(FULL_ROWS, shutil.disk_usage(folder).free // DISK_BYTES_PER_ROW)
         print(f"Generating {rows:,} rows in {folder}", flush=True)
-        # A build from before there were layouts is measured on data that this checkout's build makes.
-        generator = firstlight if not layout or firstlight.has_option("generate", "--layout") else Firstlight()
-        generator.run("generate", rows=rows, out=folder, seed=options.seed, layout=layout)
+        firstlight.run("generate", rows=rows, out=folder, seed=options.seed, layout=layout)
         layout_note.write_text(layout or LAYOUTS[0])
         # Otherwise the kernel would be writing them out during the first measurements.
         os.sync()

@@ -12,7 +12,7 @@ from statistics import median
 from bench.layouts.measure import Figures, measure_layout
 from bench.layouts.plot import add_to_plot
 from bench.layouts.report import print_details, print_summary, verdict
-from bench.stage import common_options, sample_for, second_stage, set_stage
+from bench.stage import common_options, second_stage, set_stage
 from support.accuracy import GATE_RUNS
 from support.workload import LATE_BY_DEPOT, LAYOUTS
 
@@ -29,7 +29,6 @@ def parse_options() -> argparse.Namespace:
     add("--plot", type=Path, metavar="SVG", help="adds error against time to this plot, and to its points in .json")
     add("--label", help="of this series in the plot (default: whether there is a sample)")
     options = parser.parse_args()
-    options.sample = sample_for(options)
     options.label = options.label or ("no sample" if options.sample == "off" else "with a sample")
     return options
 

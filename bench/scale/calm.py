@@ -22,7 +22,7 @@ from bench.meter import metered
 from bench.peer import Peer
 from bench.questions import questions
 from bench.scoring import Judge, percentile, print_table
-from bench.stage import SCRATCH, add_with_sample, common_options, prepare_tables, sample_for
+from bench.stage import SCRATCH, add_with_sample, common_options, prepare_tables
 from support.accuracy import Truth
 from support.binary import Firstlight
 from support.cluster import Cluster, running_cluster
@@ -114,7 +114,7 @@ def main() -> None:
                     with pinned_to(cores):
                         cluster = stack.enter_context(running_cluster(firstlight, folder, options.store, nodes=nodes))
                     cluster.add_table("depots", tables["depots"].path)
-                    add_with_sample(cluster, "scans", tables["scans"], sample_for(options), options.seed)
+                    add_with_sample(cluster, "scans", tables["scans"], options.sample, options.seed)
                     cluster.api.run(LATE_BY_DEPOT.sql)
                     # Every size of cluster is asked the same questions.
                     draws = random.Random(options.seed)

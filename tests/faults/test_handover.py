@@ -11,9 +11,10 @@ from dataclasses import replace
 from pathlib import Path
 
 import pyarrow.parquet as pq
+import pytest
 
-from support.bugs import known_bug
 from support.machines import Nodes, away, flip_a_bit
+from support.processes import wait_until
 from support.scans import answer, create, deliver, tabled, windows, within
 from support.streams import reply_status, scan
 
@@ -65,18 +66,42 @@ def test_a_cluster_that_96875c7_stopped_hands_over_each_record_and_window_once(t
         assert final["rows"] == [{"n": 42}]
 
 
-@known_bug("streams-old-files-have-no-checksums")
-def test_a_flipped_bit_in_a_file_that_96875c7_wrote_is_never_shown(tmp_path):
+def finish_upgrade(nodes: Nodes) -> None:
+    nodes.start("a")
+    wait_until(lambda: "format 5 is complete" in (nodes.folder / "a.log").read_text(), "the upgrade is complete")
+    nodes.stop("a")
+
+
+def kill_while_it_seals(nodes: Nodes, file: Path) -> None:
+    """A folder is in the way of one file's seal, so the node dies with only the others sealed."""
+    (obstacle := file.with_suffix(".parquet.seal")).mkdir()
+    api = nodes.start("a")
+    wait_until(lambda: "cannot finish the upgrade" in (nodes.folder / "a.log").read_text(), "the upgrade is under way")
+    assert within(60, lambda: tabled(api) == LOGGED)
+    assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": number} for number in range(LOGGED)]
+    nodes.running["a"].kill()
+    nodes.running["a"].wait()
+    obstacle.rmdir()
+
+
+@pytest.mark.parametrize("is_killed", [False, True], ids=["undisturbed", "killed"])
+def test_a_bit_that_flips_after_the_upgrade_in_a_file_that_96875c7_wrote_is_never_shown(tmp_path, is_killed):
     shutil.unpack_archive(ARCHIVE, tmp_path)
     (file,) = tmp_path.glob("shared/store/*/streams/*/table/0-*.parquet")
     # Snappy keeps the start of the ids' dictionary as it is, so this turns the id 1 into 17.
     ids = next(it for it in pq.read_metadata(file).row_group(0).to_dict()["columns"] if it["path_in_schema"] == "id")
-    flip_a_bit(file, file.read_bytes().index(b"\1\0", ids["dictionary_page_offset"]))
+    at = file.read_bytes().index(b"\1\0", ids["dictionary_page_offset"])
     with Nodes(tmp_path) as nodes:
+        if is_killed:
+            kill_while_it_seals(nodes, file)
+        finish_upgrade(nodes)
+        flip_a_bit(file, at)
         api = nodes.start("a")
         assert within(60, lambda: tabled(api) == LOGGED)
-        found = answer(api, "SELECT sum(id) AS ids FROM scans")
-        assert isinstance(found, str) or found == [{"ids": sum(range(LOGGED))}]
+        assert f"{file.name} is corrupt" in answer(api, "SELECT sum(id) AS ids FROM scans")
+
+        flip_a_bit(file, at)
+        assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": number} for number in range(LOGGED)]
 
 
 if __name__ == "__main__":

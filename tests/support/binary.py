@@ -3,7 +3,6 @@
 import os
 import subprocess
 from dataclasses import dataclass, field, replace
-from functools import cache
 from pathlib import Path
 
 from support.events import Event, parse_events
@@ -22,11 +21,6 @@ def flags(**options) -> list[str]:
     return words
 
 
-@cache
-def _help_words(path: Path, command: str) -> list[str]:
-    return Firstlight(path).run(*command.split(), help=True).split()
-
-
 @dataclass(frozen=True)
 class Firstlight:
     """One build of the command, and what to add to its environment."""
@@ -42,10 +36,6 @@ class Firstlight:
         return {
             name: value for name, value in os.environ.items() if not name.startswith("FIRSTLIGHT_")
         } | self.variables
-
-    def has_option(self, command: str, option: str) -> bool:
-        """For the benchmarks, which also drive older builds."""
-        return option in _help_words(self.path, command)
 
     def command(self, *words, **options) -> list[str]:
         return [str(self.path), *map(str, words), *flags(**options)]

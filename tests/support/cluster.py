@@ -89,8 +89,6 @@ class Cluster:
     def add_table(self, name: str, path: Path | str, sample: str | None = "off", **options) -> None:
         """Adds a table, by default with no sample: building one is a job in the background, which would disturb a
         test that counts jobs, requests or files. `sample=None` leaves the choice to the cluster, as a user would."""
-        if sample == "off" and not self.firstlight.has_option("table add", "--sample"):
-            sample = None
         self.run("table", "add", name, path, sample=sample, **options)
 
     def add_tables(self, tables: Tables, **options) -> None:

@@ -3,7 +3,7 @@
 import json
 import shutil
 import subprocess
-from base64 import b64encode
+from base64 import b64decode, b64encode
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
@@ -47,6 +47,16 @@ class Etcd:
 
     def stored_keys(self) -> list[str]:
         return self.control("get", "--prefix", "--keys-only", "").split()
+
+    def entries(self) -> dict[bytes, bytes]:
+        """The value of every key that has no lease."""
+        found = json.loads(self.control("get", "--prefix", "", "--write-out=json"))["kvs"]
+        return {b64decode(it["key"]): b64decode(it.get("value", "")) for it in found if "lease" not in it}
+
+    def put(self, entries: dict[bytes, bytes]) -> None:
+        """Writes them all in one transaction."""
+        puts = [{"key": b64encode(key).decode(), "value": b64encode(value).decode()} for key, value in entries.items()]
+        Api(self.members[0].url, None).json("POST", "/v3/kv/txn", {"success": [{"request_put": it} for it in puts]})
 
     def restore(self, snapshot: Path) -> None:
         """Puts a snapshot in place of the only member's data, as an operator would."""

@@ -19,6 +19,7 @@ pub mod progress;
 mod sampling;
 mod scan;
 mod stage_graph;
+pub mod stored;
 pub mod stream;
 pub mod vital;
 mod windows;
@@ -29,7 +30,9 @@ pub use ids::{BlockId, EXTREME_LEVEL, JobId, Level, MapId, NodeId, Partition};
 pub use label::{ChunkId, Label, Overlap, Span};
 pub use mix::mix;
 pub use placement::Placement;
-pub use plan::{Fraction, Options, OutputFormat, PinnedTable, Plan, ScannedBranch, SegmentId, TableVersion, Work};
+pub use plan::{
+    Fraction, Options, OutputFormat, PinnedTable, Plan, PlannerFlags, ScannedBranch, SegmentId, TableVersion, Work,
+};
 pub use programs::{Code, Commands, Source, Step, UserProgram};
 pub use sampling::SampleKey;
 pub use scan::{Chunk, SampleLevel, Scan, ScanLevel};

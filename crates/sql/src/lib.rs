@@ -161,7 +161,9 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
     }
     match grouped_by_key_first(query)? {
         Some(by_key) if !staged::is_needed(&by_key.plan, &request.options)? => {
-            Ok(Plan { has_long_lists: true, ..sizing::plan(request, &by_key, tables)? })
+            let mut plan = sizing::plan(request, &by_key, tables)?;
+            plan.planner.has_long_lists = true;
+            Ok(plan)
         }
         _ => staged::plan(request, query, tables),
     }
@@ -174,7 +176,7 @@ fn as_planned(query: Query, plan: &Plan) -> error::Result<Query> {
         return Ok(united);
     }
     let query = query.with_largest_total_as_input()?;
-    let is_by_key = plan.has_long_lists && plan.stage_graph.is_empty();
+    let is_by_key = plan.planner.has_long_lists && plan.stage_graph.is_empty();
     Ok(if is_by_key { grouped_by_key_first(&query)?.unwrap_or(query) } else { query })
 }
 

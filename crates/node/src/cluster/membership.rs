@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::api::NodeSummary;
-use firstlight_model::{Failure, NodeId, Placement, vital};
+use firstlight_model::{Failure, NodeId, Placement, stored, vital};
 use firstlight_storage::meta::{Lease, Listing, MetaStore, Put};
 use firstlight_storage::retry::retry_transient;
 use firstlight_transport::Exchange;
@@ -190,9 +190,9 @@ pub(crate) async fn claim_id(meta: &MetaStore, name: &str) -> Result<NodeId, Fai
     let key = format!("{SEATS_PREFIX}{seat:08x}");
     loop {
         let last = retry_transient(|| meta.get(&key)).await?;
-        let incarnation = last.as_ref().map_or(Ok(0u32), |entry| decode(&entry.value))? + 1;
+        let incarnation = last.as_ref().map_or(Ok(0u32), |entry| stored::decode(&entry.value))? + 1;
         let expected = last.map(|entry| entry.version);
-        if let Put::Written(_) = retry_transient(|| meta.put_if(&key, expected, encode(&incarnation))).await? {
+        if let Put::Written(_) = retry_transient(|| meta.put_if(&key, expected, stored::encode(&incarnation))).await? {
             return Ok(NodeId { seat, incarnation });
         }
     }

@@ -15,6 +15,7 @@
 //! | `blobs` | content-addressed objects that can be garbage collected safely |
 //! | `quarantine` | keeps a query that brings one node down from going on to the others |
 //! | `versions` | keeps different builds and storage formats apart |
+//! | `migrations` | brings up to date what an earlier format stored |
 //! | `rollback` | stops the cluster if its metadata store goes back in time |
 
 pub(crate) mod blobs;
@@ -24,6 +25,7 @@ pub(crate) mod health;
 pub(crate) mod lifecycle;
 pub(crate) mod load;
 pub(crate) mod membership;
+pub(crate) mod migrations;
 pub(crate) mod quarantine;
 pub(crate) mod records;
 pub(crate) mod rollback;

@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_model::Failure;
+use firstlight_model::stored::{RecordReader, encode};
 use firstlight_storage::meta::{MetaStore, Put, Version};
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::shared::SharedStore;
@@ -32,7 +33,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use crate::cluster::membership::Membership;
-use crate::cluster::wire::{decode, decode_with_rest, encode};
 
 const CLUSTER_KEY: &str = "cluster";
 const MARKERS: &str = "heartbeats";
@@ -78,8 +78,6 @@ impl RollbackDetector {
         let drawn_id = rand::random();
         let cluster = retry_transient(|| read_or_create(meta, root, name, drawn_id)).await?;
         let cluster_id = cluster.record.id;
-        // The id is the record's first field, so every value of the key starts with these bytes.
-        meta.fence(CLUSTER_KEY, encode(&cluster_id));
         let store = part_of(root, cluster_id)?;
         // An older release left no id. Its markers show as well that this is the store which it used.
         if cluster.marked.is_none() && !retry_transient(|| store.list(MARKERS)).await?.is_empty() {
@@ -88,6 +86,18 @@ impl RollbackDetector {
         let detector = RollbackDetector { meta: meta.clone(), store: store.identified(), cluster_id };
         retry_transient(|| detector.store.check_identity().and_then(|()| detector.check())).await?;
         Ok(detector)
+    }
+
+    /// Makes this node's writes depend on the cluster's record being this cluster's, and in this build's format. Rewriting
+    /// a record of an earlier format so fences off any node of that format that was frozen during the upgrade.
+    pub(crate) async fn fence(&self) -> Result<(), Failure> {
+        // The id is the record's first field.
+        let prefix = encode(&self.cluster_id);
+        while !self.meta.get(CLUSTER_KEY).await?.is_some_and(|entry| entry.value.starts_with(&prefix)) {
+            self.mark().await?;
+        }
+        self.meta.fence(CLUSTER_KEY, prefix);
+        Ok(())
     }
 
     /// The cluster's own part of the shared store.
@@ -288,16 +298,15 @@ fn first_markers(markers: &[String]) -> impl Iterator<Item = u64> {
 
 async fn read(meta: &MetaStore) -> Result<Option<StoredCluster>, Failure> {
     let Some(entry) = meta.get(CLUSTER_KEY).await? else { return Ok(None) };
-    let (record, rest) = decode_with_rest(&entry.value)?;
-    let is_marker_kept = decode(rest).is_ok_and(|(_, is_kept): (u64, bool)| is_kept);
-    let accepted_losses = decode(rest).map_or(0, |(_, _, count): (u64, bool, u64)| count);
-    Ok(Some(StoredCluster {
-        record,
-        marked: decode(rest).ok(),
-        is_marker_kept,
-        accepted_losses,
+    let mut reader = RecordReader::open(&entry.value)?;
+    let cluster = StoredCluster {
+        record: reader.take()?,
+        marked: reader.take_appended()?,
+        is_marker_kept: reader.take_appended()?.unwrap_or(false),
+        accepted_losses: reader.take_appended()?.unwrap_or(0),
         version: entry.version,
-    }))
+    };
+    reader.finish(cluster).map(Some)
 }
 
 /// Reads the cluster's record. If there is none, founds a cluster with `drawn_id`, unless another node is quicker.
@@ -312,7 +321,7 @@ async fn read_or_create(
             return Ok(cluster);
         }
         part_of(root, drawn_id)?.write_identity(name).await?;
-        let record = encode(&(ClusterRecord { id: drawn_id, heartbeats: 0 }, 0_u64));
+        let record = encode(&(ClusterRecord { id: drawn_id, heartbeats: 0 }, 0_u64, false, 0_u64));
         if meta.put_if(CLUSTER_KEY, None, record).await? == Put::Conflict
             && read(meta).await?.is_some_and(|cluster| cluster.record.id != drawn_id)
         {
@@ -326,6 +335,7 @@ mod tests {
     use tempfile::TempDir;
 
     use super::*;
+    use crate::cluster::wire;
 
     async fn new_cluster() -> (TempDir, RollbackDetector) {
         let dir = tempfile::tempdir().unwrap();
@@ -392,7 +402,7 @@ mod tests {
         detector.beat().await.unwrap();
         detector.beat().await.unwrap();
         let (_, StoredCluster { record, version, .. }) = detector.check().await.unwrap();
-        let _ = detector.meta.put_if(CLUSTER_KEY, Some(version), encode(&(record, 1_u64))).await.unwrap();
+        let _ = detector.meta.put_if(CLUSTER_KEY, Some(version), wire::encode(&(record, 1_u64))).await.unwrap();
         detector.beat().await.unwrap();
         assert!(detector.check().await.unwrap().1.is_marker_kept);
     }

@@ -4,43 +4,79 @@
 //! code or its libraries could break that unseen, so no two builds are taken to be compatible. A node does not start
 //! beside another build, sees only its own build as members, and fails a batch job that another build planned.
 //!
-//! What is stored outlives builds, and has versions: indexes and stored objects each carry their own, and all other
-//! records share [`FORMAT`].
+//! Invariant: no record is of a later format than the key `format` says, so a build that could not read one never starts.
+//! Each record also names [its own format](firstlight_model::stored).
 
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
-use firstlight_storage::meta::MetaStore;
+use anyhow::bail;
+use firstlight_model::Failure;
+use firstlight_model::stored::{FORMAT, OLDEST_FORMAT};
+use firstlight_storage::meta::{MetaStore, Put, Version};
 use firstlight_storage::retry::retry_transient;
 use tokio::time::{Instant, sleep};
 
 use crate::cluster::membership;
-use crate::cluster::wire::{decode, encode};
 
 /// A digest of the sources, the libraries' versions, the compiler and the kind of machine.
 pub const BUILD: &str = env!("FIRSTLIGHT_BUILD");
 
-/// Raise this in any release that changes the shape of a stored record, such as a plan, a job state or a catalog's
-/// entry.
-const FORMAT: u32 = 4;
 const FORMAT_KEY: &str = "format";
 
 const POLL_PERIOD: Duration = Duration::from_millis(200);
 
-/// Fails if the cluster's records are in another format, or a member runs another build. Call it before any other use
-/// of the stores.
-pub(crate) async fn check(meta: &MetaStore, lease_time: Duration) -> anyhow::Result<()> {
-    let stored: u32 = loop {
-        match retry_transient(|| meta.get(FORMAT_KEY)).await? {
-            Some(entry) => break decode(&entry.value)?,
-            None => drop(retry_transient(|| meta.put_if(FORMAT_KEY, None, encode(&FORMAT))).await?),
+/// The value of [`FORMAT_KEY`]: these two bytes with no header, so that every release can read the first.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct ClusterFormat {
+    /// The latest format that any node has been allowed to write.
+    written: u8,
+    /// The [migrations](super::migrations) up to this format are complete.
+    pub(super) migrated: u8,
+}
+
+impl ClusterFormat {
+    /// `None` in a new cluster. Fails if this build cannot read the cluster's records.
+    pub(super) async fn read(meta: &MetaStore) -> Result<Option<(ClusterFormat, Version)>, Failure> {
+        let Some(entry) = meta.get(FORMAT_KEY).await? else { return Ok(None) };
+        let format = match entry.value[..] {
+            [OLDEST_FORMAT] => ClusterFormat { written: OLDEST_FORMAT, migrated: OLDEST_FORMAT },
+            [written @ OLDEST_FORMAT..=FORMAT, migrated] => ClusterFormat { written, migrated },
+            _ => {
+                return Err(Failure::Permanent(format!(
+                    "this cluster's records are in format {}, and this release reads formats {OLDEST_FORMAT} to {FORMAT}; \
+                     run the release that wrote them, or start a new cluster with another store",
+                    entry.value.first().unwrap_or(&0)
+                )));
+            }
+        };
+        Ok(Some((format, entry.version)))
+    }
+
+    /// Raises each stored number that is below these. A new cluster starts in this build's format.
+    pub(super) async fn raise(meta: &MetaStore, written: u8, migrated: u8) -> Result<(), Failure> {
+        loop {
+            let (stored, version) = ClusterFormat::read(meta).await?.unzip();
+            let raised = stored.map_or(ClusterFormat { written: FORMAT, migrated: FORMAT }, |stored| ClusterFormat {
+                written: stored.written.max(written),
+                migrated: stored.migrated.max(migrated),
+            });
+            let value = vec![raised.written, raised.migrated];
+            if stored == Some(raised) || meta.put_if(FORMAT_KEY, version, value.into()).await? != Put::Conflict {
+                return Ok(());
+            }
         }
-    };
-    ensure!(
-        stored == FORMAT,
-        "this cluster's records are in format {stored}, and this release reads format {FORMAT}; \
-         run the release that wrote them, or start a new cluster with another store"
-    );
+    }
+}
+
+/// Closes the cluster to releases of earlier formats, for good. Call it before this node writes any record.
+pub(crate) async fn adopt_format(meta: &MetaStore) -> Result<(), Failure> {
+    retry_transient(|| ClusterFormat::raise(meta, FORMAT, OLDEST_FORMAT)).await
+}
+
+/// Fails if this build cannot read the cluster's records, or a member runs another build. Call it before any other use
+/// of the stores. It changes nothing in a cluster that exists.
+pub(crate) async fn check(meta: &MetaStore, lease_time: Duration) -> anyhow::Result<()> {
+    retry_transient(|| ClusterFormat::raise(meta, OLDEST_FORMAT, OLDEST_FORMAT)).await?;
 
     // A node that was killed a moment ago still holds its lease.
     let deadline = Instant::now() + 2 * lease_time;

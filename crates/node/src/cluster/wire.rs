@@ -1,6 +1,7 @@
 //! What nodes say to each other over the exchange, and how values become bytes.
 //!
-//! The encoding is postcard, which names no fields. That is safe between nodes because they all run one build.
+//! The encoding is postcard, which names no fields. That is safe between nodes because they all run one build. What a later
+//! build may read is encoded by [`firstlight_model::stored`] instead.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -69,12 +70,7 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
 }
 
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
-    decode_with_rest(bytes).map(|(value, _)| value)
-}
-
-/// Also gives the bytes after the value. A stored record gains data there, so that its older form can still be read.
-pub(crate) fn decode_with_rest<T: DeserializeOwned>(bytes: &[u8]) -> Result<(T, &[u8]), Failure> {
-    postcard::take_from_bytes(bytes).map_err(|error| {
+    postcard::from_bytes(bytes).map_err(|error| {
         let what = std::any::type_name::<T>();
         Failure::Transient(format!("cannot decode a {what}: {error}; check that all nodes run the same build"))
     })

@@ -6,14 +6,12 @@ use std::convert::Infallible;
 
 use bytes::Bytes;
 use firstlight_compute::ArrowRows;
-use firstlight_model::Failure;
 use firstlight_model::api::Event;
+use firstlight_model::{Failure, stored};
 use firstlight_protocol::Published;
 use firstlight_storage::shared::{FrameReader, SharedStore, is_damage};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-
-use crate::cluster::wire;
 
 /// An event as a header and bodies, much as Arrow Flight sends one. A clone shares the bytes.
 #[derive(Clone, Serialize, Deserialize)]
@@ -46,14 +44,14 @@ impl EncodedEvent {
         self.header.len() + self.bodies.iter().map(|rows| rows.bytes().len()).sum::<usize>()
     }
 
-    /// The event as it is stored, and sent between nodes.
+    /// The event as it is stored.
     pub fn to_bytes(&self) -> Bytes {
-        wire::encode(self)
+        stored::encode(self)
     }
 
     /// Decodes bytes from the shared store. They have passed its checksum, so a failure is permanent.
     pub(crate) fn from_bytes(bytes: &[u8]) -> Result<EncodedEvent, Failure> {
-        postcard::from_bytes(bytes).map_err(unreadable)
+        stored::decode(bytes).map_err(unreadable)
     }
 }
 

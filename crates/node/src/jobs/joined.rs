@@ -15,13 +15,12 @@ use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use bytes::Bytes;
 use firstlight_compute::budget;
+use firstlight_model::stored::{decode, encode};
 use firstlight_model::{BlockId, Failure, Plan};
 use firstlight_sql::JoinedRows;
 use firstlight_storage::shared::{SharedStore, is_damage};
 use firstlight_storage::tables::{BlockRows, Table};
 use tokio::runtime::Handle;
-
-use crate::cluster::wire::{decode, encode};
 
 /// Where the copies are in the shared store.
 pub(crate) const JOINED: &str = "joined";

@@ -39,6 +39,7 @@ use crate::cluster::clock::{ClusterClock, MonotonicClock};
 use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::{self, Member, Membership};
+use crate::cluster::migrations::Migrations;
 use crate::cluster::records::{AnswerQuota, JobRecords, RecordQuota};
 use crate::cluster::rollback::RollbackDetector;
 use crate::cluster::secret;
@@ -126,6 +127,15 @@ impl Node {
         let hosting =
             Hosting::open(&settings, programs, program_pool.clone(), run_store.clone(), store.clone(), stopping)?;
 
+        let logs = stores::open_logs(&settings)?;
+        let streams = Arc::new(Streams::new(meta.clone(), store.clone(), logs, settings.stream_bytes()));
+        retry_transient(|| streams.check_logs_are_not_ahead()).await?;
+
+        // A start that has failed so far leaves the cluster open to the release before.
+        versions::adopt_format(&meta).await?;
+        retry_transient(|| rollback_detector.fence()).await?;
+        let migrations = Migrations { meta: meta.clone(), streams: streams.clone() };
+
         // Join the cluster. What peers send from now on waits in `incoming` until the router runs.
         let opened = retry_transient(|| before_joining(meta.clone())).await?;
         let id = membership::claim_id(&meta, &settings.name).await?;
@@ -142,8 +152,6 @@ impl Node {
         };
         let (membership, lease) = Membership::join(&meta, &me, exchange.clone(), timeouts.lease).await?;
 
-        let logs = stores::open_logs(&settings)?;
-        let streams = Arc::new(Streams::new(meta.clone(), store.clone(), logs, settings.stream_bytes()));
         let stream_listings = retry_transient(|| streams.watch()).await?;
         let clock = MonotonicClock::start();
         let (decoded_bytes, index_bytes) = (settings.decoded_bytes(), settings.index_bytes());
@@ -158,6 +166,7 @@ impl Node {
         }
 
         // Nothing can fail from here on, so no background task outlives a start that failed.
+        lifecycle.spawn(migrations.run(membership.clone()));
         let wiring = Wiring {
             cluster_clock: ClusterClock::new(clock, membership.clone(), exchange.clone(), store.clone()),
             loader: ProgramLoader {

@@ -8,10 +8,10 @@
 //! Every node watches these records, so a request costs no round trip to the store. A revocation takes effect on a
 //! node when its watch delivers the change.
 
-use bytes::Bytes;
 use chrono::Utc;
 use firstlight_model::Failure;
 use firstlight_model::access::{Grant, NewToken, Role, TokenSummary};
+use firstlight_model::stored::{self, encode};
 use firstlight_node::digest_of;
 use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot};
 use serde::{Deserialize, Serialize};
@@ -197,12 +197,6 @@ fn key_of(id: &str) -> String {
     format!("{PREFIX}{id}")
 }
 
-fn encode(record: &TokenRecord) -> Bytes {
-    postcard::to_stdvec(record).expect("plain data always serialises").into()
-}
-
 fn decode(bytes: &[u8]) -> Result<TokenRecord, Failure> {
-    postcard::from_bytes(bytes).map_err(|error| {
-        Failure::Transient(format!("cannot decode a token's record: {error}; check that all nodes run the same build"))
-    })
+    stored::decode(bytes)
 }

@@ -358,7 +358,7 @@ pub(super) fn estimator_with(split: &PlanSplit, plan: &Plan, statistics: BlockSt
     let weight = move |block| sampled.as_ref().map_or_else(|| table.weight(block), |sampled| sampled.weight(block));
     let estimator = Estimator::new(plan, weight, statistics).with_whole_rows(split.has_whole_rows);
     // Only stages leave the higher levels out. One stage avoids long lists by grouping by the key, and sees every level.
-    let is_sorted_in_stages = plan.has_long_lists && !plan.stage_graph.is_empty();
+    let is_sorted_in_stages = plan.planner.has_long_lists && !plan.stage_graph.is_empty();
     let most_levels = if is_sorted_in_stages { LEVELS_FOR_LISTS } else { Level::MAX };
     match design {
         Some((design, extreme_blocks)) => estimator

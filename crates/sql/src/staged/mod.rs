@@ -54,8 +54,8 @@ fn plan_with(request: &Request, query: &Query, tables: &Tables, choices: Choices
     // A stage runs each partition on one thread, so use as many partitions as the cluster has threads.
     plan.reducers = request.options.reducers.unwrap_or(request.threads.min(sizing::MAX_REDUCERS)).max(1);
     plan.stage_graph = physical.stage_graph()?;
-    plan.has_long_lists = choices.has_long_lists;
-    plan.gathers_unions = choices.gathers_unions;
+    plan.planner.has_long_lists = choices.has_long_lists;
+    plan.planner.gathers_unions = choices.gathers_unions;
     if let FinalStep::Groups(aggregate) = &physical.final_step
         && !request.options.blocking
         && !Grouping::new(&aggregate.node, true)?.aggregation.measures().is_empty()

@@ -11,6 +11,7 @@
 
 mod embedded;
 mod etcd;
+mod generations;
 mod lease;
 mod rollback;
 #[cfg(test)]
@@ -28,6 +29,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use etcd::EtcdCredentials;
+use generations::GenerationsSeen;
+pub use generations::{Floor, Generation};
 pub use lease::Lease;
 use rollback::Rollback;
 
@@ -71,12 +74,17 @@ pub type Snapshot = Arc<Listing>;
 pub struct MetaStore {
     backend: Arc<dyn MetaBackend>,
     rollback: Arc<Rollback>,
+    generations: Arc<GenerationsSeen>,
 }
 
 impl MetaStore {
     /// Opens, or creates, a store in a folder that the processes of one machine share. None of them can block another.
     pub fn embedded(dir: impl AsRef<Path>) -> Result<Self, Failure> {
-        Ok(Self { backend: Arc::new(embedded::EmbeddedStore::open(dir.as_ref())?), rollback: Arc::default() })
+        Ok(Self {
+            backend: Arc::new(embedded::EmbeddedStore::open(dir.as_ref())?),
+            rollback: Arc::default(),
+            generations: Arc::default(),
+        })
     }
 
     /// Uses the etcd cluster at `endpoints` (`[http[s]://]host:port`), keeping all keys below `namespace`.
@@ -84,7 +92,11 @@ impl MetaStore {
     /// No connection is made until the first operation.
     pub fn etcd(endpoints: &[String], namespace: &str, credentials: EtcdCredentials) -> Result<Self, Failure> {
         let rollback = Arc::<Rollback>::default();
-        Ok(Self { backend: Arc::new(etcd::Etcd::open(endpoints, namespace, credentials, rollback.clone())?), rollback })
+        Ok(Self {
+            backend: Arc::new(etcd::Etcd::open(endpoints, namespace, credentials, rollback.clone())?),
+            rollback,
+            generations: Arc::default(),
+        })
     }
 
     /// Completes once the store is known to have been rolled back, from its own replies or by
@@ -96,6 +108,12 @@ impl MetaStore {
     /// Records outside evidence that the store has been rolled back, and returns the error to show the operator.
     pub fn report_rollback(&self, evidence: &str) -> Failure {
         self.rollback.report(evidence)
+    }
+
+    /// As [`Self::report_rollback`], but gives the error for a request. That is transient: the node is about to stop, and
+    /// its clients must try another.
+    pub(crate) fn refuse_restored(&self, evidence: &str) -> Failure {
+        Failure::Transient(self.report_rollback(evidence).to_string())
     }
 
     /// Records that the store holds another cluster than this process joined, and returns the error to show.

@@ -15,14 +15,14 @@ impl Rollback {
         self.record(format!(
             "the metadata store has gone back in time, as it does when restored from a backup ({evidence}). \
              Answers and windows could be wrong, so no node runs on it. Start a new cluster on an empty metadata \
-             store: see \"If etcd is lost or restored\" in docs/operations.md"
+             store: see \"If etcd is lost or restored\" in docs/recovery.md"
         ))
     }
 
     /// Records that the store has been emptied and now holds another cluster, and returns the error to show.
     pub fn report_other_cluster(&self) -> Failure {
         let why = "the metadata store now holds another cluster than the one that this node joined. Restart the node to \
-                   join the new cluster: see \"If etcd is lost or restored\" in docs/operations.md";
+                   join the new cluster: see \"If etcd is lost or restored\" in docs/recovery.md";
         self.record(why.to_owned())
     }
 

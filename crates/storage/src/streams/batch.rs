@@ -18,7 +18,7 @@ use firstlight_model::stream::{BatchId, Ingested, Micros, Rejection};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::log::MESSAGE_BYTES_MAX;
-use super::{Message, Stream, encode, sparse};
+use super::{Message, Stream, sparse};
 use crate::ipc::decompressed_bytes;
 use crate::tables::JsonColumns;
 
@@ -88,7 +88,7 @@ impl Stream {
         message.put_u128_le(key);
         message.put_u64_le(xxh3_64(lines));
         message.put_i64_le(arrival);
-        message.put(encode(&rejected));
+        let message = postcard::to_extend(&rejected, message).expect("plain data always serialises");
         let write = || {
             let options = IpcWriteOptions::default().try_with_compression(Some(CompressionType::LZ4_FRAME))?;
             let mut writer = StreamWriter::try_new_with_options(message, &self.declared, options)?;

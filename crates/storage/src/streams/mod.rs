@@ -44,6 +44,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_model::Failure;
+use firstlight_model::stored::{decode, encode};
 use firstlight_model::stream::{Micros, StreamDefinition, StreamId};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -62,7 +63,7 @@ pub use self::salvage::Salvage;
 use self::shared_read::SharedRead;
 pub use self::stream::{ReaderBackoff, Replay, Stream};
 pub use self::table::{StreamTable, TableSnapshot, TableWriter};
-use crate::meta::{self, Listing, MetaStore, Put, Snapshot, Version};
+use crate::meta::{self, Generation, Listing, MetaStore, Put, Snapshot, Version};
 use crate::shared::SharedStore;
 
 const STREAMS_PREFIX: &str = "streams/";
@@ -112,6 +113,12 @@ struct Stores {
     runtime: Handle,
 }
 
+impl Stores {
+    async fn entry_named(&self, name: &str) -> Result<Option<StreamEntry>, Failure> {
+        self.meta.get(&key_of(name)).await?.filter(is_stream).map(|stored| decode(&stored.value)).transpose()
+    }
+}
+
 /// A node's handle on the cluster's streams.
 pub struct Streams {
     stores: Arc<Stores>,
@@ -158,8 +165,10 @@ impl Streams {
 
     /// The stream that has this name now.
     pub async fn named(&self, name: &str) -> Result<Option<Arc<Stream>>, Failure> {
-        let stored = self.stores.meta.get(&key_of(name)).await?.filter(is_stream);
-        stored.map(|stored| self.open(decode(&stored.value)?)).transpose()
+        let floor = self.stores.meta.floor(&key_of(name));
+        let Some(entry) = self.stores.entry_named(name).await? else { return Ok(None) };
+        floor.admit(Generation { lineage: entry.id.0, serial: 0 })?;
+        self.open(entry).map(Some)
     }
 
     /// The stream to which a batch for `name` goes. Callers share reads of the metadata store, so avoid cancelling
@@ -366,17 +375,6 @@ fn is_stream(stored: &meta::Entry) -> bool {
 
 fn dropped(name: &str) -> Failure {
     Failure::Permanent(format!("the stream {name} has been dropped"))
-}
-
-fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("plain data always serialises").into()
-}
-
-fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Failure> {
-    postcard::from_bytes(bytes).map_err(|error| {
-        let what = std::any::type_name::<T>();
-        Failure::Transient(format!("cannot decode a {what}: {error}; check that all nodes run the same build"))
-    })
 }
 
 /// Read-modify-write with optimistic concurrency. After a conflict, `change` is called again on the new value.

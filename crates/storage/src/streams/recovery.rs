@@ -75,7 +75,7 @@ impl Streams {
                 if let Some(head) = head {
                     _ = meta.put_if(&stream.head_key(partition), None, encode(&head)).await?;
                 }
-                _ = meta.put_if(&stream.manifest_key(partition), None, encode(&manifest)).await?;
+                _ = meta.put_if(&stream.manifest_key(partition), None, manifest.encode(0)).await?;
             }
             stream.restore_floors(floors).await?;
             tokio::time::sleep(LEASE_EXPIRY).await;

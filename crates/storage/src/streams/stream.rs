@@ -1,7 +1,7 @@
 //! One stream's definition, and the reading of its chunks from memory, the table or the log.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
@@ -60,6 +60,8 @@ pub struct Stream {
     log_store: Logs,
     logs: Vec<Arc<dyn Log>>,
     pub(super) views: Vec<PartitionView>,
+    /// By partition, the highest serial of its manifest that this node has seen.
+    pub(super) serials_seen: Vec<AtomicU64>,
     pub(super) admissions: Vec<watch::Sender<Admissions>>,
 }
 
@@ -86,6 +88,7 @@ impl Stream {
             log_store: logs.clone(),
             logs: partitions.clone().map(|partition| logs.backend().partition(&entry.topic(), partition)).collect(),
             admissions: partitions.clone().map(|_| watch::Sender::default()).collect(),
+            serials_seen: partitions.clone().map(|_| AtomicU64::default()).collect(),
             views: partitions.map(|_| PartitionView::default()).collect(),
             entry,
             stores,

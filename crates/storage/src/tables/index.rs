@@ -1,6 +1,6 @@
 //! A table's index, and its serialised form.
 //!
-//! The bytes are a header and one checksummed zstd frame. The frame holds the [`Layout`], in postcard, and then an
+//! The bytes are a header and one checksummed zstd frame. The frame holds the [`Layout`], as a stored record, and then an
 //! Arrow stream of one batch of statistics. That batch has a row for each block, and four columns for each of the
 //! table's: the loose min and max, the null count, and whether those bounds may miss a value. The table's schema is
 //! that of the min columns.
@@ -15,6 +15,7 @@ use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use firstlight_model::Failure;
 use firstlight_model::api::{CsvQuoting, TableDefinition};
+use firstlight_model::stored::{self, RecordReader};
 use serde::{Deserialize, Serialize};
 
 use super::dialect::{CsvSyntax, Dialect, Dialects};
@@ -136,7 +137,7 @@ impl Index {
 
         let mut frame = zstd::Encoder::new([MAGIC, &[ENCODING_VERSION]].concat(), 1)?;
         frame.include_checksum(true)?;
-        frame.write_all(&postcard::to_stdvec(&self.layout)?)?;
+        frame.write_all(&stored::encode(&self.layout))?;
         let mut stream = StreamWriter::try_new(frame, &batch.schema())?;
         stream.write(&batch)?;
         Ok(stream.into_inner()?.finish()?)
@@ -144,12 +145,10 @@ impl Index {
 
     fn read(version: u8, frame: &[u8]) -> Result<Index, Box<dyn Error>> {
         let bytes = zstd::decode_all(frame)?;
-        let (layout, stream) = match version {
-            PREVIOUS_VERSION => {
-                postcard::take_from_bytes::<PreviousLayout>(&bytes).map(|(it, rest)| (it.into(), rest))?
-            }
-            _ => postcard::take_from_bytes(&bytes)?,
-        };
+        let mut reader = RecordReader::open(&bytes)?;
+        let layout =
+            if version == PREVIOUS_VERSION { reader.take::<PreviousLayout>()?.into() } else { reader.take()? };
+        let stream = reader.rest();
         let batch = StreamReader::try_new(stream, None)?.next().ok_or("it has no statistics")??;
         let schema = Schema::new(batch.schema().fields().iter().step_by(4).cloned().collect::<Vec<_>>());
         let statistics = batch.columns().as_chunks().0.iter().map(|[min, max, nulls, may_hide_values]| {

@@ -66,8 +66,8 @@ pub use self::sample::{
     Census, EXAMINED_ROWS, Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen,
     Segment, SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows, decoded_bytes,
 };
-pub(crate) use self::seal::SealedFooter;
 pub use self::seal::finish_sealed;
+pub(crate) use self::seal::{DETACHED_SEAL_SUFFIX, SealedFooter, make_detached_seal};
 pub use self::statistics::ColumnStatistics;
 pub(crate) use self::text::JsonColumns;
 pub use self::types::{TIMESTAMP, parse_schema, sql_type_name};

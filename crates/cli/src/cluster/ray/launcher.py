@@ -286,8 +286,7 @@ def stop(request: dict) -> list[str]:
             stopped.append(ray.get(call))
     for agent in agents:
         ray.kill(agent)
-    # An agent that an earlier version made does not say which node it ended.
-    return [name for name in stopped if name]
+    return stopped
 
 
 def give_up(why: str | None) -> None:

@@ -17,9 +17,8 @@ use crate::cluster::folder::ClusterFolder;
 use crate::manifest::{ClusterManifest, NodeEntry};
 use crate::output;
 
-/// The name of the monitor's pid file and log. It is kept from earlier versions, so that `up` and `down` find a monitor
-/// that one of those started.
-pub const MONITOR: &str = "keeper";
+/// The name of the monitor's pid file and log.
+pub const MONITOR: &str = "monitor";
 
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 

@@ -19,9 +19,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::api::{NewTable, TableSummary};
+use firstlight_model::stored::{self, decode, encode};
 use firstlight_model::{Failure, PinnedTable, SegmentId, TableVersion};
 use firstlight_sql::Tables;
-use firstlight_storage::meta::{MetaStore, Put};
+use firstlight_storage::meta::{Generation, MetaStore, Put};
 use firstlight_storage::objects::DiskCache;
 use firstlight_storage::shared::{SharedStore, is_damage};
 use firstlight_storage::streams::{Stream, StreamTable, Streams, TableSnapshot};
@@ -37,7 +38,6 @@ pub(crate) use self::sample_record::BuildStatus;
 use self::sample_record::SampleRecord;
 pub(crate) use self::samples::{BuildInput, SAMPLES, SampleChange, SampledTable, sample_folder};
 use crate::cluster::blobs;
-use crate::cluster::wire::{decode, encode};
 
 const PREFIX: &str = "tables/";
 /// Where indexes are in the shared store.
@@ -54,6 +54,9 @@ struct CatalogEntry {
     version: TableVersion,
     summary: TableSummary,
     sample: Option<SampleRecord>,
+    /// Rises whenever `version` changes, so that a node notices an entry that has been restored from a backup.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    generation: Generation,
 }
 
 impl CatalogEntry {
@@ -173,6 +176,7 @@ impl Catalog {
         // The last writer wins. The store has only compare-and-swap, so a conflict is retried.
         let key = format!("{PREFIX}{name}");
         loop {
+            let floor = self.meta.floor(&key);
             let stored = self.meta.get(&key).await?;
             let former = stored.as_ref().and_then(|stored| decode(&stored.value).ok());
             let entry = self.entry_for(&name, &table, &sampling, sample_key.clone(), former).await?;
@@ -185,6 +189,7 @@ impl Catalog {
                 return Err(Failure::Permanent(format!("this attempt to add {name} was replaced by another")));
             }
             if let Put::Written(version) = self.meta.put_if(&key, stored.map(|it| it.version), encode(&entry)).await? {
+                floor.admit(entry.generation)?;
                 let checked = check_name().await;
                 if let Err(Failure::Permanent(_)) = checked {
                     self.meta.delete_if(&key, version).await?;
@@ -219,11 +224,20 @@ impl Catalog {
         }
     }
 
+    /// The entry of an added table. It is never older than one that this node has seen.
+    async fn entry(&self, name: &str) -> Result<Option<CatalogEntry>, Failure> {
+        let key = format!("{PREFIX}{name}");
+        let floor = self.meta.floor(&key);
+        let Some(stored) = self.meta.get(&key).await? else { return Ok(None) };
+        let entry: CatalogEntry = decode(&stored.value)?;
+        floor.admit(entry.generation).map(|()| Some(entry))
+    }
+
     /// The table of this name, as [`Catalog::list`] would show it.
     pub(crate) async fn summary(&self, name: &str) -> Result<Option<TableSummary>, Failure> {
         let name = normalised_name(name)?;
-        if let Some(stored) = self.meta.get(&format!("{PREFIX}{name}")).await? {
-            return Ok(Some(decode::<CatalogEntry>(&stored.value)?.into_summary()));
+        if let Some(entry) = self.entry(&name).await? {
+            return Ok(Some(entry.into_summary()));
         }
         let Some((stream, side)) = self.of_stream(&name).await? else { return Ok(None) };
         self.stream_summary(&name, &stream, side).await.map(Some)
@@ -271,7 +285,7 @@ impl Catalog {
             Some(table) => Some(table.to_bytes()),
             None => blobs::get(&self.store, &index_name(version)).await?,
         };
-        Ok(bytes.and_then(|bytes| TableSnapshot::from_bytes(&bytes)))
+        bytes.map_or(Ok(None), |bytes| TableSnapshot::from_bytes(&bytes))
     }
 
     /// Indexes files as lines, for one job. The table has a version that the job can pin, and no name.
@@ -320,8 +334,8 @@ impl Catalog {
     /// The latest versions of those of `names` that exist.
     pub(crate) async fn latest(&self, names: Vec<String>) -> Result<Tables, Failure> {
         let load = async |name: String| {
-            let pin = match self.meta.get(&format!("{PREFIX}{}", name.to_lowercase())).await? {
-                Some(entry) => Some(decode::<CatalogEntry>(&entry.value)?.pin(name)),
+            let pin = match self.entry(&name.to_lowercase()).await? {
+                Some(entry) => Some(entry.pin(name)),
                 None => Box::pin(self.snapshot(name)).await?,
             };
             let Some(pin) = pin else { return Ok(None) };
@@ -416,7 +430,7 @@ impl Catalog {
             Err(failure) if is_damage(&failure) => return Err(lost("damaged in")),
             read => read?.ok_or_else(|| lost("gone from"))?,
         };
-        Ok(self.attach_caches(match TableSnapshot::from_bytes(&bytes) {
+        Ok(self.attach_caches(match TableSnapshot::from_bytes(&bytes)? {
             Some(recipe) => self.streams.table(&recipe).await?,
             None => run_blocking(move || Table::from_bytes(&bytes)).await?,
         }))

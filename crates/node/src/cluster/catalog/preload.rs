@@ -5,6 +5,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use firstlight_model::stored::decode;
 use firstlight_model::{BlockId, Failure, PinnedTable};
 use firstlight_protocol::lanes_held_by;
 use firstlight_storage::objects::{Priority, with_urgency};
@@ -15,7 +16,6 @@ use tokio::time::sleep;
 
 use super::{Catalog, CatalogEntry, PREFIX};
 use crate::cluster::membership::Membership;
-use crate::cluster::wire::decode;
 
 /// The index of a table with no sample is preloaded if it has this many blocks. A smaller one is decoded in a few
 /// milliseconds, and its first query must wait for the store anyway.

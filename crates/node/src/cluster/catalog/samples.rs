@@ -10,6 +10,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use firstlight_model::api::{SampleOptions, SampleSummary};
+use firstlight_model::stored::{decode, encode};
 use firstlight_model::stream::StreamId;
 use firstlight_model::{BlockId, Failure, JobId, PinnedTable, SampleKey, SegmentId};
 use firstlight_storage::meta::{Listing, Put, Snapshot, Version};
@@ -22,7 +23,6 @@ use tokio::sync::watch;
 use super::sample_record::{BuildStatus, SampleRecord};
 use super::{Catalog, CatalogEntry, PREFIX, index_name, pinned_index_name, run_blocking};
 use crate::cluster::blobs;
-use crate::cluster::wire::{decode, encode};
 
 /// Where samples' files are in the shared store. Each segment has a folder, which is named after its build.
 pub(crate) const SAMPLES: &str = "samples";
@@ -111,6 +111,7 @@ impl Catalog {
             Some(former) => self.files_of(name, former.version).await.is_ok_and(|former| table.continues(&former)),
             None => false,
         };
+        let generation = Generation::after(former.as_ref().map(|former| former.generation));
         let mut sample = SampleRecord::wanted(table, options, key, former.and_then(|former| former.sample), continues);
         if let Some(sample) = &mut sample {
             // Adding a table again is the remedy for a lost index, which this node's cache would hide.
@@ -120,7 +121,7 @@ impl Catalog {
                 sample.begin_build();
             }
         }
-        Ok(CatalogEntry { version: table.version(), summary: table.summary(name), sample })
+        Ok(CatalogEntry { version: table.version(), summary: table.summary(name), sample, generation })
     }
 
     /// The record of a stream's sample. It has none until its first build is wanted.

@@ -7,10 +7,9 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use firstlight_model::Failure;
+use firstlight_model::stored::{decode, encode};
 use firstlight_storage::meta::{MetaStore, Put};
 use serde::{Deserialize, Serialize};
-
-use crate::cluster::wire::{decode, encode};
 
 /// Charges that are close in time are merged, so that a record has about this many.
 const CHARGES_MAX: u32 = 96;

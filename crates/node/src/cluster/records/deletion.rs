@@ -6,15 +6,16 @@ use std::collections::BTreeMap;
 
 use chrono::{DateTime, Utc};
 use firstlight_model::api::JobSummary;
+use firstlight_model::stored::{RecordReader, encode};
 use firstlight_model::{Failure, JobId, Plan, Work};
 use firstlight_storage::meta::{Entry, Put, Version};
 use serde::{Deserialize, Serialize};
 
+use super::format_4;
 use super::jobs::{
     JobRecords, NameRecord, PlanRecord, Stored, by_job, log_prefix, receipt_prefix, result_prefix, rows_prefix,
     sound_inputs_prefix,
 };
-use crate::cluster::wire::{decode, encode};
 
 /// The record of an ended job. It is small, so that a day's jobs can be listed without reading their states.
 #[derive(Serialize, Deserialize)]
@@ -132,6 +133,10 @@ impl JobRecords {
 
     /// Every declared output, with its key, its job and the plan that would write it.
     pub(crate) async fn output_intents(&self) -> Result<Vec<(String, Stored<(JobId, Plan)>)>, Failure> {
+        let decode = |bytes: &[u8]| match RecordReader::open(bytes)? {
+            reader if reader.format() == 4 => format_4::output_intent(reader),
+            reader => reader.take_last(),
+        };
         let listing = self.meta.list("outputs/").await?.into_iter();
         listing.map(|(key, it)| Ok((key, Stored { value: decode(&it.value)?, version: it.version }))).collect()
     }

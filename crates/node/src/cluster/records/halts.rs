@@ -16,6 +16,7 @@
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
+use firstlight_model::stored::{decode, encode};
 use firstlight_model::{Failure, JobId};
 use firstlight_protocol::Ending;
 use firstlight_storage::meta::Snapshot;
@@ -23,7 +24,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::jobs::{JobRecords, Stored};
-use crate::cluster::wire::{decode, encode};
 
 const HALTS_PREFIX: &str = "halts/";
 pub(super) const CRASHES_PREFIX: &str = "halts/crashed/";

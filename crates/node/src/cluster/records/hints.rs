@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
+use firstlight_model::stored::encode;
 use firstlight_model::{Failure, JobId, NodeId, Plan};
 use firstlight_protocol::Shard;
 use firstlight_storage::meta::{Put, Snapshot, Version};
@@ -21,7 +22,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
 use super::jobs::{JobRecords, READS_AT_ONCE, Stored, by_job};
-use crate::cluster::wire::encode;
 
 const HINTS_PREFIX: &str = "running/";
 const REFERRALS_PREFIX: &str = "referrals/";

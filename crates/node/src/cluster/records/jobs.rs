@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
+use firstlight_model::stored::{RecordReader, decode, encode};
 use firstlight_model::{Failure, JobId, NodeId, Plan, Work};
 use firstlight_protocol::{JobSpec, JobState};
 use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot, Version};
@@ -18,12 +19,12 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::format_4;
 use super::halts::CRASHES_PREFIX;
 use super::hints::{Hint, RunningCount, referrals_prefix};
 use super::record_quota::RecordQuota;
 use crate::cluster::blobs;
 use crate::cluster::versions::BUILD;
-use crate::cluster::wire::{decode, decode_with_rest, encode};
 
 pub(super) const READS_AT_ONCE: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -78,21 +79,13 @@ pub(crate) enum PlanRecord {
     },
 }
 
-/// Starts a stored plan. A record that starts otherwise is a tombstone, or is from a release whose plans had no digest.
-/// Other data follows a stored plan, so a release that adds a field to [`Plan`] needs a new layout.
-const PLAN_LAYOUT: u8 = 0xff;
-
 impl PlanRecord {
     /// Decodes a stored record. Also gives the schema that follows it, which may be empty.
     pub(super) fn decode(stored: &[u8]) -> Result<(PlanRecord, &[u8]), Failure> {
-        let (mut record, schema) = match (stored, stored.split_last_chunk::<{ blake3::OUT_LEN }>()) {
-            ([PLAN_LAYOUT, rest @ ..], _) => decode_with_rest(rest)?,
-            // The plan is decoded apart from the request that follows it, so that its newer fields find no bytes.
-            ([0, ..], Some(([_variant, planned @ ..], &request))) => {
-                let (build, plan) = decode(planned)?;
-                (PlanRecord::Planned { build, plan, request }, &[][..])
-            }
-            _ => (decode(stored)?, &[][..]),
+        let mut reader = RecordReader::open(stored)?;
+        let (mut record, schema) = match reader.format() {
+            4 => format_4::plan_record(stored)?,
+            _ => (reader.take()?, reader.rest()),
         };
         // Another build may derive another logical plan from the same text.
         if let PlanRecord::Planned { build, plan, .. } | PlanRecord::WithoutText { build, plan, .. } = &mut record
@@ -175,7 +168,7 @@ impl JobRecords {
             }
             _ => PlanRecord::Planned { build, plan: stored, request },
         };
-        let value = [&[PLAN_LAYOUT][..], &encode(&record), answer_schema].concat();
+        let value = [&encode(&record), answer_schema].concat();
         let bytes = value.len() as u64 + RecordQuota::JOB_BYTES;
         let is_created = self.meta.put_if(&format!("plans/{job}"), None, value.into()).await? != Put::Conflict;
         if is_created {
@@ -252,7 +245,8 @@ impl JobRecords {
 
     /// A job's state, read linearizably. `None` until its first coordinator has stored one.
     pub(crate) async fn job_state(&self, job: JobId) -> Result<Option<Stored<JobState>>, Failure> {
-        self.get(&format!("job_states/{job}")).await
+        let Some(entry) = self.meta.get(&format!("job_states/{job}")).await? else { return Ok(None) };
+        Ok(Some(Stored { value: RecordReader::open(&entry.value)?.take()?, version: entry.version }))
     }
 
     /// The encoded last event of an ended job, if it was stored with the job state.
@@ -266,11 +260,9 @@ impl JobRecords {
     /// Who has this lower-case name, if anyone ever had it.
     pub(crate) async fn name(&self, name: &str) -> Result<Option<Stored<NameRecord>>, Failure> {
         let Some(entry) = self.meta.get(&format!("names/{name}")).await? else { return Ok(None) };
-        let (record, rest) = decode_with_rest(&entry.value)?;
-        Ok(Some(Stored {
-            value: NameRecord { previous: decode(rest).unwrap_or(None), ..record },
-            version: entry.version,
-        }))
+        let mut reader = RecordReader::open(&entry.value)?;
+        let (record, previous) = (reader.take()?, reader.take_appended()?.flatten());
+        Ok(Some(Stored { value: reader.finish(NameRecord { previous, ..record })?, version: entry.version }))
     }
 
     /// Gives a name to `holder`, and says whether the name was still at version `previous`.

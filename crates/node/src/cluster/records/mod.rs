@@ -28,6 +28,7 @@
 mod answer_quota;
 mod charges;
 mod deletion;
+mod format_4;
 mod halts;
 mod hints;
 mod jobs;

@@ -50,9 +50,9 @@ impl Choices {
 
     pub(crate) fn stored_in(plan: &Plan) -> Choices {
         Choices {
-            has_long_lists: plan.has_long_lists,
-            gathers_unions: plan.gathers_unions,
-            samples_percentiles: plan.has_long_lists && plan.scan.has_sample(),
+            has_long_lists: plan.planner.has_long_lists,
+            gathers_unions: plan.planner.gathers_unions,
+            samples_percentiles: plan.planner.has_long_lists && plan.scan.has_sample(),
         }
     }
 }

@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
+use firstlight_model::Failure;
+use firstlight_model::stored::{self, RecordReader};
 use firstlight_model::stream::{Micros, Position};
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +33,23 @@ pub struct Manifest {
 impl Default for Manifest {
     fn default() -> Manifest {
         Manifest { epoch: 0, serial: 0, position: Position::start(0), parts: Default::default(), retired: Vec::new() }
+    }
+}
+
+impl Manifest {
+    /// The manifest's value in the metadata store, with how many of the cluster's accepted losses it allows for.
+    pub fn encode(&self, accepted_losses: u64) -> Bytes {
+        stored::encode(&(accepted_losses, self))
+    }
+
+    /// The inverse of [`Manifest::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<(Manifest, u64), Failure> {
+        let mut reader = RecordReader::open(bytes)?;
+        if reader.format() == 4 {
+            let decoded = (reader.take()?, reader.take_appended()?.unwrap_or(0));
+            return reader.finish(decoded);
+        }
+        reader.take_last().map(|(accepted_losses, manifest)| (manifest, accepted_losses))
     }
 }
 

@@ -13,6 +13,8 @@
 
 mod manifest;
 mod memory;
+mod restores;
+mod sealing;
 mod unlisted;
 mod writer;
 
@@ -71,12 +73,16 @@ pub struct TableSnapshot {
     /// The parts that are files, and one index of them all.
     files: Vec<String>,
     index_of_files: Bytes,
+    /// The bytes that the snapshot was decoded from. Their digest is the table's version, whatever their format.
+    #[serde(skip)]
+    encoded: Option<Bytes>,
 }
 
 impl TableSnapshot {
     /// Decodes what [`Table::to_bytes`] returned for a stream's table. `None` if the bytes are an ordinary index.
-    pub fn from_bytes(bytes: &[u8]) -> Option<TableSnapshot> {
-        decode(bytes.strip_prefix(SNAPSHOT_MAGIC)?).ok()
+    pub fn from_bytes(bytes: &[u8]) -> Result<Option<TableSnapshot>, Failure> {
+        let Some(record) = bytes.strip_prefix(SNAPSHOT_MAGIC) else { return Ok(None) };
+        Ok(Some(TableSnapshot { encoded: Some(Bytes::copy_from_slice(bytes)), ..decode(record)? }))
     }
 
     /// The stream that the table belongs to.
@@ -97,7 +103,7 @@ impl Streams {
         let mut parts = self.stores.parts(keys.collect()).await?;
         let files = snapshot.index_of_files.clone();
         let folder = self.stores.folder_of(&snapshot.kind.key(snapshot.stream, FIRST_FILE));
-        let bytes = [SNAPSHOT_MAGIC, &encode(snapshot)].concat().into();
+        let bytes = snapshot.encoded.clone().unwrap_or_else(|| [SNAPSHOT_MAGIC, &encode(snapshot)].concat().into());
         off_the_runtime(move || {
             parts.push(Arc::new(Table::from_bytes_in(&files, folder)?));
             Table::join(&parts, Some(bytes))
@@ -141,7 +147,7 @@ impl Stream {
             [FIRST_FILE.to_owned()].into_iter().chain(names).partition(|name| is_file(name));
         let parts = self.stores.parts(files.iter().map(|name| kind.key(self.id(), name)).collect()).await?;
         let index_of_files = off_the_runtime(move || Table::join(&parts, None)).await?.to_bytes();
-        Ok(TableSnapshot { stream: self.id(), kind, indexes, files, index_of_files })
+        Ok(TableSnapshot { stream: self.id(), kind, indexes, files, index_of_files, encoded: None })
     }
 
     /// By partition, the position up to which chunks are in the tables.
@@ -228,7 +234,7 @@ impl Stream {
         let Some(stored) = crate::objects::wait_on(runtime, meta.get(&self.manifest_key(partition)))? else {
             return Ok(None);
         };
-        let manifest: Manifest = decode(&stored.value)?;
+        let (manifest, _) = Manifest::decode(&stored.value)?;
         if manifest.position.counts.rows() < rows.end {
             return Ok(None);
         }
@@ -265,12 +271,6 @@ impl Stream {
             StreamTable::Records => self.schema(),
             StreamTable::Rejected => &REJECTED,
         }
-    }
-
-    async fn manifests(&self) -> Result<Vec<Manifest>, Failure> {
-        let listing = self.stores.meta.list(&manifests_prefix(self.id())).await?;
-        let stored = (0..self.partitions()).map(|partition| listing.get(&self.manifest_key(partition)));
-        stored.map(|stored| stored.map_or(Ok(Manifest::default()), |stored| decode(&stored.value))).collect()
     }
 
     pub(super) fn manifest_key(&self, partition: u32) -> String {

@@ -24,7 +24,7 @@ use super::manifest::{FULL_BYTES, Manifest, Merge, TablePart, merged, next_merge
 use super::unlisted::first_row_entry;
 use crate::meta::Version;
 use crate::streams::recovery::Checkpoint;
-use crate::streams::{ChunkBuilder, ChunkRows, Stream, decode, encode, fenced_put};
+use crate::streams::{ChunkBuilder, ChunkRows, Stream, fenced_put};
 use crate::tables::{Table, finish_sealed};
 
 /// Each row group becomes one block of the table.
@@ -54,7 +54,7 @@ pub struct TableWriter {
     stream: Arc<Stream>,
     partition: u32,
     manifest: Manifest,
-    /// How many of the cluster's accepted losses the manifest allows for. Unless zero, it follows the stored manifest.
+    /// How many of the cluster's accepted losses the manifest allows for.
     accepted_losses: u64,
     version: Option<Version>,
     /// The position after the chunks added so far, committed or not.
@@ -68,10 +68,11 @@ pub struct TableWriter {
 impl TableWriter {
     /// Takes over the manifest, which fences every earlier writer.
     pub fn claim(stream: Arc<Stream>, partition: u32, now: Micros) -> Result<TableWriter, Failure> {
+        let floor = stream.serial_seen(partition);
         let stored = stream.stores.runtime.block_on(stream.stores.meta.get(&stream.manifest_key(partition)))?;
-        let manifest = stored.as_ref().map_or(Ok(Manifest::default()), |stored| decode(&stored.value))?;
-        let accepted_losses = stored.as_ref().and_then(|stored| decode::<(Manifest, u64)>(&stored.value).ok());
-        let accepted_losses = accepted_losses.map_or(0, |(_, count)| count);
+        let decoded = stored.as_ref().map(|stored| Manifest::decode(&stored.value)).transpose()?;
+        let (manifest, accepted_losses) = decoded.unwrap_or_default();
+        stream.stores.runtime.block_on(stream.check_serial(partition, manifest.serial, floor))?;
         let (position, version) = (manifest.position, stored.map(|stored| stored.version));
         let mut writer = TableWriter {
             stream,
@@ -344,12 +345,9 @@ impl TableWriter {
         self.manifest.serial += 1;
         self.manifest.retired.truncate(RETIRED_MAX);
         let (stores, key) = (&self.stream.stores, self.stream.manifest_key(self.partition));
-        let value = match self.accepted_losses {
-            0 => encode(&self.manifest),
-            count => encode(&(&self.manifest, count)),
-        };
-        let writing = fenced_put(&stores.meta, &key, self.version, value);
+        let writing = fenced_put(&stores.meta, &key, self.version, self.manifest.encode(self.accepted_losses));
         self.version = Some(stores.runtime.block_on(writing)?);
+        self.stream.note_serial(self.partition, self.manifest.serial);
         Ok(())
     }
 }

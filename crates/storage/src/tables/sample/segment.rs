@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use firstlight_model::api::{CsvQuoting, TableDefinition};
+use firstlight_model::stored::{self, RecordReader};
 use firstlight_model::{BlockId, Failure, JobId, Level, SegmentId, TableVersion};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -99,16 +100,16 @@ impl Segment {
         source_numbers.dedup();
         let dialect_digests = source_numbers.into_iter().map(|file| table.dialect_digest(file));
         let dialect_digests = dialect_digests.collect::<Result<Vec<_>, _>>()?;
-        let bytes = postcard::to_stdvec(&(stored, census, dialect_digests)).map_err(unreadable)?;
+        let bytes = stored::encode(&(stored, census, dialect_digests));
         let id = SegmentId { build, index: TableVersion(xxh3_128(&bytes)) };
-        Ok((Segment::from_bytes(id, &bytes)?, bytes.into()))
+        Ok((Segment::from_bytes(id, &bytes)?, bytes))
     }
 
     /// Decodes the bytes that [`Segment::index`] gave. It touches none of the segment's files.
     pub fn from_bytes(id: SegmentId, bytes: &[u8]) -> Result<Segment, Failure> {
-        let (stored, rest) = postcard::take_from_bytes::<StoredSegment>(bytes).map_err(unreadable)?;
-        let (census, dialect_digests) =
-            if rest.is_empty() { (None, Vec::new()) } else { postcard::from_bytes(rest).map_err(unreadable)? };
+        let mut reader = RecordReader::open(bytes)?;
+        let stored: StoredSegment = reader.take().map_err(unreadable)?;
+        let (census, dialect_digests) = reader.take_appended().map_err(unreadable)?.unwrap_or_default();
         let files = stored.levels.iter().map(|level| Table::from_bytes(&level.index_of_files).map(Arc::new));
         Ok(Segment {
             id,
@@ -261,6 +262,6 @@ fn not_as_written() -> Failure {
     Failure::Permanent("the sample's files are not as they were written".to_owned())
 }
 
-fn unreadable(error: postcard::Error) -> Failure {
+fn unreadable(error: impl std::fmt::Display) -> Failure {
     Failure::Permanent(format!("the index of a table's sample is unreadable: {error}"))
 }

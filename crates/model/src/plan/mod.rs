@@ -1,0 +1,60 @@
+//! Plans: everything about a job that is fixed when it is submitted.
+
+mod options;
+mod planner;
+mod tables;
+mod work;
+
+use chrono::{DateTime, Utc};
+use serde::{Deserialize, Serialize};
+
+pub use self::options::{Fraction, Options, OutputFormat};
+pub use self::planner::{PlannerFlags, ScannedBranch};
+pub use self::tables::{PinnedTable, SegmentId, TableVersion};
+pub use self::work::Work;
+use crate::{Continuous, Scan, StageGraph, stored};
+
+/// Determines the output of every chunk of a job. Cluster membership decides only *where* a chunk runs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// Drawn at random, and part of the key of all that is stored for this plan. A job's id is not enough: it comes
+    /// from the submit's idempotency key, so another plan may have had it before.
+    pub nonce: u64,
+    /// The user who submitted the job. Nodes share their time fairly among users.
+    pub user: String,
+    /// When the job was submitted. This is also the value of `now()`.
+    pub submitted: DateTime<Utc>,
+    /// The query or the program to run.
+    pub work: Work,
+    /// What the user asked of the answers.
+    pub options: Options,
+    /// The table that the scan samples, unless the job reads none that way.
+    pub sampled: Option<PinnedTable>,
+    /// The tables that are read whole, such as the small side of a join.
+    pub whole: Vec<PinnedTable>,
+    /// The job's chunks, and their order.
+    pub scan: Scan,
+    /// The rows (bytes, for text) in all the chunks.
+    pub weight: u64,
+    /// How many partitions the keys are hashed into.
+    pub reducers: u32,
+    /// The stages between each partition's state and its partial result.
+    pub stage_graph: StageGraph,
+    /// What the planner chose for those stages.
+    pub planner: PlannerFlags,
+    /// Chunks of a lower rank also record what they added to each group. Intervals are computed from those records.
+    pub observed_ranks: u32,
+    /// The stream and the windows, if the job never ends. Its scan then has the stream's maps, and no chunks.
+    pub continuous: Option<Continuous>,
+    /// A digest of a query's logical plan, which every node derives again from its text. It is 0 if there is none.
+    #[serde(deserialize_with = "stored::since::<4, _, _>")]
+    pub digest: u64,
+    /// The needed rows of the branches of a `UNION ALL` that are not sampled, in the unit of `weight`. They are read whole before the
+    /// first answer, so coverage counts them both as covered and as input.
+    #[serde(deserialize_with = "stored::since::<4, _, _>")]
+    pub whole_weight: u64,
+    /// The further branches of a `UNION ALL` that the scan samples. Their blocks are numbered after those of the `sampled`
+    /// table, one branch after another, and their tables are pinned in `whole`.
+    #[serde(deserialize_with = "stored::since::<4, _, _>")]
+    pub branches: Vec<ScannedBranch>,
+}

@@ -1,0 +1,107 @@
+//! Notices that a stream's manifests have gone back in time, even if the shared store went back with them.
+//!
+//! Invariant: a manifest's serial only rises. So a read that gives a lower one than this node knew before that read
+//! began proves a restore.
+//!
+//! Invariant: a log is trimmed only up to a stored manifest. So a log that starts after a manifest which was read later
+//! has lost records that the table lacks.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use firstlight_model::Failure;
+use futures::future::{join_all, try_join_all};
+use tokio::time::timeout;
+
+use super::{Manifest, manifests_prefix};
+use crate::streams::{Stream, Streams, dropped};
+
+/// A node starts without a log that does not answer in this time, since its queries do not need one. If that log proves
+/// to be ahead, its sequencer halts the partition.
+const LOG_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Streams {
+    /// Fails, saying how much is missing, if a log has been trimmed beyond its stream's table.
+    pub async fn check_logs_are_not_ahead(&self) -> Result<(), Failure> {
+        if self.logs.is_none() {
+            return Ok(());
+        }
+        let streams = self.list().await?;
+        // An existing topic is trimmed by its own retention, which says nothing about the stores.
+        let with_own_log = streams.iter().filter(|stream| stream.definition().topic.is_none());
+        let losses = try_join_all(with_own_log.map(|stream| stream.unaccepted_loss())).await?;
+        let losses = Vec::from_iter(losses.into_iter().flatten());
+        if losses.is_empty() {
+            return Ok(());
+        }
+        Err(Failure::Permanent(format!(
+            "the metadata store and the shared store have gone back in time, or a log was cut short by hand. Put the \
+             current stores back: see \"If both stores are restored\" in docs/recovery.md.\n{}",
+            losses.join("\n")
+        )))
+    }
+}
+
+impl Stream {
+    /// Every partition's manifest. Stops this node if one is older than one that it has seen.
+    pub(super) async fn manifests(&self) -> Result<Vec<Manifest>, Failure> {
+        let floors = Vec::from_iter((0..self.partitions()).map(|partition| self.serial_seen(partition)));
+        let listing = self.stores.meta.list(&manifests_prefix(self.id())).await?;
+        let mut manifests = Vec::new();
+        for (partition, floor) in (0..).zip(floors) {
+            let stored = listing.get(&self.manifest_key(partition));
+            let (manifest, _) = stored.map(|stored| Manifest::decode(&stored.value)).transpose()?.unwrap_or_default();
+            self.check_serial(partition, manifest.serial, floor).await?;
+            manifests.push(manifest);
+        }
+        Ok(manifests)
+    }
+
+    /// The highest serial of a partition's manifest that this node has read or written.
+    pub(super) fn serial_seen(&self, partition: u32) -> u64 {
+        self.serials_seen[partition as usize].load(SeqCst)
+    }
+
+    pub(super) fn note_serial(&self, partition: u32, serial: u64) {
+        self.serials_seen[partition as usize].fetch_max(serial, SeqCst);
+    }
+
+    /// Fails if a manifest has just been read whose `serial` is below `floor`, which was seen before that read began.
+    pub(super) async fn check_serial(&self, partition: u32, serial: u64, floor: u64) -> Result<(), Failure> {
+        if serial >= floor {
+            self.note_serial(partition, serial);
+            return Ok(());
+        }
+        // A purge deletes manifests too.
+        if self.stores.entry_named(self.name()).await?.is_none_or(|entry| entry.id != self.id()) {
+            return Err(dropped(self.name()));
+        }
+        let evidence =
+            format!("the table of the stream {} is at version {serial}, and had been at {floor}", self.name());
+        Err(self.stores.meta.refuse_restored(&evidence))
+    }
+
+    /// Describes what is in neither the log nor the table, unless a halt has reported it or the operator has accepted it.
+    async fn unaccepted_loss(&self) -> Result<Option<String>, Failure> {
+        let first_offset =
+            async |partition| Some(timeout(LOG_TIMEOUT, self.log(partition).bounds()).await.ok()?.ok()?.0);
+        let first_offsets = join_all((0..self.partitions()).map(first_offset)).await;
+        let (tabled, heads) = tokio::try_join!(self.table_positions(), self.heads())?;
+        let mut missing = 0;
+        for ((first_offset, tabled), head) in first_offsets.into_iter().zip(tabled).zip(heads) {
+            if head.is_none_or(|head| head.halted.is_none()) {
+                missing += first_offset.map_or(0, |first| first.saturating_sub(tabled.offset));
+            }
+        }
+        let (store, acceptance) = (&self.stores.store, format!("streams/{}/accept-loss", self.id()));
+        if missing == 0 || store.reader(&acceptance).await?.is_some() {
+            return Ok(None);
+        }
+        Ok(Some(format!(
+            "The stream {} is missing {missing} of its log's messages, each at most one batch of records: they have been \
+             trimmed, and its table lacks them. To go on without them, create the empty file {}",
+            self.name(),
+            store.location_of(&acceptance)
+        )))
+    }
+}

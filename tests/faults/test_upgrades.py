@@ -1,0 +1,125 @@
+"""All that a release stored opens whole under this build, also if the upgrade is killed.
+
+`stopped_cluster.py` made the archives. `test_handover.py` has the cluster of the release before the first of them.
+"""
+
+import subprocess
+import time
+from dataclasses import replace
+from datetime import UTC, datetime
+from pathlib import Path
+
+import pytest
+
+from faults.stopped_cluster import FIRST_S, LOGGED, ROWS, TOTALS, send, unpacked
+from support.api import Api, RefusedError
+from support.etcd import running_etcd
+from support.machines import Nodes
+from support.processes import wait_until
+from support.scans import answer, tabled, windows
+
+COMMITS = ["0d75ffb4"]
+
+
+def stored_format(folder: Path) -> set[str]:
+    """The embedded store's name for the last write of the key `format`."""
+    return {file.name for file in (folder / "shared/metadata/keys/@top/format").iterdir()}
+
+
+def kill_once_it_has_raised_the_format(nodes: Nodes) -> None:
+    before = stored_format(nodes.folder)
+    options = nodes.options | {"name": "a", "dir": nodes.folder / "a", "listen": "127.0.0.1:0"}
+    with subprocess.Popen(nodes.firstlight.command("node", **options), env=nodes.firstlight.environment()) as node:
+        while stored_format(nodes.folder) == before:
+            assert node.poll() is None
+            time.sleep(0.0002)
+        node.kill()
+
+
+def assert_has_all_of(now, before) -> None:
+    """A later build's reply may have further fields."""
+    if isinstance(before, dict):
+        for key, value in before.items():
+            assert_has_all_of(now[key], value)
+    else:
+        assert now == before
+
+
+def check_tables(api: Api, told: dict) -> None:
+    for before in (table for table in told["tables"] if not table["name"].startswith("scans")):
+        assert_has_all_of(api.json("GET", f"/v1/tables/{before['name']}"), before)
+    for name in ("parquet_parcels", "csv_parcels"):
+        assert answer(api, TOTALS.format(name)) == [{"n": ROWS, "kg": sum(n * n % 31 for n in range(ROWS))}]
+        started, *_, final = api.run(f"SELECT sum(id) FROM {name}", receipt=True)
+        assert final["type"] == "final"
+        assert started["plan"].get("sample"), f"the sample of {name} is not used"
+    # Unpacking gives the stream's own files other ETags, so its sample need not cover them.
+    (scans,) = (table for table in told["tables"] if table["name"] == "scans")
+    assert api.json("GET", "/v1/tables/scans")["sample"]["seed"] == scans["sample"]["seed"]
+
+
+def check_tokens(api: Api, told: dict) -> None:
+    assert answer(replace(api, token=told["tokens"]["ana"]["token"]), "SELECT 1 AS n") == [{"n": 1}]
+    for user, status in [("ana", 403), ("gone", 401)]:
+        with pytest.raises(RefusedError) as refusal:
+            replace(api, token=told["tokens"][user]["token"]).json("GET", "/v1/tokens")
+        assert refusal.value.status == status
+
+
+def check_ended_jobs(api: Api, told: dict) -> None:
+    jobs = told["jobs"]
+    assert set(jobs.values()) <= {job["job"] for job in api.json("GET", "/v1/jobs")}
+    for kind, job in jobs.items():
+        assert_has_all_of(list(api.watch(job))[-1], told["endings"][kind])
+    assert api.result(jobs["long"])["id"].to_pylist() == list(range(ROWS))
+    assert api.submit(TOTALS.format("csv_parcels"), idempotency_key="small") == jobs["small"]
+    assert_has_all_of(next(api.watch(jobs["receipt"]))["plan"], told["plan"])
+
+
+def check_stream(api: Api, told: dict) -> None:
+    total = 130
+    send(api, range(LOGGED, total))
+    wait_until(lambda: tabled(api) == total + 1, "the records are in the table")
+    found = answer(api, "SELECT id, _timing FROM scans ORDER BY id")
+    assert found == [{"id": number, "_timing": "on_time"} for number in range(total)]
+    assert answer(api, "SELECT count(*) AS n FROM scans_rejected") == [{"n": 1}]
+
+    tens = [range(first, first + 10) for first in range(0, 100, 10)]
+    expected = [{"n": 10, "ids": sum(ids), "doors": sum(number % 7 for number in ids)} for ids in tens]
+    published, error = windows(api, "busy", len(expected), 120)
+    assert (error, [window["rows"][0] for window in published]) == (None, expected)
+    for now, before in zip(published, told["windows"], strict=False):
+        assert_has_all_of(now, before)
+    assert answer(api, "SELECT n, ids, doors FROM busy WHERE window_seq <= 10 ORDER BY window_seq") == expected
+
+    # A stored query keeps its meaning, also in the windows that this build closes.
+    stamps = [datetime.fromtimestamp(FIRST_S + ids[0], UTC).strftime("%Y-%m-%dT%H:%M:%S") for ids in tens]
+    published, error = windows(api, "stamps", len(stamps), 120)
+    assert (error, [window["rows"] for window in published]) == (None, [[{"stamp": it, "n": 1}] for it in stamps])
+
+
+@pytest.mark.parametrize("is_killed", [False, True], ids=["undisturbed", "killed"])
+@pytest.mark.parametrize("commit", COMMITS)
+def test_a_stopped_cluster_opens_whole(tmp_path, commit, is_killed):
+    with unpacked(commit, tmp_path) as (nodes, told):
+        if is_killed:
+            kill_once_it_has_raised_the_format(nodes)
+        api = nodes.start("a")
+        for check in (check_tables, check_tokens, check_ended_jobs, check_stream):
+            check(api, told)
+        log = (tmp_path / "a.log").read_text()
+        assert not [line for line in log.splitlines() if "cannot decode" in line or "damaged" in line]
+
+
+@pytest.mark.parametrize("stored", [[3], [100, 100]], ids=["older", "later"])
+def test_a_cluster_of_an_unknown_format_is_refused_and_left_as_it_is(tmp_path, stored):
+    with running_etcd(tmp_path / "etcd") as etcd, Nodes(tmp_path, etcd=etcd.endpoints) as nodes:
+        nodes.start("a")
+        nodes.stop("a")
+        (key,) = (key.encode() for key in etcd.stored_keys() if key.endswith("/format"))
+        etcd.put({key: bytes(stored)})
+        before = etcd.entries()
+
+        assert nodes.start("a") is None
+        assert f"this cluster's records are in format {stored[0]}" in (tmp_path / "a.log").read_text()
+        assert etcd.entries() == before
