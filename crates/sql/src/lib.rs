@@ -75,7 +75,7 @@ pub use self::bad_records::skipped_in_whole_tables;
 pub use self::continuous::{JoinedRows, KEY_COLUMN, table_of_a_window};
 use self::execution::program;
 use self::language::{Query, Syntax};
-pub use self::language::{Tables, WINDOWED, WindowCall, check_inlining, costly_calls, type_limiter};
+pub use self::language::{Tables, WINDOWED, WindowCall, check_inlining, costly_calls, type_limiter, walk};
 use self::operators::ScanPath;
 use self::planning::sizing;
 pub use self::receipt::plan_receipt;

@@ -10,13 +10,13 @@ use datafusion::common::{Column, Result, Span};
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::planner::SqlToRel;
 use datafusion::sql::sqlparser::ast::{
-    Expr, Ident, Query, Select, SelectItem, Spanned, Statement, TableFactor, Visit, VisitMut, Visitor, VisitorMut,
-    visit_expressions_mut,
+    Expr, Ident, Query, Select, SelectItem, Spanned, Statement, TableFactor, Visitor, VisitorMut,
 };
 use datafusion::sql::sqlparser::tokenizer;
 
 use super::catalog::Catalog;
 use super::unknown_names::{self, unknown_name};
+use super::walk::{visit_expressions_mut, walk, walk_mut};
 use super::{aggregates, ambiguity, group_by, macros, ordering, replace, scopes, subquery_names, text_limits, using};
 use crate::error::Error;
 
@@ -43,7 +43,7 @@ pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<Logica
         }
         let error = outcome.as_ref().err().filter(|_| uses < MAX_USES);
         let unknown = error.and_then(|error| unknown_names::locate(error, &statement, catalog));
-        let found = unknown.and_then(|place| Visit::visit(&statement, &mut FindAlias(place)).break_value());
+        let found = unknown.and_then(|place| walk(&statement, &mut FindAlias(place)).break_value());
         let Some(alias_use) = found else {
             let plan = ordering::fix_hidden_columns(outcome?)?;
             replace::check(&statement, &plan, catalog)?;
@@ -116,7 +116,7 @@ impl AliasUse {
                 ControlFlow::Continue(())
             }
         }
-        let _ = VisitMut::visit(&mut statement, &mut Probe(self));
+        let _ = walk_mut(&mut statement, &mut Probe(self));
         let error = SqlToRel::new(catalog).sql_statement_to_plan(statement).err();
         let probed = Span::try_from_sqlparser_span(self.name.span);
         let failure = error.as_ref().and_then(unknown_name).filter(|(place, _)| Some(*place) == probed);
@@ -159,9 +159,9 @@ impl Visitor for FindAlias {
 
     fn post_visit_select(&mut self, select: &Select) -> ControlFlow<AliasUse> {
         let mut search = FindName { place: self.0, depth: 0, name: None, inner_tables: HashSet::new() };
-        let holder = select.projection.iter().position(|item| item.visit(&mut search).is_break());
+        let holder = select.projection.iter().position(|item| walk(item, &mut search).is_break());
         if holder.is_none() {
-            let _ = Visit::visit(&select.selection, &mut search);
+            let _ = walk(&select.selection, &mut search);
         }
         let Some((name, is_in_subquery)) = search.name else { return ControlFlow::Continue(()) };
         for item in &select.projection[..holder.unwrap_or(select.projection.len())] {

@@ -8,19 +8,18 @@ use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::sql::planner::SqlToRel;
-use datafusion::sql::sqlparser::ast::{
-    self, Query, Select, SelectItem, Statement, TableFactor, Visit, Visitor, visit_expressions_mut,
-};
+use datafusion::sql::sqlparser::ast::{self, Query, Select, SelectItem, Statement, TableFactor, Visitor};
 use datafusion::sql::sqlparser::tokenizer::Span;
 
 use super::catalog::Catalog;
+use super::walk::{visit_expressions_mut, walk};
 use super::{macros, scopes};
 use crate::error::Error;
 
 /// Returns the statement's unoptimised plan unchanged, unless it may have such a reference.
 pub(super) fn check(statement: &Statement, plan: LogicalPlan, catalog: &Catalog) -> Result<LogicalPlan> {
     let mut bare = BareNames::default();
-    let _ = statement.visit(&mut bare);
+    let _ = walk(statement, &mut bare);
     if bare.places.is_empty() {
         return Ok(plan);
     }

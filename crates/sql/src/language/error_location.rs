@@ -5,8 +5,10 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, Spanned, Statement, Value, visit_expressions_mut};
+use datafusion::sql::sqlparser::ast::{Expr, Spanned, Statement, Value};
 use datafusion::sql::sqlparser::tokenizer::Span;
+
+use super::walk::visit_expressions_mut;
 
 /// The most expressions to try, since each try plans the whole query.
 const CANDIDATES_MAX: usize = 64;

@@ -3,11 +3,10 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, Select, SelectItem, Value, visit_expressions, visit_expressions_mut,
-};
+use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr, Select, SelectItem, Value};
 
 use super::rows::is_row;
+use super::walk::{visit_expressions, visit_expressions_mut};
 use super::{aggregates, macros};
 use crate::error::{Error, Result};
 

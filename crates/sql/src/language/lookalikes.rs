@@ -3,11 +3,10 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Select, visit_expressions, visit_expressions_mut,
-};
+use datafusion::sql::sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Select};
 
 use super::macros;
+use super::walk::{visit_expressions, visit_expressions_mut};
 use crate::error::Result;
 
 /// An expression's text without casts, brackets and tables.

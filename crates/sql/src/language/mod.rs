@@ -69,6 +69,7 @@ mod times;
 mod unknown_names;
 mod untyped_text;
 mod using;
+pub mod walk;
 mod windows;
 
 use std::sync::Arc;

@@ -8,9 +8,10 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Query, SelectItem, SetExpr, Spanned,
-    TableAlias, TableFactor, TableWithJoins, UnaryOperator, Value, VisitMut, visit_expressions_mut,
+    TableAlias, TableFactor, TableWithJoins, UnaryOperator, Value, VisitMut,
 };
 
+use super::walk::visit_expressions_mut;
 use super::{macros, text_limits, using};
 use crate::error::{Error, Result};
 

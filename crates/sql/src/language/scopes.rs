@@ -8,9 +8,10 @@ use std::ops::ControlFlow;
 use datafusion::common::{Column, DataFusionError, SchemaError};
 use datafusion::sql::sqlparser::ast::{
     Expr, Ident, OrderBy, Query, Select, SelectItem, SetExpr, Statement, TableAlias, TableFactor, TableWithJoins,
-    VisitMut, VisitorMut,
+    VisitorMut,
 };
 
+use super::walk::walk_mut;
 use super::{shadowing, using};
 
 /// The query's own names are in lower case, so none begins with this.
@@ -84,7 +85,7 @@ pub(super) fn name_subqueries(tables: &mut TableWithJoins, prefix: &str, named: 
 
 /// Calls a function with each `SELECT`, and with the `ORDER BY` that is its own.
 pub(super) fn for_each_select(statement: &mut Statement, visit: impl FnMut(&mut Select, Option<&mut OrderBy>)) {
-    let _ = statement.visit(&mut Selects(visit));
+    let _ = walk_mut(statement, &mut Selects(visit));
 }
 
 struct Selects<F>(F);

@@ -8,11 +8,12 @@ use std::ops::ControlFlow;
 use datafusion::common::Column;
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, GroupByExpr, Ident, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, TableFactor, Value,
-    Visit, VisitMut, Visitor, VisitorMut, visit_expressions,
+    Visit, Visitor, VisitorMut,
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
 use super::lookalikes::outline;
+use super::walk::{visit_expressions, walk, walk_mut};
 use super::{aggregates, macros, syntax, using};
 
 /// The prefix of the columns that only hold a sort's keys. The query's own names are in lower case.
@@ -93,7 +94,7 @@ fn changed_keys(
     for (place, key) in keys.iter().map(|key| &key.expr).enumerate() {
         let mut rewritten = key.clone();
         if !matches!(bare(key), Expr::Identifier(_)) && (!is_distinct || is_shown(&(uses.spell)(key))) {
-            let _ = VisitMut::visit(&mut rewritten, &mut uses);
+            let _ = walk_mut(&mut rewritten, &mut uses);
         }
         let is_namesake = |part: &Expr| matches!(part, Expr::CompoundIdentifier(path) if path.last().is_some_and(|it| uses.aliases.contains(&it.value)));
         let is_qualified = is_namesake(key) || uses.keys.is_none() && has_part(key, is_namesake);
@@ -247,7 +248,7 @@ fn has_aggregate(syntax: &impl Visit) -> bool {
             if self.subqueries == 0 && is_aggregate(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         }
     }
-    syntax.visit(&mut Search { subqueries: 0 }).is_break()
+    walk(syntax, &mut Search { subqueries: 0 }).is_break()
 }
 
 fn has_part(syntax: &impl Visit, is_wanted: impl Fn(&Expr) -> bool) -> bool {

@@ -8,12 +8,10 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use datafusion::common::{DataFusionError, SchemaError};
-use datafusion::sql::sqlparser::ast::{
-    Expr, Query, SetExpr, Statement, TableFactor, Visit, VisitMut, Visitor, VisitorMut, visit_expressions,
-    visit_expressions_mut,
-};
+use datafusion::sql::sqlparser::ast::{Expr, Query, SetExpr, Statement, TableFactor, Visitor, VisitorMut};
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
+use super::walk::{visit_expressions, visit_expressions_mut, walk, walk_mut};
 use super::{macros, syntax};
 use crate::error::{Error, Result};
 
@@ -23,11 +21,11 @@ const TAG: &str = "'SUBQUERY";
 /// that it can still be matched with the sort key.
 pub(super) fn rename_in_sort_keys(query: &mut Query) -> Result<()> {
     let mut subqueries = SortedBy::default();
-    let _ = Visit::visit(query, &mut subqueries);
+    let _ = walk(query, &mut subqueries);
     if subqueries.numbers.is_empty() {
         return Ok(());
     }
-    VisitMut::visit(query, &mut subqueries).break_value().map_or(Ok(()), Err)
+    walk_mut(query, &mut subqueries).break_value().map_or(Ok(()), Err)
 }
 
 #[derive(Default)]

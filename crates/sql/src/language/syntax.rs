@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use datafusion::sql::parser;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{
-    self, Expr, Ident, JoinOperator, Select, SelectItem, SetExpr, Spanned, TableFactor, Value, VisitMut, VisitorMut,
+    self, Expr, Ident, JoinOperator, Select, SelectItem, SetExpr, Spanned, TableFactor, Value, VisitorMut,
     WildcardAdditionalOptions,
 };
 use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect};
@@ -16,6 +16,7 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
 
 use super::allowed::ONLY_QUERIES;
+use super::walk::walk_mut;
 use super::{
     WindowCall, allowed, conversion, group_by, lookalikes, macros, numeric, rows, set_operations, subquery_names,
     text_limits, using, windows,
@@ -109,7 +110,7 @@ impl Syntax {
         let mut query = parse_query(&DuckDbDialect, sql)?;
         allowed::check(&query)?;
         let mut normalizer = Normalizer::default();
-        if let ControlFlow::Break(error) = query.visit(&mut normalizer) {
+        if let ControlFlow::Break(error) = walk_mut(&mut query, &mut normalizer) {
             return Err(error);
         }
         numeric::casts_into_calls(&mut query)?;

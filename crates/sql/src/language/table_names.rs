@@ -5,10 +5,11 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     Expr, Ident, ObjectNamePart, Select, SelectItem, SelectItemQualifiedWildcardKind, Statement, TableAlias,
-    TableFactor, VisitMut, VisitorMut,
+    TableFactor, VisitorMut,
 };
 
 use super::using;
+use super::walk::walk_mut;
 
 /// The query's own names are in lower case, so none begins with this.
 const PREFIX: &str = "TABLE_";
@@ -16,8 +17,8 @@ const PREFIX: &str = "TABLE_";
 /// Gives every table an alias with [`PREFIX`], and qualifies columns with that.
 pub(super) fn set_apart(statement: &mut Statement) {
     let mut tables = Tables(HashSet::new());
-    let _ = statement.visit(&mut tables);
-    let _ = statement.visit(&mut Qualifiers(tables.0));
+    let _ = walk_mut(statement, &mut tables);
+    let _ = walk_mut(statement, &mut Qualifiers(tables.0));
 }
 
 fn rename(table: &mut Ident) {

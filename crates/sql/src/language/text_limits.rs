@@ -17,6 +17,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use super::plan_limits::check_fixed_size;
+use super::walk::walk;
 use crate::error::{Error, Result};
 
 /// The stored plan includes the text, and etcd accepts 1.5 MiB at most.
@@ -80,7 +81,7 @@ pub(super) fn check_tree(tree: &impl Visit) -> Result<()> {
 /// Counts the expressions in a tree, or fails if it exceeds a limit.
 pub(super) fn terms(tree: &impl Visit) -> Result<usize> {
     let mut measure = Measure::default();
-    tree.visit(&mut measure).break_value().map_or(Ok(measure.size.terms), Err)
+    walk(tree, &mut measure).break_value().map_or(Ok(measure.size.terms), Err)
 }
 
 fn check(count: usize, max: usize, things: &str) -> ControlFlow<Error> {

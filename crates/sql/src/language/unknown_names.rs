@@ -11,11 +11,12 @@ use datafusion::common::{Column, DFSchema, DataFusionError, Diagnostic, Result, 
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawScalarExpr};
 use datafusion::logical_expr::{ExprSchemable, ScalarUDF};
 use datafusion::sql::planner::SqlToRel;
-use datafusion::sql::sqlparser::ast::{Expr, Statement, visit_expressions_mut};
+use datafusion::sql::sqlparser::ast::{Expr, Statement};
 
 use super::catalog::Catalog;
 use super::kernel::stand_in;
 use super::macros;
+use super::walk::visit_expressions_mut;
 
 /// A query cannot name this function, since its names are in lower case.
 const CHECKED: &str = "CHECKED_NAME";

@@ -10,11 +10,12 @@ use datafusion::common::Column;
 use datafusion::sql::sqlparser::ast::{
     ExcludeSelectItem, Expr, Ident, JoinConstraint, JoinOperator, ObjectName, OrderBy, Query, ReplaceSelectElement,
     ReplaceSelectItem, Select, SelectItem, SelectItemQualifiedWildcardKind, SetExpr, Spanned, TableFactor,
-    TableWithJoins, VisitMut, VisitorMut, WildcardAdditionalOptions,
+    TableWithJoins, VisitorMut, WildcardAdditionalOptions,
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 
 use super::syntax::parse_query;
+use super::walk::walk_mut;
 use super::{macros, scopes};
 use crate::error::{Error, Result};
 
@@ -49,7 +50,7 @@ fn spell_out_in(body: &mut SetExpr, order: Option<&mut OrderBy>, named: &mut usi
         return Ok(());
     }
     shared.name_columns_of(select);
-    let _ = select.visit(&mut shared);
+    let _ = walk_mut(select, &mut shared);
     shared.replace_in_stars(select);
     // `ORDER BY` looks first at the columns of the answer.
     let is_shown = |name: &String| {
@@ -57,7 +58,7 @@ fn spell_out_in(body: &mut SetExpr, order: Option<&mut OrderBy>, named: &mut usi
         has_star || select.projection.iter().any(is_it)
     };
     shared.columns.retain(|name, _| !is_shown(name));
-    let _ = order.map(|order| order.visit(&mut shared));
+    let _ = order.map(|order| walk_mut(order, &mut shared));
     Ok(())
 }
 
@@ -140,7 +141,7 @@ pub(super) fn speller(select: &Select) -> impl FnMut(&Expr) -> Expr + use<> {
     let _ = select.from.iter().try_for_each(|tables| shared.find_in(tables, false));
     move |expr| {
         let mut spelled = expr.clone();
-        let _ = spelled.visit(&mut shared);
+        let _ = walk_mut(&mut spelled, &mut shared);
         spelled
     }
 }

@@ -7,9 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::ControlFlow::{self, Continue};
 
+use firstlight_sql::walk::{visit_expressions, walk_mut};
 use sqlparser::ast::{
     BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident, JoinOperator,
-    Query, Select, SelectItem, SetExpr, Statement, TableFactor, Value, VisitMut, VisitorMut, visit_expressions,
+    Query, Select, SelectItem, SetExpr, Statement, TableFactor, Value, VisitorMut,
 };
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::Parser;
@@ -36,7 +37,7 @@ pub(super) type ColumnsByTable = BTreeMap<String, BTreeSet<String>>;
 /// Rewrites `statement` in place, and returns the catalog tables that it still reads.
 pub(super) fn rewrite(statement: &mut Statement, snapshot: &CatalogSnapshot) -> Result<ColumnsByTable> {
     let mut rewriter = Rewriter { snapshot, tables: Vec::new(), columns: Vec::new() };
-    if let ControlFlow::Break(error) = statement.visit(&mut rewriter) {
+    if let ControlFlow::Break(error) = walk_mut(statement, &mut rewriter) {
         return Err(error);
     }
     let mut wanted = ColumnsByTable::new();

@@ -11,8 +11,9 @@ mod expressions;
 use std::fmt::Display;
 use std::ops::ControlFlow;
 
-use datafusion::sql::sqlparser::ast::{Expr, OrderByExpr, Query, Select, Spanned, TableFactor, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{Expr, OrderByExpr, Query, Select, Spanned, TableFactor, Visitor};
 
+use super::walk::walk;
 use crate::error::{Error, Result};
 
 pub(super) const ONLY_QUERIES: &str =
@@ -20,7 +21,7 @@ pub(super) const ONLY_QUERIES: &str =
 
 /// Checks a query as it was parsed, before any rewriting.
 pub(super) fn check(query: &Query) -> Result<()> {
-    query.visit(&mut AllowList).break_value().map_or(Ok(()), Err)
+    walk(query, &mut AllowList).break_value().map_or(Ok(()), Err)
 }
 
 /// Each check looks at one node, and leaves the node's children to the visit.

@@ -19,13 +19,13 @@ use datafusion::common::{Result, exec_err, plan_err};
 use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility};
 use datafusion::sql::sqlparser::ast::{
     self, ArrayElemTypeDef, CastKind, ExactNumberInfo, Expr, FunctionArguments, Ident, Query, Value,
-    visit_expressions_mut,
 };
 use firstlight_model::abridge;
 use firstlight_storage::tables::sql_type_name;
 
 pub(super) use self::operators::Operators;
 use super::casts::item_of;
+use super::walk::visit_expressions_mut;
 use super::{macros, text_limits};
 
 /// The least scale. A product of two such decimals still has 14 digits before the point.
