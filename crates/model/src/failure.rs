@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-/// An error, sorted by the one thing that the engine must know about it: whether trying elsewhere can help.
+/// An error, sorted by what the engine does about it. The kind is decided where the error arises, and never from its
+/// message, which may quote a user's text.
 ///
 /// The message is shown to the user as it is, so it says what happened, where, and what to do next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -10,58 +11,49 @@ pub enum Failure {
     /// The error would recur on any node: bad SQL, a corrupt input file, a sum that overflows.
     #[error("{0}")]
     Permanent(String),
-    /// A retry may succeed elsewhere or later: a full disk, a damaged spill, a store that did not answer.
+    /// A retry may succeed elsewhere or later: a full disk, a damaged spill, a request that got no answer.
+    ///
+    /// The kinds below may pass too, so decide on a retry by [`Failure::is_retryable`].
     #[error("{0}")]
     Transient(String),
-}
-
-/// Marks an outage. It is in the message, because failures pass through other libraries' errors as text.
-const OUTAGE: &str = "(the store may be away)";
-
-/// Signs that a store is there, and will go on refusing until somebody mends something.
-const REFUSALS: [&str; 16] = [
-    "No space left",
-    "quota exceeded",
-    "QuotaExceeded",
-    "File too large",
-    "File name too long",
-    "Permission denied",
-    "Operation not permitted",
-    "AccessControlException",
-    "NoSuchBucket",
-    "400 Bad Request",
-    "401 Unauthorized",
-    "403 Forbidden",
-    "405 Method Not Allowed",
-    "413 Payload Too Large",
-    "501 Not Implemented",
-    "507 Insufficient Storage",
-];
-
-impl Failure {
-    /// A transient failure of a store that all nodes use. It is an outage, unless `message` shows that the store is full
-    /// or denies this cluster access.
-    pub fn of_store(message: String) -> Failure {
-        let is_refusal = REFUSALS.iter().any(|sign| message.contains(sign));
-        Failure::Transient(if is_refusal || message.contains(OUTAGE) { message } else { format!("{message} {OUTAGE}") })
-    }
-
-    /// Whether a store is away, which says nothing against the job. Jobs wait for as long as that lasts.
-    pub fn is_outage(&self) -> bool {
-        matches!(self, Failure::Transient(message) if message.contains(OUTAGE))
-    }
+    /// A store that all nodes use is away, which says nothing against the job. Jobs wait for as long as that lasts.
+    #[error("{0} (the store may be away)")]
+    Outage(String),
+    /// An object in the shared store fails its checksums. Reading it again helps only once it has been written again.
+    #[error("{0}")]
+    Damaged(String),
 }
 
 /// A message may quote a value of any length, and is logged, sent between nodes, and stored in the job state.
 const MESSAGE_BYTES_MAX: usize = 8 << 10;
 
 impl Failure {
+    /// Whether the work may succeed elsewhere or later.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Failure::Permanent(_) => false,
+            Failure::Transient(_) | Failure::Outage(_) | Failure::Damaged(_) => true,
+        }
+    }
+
+    /// The same failure, for a caller to whom even a permanent one may pass.
+    pub fn into_retryable(self) -> Failure {
+        if self.is_retryable() { self } else { Failure::Transient(self.to_string()) }
+    }
+
+    /// A failure of the same kind, with the message that `reword` makes of this one's.
+    pub fn reworded(mut self, reword: impl FnOnce(String) -> String) -> Failure {
+        let (Failure::Permanent(message)
+        | Failure::Transient(message)
+        | Failure::Outage(message)
+        | Failure::Damaged(message)) = &mut self;
+        *message = reword(std::mem::take(message));
+        self
+    }
+
     /// The same failure, with a message that is short enough to log, send and store.
     pub fn abridged(self) -> Failure {
-        match self {
-            Failure::Permanent(message) => Failure::Permanent(abridge(message, MESSAGE_BYTES_MAX)),
-            Failure::Transient(message) => Failure::Transient(abridge(message, MESSAGE_BYTES_MAX)),
-        }
+        self.reworded(|message| abridge(message, MESSAGE_BYTES_MAX))
     }
 }
 

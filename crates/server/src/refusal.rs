@@ -29,7 +29,9 @@ impl From<Failure> for Refused {
     fn from(failure: Failure) -> Refused {
         match failure {
             Failure::Permanent(message) => Refused::new(StatusCode::BAD_REQUEST, message),
-            Failure::Transient(message) => Refused::new(StatusCode::SERVICE_UNAVAILABLE, message),
+            Failure::Transient(message) | Failure::Outage(message) | Failure::Damaged(message) => {
+                Refused::new(StatusCode::SERVICE_UNAVAILABLE, message)
+            }
         }
     }
 }

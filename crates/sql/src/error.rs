@@ -34,8 +34,8 @@ impl Error {
     pub(super) fn or_at(self, find: impl FnOnce() -> Option<tokenizer::Span>) -> Error {
         let placeless = match &self {
             Error::Engine(Failure::Permanent(why)) => Some(why.clone()),
-            // A transient failure is not the text's fault.
-            Error::Engine(Failure::Transient(_)) => None,
+            // No other failure is the text's fault.
+            Error::Engine(_) => None,
             Error::Query(error) => {
                 let first = error.iter().next().unwrap_or(error);
                 first.diagnostic().is_none_or(|diagnostic| diagnostic.span.is_none()).then(|| cause(first))

@@ -1,6 +1,6 @@
 //! Retries of operations that are safe to repeat. `backon` runs the loop; this module holds the policies.
 //!
-//! Only [`Failure::Transient`] is retried here. A deadline is checked between attempts and never cancels one, so the
+//! Only a [retryable](Failure::is_retryable) failure is retried here. A deadline is checked between attempts and never cancels one, so the
 //! caller always gets the outcome of the last attempt.
 
 use std::time::Duration;
@@ -26,15 +26,18 @@ pub async fn retry_transient_with<T, F>(policy: impl BackoffBuilder, attempt: im
 where
     F: Future<Output = Result<T, Failure>>,
 {
-    attempt.retry(policy).when(|failure| matches!(failure, Failure::Transient(_))).await
+    attempt.retry(policy).when(Failure::is_retryable).await
 }
 
-/// Repeats `attempt` for as long as it fails with an [outage](Failure::is_outage).
+/// Repeats `attempt` for as long as it fails with an [outage](Failure::Outage).
 pub async fn retry_outages<T, F>(attempt: impl FnMut() -> F) -> Result<T, Failure>
 where
     F: Future<Output = Result<T, Failure>>,
 {
-    attempt.retry(ConstantBuilder::new().with_delay(USUAL_PAUSE).without_max_times()).when(Failure::is_outage).await
+    attempt
+        .retry(ConstantBuilder::new().with_delay(USUAL_PAUSE).without_max_times())
+        .when(|failure| matches!(failure, Failure::Outage(_)))
+        .await
 }
 
 /// The policy of making at most `count` attempts in all, with no pause between them.

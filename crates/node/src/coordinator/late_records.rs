@@ -9,7 +9,6 @@ use std::sync::Arc;
 use firstlight_model::api::Event;
 use firstlight_model::stream::Micros;
 use firstlight_model::{Continuous, Cut, Failure};
-use firstlight_storage::shared::is_damage;
 use firstlight_storage::streams::Stream;
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -64,7 +63,7 @@ impl LateRecords {
             pin!(window_store::windows_after(self.records.store(), &self.job, &progress.published, seq - 1));
         match windows.next().await.map(|event| event?.decode()) {
             Some(Ok(Event::Window(window))) => Ok(Some(window.end.timestamp_micros())),
-            Some(Err(failure @ Failure::Transient(_))) if !is_damage(&failure) => Err(failure),
+            Some(Err(failure @ (Failure::Transient(_) | Failure::Outage(_)))) => Err(failure),
             _ => Ok(None),
         }
     }

@@ -241,8 +241,8 @@ impl CoordinatorRunner {
         // ends.
         loop {
             match retry_transient(check).await {
-                Err(Failure::Transient(why)) => {
-                    tracing::warn!(job = %job.id, why, "cannot check the tables' files yet")
+                Err(why) if why.is_retryable() => {
+                    tracing::warn!(job = %job.id, %why, "cannot check the tables' files yet")
                 }
                 outcome => return outcome,
             }

@@ -335,8 +335,8 @@ impl WindowDriver {
         F: Future<Output = Result<T, Failure>>,
     {
         let log = |failure: &Failure| {
-            if let Failure::Transient(why) = failure {
-                tracing::warn!(job = %self.job.id, why, "a continuous job is stalled; will try again");
+            if failure.is_retryable() {
+                tracing::warn!(job = %self.job.id, why = %failure, "a continuous job is stalled; will try again");
             }
         };
         retry_transient_with(std::iter::repeat(RETRY_PAUSE), || attempt().inspect_err(log)).await

@@ -9,7 +9,7 @@ use firstlight_compute::ArrowRows;
 use firstlight_model::Failure;
 use firstlight_model::api::Event;
 use firstlight_protocol::Published;
-use firstlight_storage::shared::{FrameReader, SharedStore, is_damage};
+use firstlight_storage::shared::{FrameReader, SharedStore};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -106,7 +106,7 @@ impl MoreRows {
             None => self.rest.get_mut().next().await,
         };
         // A reply that has begun can only be cut short. The note lets whichever node the client tries next say why.
-        if frame.as_ref().is_err_and(is_damage) {
+        if matches!(frame, Err(Failure::Damaged(_))) {
             let (store, key) = &*self.damage_note;
             store.put(key, Bytes::new()).await?;
         }

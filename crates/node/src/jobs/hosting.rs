@@ -23,7 +23,7 @@ use firstlight_compute::windows::PaneProgram;
 use firstlight_model::{Code, Commands, Failure, JobId, Plan, Source, UserProgram, Work};
 use firstlight_programs::{Files, Host, Reader, Registry, Setup};
 use firstlight_sql::{Request, Tables};
-use firstlight_storage::shared::{SharedStore, is_damage};
+use firstlight_storage::shared::SharedStore;
 use firstlight_storage::tables::Table;
 use futures::{Stream, StreamExt};
 use tokio::runtime::Handle;
@@ -278,7 +278,7 @@ impl Host for JobHost {
     fn sound_input(&self, role: &str) -> Result<Option<Vec<Bytes>>, Failure> {
         let key = format!("{}/{role}", sound_inputs_prefix(self.job));
         match budget::block_on(&self.runtime, self.store.unless_away(self.store.get(&key))) {
-            Err(failure) if is_damage(&failure) => Ok(None),
+            Err(Failure::Damaged(_)) => Ok(None),
             stored => stored?.map(|bytes| decode(&bytes)).transpose(),
         }
     }

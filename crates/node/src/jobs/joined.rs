@@ -17,7 +17,7 @@ use bytes::Bytes;
 use firstlight_compute::budget;
 use firstlight_model::{BlockId, Failure, Plan};
 use firstlight_sql::JoinedRows;
-use firstlight_storage::shared::{SharedStore, is_damage};
+use firstlight_storage::shared::SharedStore;
 use firstlight_storage::tables::{BlockRows, Table};
 use tokio::runtime::Handle;
 
@@ -54,7 +54,7 @@ pub(super) fn reading_copy(store: &SharedStore, plan: &Plan, table: &Table) -> A
     let (store, runtime, prefix) = (store.clone(), Handle::current(), prefix_of(plan, table));
     let read = move |block: BlockId, columns: &[usize]| {
         let frames = match runtime.block_on(frames_of(&store, &format!("{prefix}/{block}"))) {
-            Err(failure) if is_damage(&failure) => return Ok(None),
+            Err(Failure::Damaged(_)) => return Ok(None),
             frames => frames?,
         };
         let [copied, batches @ .., skipped_records] = &frames[..] else { return Ok(None) };

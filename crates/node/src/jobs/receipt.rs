@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use firstlight_model::api::PlanReceipt;
 use firstlight_model::{Failure, PinnedTable, Plan};
-use firstlight_storage::shared::is_damage;
 
 use super::job::Job;
 use super::loader::ProgramLoader;
@@ -69,7 +68,7 @@ impl ProgramLoader {
 /// Turns a failure that no retry would mend into `None`.
 fn unless_lost<T>(outcome: Result<Option<T>, Failure>) -> Result<Option<T>, Failure> {
     match outcome {
-        Err(failure @ Failure::Transient(_)) if !is_damage(&failure) => Err(failure),
+        Err(failure @ (Failure::Transient(_) | Failure::Outage(_))) => Err(failure),
         outcome => Ok(outcome.unwrap_or(None)),
     }
 }

@@ -8,7 +8,7 @@
 //! state names the epoch, so an object that a deposed coordinator wrote is never read.
 
 use firstlight_model::{Failure, JobId};
-use firstlight_storage::shared::{SharedStore, is_damage};
+use firstlight_storage::shared::SharedStore;
 
 use crate::cluster::records::{JobRecords, result_prefix, rows_prefix};
 use crate::jobs::event::{Delivery, EncodedEvent, MoreRows};
@@ -47,7 +47,7 @@ pub(crate) async fn load(records: &JobRecords, job: &Job, epoch: u32) -> Result<
     let store = records.store();
     match open(store, job, epoch).await {
         Ok(large) if large.more_rows.is_some() && store.get(&damage_note(job)).await?.is_some() => {}
-        Err(failure) if is_damage(&failure) => {}
+        Err(Failure::Damaged(_)) => {}
         outcome => return outcome,
     }
     // A second read, of all of it, tells damage in the store from damage on the way here.
@@ -58,7 +58,7 @@ pub(crate) async fn load(records: &JobRecords, job: &Job, epoch: u32) -> Result<
         {}
         open(store, job, epoch).await
     };
-    checked.await.map_err(|failure| match is_damage(&failure) {
+    checked.await.map_err(|failure| match matches!(failure, Failure::Damaged(_)) {
         true => {
             Failure::Permanent(format!("the result of job {} is damaged in the store; run the query again", job.id))
         }

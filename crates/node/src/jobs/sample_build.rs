@@ -27,7 +27,7 @@ use bytes::Bytes;
 use chrono::Utc;
 use firstlight_compute::{ArrowRows, Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, Result, budget};
 use firstlight_model::{BlockId, Chunk, EXTREME_LEVEL, Failure, JobId, Level, Options, Plan, Scan, StageGraph, Work};
-use firstlight_storage::shared::{SharedStore, is_damage};
+use firstlight_storage::shared::SharedStore;
 use firstlight_storage::tables::{
     Census, Sample, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen, Table, Tally, Thresholds,
 };
@@ -105,7 +105,7 @@ pub(crate) fn sources_of(table: &Table, scan: &Scan) -> Vec<BlockId> {
 /// The files that a finished build has written, and its census. `None` if their list is lost, or has an older form.
 pub(crate) async fn files_of(store: &SharedStore, build: JobId) -> Result<Option<(Vec<SampleFile>, Census)>> {
     match store.get(&list_key(build)).await {
-        Err(failure) if is_damage(&failure) => Ok(None),
+        Err(Failure::Damaged(_)) => Ok(None),
         list => Ok(list?.and_then(|list| decode(&list).ok())),
     }
 }

@@ -72,13 +72,13 @@ impl Followers {
         };
         self.lifecycle.spawn(async move {
             tokio::select! {
-                () = events.closed() => {}
-                outcome = follower.run(start) => match outcome {
-                    Ok(last_event) => drop(events.send(last_event).await),
-                    Err(Failure::Permanent(why)) => drop(events.send(error_event(&why).into()).await),
-                    Err(Failure::Transient(why)) => tracing::warn!(why, "gave up a client's stream"),
-                }
-            }
+                            () = events.closed() => {}
+                            outcome = follower.run(start) => match outcome {
+                                Ok(last_event) => drop(events.send(last_event).await),
+                                Err(why) if why.is_retryable() => tracing::warn!(%why, "gave up a client's stream"),
+            Err(why) => drop(events.send(error_event(&why.to_string()).into()).await),
+                            }
+                        }
         });
         receiver
     }

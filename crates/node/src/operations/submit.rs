@@ -233,7 +233,7 @@ impl Submitter {
             created.and_then(|created| hinted.map(|()| created))
         };
         let outcome = retry_briefly(store).await;
-        if let Err(Failure::Transient(_)) = outcome {
+        if outcome.as_ref().is_err_and(Failure::is_retryable) {
             self.runner.lifecycle.spawn(hint_if_planned(self.records.clone(), id, me));
         }
         outcome
@@ -260,7 +260,7 @@ async fn hint_if_planned(records: Arc<JobRecords>, job: JobId, me: NodeId) {
         let is_waiting = records.plan_without_text(job).await?.is_some() && records.ended_job(job).await?.is_none();
         if is_waiting { records.hint(job, None, me).await } else { Ok(()) }
     };
-    while let Err(Failure::Transient(_)) = attempt().await {
+    while attempt().await.is_err_and(|failure| failure.is_retryable()) {
         sleep(HINT_RETRY_PAUSE).await;
     }
 }

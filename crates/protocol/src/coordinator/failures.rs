@@ -47,7 +47,7 @@ impl TaskFailures {
             if !is_current {
                 continue;
             }
-            let is_outage = failure.is_outage();
+            let is_outage = matches!(failure, Failure::Outage(_));
             if !is_outage && self.last_counted.is_none_or(|last| now - last >= TASK_FAILURE_SPACING) {
                 self.last_counted = Some(now);
                 state.task_failures += 1;
@@ -56,11 +56,11 @@ impl TaskFailures {
             match failure {
                 Failure::Permanent(why) => return Err(why),
                 // The node may be alone in not reaching the store, but if it is not, it must soon be trusted again.
-                Failure::Transient(_) if is_outage => peers.exclude_briefly(now, node, Reason::TaskFailed),
-                Failure::Transient(why) if is_out_of_tries => {
+                Failure::Outage(_) => peers.exclude_briefly(now, node, Reason::TaskFailed),
+                Failure::Transient(why) | Failure::Damaged(why) if is_out_of_tries => {
                     return Err(format!("gave up after {TASK_FAILURES_MAX} tries: {why}"));
                 }
-                Failure::Transient(_) => peers.exclude(now, node, Reason::TaskFailed),
+                Failure::Transient(_) | Failure::Damaged(_) => peers.exclude(now, node, Reason::TaskFailed),
             }
             match task {
                 Task::MapTask(id) => {
@@ -109,12 +109,13 @@ mod tests {
 
     #[test]
     fn an_outage_of_a_store_is_retried_for_as_long_as_it_lasts_and_a_full_store_is_not() {
-        for (why, fails) in [("503 Service Unavailable", false), ("No space left on device", true)] {
+        let outage = Failure::Outage("503 Service Unavailable".to_owned());
+        for (why, fails) in [(outage, false), (Failure::Transient("No space left on device".to_owned()), true)] {
             let (mut writer, mut peers) = (stored_writer(&batch_spec()), peers());
             let (mut failures, mut recovery) = (TaskFailures::default(), Recovery::new(at(0), false));
             let has_failed = (1..100).any(|number| {
                 let (now, task) = (at(number * 45_000), writer.state().reduce_tasks[1]);
-                let failed = TaskFailure { task: Task::ReduceTask(task), failure: Failure::of_store(why.to_owned()) };
+                let failed = TaskFailure { task: Task::ReduceTask(task), failure: why.clone() };
                 peers.on_report(now, task.node, Report { number, task_failures: vec![failed], ..Report::default() });
                 failures.retry(now, &mut writer, &mut peers, &mut recovery).is_err()
             });

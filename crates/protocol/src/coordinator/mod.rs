@@ -174,7 +174,7 @@ impl Coordinator {
         match verdict {
             Ok(_) if self.writer.state().commit.complete => self.termination.end_with(Ending::Finished),
             Ok(verdict) => self.on_answered(now, effort, verdict),
-            Err(Failure::Transient(_)) if self.failures.take_answer_retry() => self.reduce_again(now),
+            Err(failure) if failure.is_retryable() && self.failures.take_answer_retry() => self.reduce_again(now),
             Err(failure) => self.fail(failure.to_string()),
         }
     }

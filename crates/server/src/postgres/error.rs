@@ -97,7 +97,9 @@ impl From<Failure> for Error {
     fn from(failure: Failure) -> Error {
         match failure {
             Failure::Permanent(message) => Error::from_message(message, code::SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION),
-            Failure::Transient(message) => Error::new(code::CANNOT_CONNECT_NOW, message),
+            Failure::Transient(message) | Failure::Outage(message) | Failure::Damaged(message) => {
+                Error::new(code::CANNOT_CONNECT_NOW, message)
+            }
         }
     }
 }

@@ -74,7 +74,7 @@ fn range_over(side: &LogicalPlan, of: impl FnOnce(Arc<LogicalPlan>) -> Result<Ag
             Ok(ranges.fold(ValueRange::EMPTY, ValueRange::hull))
         }
         // A fault must not change an interval. But if the rows themselves fail, it is for the join to say so.
-        Err(transient @ Failure::Transient(_)) => Err(Error::Engine(transient)),
+        Err(failure) if failure.is_retryable() => Err(Error::Engine(failure)),
         Err(_) => Ok(ValueRange::ANY),
     }
 }

@@ -1,7 +1,7 @@
 //! Object stores: S3 and HDFS, as `s3://BUCKET/PATH` and `hdfs://NAMENODE/PATH`.
 //!
 //! Invariant: whatever a store does, every call here returns. It succeeds, or fails with [`Failure::Permanent`] if a
-//! retry cannot help, or with [`Failure::Transient`] once the store's [gate](firstlight_gate) has given up. Nothing
+//! retry cannot help, or with a retryable failure once the store's [gate](firstlight_gate) has given up. Nothing
 //! else in this crate retries or hedges a request to a store.
 //!
 //! A process has one client for each store, and one runtime that serves them all. Both are created on first use.
@@ -10,6 +10,7 @@ mod cache;
 mod clients;
 mod listing;
 mod name_node;
+mod refusal;
 mod s3;
 mod tasks;
 mod upload;
@@ -30,6 +31,8 @@ pub use self::cache::DiskCache;
 use self::clients::StoreClient;
 pub use self::clients::{gate_statistics, is_backed_up, probe, unanswering_stores};
 pub(crate) use self::name_node::Stamp;
+use self::refusal::Refusal;
+pub(crate) use self::refusal::refusal_or_outage;
 use self::tasks::{RUNTIME, urgency};
 pub(crate) use self::tasks::{WAIT_CHECK_PERIOD, blocking, check_wait, detach, start, wait, wait_on};
 pub use self::tasks::{set_wait_check, with_urgency};
@@ -166,7 +169,7 @@ impl Address {
         }
         let attempt = |_server| async {
             match attempt().await {
-                Err(failure @ Failure::Transient(_)) => Outcome::Failed(failure),
+                Err(failure) if failure.is_retryable() => Outcome::Failed(failure),
                 answer => Outcome::Answered(answer),
             }
         };
@@ -178,24 +181,23 @@ impl Address {
     /// Classifies a store's error as permanent or transient, and adds advice.
     pub(crate) fn failure(&self, verb: &str, error: Error) -> Failure {
         let message = format!("cannot {verb} {self}: {error}");
-        let says = |signs: &[&str]| signs.iter().any(|sign| format!("{error:?}").contains(sign));
-        // `object_store` has typed errors for only some requests, so the text is searched too. The IP address is the
-        // instance metadata service, which is tried when there are no credentials.
-        if matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
-            || says(&["status: 401", "status: 403", "AccessControlException", "169.254.169.254"])
-        {
+        let refusal = Refusal::behind(&error);
+        // With no credentials, the library tries the instance metadata service. Only its address shows that.
+        if refusal == Some(Refusal::Denied) || format!("{error:?}").contains("169.254.169.254") {
             Failure::Permanent(format!("{message}; check the credentials in each node's environment"))
         } else if is_misconfigured(&error) {
             Failure::Permanent(format!(
                 "{message}; give AWS_CA_BUNDLE for a private authority, or AWS_ALLOW_HTTP=true for plain text"
             ))
-        } else if matches!(error, Error::NotFound { .. } | Error::InvalidPath { .. }) || says(&["NoSuchBucket"]) {
+        } else if matches!(error, Error::NotFound { .. } | Error::InvalidPath { .. })
+            || refusal == Some(Refusal::NoSuchBucket)
+        {
             Failure::Permanent(format!("{message}; check the path"))
         } else if verb == "read" {
             // A store may be unable to serve just this object. Only a probe can tell that from an outage.
             Failure::Transient(message)
         } else {
-            Failure::of_store(message)
+            refusal_or_outage(message, &error)
         }
     }
 
@@ -203,7 +205,7 @@ impl Address {
     pub(crate) async fn diagnose(&self, failure: Failure) -> Failure {
         match failure {
             Failure::Transient(why) if self.is_away() && !probe(&self.client.url, PROBE_TIMEOUT).await => {
-                Failure::of_store(why)
+                Failure::Outage(why)
             }
             failure => failure,
         }
@@ -242,7 +244,9 @@ pub async fn outlasting_outages<T, Attempt: Future<Output = Result<T, Failure>>>
     let mut has_answered_probe = false;
     loop {
         let outcome = attempt().await;
-        let (Err(Failure::Transient(why)), Some(address)) = (&outcome, address.filter(|it| it.is_away())) else {
+        let (Err(Failure::Transient(why) | Failure::Outage(why)), Some(address)) =
+            (&outcome, address.filter(|it| it.is_away()))
+        else {
             return outcome;
         };
         // A store also seems away if all that it is asked for is one object that it cannot serve. A probe tells the two

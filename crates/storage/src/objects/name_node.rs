@@ -119,7 +119,7 @@ impl NameNodes {
                     self.first_to_try.store(place, Relaxed);
                     return Ok(reply);
                 }
-                Err(error) if error.to_string().contains("AccessControlException") => return Err(error),
+                Err(error) if super::Refusal::behind(&error) == Some(super::Refusal::Denied) => return Err(error),
                 Err(error) => failure = error,
             }
         }

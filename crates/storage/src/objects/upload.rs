@@ -40,7 +40,7 @@ impl Upload {
         wait(async move {
             sink.shutdown().await.map_err(|error| match error.downcast() {
                 Ok(error) => address.failure("write", error),
-                Err(error) => Failure::of_store(format!("cannot write {address}: {error}")),
+                Err(error) => super::refusal_or_outage(format!("cannot write {address}: {error}"), &error),
             })
         })
     }

@@ -166,9 +166,9 @@ impl Output {
         };
         // The commit cannot be undone, so even a refusal is waited out.
         published.map_err(|failure| {
-            Failure::Transient(format!(
-                "the job's output is complete, and will be put in place when this ends: {failure}"
-            ))
+            failure
+                .into_retryable()
+                .reworded(|why| format!("the job's output is complete, and will be put in place when this ends: {why}"))
         })
     }
 

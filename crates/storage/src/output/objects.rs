@@ -13,7 +13,7 @@ use object_store::{Error, ObjectStoreExt, PutMode};
 use tokio::io::AsyncWriteExt;
 
 use super::{CLAIM, Part, Publication, SUCCESS};
-use crate::objects::{Address, found, wait};
+use crate::objects::{Address, found, refusal_or_outage, wait};
 
 /// A marker that exists from the submit until the staging folder is discarded.
 const OPEN: &str = "open";
@@ -182,7 +182,7 @@ async fn move_into_place(draft: &Address, part: &Address) -> Result<(), Failure>
             while let Some(piece) = pieces.try_next().await.map_err(failure)? {
                 sink.put(piece).await.map_err(failure)?;
             }
-            sink.shutdown().await.map_err(|error| Failure::of_store(format!("cannot write {part}: {error}")))
+            sink.shutdown().await.map_err(|error| refusal_or_outage(format!("cannot write {part}: {error}"), &error))
         }
         _ => store.copy(draft.key(), part.key()).await.map_err(failure),
     };

@@ -18,13 +18,6 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{SharedStore, failed};
 
-const DAMAGED: &str = "in the shared store is damaged";
-
-/// Whether a read failed because the object is damaged, so that reading it again would not help.
-pub fn is_damage(failure: &Failure) -> bool {
-    failure.to_string().contains(DAMAGED)
-}
-
 /// Seeds the first header's checksum, so an object in any other layout fails at its first frame.
 const LAYOUT: u64 = u64::from_le_bytes(*b"flframe1");
 /// The length in the header that ends an object.
@@ -134,6 +127,6 @@ impl FrameReader {
     }
 
     fn damaged(&self, how: &str) -> Failure {
-        Failure::Transient(format!("{} {DAMAGED}: {how}; it must be written again", self.path))
+        Failure::Damaged(format!("{} in the shared store is damaged: {how}; it must be written again", self.path))
     }
 }

@@ -28,9 +28,9 @@ use object_store::{ObjectStore, ObjectStoreExt};
 use url::Url;
 use walkdir::WalkDir;
 
-pub use frames::{FrameReader, FrameWriter, is_damage};
+pub use frames::{FrameReader, FrameWriter};
 
-use crate::objects::{Address, found};
+use crate::objects::{Address, found, refusal_or_outage};
 
 const IDENTITY: &str = "id";
 
@@ -110,7 +110,7 @@ impl SharedStore {
     pub async fn check_identity(&self) -> Result<(), Failure> {
         let mark = found(self.objects.head(&path_of(IDENTITY)?).await).map_err(|it| failed("read", IDENTITY, it))?;
         mark.map(drop).ok_or_else(|| {
-            Failure::of_store(format!(
+            Failure::Outage(format!(
                 "there is no {}, so this is not the cluster's shared store: check that --store is mounted, and is the \
                  one that the other nodes use",
                 self.location_of(IDENTITY)
@@ -315,10 +315,10 @@ fn path_of(key: &str) -> Result<Path, Failure> {
     Path::parse(key).map_err(|error| Failure::Permanent(format!("{key:?} cannot name a stored object: {error}")))
 }
 
-fn failed(verb: &str, key: impl Display, error: impl Display) -> Failure {
+fn failed(verb: &str, key: impl Display, error: impl std::error::Error + 'static) -> Failure {
     let message = format!(
         "cannot {verb} {key} in the shared store: {error}; check that it is up, has room, and lets this node in"
     );
     // A read may fail for ever because of that one object, which is then made again.
-    if verb == "read" { Failure::Transient(message) } else { Failure::of_store(message) }
+    if verb == "read" { Failure::Transient(message) } else { refusal_or_outage(message, &error) }
 }

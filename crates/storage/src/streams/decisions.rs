@@ -20,7 +20,6 @@ use tokio::sync::watch;
 use super::shared_read::SharedRead;
 use super::{ChunkRows, LEASE, ReaderBackoff, Replay, Stream, decode, encode, fenced_put};
 use crate::meta::Version;
-use crate::shared::is_damage;
 
 /// How often a node polls the head of a partition that it maps but does not sequence.
 const POLL_PERIOD: Duration = Duration::from_millis(200);
@@ -170,7 +169,7 @@ impl Stream {
             match self.decisions(partition, seq..seq + 1).await.map(|mut found| found.pop()) {
                 Ok(Some(Decision { from, .. })) if from.watermark >= time => (high, late) = (seq, from.counts.late),
                 Ok(Some(Decision { to, .. })) if to.seq == end => return Ok(to.counts.late),
-                Err(failure @ Failure::Transient(_)) if !is_damage(&failure) => return Err(failure),
+                Err(failure @ (Failure::Transient(_) | Failure::Outage(_))) => return Err(failure),
                 _earlier_or_forgotten => low = seq + 1,
             }
         }
@@ -230,7 +229,7 @@ impl Stream {
             for key in [&key, &copy, &key] {
                 match self.stores.store.get(key).await {
                     Ok(Some(bytes)) => return decode::<Vec<Decision>>(&bytes).map(Arc::from),
-                    Err(failure) if !is_damage(&failure) => return Err(failure),
+                    Err(failure) if !matches!(failure, Failure::Damaged(_)) => return Err(failure),
                     _ => {}
                 }
             }

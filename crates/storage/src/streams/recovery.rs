@@ -19,7 +19,6 @@ use serde::{Deserialize, Serialize};
 
 use super::table::Manifest;
 use super::{DROPPED_PREFIX, LEASE_EXPIRY, Stream, StreamEntry, Streams, decode, dropped, encode, key_of};
-use crate::shared::is_damage;
 
 /// One partition's records in the metadata store. The head is not behind the manifest.
 #[derive(Default, Serialize, Deserialize)]
@@ -121,7 +120,7 @@ impl Streams {
 
     async fn read_moved<T: DeserializeOwned>(&self, key: &str) -> Result<T, Failure> {
         match self.stores.store.get(key).await {
-            Err(failure) if is_damage(&failure) => Err(Failure::Permanent(failure.to_string())),
+            Err(Failure::Damaged(why)) => Err(Failure::Permanent(why)),
             stored => decode(&stored?.ok_or_else(|| self.not_moved(key))?),
         }
     }

@@ -23,7 +23,7 @@ use firstlight_model::{Failure, PinnedTable, SegmentId, TableVersion};
 use firstlight_sql::Tables;
 use firstlight_storage::meta::{MetaStore, Put};
 use firstlight_storage::objects::DiskCache;
-use firstlight_storage::shared::{SharedStore, is_damage};
+use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::{Stream, StreamTable, Streams, TableSnapshot};
 use firstlight_storage::tables::{DecodedColumns, Sample, Segment, Table};
 use futures::future::try_join_all;
@@ -409,11 +409,11 @@ impl Catalog {
         let blob = index_name(version);
         // A second read tells damage in the store from damage on the way here.
         let read = match blobs::get(&self.store, &blob).await {
-            Err(failure) if is_damage(&failure) => blobs::get(&self.store, &blob).await,
+            Err(Failure::Damaged(_)) => blobs::get(&self.store, &blob).await,
             read => read,
         };
         let bytes = match read {
-            Err(failure) if is_damage(&failure) => return Err(lost("damaged in")),
+            Err(Failure::Damaged(_)) => return Err(lost("damaged in")),
             read => read?.ok_or_else(|| lost("gone from"))?,
         };
         Ok(self.attach_caches(match TableSnapshot::from_bytes(&bytes) {

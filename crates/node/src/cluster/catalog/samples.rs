@@ -13,7 +13,6 @@ use firstlight_model::api::{SampleOptions, SampleSummary};
 use firstlight_model::stream::StreamId;
 use firstlight_model::{BlockId, Failure, JobId, PinnedTable, SampleKey, SegmentId};
 use firstlight_storage::meta::{Listing, Put, Snapshot, Version};
-use firstlight_storage::shared::is_damage;
 use firstlight_storage::streams::{Stream, StreamTable};
 use firstlight_storage::tables::{Census, SampleCoverage, SampleFile, Segment, Table};
 use futures::future::join_all;
@@ -287,7 +286,7 @@ impl Catalog {
         let load = async {
             let lost = || Failure::Permanent("the index of a table's sample is lost; run the job again".to_owned());
             let read = async |name: String| match blobs::get(&self.store, &name).await {
-                Err(failure) if is_damage(&failure) => Ok(None),
+                Err(Failure::Damaged(_)) => Ok(None),
                 outcome => outcome,
             };
             let mut bytes = read(index_name(id.index)).await?;

@@ -9,7 +9,7 @@ use firstlight_model::{Failure, JobId, NodeId, Plan, Work};
 use firstlight_protocol::{JobSpec, JobState};
 use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot, Version};
 use firstlight_storage::retry::retry_transient;
-use firstlight_storage::shared::{SharedStore, is_damage};
+use firstlight_storage::shared::SharedStore;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
@@ -228,11 +228,11 @@ impl JobRecords {
         // A second read tells damage in the store from damage on the way here.
         let read = || Box::pin(blobs::get(&self.store, &text));
         let outcome = match read().await {
-            Err(failure) if is_damage(&failure) => read().await,
+            Err(Failure::Damaged(_)) => read().await,
             outcome => outcome,
         };
         let sql = match outcome {
-            Err(failure) if is_damage(&failure) => None,
+            Err(Failure::Damaged(_)) => None,
             outcome => outcome?,
         };
         plan.work = Work::Sql(sql.map_or(MISSING_TEXT.into(), |sql| String::from_utf8_lossy(&sql).into_owned()));

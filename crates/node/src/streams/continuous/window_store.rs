@@ -12,7 +12,7 @@ use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_protocol::{EpochStart, Published};
 use firstlight_storage::retry::{attempts, retry_transient_with};
-use firstlight_storage::shared::{SharedStore, is_damage};
+use firstlight_storage::shared::SharedStore;
 use futures::{Stream, StreamExt, TryFutureExt};
 
 use crate::jobs::event::EncodedEvent;
@@ -66,7 +66,7 @@ pub(crate) fn windows_after<'a>(
         let key = event_key(job, seq, author.ok_or_else(gone)?);
         // A second read tells damage in the store from damage on the way here. No other node would do better with that.
         match retry_transient_with(attempts(2), || store.get(&key)).await {
-            Err(failure) if is_damage(&failure) => Err(Failure::Permanent(format!(
+            Err(Failure::Damaged(_)) => Err(Failure::Permanent(format!(
                 "window {seq} of job {} is damaged in the shared store; restore {key}, or read on after it",
                 job.id
             ))),

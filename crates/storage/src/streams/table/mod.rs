@@ -245,7 +245,7 @@ impl Stream {
             }
             // The file may have been merged and deleted while this thread was paused. A retry reads the new manifest,
             // so the failure is transient.
-            let passing = |failure: Failure| Failure::Transient(failure.to_string());
+            let passing = Failure::into_retryable;
             let table =
                 crate::objects::wait_on(runtime, self.stores.part(StreamTable::Records.key(self.id(), &part.name)))
                     .map_err(passing)?;
