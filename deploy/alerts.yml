@@ -1,4 +1,4 @@
-# Prometheus rules, for a scrape job named `firstlight`. docs/operations.md says what to do about each.
+# Prometheus rules, for a scrape job named `firstlight`. docs/recovery.md says what to do about each.
 groups:
   - name: firstlight
     rules:

@@ -27,7 +27,7 @@ The heartbeat costs the whole cluster a listing, a write and a delete in the sto
 The count is in the witness's key, so a frozen node's late write cannot lower it. A node also beats as it stops, so that only a
 backup of a stopped cluster passes. A lower revision is confirmed by a second read before a node exits, lest one stale reply kill it.
 
-There is no switch to accept a restored etcd: its streams could not be made right. [Operations](../docs/operations.md#if-etcd-is-lost-or-restored)
+There is no switch to accept a restored etcd: its streams could not be made right. [Operations](../docs/recovery.md#if-etcd-is-lost-or-restored)
 says what to do, and which cases escape. The tests use `etcdctl snapshot save` and `restore`, under stopped, killed and frozen nodes.
 
 ## Outputs inside outputs

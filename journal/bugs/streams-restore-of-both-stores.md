@@ -20,4 +20,4 @@ revision that falls. Otherwise it goes on until it next compares the stores.
 case: once the log is trimmed, their only copy is in the store that the restore overwrites. The log cannot be the witness that refuses
 the start either, since it may be restored too, and the cluster is then exactly as it was at the backup. For the second case, every
 answer would have to wait for a listing of the store. That was not built, because answers from a warm cache must outlast the store's
-outages. Never restore such a backup: [recover the streams](../../docs/operations.md#if-etcd-is-lost-or-restored) instead.
+outages. Never restore such a backup: [recover the streams](../../docs/recovery.md#if-etcd-is-lost-or-restored) instead.
