@@ -113,7 +113,7 @@ impl MetaStore {
     /// As [`Self::report_rollback`], but gives the error for a request. That is transient: the node is about to stop, and
     /// its clients must try another.
     pub(crate) fn refuse_restored(&self, evidence: &str) -> Failure {
-        Failure::Transient(self.report_rollback(evidence).to_string())
+        self.report_rollback(evidence).into_retryable()
     }
 
     /// Records that the store holds another cluster than this process joined, and returns the error to show.
