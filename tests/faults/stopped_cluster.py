@@ -72,7 +72,9 @@ def add_tables(api: Api, s3: S3) -> None:
             s3.write(f"kept/{kind}/{first}.{kind}", file.getvalue())
         api.json("PUT", f"/v1/tables/{kind}_parcels", {"path": f"{s3.url}/kept/{kind}", "sample": "1/8"})
     s3.write("kept/depots.csv", b"depot;doors\n" + b"".join(b"D%d;%d\n" % (n, n) for n in range(7)))
-    api.json("PUT", "/v1/tables/depots", {"path": f"{s3.url}/kept/depots.csv", "csv": {"delimiter": ";"}, "sample": "off"})
+    api.json(
+        "PUT", "/v1/tables/depots", {"path": f"{s3.url}/kept/depots.csv", "csv": {"delimiter": ";"}, "sample": "off"}
+    )
 
 
 def fill_stream(api: Api) -> None:

@@ -253,7 +253,7 @@ mod tests {
             let table = Table::index_file(path.display().to_string())?;
             Ok::<_, Failure>((table.read(0, &[0, 1])?.batches, table.statistics(0).min.to_data()))
         };
-        let written = contents(sealed.len(), &sealed).unwrap();
+        let written = contents(sealed.len(), sealed).unwrap();
         for at in 0..sealed.len() {
             let mut damaged = sealed.to_vec();
             damaged[at] ^= 0x10;

@@ -13,7 +13,7 @@ use firstlight_model::api::{SampleOptions, SampleSummary};
 use firstlight_model::stored::{decode, encode};
 use firstlight_model::stream::StreamId;
 use firstlight_model::{BlockId, Failure, JobId, PinnedTable, SampleKey, SegmentId};
-use firstlight_storage::meta::{Listing, Put, Snapshot, Version};
+use firstlight_storage::meta::{Generation, Listing, Put, Snapshot, Version};
 use firstlight_storage::streams::{Stream, StreamTable};
 use firstlight_storage::tables::{Census, SampleCoverage, SampleFile, Segment, Table};
 use futures::future::join_all;
