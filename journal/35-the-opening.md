@@ -27,4 +27,4 @@ narrow filter moved the rest. All are now dealt.
 reducer, and the healthy reducer was moved at 90%. The more senders, the likelier that is. Now a mapper that alone cannot
 reach a reducer is given up instead.
 
-The waits on real machines are in [`docs/performance.md`](../docs/performance.md#hundreds-of-machines).
+The waits on real machines are in [`docs/performance.md`](120-earlier-measurements.md#hundreds-of-machines).

@@ -1,7 +1,7 @@
 # Half an hour of scans, and Flink beside us
 
 **The problem.** Streams had been timed only for minutes, on a machine with a load average over 100, and against a figure for
-Flink from another day. So nobody knew which misses were ours. [Performance](../docs/performance.md#streams) has every run on
+Flink from another day. So nobody knew which misses were ours. [Performance](120-earlier-measurements.md#streams) has every run on
 quiet machines. This is what they showed.
 
 ## Two misses were not ours

@@ -84,7 +84,7 @@ the sample left it until the end. [Performance](../docs/performance.md) has the 
   rows but only 13% of those that matched: the receipt's 20,861 became 166,888, and the truth was 167,693. To satisfy
   that check the estimate would have had to be a fifth too low, so it was left as it is.
 - An unfiltered `count(*)` is estimated like any other total, although the index knows it.
-- At 600 million rows [three goals are missed](../docs/performance.md#five-layouts-with-and-without-a-sample), and none of
+- At 600 million rows [three goals are missed](120-earlier-measurements.md#five-layouts-with-and-without-a-sample), and none of
   the misses has been profiled. A usable top-k of two million keys takes three times as long as it did; its state now
   carries moments for every level and key, which is the first thing to measure.
 - Heavy tails are honest but slow, since there is no level of extreme rows. The index's bounds widen the intervals instead.

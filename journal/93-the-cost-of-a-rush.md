@@ -91,7 +91,7 @@ The 4 ms that remain are in planning, which still prunes and lists the blocks in
 ## Afterwards: other queries, fewer cores and more rows
 
 The figures above did not hold beside the reference runs. With new queries on eight cores, the slowest of 80 took 1.5 to 6.7 times the
-goal at 600 million rows, and up to 17 times at 1.1 billion (101 s, on `by_depot`). [Performance](../docs/performance.md#a-smaller-machine-and-a-larger-table)
+goal at 600 million rows, and up to 17 times at 1.1 billion (101 s, on `by_depot`). [Performance](120-earlier-measurements.md#a-smaller-machine-and-a-larger-table)
 has every run. It was a wrong guess that a denser sample had nearly closed the gap: it moved the point at which a query outruns the sample, and
 the limit of 2 GB moves that point back as the table grows. Past it, a query on a sorted table waits for its exact answer, behind the other 79.
 

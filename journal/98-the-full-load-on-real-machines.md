@@ -1,6 +1,6 @@
 # 98. The full load on 25 and 100 machines
 
-Commit `9524108` was measured on one-core virtual machines. [Performance](../docs/performance.md#hundreds-of-machines) has
+Commit `9524108` was measured on one-core virtual machines. [Performance](120-earlier-measurements.md#hundreds-of-machines) has
 the set-up and every run. This entry is the diagnosis. Nothing in the engine was changed, so no remedy below has been tried.
 
 ## What was missed

@@ -23,7 +23,7 @@
 - A Delta Lake or Iceberg table whose log is kept elsewhere is read as plain Parquet, deleted rows and all, unless its files are marked as Iceberg's. ([More](tables-log-kept-elsewhere.md))
 - After etcd is lost, a reader that resumes a query by name skips windows, if the new query has already published as many as it had read. ([More](windows-numbers-repeat-after-recovery.md))
 
-The counts leave out the README's [issues that no test shows](../../README.md#known-issues-that-no-test-shows). Those are
+The counts leave out [the issues that no test shows](../../docs/limits.md#late-answers). Those are
 late answers, and ways in which one job can harm others. None of them loses records or gives a wrong answer.
 
 ## Every bug
