@@ -15,51 +15,11 @@ from support import data, endless, words
 from support.binary import Firstlight
 from support.cluster import STORES, Cluster, running_cluster
 from support.oracle import Oracle
-from support.processes import pinned_to
 from support.tables import Tables
 
+pytest_plugins = ["runner.durations", "runner.failures", "runner.lanes", "runner.scheduling"]
+
 Maker = Callable[[Path], Tables]
-
-LONGEST = (
-    ", away for 450 s]",
-    "long_outage_of_the_store[400]",
-    "/test_faults.py",
-    "/test_kafka.py",
-    "/test_ray.py",
-    "/test_ray_control.py",
-    "_with_ten_times_the_state[",
-    "test_on_the_reference_data[top_customers]",
-)
-"""Parts of the ids of the longest tests, in the order in which they start."""
-MEASURED_CORES = 4
-
-
-@pytest.hookimpl(trylast=True)
-def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
-    """Spreads the longest tests among the workers, so that the suite does not end by waiting for them.
-
-    Each worker starts with an equal range of the list, so one long test is put at the head of each range.
-    """
-    workers, starts = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1")), [0]
-    for remaining in range(workers, 1, -1):
-        starts.append(starts[-1] + (len(items) - starts[-1]) // remaining)
-    longest = [item for part in LONGEST for item in items if part in item.nodeid]
-    items[:] = [item for item in items if item not in longest]
-    heads = sorted((starts[turn % workers] + turn // workers, turn) for turn in range(len(longest)))
-    for place, turn in heads:
-        items.insert(place, longest[turn])
-
-
-@pytest.fixture(scope="session", autouse=True)
-def own_cores(request) -> Iterator[None]:
-    """In a run of measured tests alone, confines each worker and all that it starts to cores that no other uses."""
-    cores = sorted(os.sched_getaffinity(0))
-    if all(item.get_closest_marker("measured") for item in request.session.items):
-        worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-        first = worker % max(1, len(cores) // MEASURED_CORES) * MEASURED_CORES
-        cores = cores[first : first + MEASURED_CORES]
-    with pinned_to(set(cores)):
-        yield
 
 
 @pytest.fixture(scope="session")

@@ -10,7 +10,7 @@ import pytest
 from support.cluster import STORES
 
 # Each run keeps several cores busy, and limits how long its jobs may take, so it needs cores that no other test uses.
-pytestmark = [pytest.mark.usefixtures("firstlight"), pytest.mark.measured]
+pytestmark = [pytest.mark.usefixtures("firstlight"), pytest.mark.measured(heavy=True)]
 
 # A subset of the faults that target a stream, in groups that run concurrently. `make chaos` runs them all.
 ROLES = ["ingest_node", "sequencer", "window_reducer", "window_publisher"]
