@@ -15,7 +15,7 @@ from support import endless
 from support.api import Api, RefusedError
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
-from support.processes import wait_until
+from support.processes import freeze, wait_until
 
 DEPLOY = Path(__file__).resolve().parents[2] / "deploy"
 
@@ -90,7 +90,7 @@ def test_a_node_that_has_lost_etcd_is_healthy_but_not_ready(firstlight, tmp_path
                 return False
 
         wait_until(is_ready, "it is ready")
-        etcd.members[0].process.send_signal(signal.SIGSTOP)
+        freeze(etcd.members[0].process.pid)
         wait_until(lambda: not is_ready(), "it is not ready")
         assert anyone.text("GET", "/healthz") == "ok\n"
         etcd.members[0].process.send_signal(signal.SIGCONT)

@@ -22,7 +22,7 @@ from psycopg import errors
 from support import data, endless
 from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
-from support.processes import kill, wait_until
+from support.processes import freeze, kill, wait_until
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -329,7 +329,7 @@ def test_a_query_outlives_its_coordinator_and_a_node_keeps_its_port(firstlight, 
             query = pool.submit(db.execute, sql)
             (job,) = wait_until(lambda: [it for it in running(cluster, 1) if it["coverage"]], "an estimate")
             assert job["coordinator"] == first.id
-            os.kill(first.pid, signal.SIGSTOP)
+            freeze(first.pid)
             progress = f"/v1/jobs/{job['job']}"
             wait_until(lambda: cluster.nodes[1].api.json("GET", progress)["takeovers"], "an successor")
             os.kill(first.pid, signal.SIGCONT)

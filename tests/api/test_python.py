@@ -24,7 +24,7 @@ from firstlight import Cluster, FirstlightError, Interval, connect, display
 from support import endless, streams
 from support.binary import WITH_PACKAGE
 from support.cluster import running_cluster
-from support.processes import is_running, kill, wait_until
+from support.processes import freeze, is_running, kill, wait_until
 
 BY_SERVICE = """SELECT service, count(*) AS n, sum(charge) AS charged, max(weight_kg) AS heaviest
                 FROM scans GROUP BY service ORDER BY service"""
@@ -308,7 +308,7 @@ def test_a_client_outlives_the_nodes_that_it_was_given_when_one_dies_and_one_fre
 
         kill(first.pid)
         read_past_the_fault()
-        os.kill(second.pid, signal.SIGSTOP)
+        freeze(second.pid)
         try:
             read_past_the_fault()
             last = query.stop()

@@ -1,9 +1,7 @@
 """The web page, served by the binary, in real Chromium."""
 
 import json
-import os
 import re
-import signal
 import time
 from collections.abc import Callable, Iterator
 from dataclasses import replace
@@ -162,8 +160,8 @@ def test_a_new_query_stops_the_last_unless_it_was_shared(tab, cluster):
     assert cluster.api.json("GET", f"/v1/jobs/{jobs[0]}")["state"] == "running"
 
 
-@pytest.mark.parametrize("fault_signal", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
-def test_the_page_moves_on_when_its_node_fails(new_tab, firstlight, tmp_path, endless_tables, fault_signal):
+@pytest.mark.parametrize("strike", [processes.kill, processes.freeze], ids=["killed", "frozen"])
+def test_the_page_moves_on_when_its_node_fails(new_tab, firstlight, tmp_path, endless_tables, strike):
     """The node that served the page also coordinates the job, and the answer is exact all the same."""
 
     def narrow(sql):
@@ -176,7 +174,7 @@ def test_the_page_moves_on_when_its_node_fails(new_tab, firstlight, tmp_path, en
         cluster.add_tables(endless_tables)
         tab.run(narrow(endless.SQL))
         tab.wait_for("± is a 95% interval")
-        os.kill(victim.pid, fault_signal)
+        strike(victim.pid)
         try:
             tab.wait_for("Moved to node")
             tab.wait_until_exact()

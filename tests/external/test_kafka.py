@@ -12,7 +12,7 @@ from confluent_kafka.admin import ConfigResource, NewPartitions
 from support import streams
 from support.cluster import Cluster, running_cluster
 from support.kafka import PASSWORD, USER, Kafka, running_kafka
-from support.processes import kill, wait_until
+from support.processes import freeze, kill, wait_until
 from support.streams import Sent, assert_tables_hold, scan, status, wait_for_records, wait_for_watermark, watermark_s
 from support.windows import Follower, Judge, WindowOracle, bounds_of
 
@@ -198,7 +198,7 @@ def records_count_once_while_brokers_and_nodes_fail(cluster: Cluster, kafka: Kaf
     follower = Follower(cluster, cluster.api.submit(sql))
     with streams.sending(cluster, "scans", lateness_s=2) as sent:
         wait_for_watermark(cluster.api, "scans")
-        os.kill(kafka.brokers[0].process.pid, signal.SIGSTOP)
+        freeze(kafka.brokers[0].process.pid)
         kill(cluster.nodes[1].pid)
         wait_for_watermark(cluster.api, "scans")
         os.kill(kafka.brokers[0].process.pid, signal.SIGCONT)

@@ -23,7 +23,7 @@ from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.kafka import Kafka, running_kafka
 from support.machines import SMALL, Nodes, away, run_in_sandbox
-from support.processes import wait_until
+from support.processes import freeze, wait_until
 from support.scans import PER_SECOND, answer, create, deliver, status, tabled, windows, within
 from support.streams import post, scan
 
@@ -57,7 +57,7 @@ def test_a_load_of_old_records_survives_an_outage_of_a_few_seconds(tmp_path, fau
             with away(next(cluster.folder.glob(f"shared/log/*/{folder}"))):
                 time.sleep(8)
         elif kafka:
-            kafka.brokers[0].process.send_signal(signal.SIGSTOP)
+            freeze(kafka.brokers[0].process.pid)
             time.sleep(8)
             kafka.brokers[0].process.send_signal(signal.SIGCONT)
         assert sender.wait(90) == 0

@@ -17,7 +17,7 @@ import pytest
 from support.binary import Firstlight
 from support.clients import eventually
 from support.cluster import running_cluster
-from support.processes import Pid, is_running
+from support.processes import Pid, freeze, is_running
 from support.ray import running_ray
 
 HOSTS = ["127.0.0.3", "127.0.0.4"]
@@ -64,7 +64,7 @@ def test_cluster_down_ends_a_node_whose_machine_was_away_for_a_while(tmp_path, i
         other, node = cluster.nodes
         pid = Pid(int((cluster.folder / "run" / f"{node.id}.node").read_text()))
         if is_away:
-            os.kill(pid, signal.SIGSTOP)
+            freeze(pid)
         ray.destroy(node.id)
         assert eventually(lambda: len(machines_in_ray(cluster)) == 1, 120)
         eventually(lambda: node.id not in listed(cluster), 10)
@@ -184,7 +184,7 @@ def test_cluster_down_without_ray_ends_a_node_that_is_between_two_starts(tmp_pat
         # The lock file of a node on another machine cannot be seen from here.
         (run / f"{node.id}.life").rename(run / "elsewhere.life")
         (run / f"{node.id}.group").rename(run / "elsewhere.group")
-        os.kill(supervisor, signal.SIGSTOP)
+        freeze(supervisor)
         os.kill(node.pid, signal.SIGKILL)
         with cluster.firstlight.start("cluster", "down", dir=cluster.folder) as down:
             assert any("Ray did not answer" in said for said in down.stderr)

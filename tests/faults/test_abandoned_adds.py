@@ -13,7 +13,7 @@ from support.binary import Firstlight
 from support.cluster import running_cluster
 from support.flaky_proxy import running_flaky_proxy
 from support.machines import SMALL
-from support.processes import wait_until
+from support.processes import freeze, wait_until
 from support.s3 import running_s3, variables
 from support.scans import answer
 
@@ -31,7 +31,7 @@ def test_adding_a_table_fails_over_from_a_node_that_freezes_while_it_indexes(tmp
             proxy.delay_s = 0.5
             adding = threads.submit(add, "t", f"{s3.url}/t", sample="off")
             wait_until(lambda: proxy.requests, "the first node is indexing")
-            os.kill(cluster.nodes[0].pid, signal.SIGSTOP)
+            freeze(cluster.nodes[0].pid)
             try:
                 proxy.delay_s = 0
                 adding.result(timeout=90)

@@ -1,8 +1,6 @@
 """What a job costs etcd does not grow with the cluster, and few nodes' hearing of a job loses none."""
 
-import os
 import re
-import signal
 from collections.abc import Iterator
 
 import pytest
@@ -12,7 +10,7 @@ from support.api import Api
 from support.cluster import running_cluster
 from support.endless import next_estimate
 from support.etcd import Etcd, running_etcd
-from support.processes import kill, wait_until
+from support.processes import freeze, kill, wait_until
 
 SMALL = {"threads": 1, "memory": "256MiB"}
 JOBS = 20
@@ -55,8 +53,7 @@ def test_the_last_node_takes_over_every_job_whichever_nodes_were_watching(firstl
         *victims, survivor = cluster.nodes
         jobs = [node.api.submit(endless.SQL) for node in victims]
         try:
-            for node in victims:
-                os.kill(node.pid, signal.SIGSTOP)
+            freeze(*(node.pid for node in victims))
 
             def coordinators() -> list[str]:
                 return [job["coordinator"] for job in survivor.api.json("GET", "/v1/jobs")]

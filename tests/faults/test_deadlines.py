@@ -20,7 +20,7 @@ from support.binary import Firstlight
 from support.clients import create_stream, line, stored
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
-from support.processes import last_cores, pinned_to, wait_until
+from support.processes import freeze, last_cores, pinned_to, wait_until
 from support.slow_jobs import COSTLY, SMALL, write_lines, write_query
 from support.throttling import frozen
 from support.timed_clients import FIRST_ESTIMATE_S, REFRESH_S, CommandClient, TimedClient, as_user
@@ -172,7 +172,7 @@ def test_refreshes_resume_once_etcd_is_back(folder, endless_path, outage_s):
         wait_until(lambda: client.events and client.events[-1][1].get("coverage", 0) > 0.02, "it is past its sample")
         # The next write is then a cut's, as nearly all are.
         assert client.await_answers(len(client.answer_times()) + 1, REFRESH_S)
-        os.kill(etcd.members[0].process.pid, signal.SIGSTOP)
+        freeze(etcd.members[0].process.pid)
         time.sleep(outage_s)
         answers = len(client.answer_times())
         os.kill(etcd.members[0].process.pid, signal.SIGCONT)
@@ -201,6 +201,7 @@ LATE_UNDER_FULL_LOAD = pytest.mark.xfail(
 )
 
 
+@pytest.mark.measured(heavy=True)
 @pytest.mark.parametrize("analysts", [pytest.param(80, marks=LATE_UNDER_FULL_LOAD), 0], ids=["80 analysts", "control"])
 def test_every_job_is_refreshed_within_10_s_under_the_full_load(folder, analysts):
     """Sixteen nodes share four cores, with no fault. An answer costs a heavy job 0.3 s, so there is time for all."""

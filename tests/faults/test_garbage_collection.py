@@ -13,7 +13,7 @@ from support.api import Api, RefusedError
 from support.cluster import STORES, Cluster, running_cluster
 from support.events import final
 from support.oracle import Oracle
-from support.processes import kill, wait_until
+from support.processes import freeze, kill, wait_until
 from support.promises import assert_promises_kept
 from support.streams import sending
 from support.windows import LATENESS_S, Follower, new_stream
@@ -49,7 +49,7 @@ def test_old_jobs_are_deleted_and_a_live_one_keeps_its_replaced_table(own_cluste
     final(list(other.api.watch(old)))
 
     # Another node takes over the collector's work, and the first then resumes from where it froze.
-    os.kill(collector.pid, signal.SIGSTOP)
+    freeze(collector.pid)
     try:
         wait_until(lambda: not stored(cluster, "results"), "the results are gone")
     finally:

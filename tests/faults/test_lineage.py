@@ -12,7 +12,7 @@ from support.cluster import Cluster, running_cluster
 from support.etcd import Etcd, running_etcd
 from support.events import final
 from support.folders import found_below
-from support.processes import is_running, kill, wait_until
+from support.processes import freeze, is_running, kill, wait_until
 
 TOTAL = "SELECT sum(n)::BIGINT AS n FROM t"
 # Every result goes to the shared store, which is what these tests are about.
@@ -126,8 +126,7 @@ def test_running_nodes_exit_when_etcd_is_restored_under_them(on_etcd, etcd, tmp_
     for node in on_etcd.nodes:
         for _ in range(5):
             node.api.run(TOTAL)
-    for node in on_etcd.nodes:
-        os.kill(node.pid, signal.SIGSTOP)
+    freeze(*(node.pid for node in on_etcd.nodes))
     etcd.restore(tmp_path / "backup")
     for node in on_etcd.nodes:
         os.kill(node.pid, signal.SIGCONT)

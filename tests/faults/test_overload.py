@@ -21,7 +21,7 @@ from support import streams
 from support.api import Api, RefusedError
 from support.cluster import Cluster, running_cluster
 from support.etcd import Etcd, running_etcd
-from support.processes import TIMEOUT_S, raise_open_file_limit, wait_until
+from support.processes import TIMEOUT_S, freeze, raise_open_file_limit, wait_until
 from support.streams import post, rows, scan, wait_for_records
 
 MIB = 1 << 20
@@ -195,7 +195,7 @@ def test_ingest_recovers_from_a_pause_of_etcd_while_2400_senders_retry(on_etcd, 
             for index in range(2400):
                 tasks.create_task(senders.send(index, of=2400))
             await senders.wait_for(1000)
-            os.kill(etcd_pid, signal.SIGSTOP)
+            freeze(etcd_pid)
             try:
                 await asyncio.sleep(15)
             finally:

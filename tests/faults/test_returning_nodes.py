@@ -12,6 +12,7 @@ from support.api import RefusedError
 from support.bugs import known_bug
 from support.etcd import running_etcd
 from support.machines import NO_REPLY, Nodes
+from support.processes import freeze
 from support.s3 import S3, running_s3
 from support.scans import answer, create, deliver, status, tabled, within
 from support.streams import scan
@@ -39,7 +40,7 @@ def test_a_node_of_a_lost_cluster_takes_no_records_of_a_recovered_stream(tmp_pat
         frozen = nodes.running["frozen"]
         create(api, "1h", partitions=1)
         stream, (old,) = status(api)["id"], cluster_folders(s3)
-        frozen.send_signal(signal.SIGSTOP)
+        freeze(frozen.pid)
         nodes.stop("a")
 
         etcd.control("del", "--prefix", "")
@@ -78,7 +79,7 @@ def test_a_node_that_slept_through_an_upgrade_does_not_rejoin(tmp_path, fate):
         digest = re.search(r'"build":"(\w+)"', (tmp_path / "frozen.log").read_text())[1].encode()
         new.write_bytes(nodes.firstlight.path.read_bytes().replace(digest, digest[::-1]))
         new.chmod(0o755)
-        frozen.send_signal(signal.SIGSTOP)
+        freeze(frozen.pid)
         nodes.firstlight = replace(nodes.firstlight, path=new)
         assert nodes.start("a")
 

@@ -19,7 +19,7 @@ from support.binary import Firstlight
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
 from support.machines import SMALL, Nodes, away, run_in_sandbox
-from support.processes import kill, wait_until
+from support.processes import freeze, kill, wait_until
 from support.scans import PER_SECOND, answer, create, deliver, status, tabled, windows, within
 from support.streams import post, scan
 
@@ -130,8 +130,7 @@ def test_an_old_copy_of_the_store_that_is_mounted_under_a_running_node_takes_no_
 
         def freeze_between_heartbeats() -> Path | None:
             """The last heartbeat's marker. The next heartbeat begins at least a second after that was written."""
-            node.send_signal(signal.SIGSTOP)
-            os.waitpid(node.pid, os.WUNTRACED)
+            freeze(node.pid)
             marker = next(store.glob(f"*/heartbeats/{last_heartbeat(store):020}"))
             if time.time() - marker.stat().st_ctime < 0.9:
                 return marker
@@ -179,7 +178,7 @@ def test_a_stream_goes_on_once_the_real_store_is_back_in_place_of_an_old_copy(tm
         first = wait_until(lambda: status(api)["partitions"][0]["sequencer"], "the partition has a sequencer")
         (successor,) = apis.keys() - {first}
         api = apis[successor]
-        nodes.running[first].send_signal(signal.SIGSTOP)
+        freeze(nodes.running[first].pid)
         if is_swapped:
             store.rename(tmp_path / "elsewhere")
             backup.rename(store)

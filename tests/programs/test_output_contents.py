@@ -12,7 +12,7 @@ from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
 from support.files import FIRSTLIGHT, SMALL, assert_right, folder_of, last_event
 from support.flaky_proxy import running_flaky_proxy
-from support.processes import wait_until
+from support.processes import freeze, wait_until
 from support.s3 import running_s3, variables
 
 
@@ -59,8 +59,7 @@ def test_of_two_jobs_that_commit_to_one_output_only_one_is_finished(tmp_path):
                 jobs.append(cluster.firstlight.start("mapreduce", input=lines, cluster=cluster.urls, **options))
                 # A second job for the same target may also be refused at once.
                 wait_until(lambda: (tmp_path / name).exists() or jobs[-1].poll(), "its reducer runs")  # noqa: B023
-            for pid in pids:
-                os.kill(pid, signal.SIGSTOP)
+            freeze(*pids)
             (tmp_path / "go").touch()
             time.sleep(1)
             for pid in pids:

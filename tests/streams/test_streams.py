@@ -14,7 +14,7 @@ from faults.chaos.rigs import FAKETIME
 from support import streams
 from support.api import Api, RefusedError
 from support.cluster import STORES, Cluster, running_cluster
-from support.processes import kill, wait_until
+from support.processes import freeze, kill, wait_until
 from support.streams import (
     Sent,
     assert_tables_hold,
@@ -71,7 +71,7 @@ def test_a_key_that_is_used_with_another_body_gets_409(own_cluster):
     cluster.up()
     check_every_key(cluster.nodes[1].api)
     # Even if the sequencer never answers, the decisions that its successor stores must.
-    os.kill(cluster.nodes[2].pid, signal.SIGSTOP)
+    freeze(cluster.nodes[2].pid)
     try:
         check_every_key(cluster.api)
     finally:
@@ -137,7 +137,10 @@ def test_records_count_once_while_nodes_are_killed_and_frozen(firstlight, tmp_pa
         with streams.sending(cluster, "scans", lateness_s=2) as sent:
             for victim in range(3):
                 others = cluster.nodes[victim - 1].api
-                os.kill(cluster.nodes[victim].pid, signal.SIGSTOP if victim == 1 else signal.SIGKILL)
+                if victim == 1:
+                    freeze(cluster.nodes[victim].pid)
+                else:
+                    os.kill(cluster.nodes[victim].pid, signal.SIGKILL)
                 wait_for_watermark(others, "scans")
                 os.kill(cluster.nodes[1].pid, signal.SIGCONT)
                 cluster.up()

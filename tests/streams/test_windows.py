@@ -14,7 +14,7 @@ from firstlight import Cluster, Job, Windows
 from functions import depot_of, total
 from support.api import RefusedError
 from support.cluster import running_cluster
-from support.processes import is_running, kill, wait_until
+from support.processes import freeze, is_running, kill, wait_until
 from support.streams import create, post, scan, sending
 from support.tables import Table
 from support.terminal import CTRL_C, Terminal
@@ -159,7 +159,7 @@ def test_windows_are_right_and_final_through_kills_a_freeze_and_a_restart_of_all
         with sending(cluster, stream, LATENESS_S) as sent:
             wait_for_windows(followers[0], 2)
             frozen = coordinator()
-            os.kill(frozen.pid, signal.SIGSTOP)
+            freeze(frozen.pid)
             try:
                 wait_for_windows(followers[0], 3)
             finally:

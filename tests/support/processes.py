@@ -7,9 +7,9 @@ import resource
 import signal
 import socket
 import time
+from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
-from functools import cache
+from contextlib import contextmanager, suppress
 from itertools import cycle, islice
 from pathlib import Path
 
@@ -17,6 +17,8 @@ TIMEOUT_S = 120
 
 # Above the kernel's ephemeral range, and outside that from which `cluster up` draws.
 SERVER_PORTS = range(61_000, 65_536)
+# A process keeps only its latest ports, so that there are enough for a hundred workers.
+RESERVED_PORTS = 40
 
 
 def wait_until(condition: Callable[[], object], what: str):
@@ -28,23 +30,26 @@ def wait_until(condition: Callable[[], object], what: str):
     return result
 
 
-@cache
-def _own_ports() -> Iterator[int]:
-    """This worker's share of the ports, round and round, so that one is not given again while its server is down."""
-    worker = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-    ports = SERVER_PORTS[worker :: int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))]
-    return islice(cycle(ports), random.SystemRandom().randrange(len(ports)), None)
+_next_ports = islice(cycle(SERVER_PORTS), random.SystemRandom().randrange(len(SERVER_PORTS)), None)
+_reservations: deque[socket.socket] = deque()
 
 
 def free_ports(count: int) -> list[int]:
-    """Ports that no outgoing connection, node or other worker takes before their servers bind them."""
+    """Ports that no outgoing connection, node or other test takes before their servers bind them, or while they are
+    down. An abstract Unix socket that is named after the port reserves it, against other runs of pytest too."""
     ports = []
-    with ExitStack() as stack:
-        while len(ports) < count:
-            port = next(_own_ports())
-            with suppress(OSError):
-                stack.enter_context(socket.create_server(("127.0.0.1", port)))
-                ports.append(port)
+    while len(ports) < count:
+        port, reservation = next(_next_ports), socket.socket(socket.AF_UNIX)
+        try:
+            reservation.bind(f"\0firstlight-tests-port-{port}")
+            socket.create_server(("127.0.0.1", port)).close()
+        except OSError:
+            reservation.close()
+            continue
+        ports.append(port)
+        _reservations.append(reservation)
+    while len(_reservations) > max(count, RESERVED_PORTS):
+        _reservations.popleft().close()
     return ports
 
 
@@ -96,10 +101,11 @@ def is_stopped(pid: int) -> bool:
     return _stat(pid)[0] == "T"
 
 
-def freeze(pid: int) -> None:
+def freeze(*pids: int) -> None:
     """Returns once every thread has stopped. On busy cores, they go on answering for a while after the signal."""
-    os.kill(pid, signal.SIGSTOP)
-    wait_until(lambda: set(_thread_states(pid)) <= set("TZX"), f"process {pid} has stopped")
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: all(set(_thread_states(pid)) <= set("TZX") for pid in pids), f"processes {pids} have stopped")
 
 
 def _thread_states(pid: int) -> Iterator[str]:

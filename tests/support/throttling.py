@@ -7,7 +7,7 @@ from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 
 from support.cluster import Cluster, Node
-from support.processes import send_signal, wait_until
+from support.processes import freeze, send_signal, wait_until
 
 # Far below a heartbeat, so that a slowed node is never taken for a dead one.
 PERIOD_S = 0.1
@@ -20,7 +20,7 @@ def _signal(nodes: Iterable[Node], number: int) -> None:
 
 @contextmanager
 def frozen(nodes: list[Node]) -> Iterator[None]:
-    _signal(nodes, signal.SIGSTOP)
+    freeze(*(node.pid for node in nodes))
     try:
         yield
     finally:
@@ -36,9 +36,11 @@ def slowed(nodes: list[Node], times: float) -> Iterator[None]:
         woken = time.monotonic()
         while times > 1 and not over.is_set():
             time.sleep(PERIOD_S / times)
-            with frozen(nodes):
-                over.wait((time.monotonic() - woken) * (times - 1))
-                woken = time.monotonic()
+            # Not `freeze`, whose wait would change the rhythm.
+            _signal(nodes, signal.SIGSTOP)
+            over.wait((time.monotonic() - woken) * (times - 1))
+            woken = time.monotonic()
+            _signal(nodes, signal.SIGCONT)
 
     thread = threading.Thread(target=stop_and_resume)
     thread.start()

@@ -17,7 +17,7 @@ from faults.chaos.rigs import EXCHANGE_PORT, NO_REPLY, Node
 from faults.chaos.sandbox import CLIENTS_ADDRESS, drop, sever
 from faults.chaos.targeting import Strike, running
 from support.events import answers
-from support.processes import wait_until
+from support.processes import freeze, wait_until
 
 BRIEF_S = 1.0
 # A lease lasts 3 s, and a coordinator that is cut off hands over after 4 s.
@@ -148,7 +148,7 @@ def pause_any(it: Strike):
     """
     node = it.random.choice(it.rig.nodes)
     it.hit([node])
-    node.signal(signal.SIGSTOP)
+    freeze(node.pid)
     yield
     if it.rig.keeps_leases():
         wait_until(lambda: _has_lost_its_lease(it, node), f"{node.name}, which is frozen, loses its lease")
@@ -171,7 +171,7 @@ def slow_node(it: Strike):
 
 def frozen(it: Strike, node: Node) -> Iterator[None]:
     it.hit([node])
-    node.signal(signal.SIGSTOP)
+    freeze(node.pid)
     yield
     it.fault.effects["lost_lease"] = _has_lost_its_lease(it, node)
     node.signal(signal.SIGCONT)

@@ -14,7 +14,7 @@ from faults.chaos.rigs import NO_REPLY, Node
 from faults.chaos.sandbox import sever
 from faults.chaos.targeting import Strike
 from support.kafka import Broker
-from support.processes import is_stopped, trap, wait_until
+from support.processes import freeze, is_stopped, trap, wait_until
 from support.streams import wait_for_watermark
 
 WINDOW_WAIT_S = 2.0
@@ -115,7 +115,7 @@ def kill_all_brokers(it: Strike):
 def pause_broker(it: Strike):
     broker = _leader(it)
     it.hit([])
-    broker.process.send_signal(signal.SIGSTOP)
+    freeze(broker.process.pid)
     yield
     broker.process.send_signal(signal.SIGCONT)
 
