@@ -12,6 +12,7 @@ from firstlight import FirstlightError, connect
 from support import data, endless
 from support.browser import Tab, running_chromium
 from support.cluster import Cluster, running_cluster
+from support.pause_points import paced
 from support.tables import table_flags
 from support.terminal import Terminal
 
@@ -167,9 +168,8 @@ def one_core() -> Iterator[None]:
 def by_depot(folder: Path, depot: str) -> list[str]:
     """The arguments of a query by `depot`, an expression of the row's number `i`, that lasts for many estimates."""
     rows = data.select(f"SELECT i AS id, ({depot})::INT AS depot, 10 * unit(i, 1) AS kg FROM range(1000000) AS r(i)")
-    slowly = "levenshtein(repeat(CAST(id AS VARCHAR), 12), repeat('depot', 12)) >= 0"
     table = {"t": data.write_parquet_folder(folder, rows, block_rows=5000)}
-    return ["sql", *table_flags(table), f"SELECT depot, avg(kg) AS kg FROM t WHERE {slowly} GROUP BY depot"]
+    return ["sql", *table_flags(table), f"SELECT depot, avg(kg) AS kg FROM t WHERE {paced('id')} GROUP BY depot"]
 
 
 def test_a_layout_that_delays_estimates_is_blamed_once(firstlight, tmp_path, one_core):

@@ -14,6 +14,7 @@ from support import endless
 from support.binary import Firstlight
 from support.clients import SMALL, add_endless_table, started
 from support.cluster import running_cluster
+from support.pause_points import paced
 from support.processes import wait_until
 
 
@@ -122,8 +123,8 @@ def test_a_frame_of_an_early_stop_has_every_group_or_says_that_it_does_not(clust
     table = pa.table({"id": ids, "g": [0 if id % 2 else id // 2 % 20_000 for id in ids]})
     pq.write_table(table, tmp_path / "t.parquet", row_group_size=2_000)
     cluster.add_table("t", tmp_path / "t.parquet")
-    slow = "levenshtein(repeat(CAST(id AS VARCHAR), 6), repeat('lane', 8)) >= 0"
-    answer = db.sql(f"SELECT g, count(*) AS n FROM t WHERE {slow} GROUP BY g ORDER BY g", until_error="1%").wait()
+    sql = f"SELECT g, count(*) AS n FROM t WHERE {paced('id')} GROUP BY g ORDER BY g"
+    answer = db.sql(sql, until_error="1%", every="10ms").wait()
     with suppress(firstlight.FirstlightError):
         frame = answer.to_pandas()
         assert len(frame) == answer.row_count, f"{len(frame)} of {answer.row_count} rows, with {frame.attrs}"

@@ -23,7 +23,7 @@ def test_a_nan_in_a_remote_table_withholds_only_its_own_columns_intervals(firstl
         # On a busy machine, indexing may run out of time for the floats, or a job may give too few estimates.
         for attempt in range(20):
             it.add_table(f"t{attempt}", f"{s3.url}/t", sample="off")
-            sql = f"SELECT sum(v) AS v, sum(w) AS w FROM t{attempt} WHERE {DRAG.replace('6', '40')}"
+            sql = f"SELECT sum(v) AS v, sum(w) AS w FROM t{attempt} WHERE {DRAG}"
             answers = early(it.api.run(sql, seed=attempt, every="10ms"))
             found |= {name for answer in answers for cells in answer["intervals"] for name in cells}
             if found and attempt >= 5:

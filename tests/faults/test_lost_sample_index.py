@@ -17,6 +17,7 @@ from support.binary import Firstlight
 from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.folders import found_below
+from support.pause_points import held_in_scan
 from support.processes import kill, wait_until
 from support.slow_jobs import BY_DEPOT, SMALL, slow, write_query, write_table
 from support.timed_clients import CommandClient
@@ -112,13 +113,14 @@ def test_a_running_job_outlives_the_index_of_its_sample(tmp_path, lost_from):
         of_table = set(cluster.store_folder.glob("indexes/*"))
         cluster.add_table("t", folder, sample="1/2", sample_seed=1)
         cluster.run("table", "wait", "t")
-        job = cluster.api.submit(f"SELECT count(*) AS n FROM t WHERE {slow}")
-        if "pinned-indexes" in lost_from:
-            wait_until(lambda: any(cluster.store_folder.glob("pinned-indexes/*/*")), "the copy is made")
-        for index in {index for place in lost_from for index in cluster.store_folder.glob(f"{place}/*")} - of_table:
-            shutil.rmtree(index)
-        for node in cluster.nodes:
-            os.kill(node.pid, signal.SIGKILL)
+        with held_in_scan(90) as pause:
+            job = cluster.api.submit(f"SELECT count(*) AS n FROM t WHERE {slow} {pause}")
+            if "pinned-indexes" in lost_from:
+                wait_until(lambda: any(cluster.store_folder.glob("pinned-indexes/*/*")), "the copy is made")
+            for index in {index for place in lost_from for index in cluster.store_folder.glob(f"{place}/*")} - of_table:
+                shutil.rmtree(index)
+            for node in cluster.nodes:
+                os.kill(node.pid, signal.SIGKILL)
         time.sleep(0.5)
         cluster.up()
         last = list(cluster.api.watch(job))[-1]

@@ -10,6 +10,7 @@ from support.binary import Firstlight
 from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.machines import SMALL
+from support.pause_points import held_in_scan
 from support.scans import PER_SECOND, answer, create, deliver, windows
 from support.streams import scan, wait_for_records
 
@@ -24,8 +25,9 @@ def test_a_running_query_of_a_sampled_stream_outlives_a_move(tmp_path):
             deliver(cluster.api, [scan(first + n, time.time()) for n in range(10_000)], str(first))
         wait_for_records(cluster, "scans", ROWS)
         cluster.run("table", "wait", "scans")
-        job = cluster.api.submit(SLOW, small_rows=1000)
-        cluster.down()
+        with held_in_scan(50) as pause:
+            job = cluster.api.submit(f"{SLOW} {pause}", small_rows=1000)
+            cluster.down()
         cluster.folder = cluster.folder.rename(tmp_path / "moved")
         cluster.up()
         *_, last = cluster.api.watch(job)
@@ -47,8 +49,9 @@ def test_a_running_query_of_a_table_of_windows_outlives_a_move(tmp_path, place):
         deliver(cluster.api, [scan(0, time.time() - 3600)], "0")
         assert windows(cluster.api, "busy", 1, 60)[0]
         digits = f"length({'md5(' * 30}(n + id)::VARCHAR{')' * 30})"
-        job = cluster.api.submit(f"SELECT sum({digits}) AS digits FROM numbers, busy", small_rows=1000)
-        cluster.down()
+        with held_in_scan(50) as pause:
+            job = cluster.api.submit(f"SELECT sum({digits}) AS digits FROM numbers, busy {pause}", small_rows=1000)
+            cluster.down()
         cluster.folder = cluster.folder.rename(tmp_path / place)
         cluster.up()
         *_, last = cluster.api.watch(job)

@@ -14,6 +14,7 @@ from support import data, streams
 from support.cluster import Cluster, running_cluster
 from support.events import final
 from support.oracle import Oracle
+from support.pause_points import held_in_scan
 from support.processes import kill, wait_until
 from support.promises import assert_promises_kept
 from support.tables import Table
@@ -236,14 +237,18 @@ def test_a_sample_outlives_its_build_and_stays_while_a_live_job_reads_it(own_clu
     cluster = own_cluster
     cluster.add_sampled_table("t", large, "1/2")
     files = sample_files(cluster)
-    live = cluster.api.submit(PLAIN_SQL.format("WHERE levenshtein(repeat(id::VARCHAR, 30), repeat(lane, 30)) >= 0"))
-    cluster.add_sampled_table("t", small)
-    wanted = set(sample_files(cluster))
-    # The second of these is collected in a later pass than any that the builds were due for.
-    for _ in range(2):
-        final(cluster.api.run("SELECT 1"))
-        wait_until(lambda: [job["job"] for job in cluster.api.json("GET", "/v1/jobs")] == [live], "old jobs are gone")
-    assert stored_samples(cluster) == {*files, *wanted}
-    cluster.api.cancel(live)
+    with held_in_scan(90) as pause:
+        costly = "levenshtein(repeat(id::VARCHAR, 30), repeat(lane, 30)) >= 0"
+        live = cluster.api.submit(PLAIN_SQL.format(f"WHERE {costly} {pause}"))
+        cluster.add_sampled_table("t", small)
+        wanted = set(sample_files(cluster))
+        # The second of these is collected in a later pass than any that the builds were due for.
+        for _ in range(2):
+            final(cluster.api.run("SELECT 1"))
+            wait_until(
+                lambda: [job["job"] for job in cluster.api.json("GET", "/v1/jobs")] == [live], "old jobs are gone"
+            )
+        assert stored_samples(cluster) == {*files, *wanted}
+        cluster.api.cancel(live)
     wait_until(lambda: stored_samples(cluster) == wanted, "the replaced sample is gone")
     assert_sample_is_sound(cluster, small)

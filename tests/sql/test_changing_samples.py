@@ -13,6 +13,7 @@ from support.accuracy import Truth, first_with_intervals
 from support.cluster import Cluster, running_cluster
 from support.events import Event, estimates, final
 from support.oracle import Oracle
+from support.pause_points import paced
 from support.processes import wait_until
 from support.promises import assert_promises_kept
 from support.tables import Table
@@ -108,7 +109,7 @@ def test_estimates_are_honest_while_the_sample_lacks_files_that_are_unlike_the_r
     table, oracle = Table(shutil.copytree(sound.path, tmp_path / "t")), Oracle({"t": sound}, threads=2)
     spoil_last_column(table.path / "a.parquet")
     totals = "SELECT k, count(*) AS n, sum(kg) AS total, avg(kg) AS mean FROM t WHERE {} GROUP BY k"
-    drag = "levenshtein(repeat(id::VARCHAR, 4), repeat('x', 24)) >= 0"
+    drag = paced("id")
 
     def run(sql: str) -> list[Event]:
         events = cluster.api.run(sql, receipt=True, every="10ms")

@@ -22,6 +22,7 @@ from support.accuracy import GATE_RUNS, Gate, Truth, first_with_intervals
 from support.cluster import Cluster, running_cluster
 from support.events import estimates
 from support.oracle import Oracle
+from support.pause_points import between_cuts
 from support.promises import assert_promises_kept
 from support.tables import Table, Tables
 from support.workload import LATE_BY_DEPOT, LATE_BY_REGION_DAY, STORM_WEEK, TOP_CUSTOMERS, Query
@@ -120,8 +121,9 @@ def assert_usable_from_a_sample(
     `test_sample_estimates.py`, which draws a new one for each."""
     cluster.add_sampled_tables(tables, sample)
     usable, stopped = Gate(), Gate()
-    # Blocks rule out a missing group only at 78% of such a table, and a third of the jobs give no estimate after that.
-    for seed in range(3 * len(SEEDS)) if sample == "off" else SEEDS:
+    # Blocks rule out a missing group only at 78% of such a table, so the job must give an estimate after that.
+    sql += between_cuts(20 if sample == "off" else 4)
+    for seed in SEEDS:
         if not usable.conclusive:
             usable.add(truth, truth.first_usable(cluster.api.run(sql, seed=seed, every="10ms")))
         if not stopped.conclusive:

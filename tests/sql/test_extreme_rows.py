@@ -14,12 +14,12 @@ from support.accuracy import GATE_RUNS, Gate, Truth, first_with_intervals
 from support.cluster import Cluster
 from support.events import final
 from support.oracle import Oracle
+from support.pause_points import paced
 from support.promises import assert_promises_kept
 from support.tables import Table
 from support.workload import Query
 
-# Always true, and costly enough that a job gives several estimates.
-DRAG = "levenshtein(repeat(id::VARCHAR, 2), repeat('x', 8)) >= 0"
+DRAG = paced("id")
 SQL = f"SELECT k, count(*) AS n, sum(id) AS ids, sum(v) AS total FROM t WHERE {DRAG} GROUP BY k"
 SCHEMA = "id BIGINT, k INTEGER, v BIGINT"
 # One row in 500 is far out, above or below, and some of those are also drawn by their ranks.

@@ -12,14 +12,14 @@ from support.accuracy import GATE_RUNS, Gate, Truth, first_with_intervals
 from support.cluster import Cluster
 from support.events import Event, estimates, final
 from support.oracle import Oracle
+from support.pause_points import paced
 from support.promises import assert_promises_kept
 from support.tables import Table, Tables
 from support.workload import Query
 
 ROWS = 600_000
 HOT = -7
-# Always true, and costly enough that a job gives several estimates.
-DRAG = "levenshtein(repeat(step::VARCHAR, 12), repeat('x', 12)) >= 0"
+DRAG = paced("step")
 
 
 def scans(rows: int) -> pa.Table:
@@ -170,7 +170,7 @@ def test_a_distinct_count_that_is_too_large_for_a_list_is_scaled_by_all_the_leve
     """Percentiles that are too large use only five levels. This is the smallest sample that has six."""
     rows = data.select("SELECT i // 30 AS shipment, (i % 30)::INT AS step FROM range(9000000) r(i)")
     add(cluster, data.write_parquet_folder(tmp_path, rows, 100_000), "shipment", "1/2")
-    sql = f"SELECT count(*) AS n, count(DISTINCT shipment) AS ids FROM t WHERE {DRAG.replace('12', '3')}"
+    sql = f"SELECT count(*) AS n, count(DISTINCT shipment) AS ids FROM t WHERE {DRAG}"
     # An error that is never met keeps the job answering level by level. Even so it may end before it answers the last.
     runs = (cluster.api.run(sql, every="10ms", small_rows=1000, until_error="0.01%") for _ in range(30))
     last = next(it for events in runs for it in estimates(events)[-1:] if it["coverage"] > 0.49)

@@ -15,14 +15,14 @@ from support.accuracy import GATE_RUNS, Gate, Truth, first_with_intervals
 from support.cluster import Cluster
 from support.events import Event, estimates
 from support.oracle import Oracle
+from support.pause_points import paced
 from support.tables import Tables
 from support.workload import Query
 
 ROWS = 2_400_000
 BLOCK_ROWS = 8000
 TOTALS = "count(*) AS n, sum({v}) AS total, avg({v}) AS mean"
-# Always true, and costly enough that a job gives estimates all through the table.
-DRAG = "levenshtein(repeat(mixed::VARCHAR, 8), repeat('x', 8)) >= 0"
+DRAG = paced("mixed")
 COLUMNS = {
     "mixed": "floor(12 * unit(i, 0))::INT",
     "sorted": f"floor(12 * pow(i / {ROWS}, 1.3))::INT",
@@ -130,9 +130,7 @@ def widths(estimate: Event) -> dict[tuple, float]:
 @pytest.mark.parametrize("key", ["sorted", "mixed"])
 def test_intervals_do_not_widen_when_the_tables_own_blocks_begin(cluster, tables, key):
     cluster.add_sampled_table("t", tables["t"], "1/8")
-    # `DRAG` reads a column of few values, and would let the job end within one refresh.
-    drag = "levenshtein(repeat(drifting::VARCHAR, 16), repeat('x', 16)) >= 0"
-    events = cluster.api.run(Case(key, "drifting").query().sql.replace(DRAG, drag), every="10ms", receipt=True)
+    events = cluster.api.run(Case(key, "drifting").query().sql, every="10ms", receipt=True)
     in_sample = [sum("sample" in chunk[0] for chunk in chunks) for chunks in events[0]["plan"]["maps"]]
     has_whole_sample = lambda it: all(map(int.__ge__, it["receipt"]["cut"], in_sample))  # noqa: E731
     first, *later = map(widths, filter(has_whole_sample, estimates(events)))
@@ -170,9 +168,8 @@ PERCENTILES = [
 def test_every_spelling_of_a_percentile_stops_early_with_an_interval(cluster, tables):
     cluster.add_sampled_table("t", tables["t"], "1/8")
     columns = ", ".join(f"{call} AS p{place}" for place, call in enumerate(PERCENTILES))
-    slowly = DRAG.replace(", 8)", ", 40)")
     exact = cluster.api.run(f"SELECT {columns} FROM t")[-1]["rows"][0]
-    stopped = cluster.api.run(f"SELECT {columns} FROM t WHERE {slowly}", every="10ms", until_error="3%")[-1]
+    stopped = cluster.api.run(f"SELECT {columns} FROM t WHERE {DRAG}", every="10ms", until_error="3%")[-1]
     assert (stopped["type"], stopped["basis"]) == ("stopped", "rows")
     assert stopped["intervals"][0].keys() == exact.keys()
     for name, (low, high) in stopped["intervals"][0].items():
@@ -201,7 +198,7 @@ def test_a_stopped_answer_has_just_the_groups_that_pass_having(cluster, tables):
 )
 def test_a_percentile_weighs_each_row_by_what_it_stands_for(cluster, tables, rows, options):
     cluster.add_sampled_table("t", tables["t"], "1/8")
-    sql = f"SELECT median(v) AS middle FROM ({rows.format(DRAG.replace(', 8)', ', 20)'))})"
+    sql = f"SELECT median(v) AS middle FROM ({rows.format(DRAG)})"
     events = cluster.api.run(sql, every="10ms", **options)
     low, high = first_with_intervals(events)["intervals"][0]["middle"]
     assert low - (high - low) <= events[-1]["rows"][0]["middle"] <= high + (high - low) < 1.1 * low

@@ -12,12 +12,12 @@ from support import data
 from support.cluster import Cluster
 from support.events import Event, answers, estimates, final
 from support.oracle import Oracle
+from support.pause_points import paced
 from support.promises import assert_promises_kept, blocks_in
 from support.tables import Table, Tables
 
 ROWS = 600_000
-# Always true, and costly enough that a job gives several estimates.
-DRAG = "levenshtein(repeat(id::VARCHAR, 3), repeat('x', 20)) >= 0"
+DRAG = paced("id")
 
 
 @pytest.fixture

@@ -11,13 +11,13 @@ from support.accuracy import GATE_RUNS, Gate, Truth, first_with_intervals
 from support.cluster import Cluster
 from support.events import estimates, final
 from support.oracle import Oracle
+from support.pause_points import paced
 from support.tables import Tables
 from support.workload import Query
 
 ROWS = 300_000
 IN_STAGES = {"small_rows": 1000}
-# Always true, and costly enough that a job gives estimates before it ends.
-DRAG = "levenshtein(repeat(id::VARCHAR, 8), repeat('x', 40)) >= 0"
+DRAG = paced("id")
 
 
 @pytest.fixture
@@ -131,34 +131,33 @@ def test_the_honesty_gate(cluster, oracle, tables):
     assert all(gate.honest and gate.conclusive for gate in gates.values()), report
 
 
-SLOWER = f"(SELECT * FROM t WHERE {DRAG.replace(', 8)', ', 64)')})"
 UNIONS = {
     "of aggregates of one table": (
-        f"SELECT 'a' AS k, count(*) AS parcels FROM {SLOWER} UNION ALL SELECT 'b', count(*) FROM t WHERE kg < 50",
+        f"SELECT 'a' AS k, count(*) AS parcels FROM {SLOW} UNION ALL SELECT 'b', count(*) FROM t WHERE kg < 50",
         IN_STAGES,
     ),
     "of aggregates of two tables": (
         f"""SELECT 'a' || (payer % 2) AS k, count(*) AS parcels FROM old GROUP BY k
-            UNION ALL SELECT 'b' || (payer % 2) AS k, count(*) FROM {SLOWER} GROUP BY k ORDER BY k DESC LIMIT 3""",
+            UNION ALL SELECT 'b' || (payer % 2) AS k, count(*) FROM {SLOW} GROUP BY k ORDER BY k DESC LIMIT 3""",
         IN_STAGES,
     ),
     "of aggregates in one stage": (
-        f"SELECT 'a' AS k, count(*) AS parcels FROM old UNION ALL SELECT 'b', count(*) FROM {SLOWER}",
+        f"SELECT 'a' AS k, count(*) AS parcels FROM old UNION ALL SELECT 'b', count(*) FROM {SLOW}",
         {},
     ),
     "aggregated, of one table": (
         f"""SELECT payer % 2 AS k, count(*) AS parcels
-            FROM (SELECT * FROM {SLOWER} UNION ALL SELECT * FROM t) GROUP BY k""",
+            FROM (SELECT * FROM {SLOW} UNION ALL SELECT * FROM t) GROUP BY k""",
         IN_STAGES,
     ),
     "aggregated by branch": (
         f"""SELECT k, count(*) AS parcels
-            FROM (SELECT 'a' AS k FROM old UNION ALL SELECT 'b' FROM {SLOWER} UNION ALL SELECT 'a') GROUP BY k""",
+            FROM (SELECT 'a' AS k FROM old UNION ALL SELECT 'b' FROM {SLOW} UNION ALL SELECT 'a') GROUP BY k""",
         IN_STAGES,
     ),
     "joined and aggregated": (
         f"""SELECT tier AS k, count(*) AS parcels
-            FROM (SELECT * FROM old UNION ALL SELECT * FROM {SLOWER}) u JOIN payers USING (payer) GROUP BY k""",
+            FROM (SELECT * FROM old UNION ALL SELECT * FROM {SLOW}) u JOIN payers USING (payer) GROUP BY k""",
         IN_STAGES,
     ),
 }

@@ -8,8 +8,6 @@ from support import data
 from support.cluster import Cluster
 from support.seeded_jobs import DRAG, ROWS, add, early, misses, write
 
-SLOW = DRAG.replace("6", "20")
-
 
 @pytest.fixture
 def cluster(cluster_on) -> Cluster:
@@ -19,7 +17,7 @@ def cluster(cluster_on) -> Cluster:
 def worst_miss(cluster: Cluster, call: str) -> float:
     """By how many half-widths the worst interval of `call` misses. It is zero if there is none."""
     truth = {None: cluster.api.run(f"SELECT {call} AS x FROM t")[-1]["rows"][0]}
-    answers = early(cluster.api.run(f"SELECT {call} AS x FROM t WHERE {SLOW}", every="10ms", until_error="50%"))
+    answers = early(cluster.api.run(f"SELECT {call} AS x FROM t WHERE {DRAG}", every="10ms", until_error="50%"))
     assert answers
     return max((miss for answer in answers for miss, _ in misses(answer, truth)), default=0)
 
@@ -66,5 +64,5 @@ def test_tiny_files_that_extend_a_sample_of_text_do_not_end_its_intervals(cluste
         table = pa.table({"k": random.integers(0, 5, rows), "v": random.uniform(10, 100, rows)})
         data.write_text(tmp_path / "t" / f"{file}.csv", data.as_csv(table))
         add(cluster, "t", tmp_path / "t", sample_seed=1)
-    sql = f"SELECT sum(v), sum(v::FLOAT) AS narrow FROM t WHERE {DRAG.replace('6', '40')}"
+    sql = f"SELECT sum(v), sum(v::FLOAT) AS narrow FROM t WHERE {DRAG}"
     assert cluster.api.run(sql, every="10ms", until_error="20%")[-1]["type"] == "stopped"

@@ -3,10 +3,11 @@
 import numpy as np
 import pytest
 
-from sql.test_unseen_blocks import slow, write_table
 from support.binary import Firstlight
 from support.cluster import Cluster
+from support.pause_points import paced
 from support.seeded_jobs import DRAG, ROWS, add, early, write
+from support.slow_jobs import write_table
 
 
 @pytest.fixture
@@ -33,12 +34,11 @@ def test_the_coverage_of_a_union_counts_every_branch(cluster, tmp_path):
 def test_a_unions_coverage_is_the_share_of_its_input(tmp_path, shape):
     """An estimate's receipt counts the rows behind it, so they must be the share of all rows that it says it covers."""
     a, b = write_table(tmp_path / "a", 6, 700_000), write_table(tmp_path / "b", 5, 700_000)
-    # A job in stages abandons an estimate that would keep its exact answer waiting, so the scan must far outlast one.
     counts = "SELECT depot, count(*) AS n FROM {} GROUP BY depot"
     sql = {
-        "aggregate_of_union": counts.format(f"(SELECT depot FROM a WHERE {slow(20)} UNION ALL SELECT depot FROM b)"),
-        "union_of_aggregates": counts.format(f"a WHERE {slow(20)}") + " UNION ALL " + counts.format("b"),
-        "control": counts.format(f"a WHERE {slow(20)}"),
+        "aggregate_of_union": counts.format(f"(SELECT depot FROM a WHERE {paced('id')} UNION ALL SELECT depot FROM b)"),
+        "union_of_aggregates": counts.format(f"a WHERE {paced('id')}") + " UNION ALL " + counts.format("b"),
+        "control": counts.format(f"a WHERE {paced('id')}"),
     }[shape]
     events = Firstlight().events("sql", sql, "--table", f"a={a}", "--table", f"b={b}", receipt=True, every="100ms")
     total, estimates = sum(row["n"] for row in events[-1]["rows"]), [e for e in events if e["type"] == "estimate"]

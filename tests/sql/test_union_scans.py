@@ -12,14 +12,12 @@ from support.bugs import known_bug
 from support.cluster import Cluster
 from support.events import Event, estimates, final
 from support.oracle import Oracle
+from support.pause_points import paced
 from support.promises import check_job, scans_in
 from support.tables import Table, Tables
 from support.workload import Query
 
-# Always true, and costly enough that a job gives estimates before it ends.
-DRAG = "levenshtein(repeat(id::VARCHAR, 4), repeat('x', 12)) >= 0"
-HEAVY_DRAG = DRAG.replace("12", "60")
-SLOW = DRAG.replace("12", "600")
+DRAG = paced("id")
 TOTALS = "count(*) AS parcels, sum(id) AS ids, sum(kg) AS kg"
 
 
@@ -199,7 +197,7 @@ def test_a_union_of_aggregates_keeps_the_order_of_its_branches(cluster, oracle):
     ids=["unlike totals", "beside a maximum", "scalar subqueries"],
 )
 def test_a_cell_has_an_interval_whatever_the_other_branches_compute(cluster, oracle, sql, cells):
-    job = cluster.api.submit(sql.replace(DRAG, SLOW), seed=1, every="10ms")
+    job = cluster.api.submit(sql, seed=1, every="10ms")
     assert cells in ([set(row) for row in event.get("intervals") or []] for event in cluster.api.watch(job))
     cluster.api.cancel(job)
 
@@ -276,7 +274,7 @@ def test_a_bad_record_counts_once_however_many_branches_read_it(cluster, tmp_pat
 
 
 def test_the_check_of_receipts_sees_a_fault_in_any_branch(cluster, oracle):
-    sql = CASES["two tables"][0].replace(DRAG, HEAVY_DRAG)
+    sql = CASES["two tables"][0]
     events = run(cluster, sql)
     assert estimates(events)
 
@@ -317,7 +315,7 @@ def test_the_honesty_gate(cluster, oracle, sql):
     """The rows of `b` are nine times as heavy as those of `a`, and its blocks are smaller."""
     gate, truth = Gate(), Truth(Query("union", "estimate", ("k",), sql.replace(DRAG, "true")), oracle)
     for seed in range(3 * GATE_RUNS):
-        job = cluster.api.submit(sql.replace(DRAG, HEAVY_DRAG), seed=seed, every="10ms")
+        job = cluster.api.submit(sql, seed=seed, every="10ms")
         gate.add(truth, next((it for it in cluster.api.watch(job) if first_with_intervals([it])), None))
         cluster.api.cancel(job)
         if gate.conclusive:

@@ -15,7 +15,9 @@ import pytest
 
 from support.binary import Firstlight
 from support.cluster import Cluster
+from support.pause_points import paced
 from support.seeded_jobs import DRAG, ROWS, SEEDS, JobsGate, add, early, exact, misses, write
+from support.slow_jobs import BY_DEPOT, write_table
 
 
 @pytest.fixture
@@ -88,31 +90,12 @@ def test_intervals_from_blocks_are_honest_on_a_tail_with_no_mean(cluster, tmp_pa
     pooled.check()
 
 
-BY_DEPOT = "SELECT depot, count(*) AS n, sum(cents) AS cents FROM {} GROUP BY depot ORDER BY depot"
-
-
-def slow(hashes: int) -> str:
-    """A filter that passes every row, and takes about a quarter of a microsecond for each hash."""
-    depths = [min(20, hashes - done) for done in range(0, hashes, 20)]
-    return " AND ".join(f"length({'md5(' * n}CAST(id + {i} AS VARCHAR){')' * n}) = 32" for i, n in enumerate(depths))
-
-
-def write_table(folder: Path, files: int, rows: int = 150_000, sorted_files=()) -> Path:
-    folder.mkdir()
-    random = np.random.default_rng(1)
-    for n in range(files):
-        depot, cents = random.integers(0, 200, rows), random.integers(1, 2000, rows)
-        columns = {"id": np.arange(rows) + n * rows, "depot": np.sort(depot) if n in sorted_files else depot}
-        pq.write_table(pa.table(columns | {"cents": cents}), folder / f"{n}.parquet", row_group_size=8192)
-    return folder
-
-
 @pytest.mark.parametrize("sorted_files", [pytest.param([3], id="one_of_eight"), pytest.param([], id="control")])
 def test_intervals_hold_when_only_some_files_are_sorted_by_the_key(tmp_path, sorted_files):
     """Over twenty seeds, at least 90% of the 95% intervals must hold the exact value. Giving none is fair too."""
     table, held = write_table(tmp_path / "t", 8, sorted_files=sorted_files), []
     for seed in range(20):
-        sql = BY_DEPOT.format(f"t WHERE {slow(2)}")
+        sql = BY_DEPOT.format(f"t WHERE {paced('id', 8)}")
         events = Firstlight().events("sql", sql, table=f"t={table}", seed=seed, every="20ms")
         exact = {row["depot"]: row for row in events[-1]["rows"]}
         for estimate in (event for event in events if event["type"] == "estimate"):
@@ -126,7 +109,7 @@ def test_a_sum_and_a_rate_of_a_well_mixed_table_tighten_and_stop(cluster, tmp_pa
     random = np.random.default_rng(13)
     columns = {"k": random.integers(0, 20, 2 * ROWS), "charge": random.uniform(10, 100, 2 * ROWS)}
     folder = write(tmp_path / "t" / "0.parquet", 1024, **columns)
-    sql = f"SELECT sum(charge) AS total, avg((k = 0)::INT) AS rate FROM t WHERE {DRAG.replace('6', '40')}"
+    sql = f"SELECT sum(charge) AS total, avg((k = 0)::INT) AS rate FROM t WHERE {DRAG}"
     add(cluster, "t", folder, sample="off")
     stopped = cluster.api.run(sql, seed=1, every="10ms", until_error="5%")[-1]
     assert stopped["type"] == "stopped"
@@ -155,7 +138,7 @@ def test_a_nan_in_an_unread_block_leaves_no_finite_interval(cluster, tmp_path):
     random = np.random.default_rng(4)
     values = np.where(np.arange(ROWS) == 123_456, math.nan, random.random(ROWS))
     folder = write(tmp_path / "t" / "0.parquet", 2048, k=random.integers(0, 20, ROWS), v=values)
-    sql = f"SELECT sum(v) AS total FROM t WHERE {DRAG.replace('6', '20')}"
+    sql = f"SELECT sum(v) AS total FROM t WHERE {DRAG}"
     add(cluster, "t", folder, sample="off")
     for seed in SEEDS[:10]:
         assert cluster.api.run(sql, seed=seed, every="10ms", until_error="20%")[-1]["type"] == "final"
@@ -167,7 +150,7 @@ def test_a_nan_among_nulls_withholds_only_its_own_columns_intervals(cluster, tmp
     clean = random.random(ROWS).astype(kind)
     holed = pa.array(np.where(np.arange(ROWS) == 123_456, math.nan, clean).astype(kind), mask=np.arange(ROWS) % 2 == 1)
     add(cluster, "t", write(tmp_path / "t" / "0.parquet", 2048, k=np.arange(ROWS) % 20, v=holed, w=clean), sample="off")
-    sql = f"SELECT avg(v) AS v, sum(w) AS w FROM t WHERE {DRAG.replace('6', '40')}"
+    sql = f"SELECT avg(v) AS v, sum(w) AS w FROM t WHERE {DRAG}"
     answers = [it for seed in SEEDS[:4] for it in early(cluster.api.run(sql, seed=seed, every="10ms"))]
     assert {name for answer in answers for cells in answer["intervals"] for name in cells} == {"w"}
 
@@ -177,7 +160,7 @@ def test_a_nan_in_a_table_with_too_many_floats_to_read_at_once_leaves_no_finite_
     values = np.where(np.arange(ROWS) == 123_456, math.nan, random.random(ROWS))
     others = {f"zero{number}": np.zeros(ROWS) for number in range((32 << 20) // ROWS + 1)}
     folder = write(tmp_path / "t" / "0.parquet", 2048, k=random.integers(0, 20, ROWS), v=values, **others)
-    sql = f"SELECT sum(v) AS total FROM t WHERE {DRAG.replace('6', '20')}"
+    sql = f"SELECT sum(v) AS total FROM t WHERE {DRAG}"
     add(cluster, "t", folder, sample="off")
     for seed in SEEDS[:10]:
         assert cluster.api.run(sql, seed=seed, every="10ms", until_error="20%")[-1]["type"] == "final"
@@ -210,7 +193,7 @@ def add_padding(folder: Path) -> None:
 
 def columns_with_intervals(cluster: Cluster, columns: str, condition: str = "true", basis: str = "blocks") -> set[str]:
     """Over as many seeds as it takes to see ten estimates from the middle of the scan."""
-    sql = f"SELECT count(*) AS n, {columns} FROM t WHERE {condition} AND {DRAG.replace('6', '40')}"
+    sql = f"SELECT count(*) AS n, {columns} FROM t WHERE {condition} AND {DRAG}"
     answers: list[dict] = []
     for seed in range(200):
         answers += early(cluster.api.run(sql, seed=seed, every="10ms"))

@@ -146,7 +146,7 @@ def test_a_sample_of_keys_gives_no_interval_for_a_sum_with_a_nan(cluster, tmp_pa
     values = np.where(np.arange(ROWS) == 123_456, math.nan, random.random(ROWS))
     folder = write(tmp_path / "t" / "0.parquet", k=random.integers(0, 100_000, ROWS), v=values)
     add(cluster, "t", folder, sample_seed=1, sample_by="k")
-    answers = early(cluster.api.run(f"SELECT sum(v) AS total FROM t WHERE {DRAG.replace('6', '12')}", every="10ms"))
+    answers = early(cluster.api.run(f"SELECT sum(v) AS total FROM t WHERE {DRAG}", every="10ms"))
     assert answers
     assert not any(any(answer["intervals"]) for answer in answers)
 
@@ -251,7 +251,7 @@ def test_counts_of_keys_that_are_not_in_the_sample_are_scaled_up_or_marked_so_fa
     """Every customer has about 2,000 rows. A count of just the rows read so far must not be shown as an estimate."""
     random = np.random.default_rng(7)
     folder = write(tmp_path / "t" / "0.parquet", 4096, k=random.integers(0, 1000, 2 * ROWS))
-    sql = f"SELECT k, count(*) AS n FROM t WHERE {DRAG.replace('6', '20')} GROUP BY k"
+    sql = f"SELECT k, count(*) AS n FROM t WHERE {DRAG} GROUP BY k"
     truth, wrong = exact(sql, t=folder), []
     for seed in SEEDS[:5]:
         add(cluster, "t", folder, sample_seed=seed, sample_by=sample_by, sample="1/4")
@@ -311,7 +311,7 @@ def test_bounded_arguments_stop_early_from_a_sample(cluster, tmp_path, format):
     calls = ", ".join(f"{call} AS {name}" for name, call in columns.items())
     sql = f"SELECT k, {calls} FROM t JOIN prices USING (k) WHERE {{}} GROUP BY k"
     truth = {row["k"]: row for row in cluster.api.run(sql.format("true"))[-1]["rows"]}
-    stopped = cluster.api.run(sql.format(DRAG.replace("6", "40")), every="10ms", until_error="5%")[-1]
+    stopped = cluster.api.run(sql.format(DRAG), every="10ms", until_error="5%")[-1]
     assert stopped["type"] == "stopped"
     assert stopped["intervals"][0].keys() == columns.keys()
     assert max(misses(stopped, truth))[0] <= 3
@@ -321,7 +321,7 @@ def test_bounded_arguments_stop_early_from_a_sample(cluster, tmp_path, format):
 def test_an_argument_with_no_bound_has_no_interval_and_forbids_stopping(cluster, tmp_path, call):
     k = np.random.default_rng(12).integers(0, 5, ROWS)
     add(cluster, "t", write(tmp_path / "t" / "0.parquet", k=k, amount=pa.array(k).cast(pa.string())), sample_seed=1)
-    sql = f"SELECT count(*) AS n, {call} AS x FROM t WHERE {DRAG.replace('6', '20')}"
+    sql = f"SELECT count(*) AS n, {call} AS x FROM t WHERE {DRAG}"
     events = cluster.api.run(sql, every="10ms", until_error="50%")
     assert events[-1]["type"] == "final"
     assert estimates(events)[-1]["intervals"][0].keys() == {"n"}
@@ -331,7 +331,7 @@ def test_an_argument_with_no_bound_has_no_interval_and_forbids_stopping(cluster,
 def test_no_interval_of_a_count_lies_below_what_has_been_counted(cluster, tmp_path):
     """One group in 40 has more rows than its interval from the sample allows, and a sorted table shows them all."""
     add(cluster, "t", write(tmp_path / "t" / "0.parquet", 2048, k=np.arange(ROWS) // 1024), sample_seed=1)
-    sql = f"SELECT k, count(*) AS n FROM t WHERE {DRAG.replace('6', '12')} GROUP BY k"
+    sql = f"SELECT k, count(*) AS n FROM t WHERE {DRAG} GROUP BY k"
     answers = [it for it in estimates(cluster.api.run(sql, every="10ms", receipt=True)) if any(it["intervals"])]
     assert answers
     for answer in answers:
@@ -351,7 +351,7 @@ def test_a_difference_of_times_less_an_interval_is_bounded(cluster, tmp_path, gr
     k = np.random.default_rng(12).integers(0, 5, ROWS)
     a, b = (pa.array(seconds * 10**6, pa.timestamp("us")) for seconds in (k, 9000 + 60 * k))
     add(cluster, "t", write(tmp_path / "t" / "0.parquet", k=k, a=a, b=b), sample_seed=1)
-    sql = f"SELECT avg(epoch(b - a - {grace})) AS x FROM t WHERE {DRAG.replace('6', '20')}"
+    sql = f"SELECT avg(epoch(b - a - {grace})) AS x FROM t WHERE {DRAG}"
     reasons = [estimate.get("no_interval") for estimate in estimates(cluster.api.run(sql, every="10ms"))]
     assert reasons
     assert "Nothing bounds" not in str(reasons)

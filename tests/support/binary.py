@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 from functools import cache
 from pathlib import Path
 
+from support import pause_points
 from support.events import Event, parse_events
 
 RELEASE_BUILD = Path(__file__).resolve().parents[2] / "target" / "release" / "firstlight"
@@ -39,9 +40,8 @@ class Firstlight:
 
     def environment(self) -> dict[str, str]:
         """The caller's own cluster must never be reached by accident, so its variables are dropped."""
-        return {
-            name: value for name, value in os.environ.items() if not name.startswith("FIRSTLIGHT_")
-        } | self.variables
+        inherited = {name: value for name, value in os.environ.items() if not name.startswith("FIRSTLIGHT_")}
+        return inherited | pause_points.ENABLING | self.variables
 
     def has_option(self, command: str, option: str) -> bool:
         """For the benchmarks, which also drive older builds."""

@@ -11,11 +11,11 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from support.cluster import Cluster
+from support.pause_points import paced
 
 SEEDS = range(20)
 ROWS = 1 << 20
-# Always true, and costly enough that a job gives estimates all through the table.
-DRAG = "levenshtein(repeat(k::VARCHAR, 6), repeat('x', 6)) >= 0"
+DRAG = paced("k")
 
 
 def write(path: Path, block_rows: int = 8192, **columns) -> Path:

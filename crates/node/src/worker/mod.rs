@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | `workers`, `table` | the node's drivers, one for each job; the entry point for all that other nodes send |
 //! | `driver` | runs one job's state machine, and offers its chunks to the scheduler |
+//! | `pause_points` | holds a job where a test asks |
 //! | `prefetcher` | fetches the blocks of the next chunks from an object store |
 //! | `mapper` | maps one chunk into its parcel |
 //! | `shuffle` | sends slices and other runs to other nodes, and asks them for theirs |
@@ -21,6 +22,7 @@ mod checkpointer;
 mod data;
 mod driver;
 mod mapper;
+mod pause_points;
 mod prefetcher;
 mod program;
 mod reducer;

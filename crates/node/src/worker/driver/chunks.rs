@@ -138,6 +138,9 @@ impl WorkerDriver {
             worker.on_no_room();
             return false;
         }
+        if !is_rerun && self.pause_point.as_ref().is_some_and(|point| point.holds(worker)) {
+            return false;
+        }
         self.prefetch(worker, &**program, priority)
     }
 
@@ -174,6 +177,10 @@ impl WorkerDriver {
             let purpose = if is_rerun { Purpose::Reducing } else { Purpose::Mapping };
             Arc::new(RunSet::new(&self.scope.run_store, purpose))
         };
-        worker.next_chunk(new_parcel)
+        let work = worker.next_chunk(new_parcel)?;
+        if let Some(point) = &self.pause_point {
+            point.on_chunk_started(worker.assignment().seq);
+        }
+        Some(work)
     }
 }

@@ -28,6 +28,7 @@ use tokio::time::sleep;
 
 use super::checkpointer::Checkpointer;
 use super::data::Data;
+use super::pause_points::PausePoint;
 use super::prefetcher::Prefetcher;
 use super::scope::JobScope;
 use super::services::WorkerServices;
@@ -59,6 +60,8 @@ pub(crate) struct WorkerDriver {
     state: Mutex<DriverState>,
     /// The job's chunks, divided by the nodes that the cluster had when this worker started.
     even_share_of_chunks: u64,
+    /// Where a test holds the job.
+    pause_point: Option<PausePoint>,
     prefetcher: Prefetcher,
     sender: ShuffleSender,
     client: ShuffleClient,
@@ -108,6 +111,7 @@ impl WorkerDriver {
         let transfer = Arc::new(PageTransfer::new(scope.clone(), services.pool.clone()));
         let client = ShuffleClient::new(job.id, services.exchange.clone(), transfer.clone());
         let store = services.records.store().clone();
+        let even_share_of_chunks = u64::from(job.plan.scan.len()) / nodes.max(1) as u64;
 
         let driver = Arc::new(WorkerDriver {
             services: services.clone(),
@@ -123,7 +127,8 @@ impl WorkerDriver {
                 next_poll: now,
                 is_poll_queued: false,
             }),
-            even_share_of_chunks: u64::from(job.plan.scan.len()) / nodes.max(1) as u64,
+            even_share_of_chunks,
+            pause_point: PausePoint::of(&job.plan, even_share_of_chunks),
             prefetcher: Prefetcher::new(job.id, threads),
             sender: ShuffleSender::new(scope.clone(), transfer.clone(), client.clone(), threads, nodes),
             client,
