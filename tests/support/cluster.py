@@ -1,6 +1,7 @@
 """A cluster of real node processes, started as a user would start it."""
 
 import json
+import re
 import ssl
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -11,7 +12,7 @@ from support.api import Api
 from support.binary import Firstlight
 from support.etcd import running_etcd
 from support.events import Event
-from support.processes import Pid
+from support.processes import Pid, free_ports, reserve_port
 from support.tables import Table, Tables
 
 STORES = ("embedded", "etcd")
@@ -38,11 +39,30 @@ class Cluster:
     def __init__(self, firstlight: Firstlight, folder: Path, **options):
         self.firstlight, self.folder, self.options = firstlight, folder, options
         self.nodes: list[Node] = []
+        self._reservations = ExitStack()
 
     def up(self) -> None:
         """Starts the nodes, or those of them that are dead."""
+        is_new = not (self.folder / "cluster.json").exists()
         self.firstlight.run("cluster", "up", dir=self.folder, **self.options)
+        if is_new:
+            self._reserve_ports()
         self.look_up()
+
+    def _reserve_ports(self) -> None:
+        """`cluster up` may draw the port of another test's node that is down, which then could not restart. In that
+        rare case this cluster starts again on another."""
+        manifest, taken = self.folder / "cluster.json", []
+        for port in re.findall(r"127\.0\.0\.1:(\d+)", json.dumps(json.loads(manifest.read_text())["nodes"])):
+            try:
+                self._reservations.enter_context(reserve_port(int(port)))
+            except OSError:
+                taken.append(port)
+        if taken:
+            self.firstlight.run("cluster", "down", dir=self.folder)
+            addresses = rf"127\.0\.0\.1:({'|'.join(taken)})\b"
+            manifest.write_text(re.sub(addresses, lambda _: f"127.0.0.1:{free_ports(1)[0]}", manifest.read_text()))
+            self.up()
 
     def look_up(self) -> None:
         """Learns the nodes and the token of a cluster that is up."""
@@ -59,6 +79,9 @@ class Cluster:
 
     def down(self) -> None:
         self.firstlight.run("cluster", "down", dir=self.folder)
+
+    def release_ports(self) -> None:
+        self._reservations.close()
 
     @property
     def api(self) -> Api:
@@ -118,6 +141,7 @@ def running_cluster(
         if store == "etcd":
             options["etcd"] = stack.enter_context(running_etcd(folder / "etcd")).endpoints
         cluster = Cluster(firstlight, folder / "cluster", store=shared_store, **options)
+        stack.callback(cluster.release_ports)
         try:
             cluster.up()
             yield cluster

@@ -9,7 +9,7 @@ import socket
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from itertools import cycle, islice
 from pathlib import Path
 
@@ -34,20 +34,25 @@ _next_ports = islice(cycle(SERVER_PORTS), random.SystemRandom().randrange(len(SE
 _reservations: deque[socket.socket] = deque()
 
 
+def reserve_port(port: int) -> socket.socket:
+    """Tells other tests, of any run, to leave a port alone until this socket is closed. Fails if one of them has."""
+    with ExitStack() as stack:
+        reservation = stack.enter_context(socket.socket(socket.AF_UNIX))
+        reservation.bind(f"\0firstlight-tests-port-{port}")
+        stack.pop_all()
+    return reservation
+
+
 def free_ports(count: int) -> list[int]:
     """Ports that no outgoing connection, node or other test takes before their servers bind them, or while they are
-    down. An abstract Unix socket that is named after the port reserves it, against other runs of pytest too."""
+    down."""
     ports = []
     while len(ports) < count:
-        port, reservation = next(_next_ports), socket.socket(socket.AF_UNIX)
-        try:
-            reservation.bind(f"\0firstlight-tests-port-{port}")
+        port = next(_next_ports)
+        with suppress(OSError):
+            _reservations.append(reserve_port(port))
             socket.create_server(("127.0.0.1", port)).close()
-        except OSError:
-            reservation.close()
-            continue
-        ports.append(port)
-        _reservations.append(reservation)
+            ports.append(port)
     while len(_reservations) > max(count, RESERVED_PORTS):
         _reservations.popleft().close()
     return ports
