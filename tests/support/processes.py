@@ -15,8 +15,8 @@ from pathlib import Path
 
 TIMEOUT_S = 120
 
-# Above the kernel's ephemeral range, and outside that from which `cluster up` draws.
-SERVER_PORTS = range(61_000, 65_536)
+# Below the range from which `cluster up` draws, and the kernel's ephemeral one. Ray draws from all that lie above those.
+SERVER_PORTS = range(2_400, 7_000)
 # A process keeps only its latest ports, so that there are enough for a hundred workers.
 RESERVED_PORTS = 40
 
