@@ -1,6 +1,5 @@
 """Every client says what an estimate rests on and what it could lack, and says nothing of the kind when it is exact."""
 
-import os
 import re
 from collections.abc import Iterator
 from pathlib import Path
@@ -156,15 +155,6 @@ def test_python_chooses_a_sample_waits_for_it_and_drops_the_table(cluster, endle
         db.wait_for_table("own")
 
 
-@pytest.fixture
-def one_core() -> Iterator[None]:
-    """Confines the commands that a test starts to one core, so that their scans cannot outrun their estimates."""
-    cores = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, {max(cores)})
-    yield
-    os.sched_setaffinity(0, cores)
-
-
 def by_depot(folder: Path, depot: str) -> list[str]:
     """The arguments of a query by `depot`, an expression of the row's number `i`, that lasts for many estimates."""
     rows = data.select(f"SELECT i AS id, ({depot})::INT AS depot, 10 * unit(i, 1) AS kg FROM range(1000000) AS r(i)")
@@ -172,7 +162,7 @@ def by_depot(folder: Path, depot: str) -> list[str]:
     return ["sql", *table_flags(table), f"SELECT depot, avg(kg) AS kg FROM t WHERE {paced('id')} GROUP BY depot"]
 
 
-def test_a_layout_that_delays_estimates_is_blamed_once(firstlight, tmp_path, one_core):
+def test_a_layout_that_delays_estimates_is_blamed_once(firstlight, tmp_path):
     words = by_depot(tmp_path, depot="i // 5000")
     piped = firstlight.attempt(*words, every="10ms")
     assert (piped.stderr.count(LAYOUT_ADVICE), piped.stdout.count(LAYOUT_ADVICE)) == (1, 0)
@@ -182,6 +172,6 @@ def test_a_layout_that_delays_estimates_is_blamed_once(firstlight, tmp_path, one
     assert [terminal.text.count(words) for words in (LAYOUT_ADVICE, "ESTIMATE", "EXACT")] == [1, 0, 1]
 
 
-def test_a_well_mixed_table_is_not_blamed(firstlight, tmp_path, one_core):
+def test_a_well_mixed_table_is_not_blamed(firstlight, tmp_path):
     done = firstlight.attempt(*by_depot(tmp_path, depot="floor(20 * unit(i, 0))"), every="10ms")
     assert (done.returncode, done.stderr) == (0, "")
