@@ -90,12 +90,13 @@ test-measured: binary python-tools test-tools ## The same, for the tests that me
 test-lane: binary python-tools test-tools
 	$(PYTHON) -m pytest --numprocesses $(WORKERS) $(LANE_OPTIONS) $(ARGS)
 
-chaos: binary python-tools test-tools ## Strike real clusters with 950 faults under load, samples and streams too, and check every promise (ARGS=--help)
+chaos: binary python-tools test-tools ## Strike real clusters with 1,000 faults under load, samples and streams too, and check every promise (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m faults.chaos --faults 500 --clusters $(CLUSTERS) $(ARGS)
 	PYTHONPATH=tests $(PYTHON) -m faults.chaos --samples --faults 100 --clusters $(CLUSTERS) $(ARGS)
 	PYTHONPATH=tests $(PYTHON) -m faults.chaos --stream --faults 200 --clusters $$((($(CLUSTERS) + 1) / 2)) $(ARGS)
 	PYTHONPATH=tests $(PYTHON) -m faults.chaos --stream --store embedded --faults 100 --clusters $(CLUSTERS) $(ARGS)
 	PYTHONPATH=tests $(PYTHON) -m faults.chaos --stream --samples --store embedded --faults 50 --clusters $(CLUSTERS) $(ARGS)
+	PYTHONPATH=tests $(PYTHON) -m faults.chaos --cached --samples --faults 50 --clusters $(CLUSTERS) $(ARGS)
 
 audit: binary python-tools test-tools ## As root, record clusters under load and faults, and check the list of promises (SEED=N)
 	@seed=$(or $(SEED),$$(date +%s)); out=$$(mktemp -d); status=0; echo "Seed $$seed; the records go to $$out"; \
@@ -103,6 +104,8 @@ audit: binary python-tools test-tools ## As root, record clusters under load and
 	$(PYTHON) -m audit.batch --seed $$seed --seconds 480 --out $$out/batch || status=1; \
 	$(PYTHON) -m audit.streams --setup kafka --seed $$seed --seconds 550 --out $$out/kafka || status=1; \
 	$(PYTHON) -m audit.streams --setup embedded --seed $$seed --seconds 350 --out $$out/embedded || status=1; \
+	$(PYTHON) -m audit.batch --cached --seed $$seed --seconds 480 --out $$out/batch-cached || status=1; \
+	$(PYTHON) -m audit.streams --cached --setup embedded --seed $$seed --seconds 350 --out $$out/embedded-cached || status=1; \
 	exit $$status
 
 fuzz: binary python-tools ## Hold more random queries against DuckDB (ARGS="--first 500 --seeds 100", or --help)
@@ -111,7 +114,7 @@ fuzz: binary python-tools ## Hold more random queries against DuckDB (ARGS="--fi
 fuzz-abuse: binary python-tools ## Check that more random greedy queries harm only themselves (ARGS=--help)
 	PYTHONPATH=tests $(PYTHON) -m faults.abuse $(ARGS)
 
-bench: binary python-tools ## Run one benchmark, such as NAME=rush (ROWS=N, DATA_DIR=DIR, ARGS=--help); alone, list them
+bench: build python-tools ## Run one benchmark, such as NAME=rush (ROWS=N, DATA_DIR=DIR, ARGS=--help); alone, list them
 	@PYTHONPATH=tests $(PYTHON) -m bench $(NAME) $(DATA_OPTIONS) $(ARGS)
 
 packages:

@@ -48,6 +48,12 @@ def test_every_promise_holds_while_a_streams_sample_follows_it(tmp_path):
     assert_every_promise_holds(store, tmp_path, "--stream", "--samples", "--kinds", *kinds, "kill_coordinator")
 
 
+def test_every_promise_holds_while_columns_come_from_the_cache(tmp_path):
+    """Tables, samples and a stream's table are all read through it, and change while it holds their columns."""
+    kinds = ["kill_mapper", "kill_reducer", "kill_coordinator", "pause_reducer", "kill_ingest_node", "kill_all"]
+    assert_every_promise_holds("embedded", tmp_path, "--cached", "--stream", "--samples", "--kinds", *kinds)
+
+
 @pytest.mark.parametrize("share", AT_A_STREAM)
 def test_every_promise_holds_while_a_stream_is_struck(share, tmp_path):
     store, kinds = AT_A_STREAM[share]

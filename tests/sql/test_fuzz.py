@@ -2,14 +2,14 @@
 
 import pytest
 
-from sql.fuzz.trial import run_seed
+from sql.fuzz.trial import Outcome, run_seed
+from support import column_cache
+from support.cluster import running_cluster
 
 QUERIES = 120
 
 
-@pytest.mark.parametrize("seed", [*range(8), 770004])
-def test_random_queries_agree_with_duckdb(seed, cluster_on, tmp_path):
-    outcomes = list(run_seed(cluster_on("embedded"), tmp_path, seed, QUERIES))
+def assert_agreed(outcomes: list[Outcome]) -> None:
     wrong = [str(outcome) for outcome in outcomes if outcome.verdict == "wrong"]
     assert not wrong, "\n".join(wrong)
     # Refusing everything must not pass.
@@ -17,10 +17,20 @@ def test_random_queries_agree_with_duckdb(seed, cluster_on, tmp_path):
     assert len(others) <= 0.08 * QUERIES, "\n".join(others)
 
 
+@pytest.mark.parametrize("seed", [*range(8), 770004])
+def test_random_queries_agree_with_duckdb(seed, cluster_on, tmp_path):
+    assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, seed, QUERIES)))
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_nested_queries_agree_with_duckdb_from_any_node(seed, cluster_on, tmp_path):
-    outcomes = list(run_seed(cluster_on("embedded"), tmp_path, seed, QUERIES, nested=True))
-    wrong = [str(outcome) for outcome in outcomes if outcome.verdict == "wrong"]
-    assert not wrong, "\n".join(wrong)
-    others = [str(outcome) for outcome in outcomes if outcome.verdict != "agreed"]
-    assert len(others) <= 0.08 * QUERIES, "\n".join(others)
+    assert_agreed(list(run_seed(cluster_on("embedded"), tmp_path, seed, QUERIES, nested=True)))
+
+
+@pytest.mark.parametrize("memory", [column_cache.ROOMY, column_cache.CRAMPED], ids=["roomy", "cramped"])
+# With an even seed, the largest table is in Parquet.
+@pytest.mark.parametrize(("seed", "nested"), [(8, False), (10, False), (11, False), (12, True)])
+def test_random_queries_agree_with_duckdb_from_the_cache_of_columns(firstlight, tmp_path, seed, nested, memory):
+    with running_cluster(firstlight, tmp_path, nodes=2, threads=2, memory=memory) as cluster:
+        assert_agreed(list(run_seed(cluster, tmp_path / "tables", seed, QUERIES, nested)))
+        assert column_cache.hits(node.api for node in cluster.nodes) > QUERIES

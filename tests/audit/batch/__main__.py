@@ -12,6 +12,8 @@ import argparse
 import sys
 from pathlib import Path
 
+from support import column_cache
+
 from .faults import ANYWHERE, WITH_NETWORK
 from .lab import enter_namespaces
 from .statements import NAMES
@@ -25,12 +27,15 @@ def main() -> int:
     parser.add_argument("--out", type=Path, required=True, help="a new folder, for the data, the record and the logs")
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--memory", default="768MiB", help="of each node; little makes jobs spill")
+    parser.add_argument("--cached", action="store_true", help="instead, give nodes memory for a cache of columns")
     parser.add_argument("--embedded", action="store_true", help="use the embedded stores, and not etcd and S3")
     parser.add_argument("--faults", nargs="+", default=[], help="only these kinds, as named in faults.py")
     parser.add_argument("--without", nargs="+", default=[], help="faults (or `all`), queries or checks: see README.md")
     parser.add_argument("--check-only", action="store_true")
     parser.add_argument("--plant", action="store_true")
     given = parser.parse_args()
+    if given.cached:
+        given.memory = column_cache.ROOMY
     known = {"all", "unions", "stopped_reason", "whole_rows", *ANYWHERE, *WITH_NETWORK, *NAMES, *QUERIES}
     if unknown := set(given.without) - known:
         parser.error(f"--without does not know {sorted(unknown)}")

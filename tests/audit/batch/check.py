@@ -236,6 +236,8 @@ class Checker:
     def nodes_are_well(self) -> None:
         for line in self.of["recorder failed"] + ([] if self.of["end"] else [{"trace": "the record has no end"}]):
             self.hold("(the recorder itself worked)", False, problem=line["trace"])
+        for line in self.of["cache"]:
+            self.hold("(the cache of columns was used)", line["hits"], problem="no node took a column from it")
         for line in self.of["died"]:
             self.hold("P38 no node dies or panics", False, problem=str(line))
         for peak in {line["pid"]: line for line in self.of["memory"]}.values():

@@ -12,6 +12,8 @@ from pathlib import Path
 
 from pyarrow import fs
 
+from support.api import Api
+from support.column_cache import HitWatcher
 from support.processes import cpu_s
 
 from .clients import GRACE_S, HABITS, Client, Session
@@ -32,6 +34,7 @@ def record(out: Path, given: Namespace) -> None:
         session.note("run", options=vars(given), cores=len(os.sched_getaffinity(0)), epoch=time.time())
         admin, faults = Client(session, "admin", seed), Faults(session, seed)
         start(session, watch_memory, session, given.memory)
+        cache_hits = HitWatcher([Api(node.url, lab.token, silence_s=2) for node in lab.nodes]) if given.cached else None
         add_tables(admin)
         add_small_tables(admin)
         start(session, keep_time, session)
@@ -50,6 +53,8 @@ def record(out: Path, given: Namespace) -> None:
             if "process" in ask:
                 ask["process"].kill()
         settle(admin, faults)
+        if cache_hits:
+            session.note("cache", hits=cache_hits.most)
         session.note("end")
     finally:
         session.file.flush()

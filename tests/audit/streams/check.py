@@ -79,6 +79,8 @@ class Checker:
         self.nothing_hangs_or_crashes()
         self.windows_are_final_and_in_order()
         self.watermarks_and_counts_only_grow()
+        for it in self.record["cache"]:
+            self.expect("P0 the cache of columns was used", it["hits"], it)
         judge_side_streams(self.record, self.expect)
         if self.expect(
             "P22 the run reaches its end",

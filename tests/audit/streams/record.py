@@ -8,6 +8,9 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from support.api import Api
+from support.column_cache import HitWatcher
+
 from .clients import AHEAD, LATENESS, PARTITIONS, REGIONS, SCHEMA, STREAM, Clients, Recorder, iso
 from .faults import Faults
 from .queries import QUERIES
@@ -36,6 +39,8 @@ def record(binary: Path, out: Path, given) -> None:
     note("run", setup=setup, seed=seed, lateness=LATENESS, ahead=AHEAD, regions=REGIONS, without=given.without)
     with World(binary, out / "world", given, note) as world:
         world.start()
+        apis = [Api(f"http://{node.address}", world.token, silence_s=2) for node in world.nodes]
+        cache_hits = HitWatcher(apis) if given.cached else None
         clients, jobs, relay = (TopicClients if setup == "topic" else Clients)(world, note, seed), [], []
         if setup == "topic":
             clients.create_topic()
@@ -137,6 +142,8 @@ def record(binary: Path, out: Path, given) -> None:
                 lines=len(lines),
                 panics=[it[:2000] for it in lines if "panicked" in it or "overflowed its stack" in it],
             )
+        if cache_hits:
+            note("cache", hits=cache_hits.most)
         note("finished")
 
 

@@ -16,6 +16,7 @@ from contextlib import ExitStack, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from support import column_cache
 from support.etcd import running_etcd
 from support.kafka import running_kafka
 from support.processes import free_ports
@@ -136,7 +137,7 @@ class World(ExitStack):
                 "--threads",
                 "2",
                 "--memory",
-                "512MiB",
+                column_cache.ROOMY if self.given.cached else "512MiB",
             ]
             for option, port in zip(("--listen", "--exchange-listen", "--postgres-listen"), ports, strict=True):
                 command += [option, f"127.0.0.1:{port}"]

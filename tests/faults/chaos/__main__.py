@@ -15,6 +15,7 @@ from faults.chaos.faults import KINDS
 from faults.chaos.record import Record
 from faults.chaos.rigs import NO_REPLY
 from faults.chaos.run import MIXED_LOAD, RIGS, SMALL_MEMORY, Run
+from support import column_cache
 from support.oracle import Oracle
 
 
@@ -24,6 +25,7 @@ def main() -> int:
     parser.add_argument("--stream", action="store_true", help="add senders and continuous queries; with etcd, Kafka")
     parser.add_argument("--samples", action="store_true", help="add clients that query, rebuild and extend samples")
     parser.add_argument("--unions", action="store_true", help="add clients whose jobs sample several branches")
+    parser.add_argument("--cached", action="store_true", help="give nodes memory for a cache of columns; none spills")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, default=0, help="at least so many in all (default: each kind once)")
     parser.add_argument("--kinds", nargs="+", choices=KINDS, metavar="KIND", help=f"only these of: {', '.join(KINDS)}")
@@ -50,7 +52,7 @@ def run_many(arguments: argparse.Namespace) -> int:
         share = ",".join(str(cores[(width * index + offset) % len(cores)]) for offset in range(width))
         command = ["taskset", "--cpu-list", share, sys.executable, "-m", "faults.chaos", "--store", arguments.store]
         command += ["--seed", str(seed), "--faults", str(faults), "--folder", folder / f"seed{seed}"]
-        command += ["--stream"] * arguments.stream + ["--samples"] * arguments.samples + ["--unions"] * arguments.unions
+        command += [f"--{flag}" for flag in ("stream", "samples", "unions", "cached") if getattr(arguments, flag)]
         runs.append(subprocess.Popen(command + (["--kinds", *arguments.kinds] if arguments.kinds else [])))
     failed = [run for run in runs if run.wait() != 0]
     if not failed and not arguments.folder:
@@ -62,7 +64,9 @@ def run_one(arguments: argparse.Namespace) -> int:
     folder, has_hosts = arguments.folder.resolve(), arguments.store == "etcd"
     # A fault aimed at a commit must not wait long for the clients' threads to release the GIL.
     sys.setswitchinterval(0.0005)
-    run = Run(folder, arguments.store, arguments.seed, has_stream=arguments.stream, memory=SMALL_MEMORY)
+    memory = column_cache.ROOMY if arguments.cached else SMALL_MEMORY
+    run = Run(folder, arguments.store, arguments.seed, has_stream=arguments.stream, memory=memory)
+    cache_hits = column_cache.HitWatcher([node.api for node in run.rig.nodes]) if arguments.cached else None
     kinds = [KINDS[name] for name in arguments.kinds] if arguments.kinds else run.kinds()
     activities = MIXED_LOAD | (samples.prepare(run, folder) if arguments.samples else {})
     activities |= unions.ACTIVITIES if arguments.unions else {}
@@ -88,6 +92,8 @@ def run_one(arguments: argparse.Namespace) -> int:
         verdict.problems["samples_are_used"] = problems
     if arguments.unions and (problems := list(unions.problems_of(run.record))):
         verdict.problems["unions_are_struck"] = problems
+    if cache_hits and not cache_hits.most:
+        verdict.problems["the_cache_is_used"] = ["no node took a column from its cache"]
     lines = [f"Seed {arguments.seed}, {arguments.store}: {'FAILED' if verdict.problems else 'every promise held'}"]
     lines += ["  " + ", ".join(f"{n} {kind}" for kind, n in Counter(it.kind for it in run.record.faults).items())]
     if has_hosts and not sandbox.is_root():

@@ -64,7 +64,8 @@ class Run:
         attic = sandbox.mount_disk(folder / "attic", 2048)
         self.nemesis = Nemesis(self.rig, self.record, Random(f"{seed} nemesis"), attic)
         self.offers = {"hosts"} if store == "etcd" else set()
-        self.offers |= ({"root"} if sandbox.is_root() else set()) | ({"spills"} if "memory" in options else set())
+        self.offers |= {"root"} if sandbox.is_root() else set()
+        self.offers |= {"spills"} if options.get("memory") == SMALL_MEMORY else set()
         self.offers |= {"stream"} if has_stream else set()
         self._logged: dict[tuple[str, int], int] = {}
         """Where Kafka's partitions ended when the faults did. They must come to be trimmed that far."""

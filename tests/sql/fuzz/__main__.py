@@ -7,6 +7,7 @@ from collections import Counter
 from pathlib import Path
 
 from sql.fuzz.trial import run_seed
+from support import column_cache
 from support.binary import RELEASE_BUILD, Firstlight
 from support.cluster import running_cluster
 
@@ -18,15 +19,16 @@ def main() -> int:
     parser.add_argument("--queries", type=int, default=200, help="how many queries for each")
     parser.add_argument("--nested", action="store_true", help="try the planner, with subqueries and reused names")
     parser.add_argument("--unions", action="store_true", help="try the planner, with unions of unlike branches")
+    parser.add_argument("--cached", action="store_true", help="give the nodes enough memory for a cache of columns")
     parser.add_argument("--show", nargs="+", default=["wrong"], choices=["wrong", "refused", "unjudged", "agreed"])
     parser.add_argument("--binary", type=Path, default=RELEASE_BUILD)
     parser.add_argument("--keep", type=Path, help="a new folder in which to leave each seed's tables")
     arguments = parser.parse_args()
 
-    verdicts = Counter()
+    verdicts, memory = Counter(), column_cache.ROOMY if arguments.cached else "1GiB"
     with (
         tempfile.TemporaryDirectory() as scratch,
-        running_cluster(Firstlight(arguments.binary), Path(scratch), nodes=3, threads=2, memory="1GiB") as cluster,
+        running_cluster(Firstlight(arguments.binary), Path(scratch), nodes=3, threads=2, memory=memory) as cluster,
     ):
         for seed in range(arguments.first, arguments.first + arguments.seeds):
             folder = Path(arguments.keep or scratch, str(seed))
