@@ -308,7 +308,14 @@ def test_the_jdbc_driver_browses_prepares_fetches_and_cancels(cluster):
 
 
 @pytest.mark.parametrize(
-    "value", [pytest.param("INTERVAL '7 days'", marks=known_bug("clients-jdbc-interval-is-refused")), "7"]
+    "value",
+    [
+        pytest.param(
+            "INTERVAL '7 days'",
+            marks=known_bug("clients-jdbc-interval-is-refused", raises=AssertionError, match="array_upper"),
+        ),
+        "7",
+    ],
 )
 def test_jdbc_reads_a_value_as_an_object(cluster, value):
     url = "jdbc:" + url_of(cluster).replace("admin@", "") + "&options=-cTimeZone=UTC"

@@ -195,7 +195,7 @@ def behind_a_slow_link(folder: Path, rate: str) -> None:
         assert within(30, lambda: tabled(api) == 17), status(api)["partitions"]
 
 
-@known_bug("streams-slow-kafka-append")
+@known_bug("streams-slow-kafka-append", raises=pytest.fail.Exception, match="MessageTimedOut")
 def test_a_large_batch_is_written_to_kafka_over_a_slow_link(tmp_path):
     run_in_sandbox(before_a_slow_link, tmp_path, "5mbit")
 

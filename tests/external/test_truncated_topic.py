@@ -127,7 +127,7 @@ def test_a_stream_on_a_compacted_topic_goes_on_while_a_file_of_its_table_is_miss
     assert within(20, lambda: sum(status(api)["records"].values()) > 100)
 
 
-@known_bug("streams-wholly-compacted-chunk-stops")
+@known_bug("streams-wholly-compacted-chunk-stops", raises=AssertionError, match="True = stops_before")
 def test_a_topic_whose_last_chunk_was_all_compacted_away_does_not_stop_its_stream(read_topic):
     kafka, nodes, _, segment = read_topic
     nodes.stop("a")

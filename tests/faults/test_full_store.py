@@ -15,7 +15,17 @@ from support.machines import SMALL, run_in_sandbox
 from support.scans import within
 
 
-@pytest.mark.parametrize("full_s", [pytest.param("90", marks=known_bug("jobs-full-store-fails-a-large-result"))])
+@pytest.mark.parametrize(
+    "full_s",
+    [
+        pytest.param(
+            "90",
+            marks=known_bug(
+                "jobs-full-store-fails-a-large-result", raises=pytest.fail.Exception, match="No space left"
+            ),
+        )
+    ],
+)
 def test_a_large_result_waits_until_the_store_has_room_again(tmp_path, full_s):
     run_in_sandbox(with_a_store_that_fills, tmp_path, full_s)
 

@@ -351,7 +351,7 @@ def test_a_command_can_signal_what_it_has_started_on_a_kernel_without_landlock(t
     assert said_without_landlock(tmp_path, *mappers) == ["child 137", "timeout 124", "xargs 0", "python -9 -9 3"]
 
 
-@known_bug("security-old-kernels-let-commands-kill-nodes")
+@known_bug("security-old-kernels-let-commands-kill-nodes", raises=AssertionError, match="reached")
 def test_a_command_cannot_signal_a_nodes_thread_on_a_kernel_without_landlock(tmp_path):
     """A fatal signal for any thread ends its process. This sends the null signal."""
     threads = "$(for node in NODES; do ls /proc/$node/task; done)"

@@ -260,7 +260,7 @@ def test_early_answers_shuffle_little_more_than_a_blocking_run(start, made_once)
     assert final(early)["stats"]["shuffle_bytes"] <= 1.25 * final(blocking)["stats"]["shuffle_bytes"]
 
 
-@known_bug("jobs-small-table-shuffles-more")
+@known_bug("jobs-small-table-shuffles-more", raises=AssertionError, match=r"<= \(1\.25")
 def test_early_answers_shuffle_little_more_than_a_blocking_run_on_a_small_table(start, firstlight, tmp_path):
     cluster = start(nodes=4, memory="512MiB")
     cluster.add_tables(data.write_reference(firstlight, tmp_path / "small", 1_000_000, block_rows=122_880))
@@ -268,7 +268,7 @@ def test_early_answers_shuffle_little_more_than_a_blocking_run_on_a_small_table(
     assert early["stats"]["shuffle_bytes"] <= 1.25 * blocking["stats"]["shuffle_bytes"]
 
 
-@known_bug("jobs-fits-alone-fails-beside-others")
+@known_bug("jobs-fits-alone-fails-beside-others", raises=RefusedError, match="ran out of memory")
 def test_a_query_that_fits_a_node_alone_does_not_fail_beside_others(start):
     def large_join(letter: str, condition: str) -> str:
         names = f"SELECT id, rpad(id::VARCHAR, 200, '{letter}') AS name FROM endless WHERE id < 200000 LIMIT 200000"

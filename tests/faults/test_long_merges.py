@@ -16,7 +16,7 @@ WAIT_CPU_S = 1
 TRIAL_CPU_S = 60
 
 
-@known_bug("jobs-large-distinct-count-keeps-its-thread")
+@known_bug("jobs-large-distinct-count-keeps-its-thread", raises=AssertionError, match="waited too long")
 def test_a_large_distinct_count_gives_up_its_thread(firstlight, tmp_path):
     with running_cluster(firstlight, tmp_path, nodes=1, threads=1, memory="2GiB") as cluster:
         for name, rows in {"a": 4_000_000, "b": 600}.items():
@@ -27,7 +27,7 @@ def test_a_large_distinct_count_gives_up_its_thread(firstlight, tmp_path):
         try:
             while (before := cpu_s(pid)) < TRIAL_CPU_S:
                 cluster.api.run("SELECT count(*) FROM b WHERE id % 2 = 0")
-                assert cpu_s(pid) - before < WAIT_CPU_S
+                assert cpu_s(pid) - before < WAIT_CPU_S, "the other query waited too long"
                 # A job that had ended would keep nobody waiting, and the trial would prove nothing.
                 assert eve.json("GET", f"/v1/jobs/{job}")["state"] == "running"
                 time.sleep(0.05)

@@ -100,7 +100,11 @@ def test_a_sample_that_was_lost_from_s3_is_built_again(tmp_path, is_lost):
     "lost_from",
     [
         pytest.param(["indexes"], id="lost"),
-        pytest.param(["indexes", "pinned-indexes"], id="with its copy", marks=known_bug("jobs-both-indexes-are-lost")),
+        pytest.param(
+            ["indexes", "pinned-indexes"],
+            id="with its copy",
+            marks=known_bug("jobs-both-indexes-are-lost", raises=AssertionError, match="sample is lost"),
+        ),
         pytest.param([], id="control"),
     ],
 )

@@ -38,7 +38,13 @@ def test_a_running_query_of_a_sampled_stream_outlives_a_move(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "place", ["cluster", pytest.param("moved", marks=known_bug("windows-move-fails-running-query"))]
+    "place",
+    [
+        "cluster",
+        pytest.param(
+            "moved", marks=known_bug("windows-move-fails-running-query", raises=AssertionError, match="add` again")
+        ),
+    ],
 )
 def test_a_running_query_of_a_table_of_windows_outlives_a_move(tmp_path, place):
     pq.write_table(pa.table({"id": range(ROWS)}), tmp_path / "numbers.parquet")

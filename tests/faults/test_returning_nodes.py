@@ -70,7 +70,14 @@ def test_a_node_of_a_lost_cluster_takes_no_records_of_a_recovered_stream(tmp_pat
 
 
 @pytest.mark.parametrize(
-    "fate", ["SIGKILL", pytest.param("SIGCONT", marks=known_bug("jobs-old-build-wakes-and-rejoins"))]
+    "fate",
+    [
+        "SIGKILL",
+        pytest.param(
+            "SIGCONT",
+            marks=known_bug("jobs-old-build-wakes-and-rejoins", raises=AssertionError, match="different builds"),
+        ),
+    ],
 )
 def test_a_node_that_slept_through_an_upgrade_does_not_rejoin(tmp_path, fate):
     """The new build is this one, with another digest."""

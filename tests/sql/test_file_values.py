@@ -83,8 +83,18 @@ def test_a_name_that_a_table_has_in_two_cases_reads_its_own_column_or_is_refused
 @pytest.mark.parametrize(
     "stored",
     [
-        pytest.param(pa.time64("ns"), marks=known_bug("sql-times-of-two-units-refused")),
-        pytest.param(pa.time32("ms"), marks=known_bug("sql-times-of-two-units-refused")),
+        pytest.param(
+            pa.time64("ns"),
+            marks=known_bug(
+                "sql-times-of-two-units-refused", raises=AssertionError, match="Cannot infer common argument type"
+            ),
+        ),
+        pytest.param(
+            pa.time32("ms"),
+            marks=known_bug(
+                "sql-times-of-two-units-refused", raises=AssertionError, match="Cannot infer common argument type"
+            ),
+        ),
         pa.time64("us"),
     ],
     ids=str,

@@ -106,7 +106,11 @@ def test_a_cast_to_numeric_fails_rather_than_round(judge, value):
         ("price::numeric * 100::numeric + most::hugeint", "9223372036854776074.5"),
         ("avg((price - 1.175)::numeric)::text::numeric", "1.5"),
         ("price::numeric::float::text::numeric", "2.675"),
-        pytest.param("tinier::numeric * price::numeric", "3.3022875e-30", marks=known_bug("sql-numeric-float-refused")),
+        pytest.param(
+            "tinier::numeric * price::numeric",
+            "3.3022875e-30",
+            marks=known_bug("sql-numeric-float-refused", raises=psycopg.DataError, match="Cannot cast"),
+        ),
     ],
 )
 def test_any_float_can_be_cast_to_numeric(judge, value, wanted):

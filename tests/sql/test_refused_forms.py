@@ -4,7 +4,7 @@ from support.bugs import known_bug
 from support.judge import cases
 
 
-@known_bug("sql-rare-forms-refused")
+@known_bug("sql-rare-forms-refused", raises=AssertionError)
 @cases(
     small_position="SELECT substr(s, k::SMALLINT) FROM t",
     negated_length="SELECT -array_length([k]) FROM t",

@@ -179,7 +179,8 @@ def test_pages_of_a_sorted_join_neither_repeat_a_row_nor_miss_one(judge, join):
 @cases(
     control="SELECT id, unnest([k, x]) item FROM t ORDER BY id",
     hidden=pytest.param(
-        "SELECT unnest([k, x]) item FROM t ORDER BY id", marks=known_bug("sql-hidden-sort-key-of-unnest")
+        "SELECT unnest([k, x]) item FROM t ORDER BY id",
+        marks=known_bug("sql-hidden-sort-key-of-unnest", raises=AssertionError, match="No field named"),
     ),
 )
 def test_unnested_rows_are_sorted_by_any_column(judge, sql):
@@ -190,7 +191,13 @@ def test_unnested_rows_are_sorted_by_any_column(judge, sql):
     "rows",
     [
         pytest.param(20_000, id="control"),
-        pytest.param(140_000, id="more", marks=known_bug("sql-top-rows-of-an-outer-join-need-it-whole")),
+        pytest.param(
+            140_000,
+            id="more",
+            marks=known_bug(
+                "sql-top-rows-of-an-outer-join-need-it-whole", raises=AssertionError, match="ran out of memory"
+            ),
+        ),
     ],
 )
 def test_the_first_rows_of_a_sorted_outer_join_need_little_memory(tmp_path, rows):

@@ -41,7 +41,7 @@ def test_the_early_answers_of_a_scalar_subquery_have_true_receipts(tmp_path, sql
     assert not check_job(events, sql, Oracle({"t": Table(table)}), recompute_at_most=2).problems
 
 
-@known_bug("jobs-scalar-subquery-beside-a-from-is-read-whole")
+@known_bug("jobs-scalar-subquery-beside-a-from-is-read-whole", raises=AssertionError, match="None == 't'")
 def test_a_scalar_subquery_beside_a_from_is_sampled(tmp_path):
     table = write_table(tmp_path / "t", 4)
     sql = "SELECT goal, (SELECT sum(cents) FROM t) AS n FROM (VALUES (1), (2)) goals(goal)"

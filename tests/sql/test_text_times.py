@@ -85,7 +85,7 @@ def test_nanoseconds_are_joined_with_a_column_that_has_a_far_date(tmp_path, sql,
     assert_right(table, f"{far} {sql} ORDER BY id", [(it,) for it in ids])
 
 
-@known_bug("sql-nanoseconds-meet-far-dates")
+@known_bug("sql-nanoseconds-meet-far-dates", raises=AssertionError, match="Cannot cast Timestamp")
 def test_nanoseconds_are_combined_with_a_far_date(tmp_path):
     sql = "SELECT count(*) FROM (SELECT seen FROM t UNION SELECT TIMESTAMP '9999-12-31')"
     assert_right(folder_of(tmp_path, files_with([MICRO, NANO], "csv")), sql, [(3,)])

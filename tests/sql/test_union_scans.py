@@ -208,7 +208,7 @@ def test_a_union_of_aggregates_may_be_sorted_by_a_column_beside_a_subquery(clust
     assert final(events)["rows"] == [{"part": "b", "v": 557_000}, {"part": "a", "v": 697_000}]
 
 
-@known_bug("jobs-union-branch-with-a-shuffle-is-read-whole")
+@known_bug("jobs-union-branch-with-a-shuffle-is-read-whole", raises=AssertionError, match="'branches' in")
 def test_every_large_branch_is_sampled(cluster, oracle):
     sql = f"SELECT count(DISTINCT kg) AS v FROM {A} UNION ALL SELECT sum(kg) FROM {B}"
     assert "branches" in (run(cluster, sql)[0].get("plan") or {})

@@ -344,7 +344,12 @@ def test_no_interval_of_a_count_lies_below_what_has_been_counted(cluster, tmp_pa
     "grace",
     [
         "INTERVAL 1 HOUR",
-        pytest.param("(SELECT INTERVAL 1 HOUR)", marks=known_bug("estimates-none-for-a-difference-less-an-interval")),
+        pytest.param(
+            "(SELECT INTERVAL 1 HOUR)",
+            marks=known_bug(
+                "estimates-none-for-a-difference-less-an-interval", raises=AssertionError, match="Nothing bounds"
+            ),
+        ),
     ],
 )
 def test_a_difference_of_times_less_an_interval_is_bounded(cluster, tmp_path, grace):

@@ -9,7 +9,9 @@ from support.cluster import running_cluster
 
 ROWS, KEYS = 2_400_000, 40_000
 THIRDS = "SELECT id FROM {} QUALIFY row_number() OVER (PARTITION BY k ORDER BY id) = 3"
-HELD_WHOLE = known_bug("sql-window-over-groups-or-a-second-table-is-held-whole")
+HELD_WHOLE = known_bug(
+    "sql-window-over-groups-or-a-second-table-is-held-whole", raises=AssertionError, match="ran out of memory"
+)
 
 
 @pytest.mark.parametrize(

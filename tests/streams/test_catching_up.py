@@ -47,7 +47,13 @@ def first_windows(cluster, sql: str, count: int) -> list:
     [
         pytest.param(100, 3000, 5, id="many_chunks"),
         pytest.param(40, 3000, 20, id="large_chunks"),
-        pytest.param(120, 300, 30, id="wide_records", marks=known_bug("windows-backlog-of-full-chunks")),
+        pytest.param(
+            120,
+            300,
+            30,
+            id="wide_records",
+            marks=known_bug("windows-backlog-of-full-chunks", raises=AssertionError, match="values take over"),
+        ),
     ],
 )
 def test_a_distinct_count_of_small_windows_catches_up(tmp_path, seconds, codes, seconds_in_a_batch):

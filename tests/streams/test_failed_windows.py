@@ -173,7 +173,7 @@ def test_a_service_that_fails_only_some_calls_only_delays_a_window(tmp_path):
         assert "error" not in first_windows(cluster, job, 2)[1]
 
 
-@known_bug("windows-program-outage-before-first-success")
+@known_bug("windows-program-outage-before-first-success", raises=AssertionError, match="'error' not in")
 def test_a_long_outage_only_delays_the_windows_of_a_program_that_has_yet_to_succeed_on_its_node(tmp_path):
     (down := tmp_path / "down").touch()
     with stream(tmp_path / "cluster", lateness="1s", partitions=1, cluster_options={"nodes": 1}) as cluster:
@@ -195,7 +195,7 @@ def test_a_window_that_is_too_large_for_a_node_fails_alone(tmp_path):
         assert "out of memory" in failed["error"]
 
 
-@known_bug("windows-large-group-ends-a-query")
+@known_bug("windows-large-group-ends-a-query", raises=AssertionError, match="values take over")
 def test_a_group_that_outgrows_a_merge_fails_only_its_window(tmp_path):
     """A node of 256 MiB gives one group 13 MiB. Each batch is a chunk of its own, so the two must be merged."""
     small = {"nodes": 1, "memory": "256MiB"}

@@ -10,7 +10,7 @@ from support.live_stream import SCHEMA, SECONDS, record, send, stream
 from support.streams import post
 
 MOMENT = 1_700_000_000
-NO_MATCH = known_bug("windows-left-out-for-a-join")
+NO_MATCH = known_bug("windows-left-out-for-a-join", raises=AssertionError, match="At index 0 diff")
 
 
 @pytest.fixture(scope="module")

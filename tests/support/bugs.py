@@ -7,7 +7,15 @@ import pytest
 ENTRIES = Path(__file__).resolve().parents[2] / "journal" / "bugs"
 
 
-def known_bug(entry: str) -> pytest.MarkDecorator:
-    """A strict expected failure, so that the fix must remove it. `entry` names the bug's file in `journal/bugs`."""
+def known_bug(
+    entry: str, raises: type[BaseException] = BaseException, match: str | None = None
+) -> pytest.MarkDecorator:
+    """A strict expected failure, so that the fix must remove it. `entry` names the bug's file in `journal/bugs`.
+
+    Only the exception `raises`, with a message in which the pattern `match` is found, counts as the bug. Any other
+    fails the test, so that the mark cannot hide a second fault or a broken test.
+    """
     assert (ENTRIES / f"{entry}.md").exists(), f"describe the bug in journal/bugs/{entry}.md"
-    return pytest.mark.xfail(reason=f"journal/bugs/{entry}.md", strict=True)
+    return pytest.mark.xfail(
+        reason=f"journal/bugs/{entry}.md", raises=pytest.RaisesExc(raises, match=match), strict=True
+    )
