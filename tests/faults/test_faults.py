@@ -10,7 +10,7 @@ import pytest
 from support.cluster import STORES
 
 # Each run keeps several cores busy, and limits how long its jobs may take, so it needs cores that no other test uses.
-pytestmark = [pytest.mark.usefixtures("firstlight"), pytest.mark.measured]
+pytestmark = [pytest.mark.usefixtures("firstlight"), pytest.mark.measured(heavy=True)]
 
 # A subset of the faults that target a stream, in groups that run concurrently. `make chaos` runs them all.
 ROLES = ["ingest_node", "sequencer", "window_reducer", "window_publisher"]
@@ -46,6 +46,12 @@ def test_every_promise_holds_while_unions_are_sampled(tmp_path):
 def test_every_promise_holds_while_a_streams_sample_follows_it(tmp_path):
     store, kinds = AT_A_STREAM["kills"]
     assert_every_promise_holds(store, tmp_path, "--stream", "--samples", "--kinds", *kinds, "kill_coordinator")
+
+
+def test_every_promise_holds_while_columns_come_from_the_cache(tmp_path):
+    """Tables, samples and a stream's table are all read through it, and change while it holds their columns."""
+    kinds = ["kill_mapper", "kill_reducer", "kill_coordinator", "pause_reducer", "kill_ingest_node", "kill_all"]
+    assert_every_promise_holds("embedded", tmp_path, "--cached", "--stream", "--samples", "--kinds", *kinds)
 
 
 @pytest.mark.parametrize("share", AT_A_STREAM)
