@@ -7,7 +7,8 @@
 //!
 //! A page's columns are the key's hash, the keys, the states that the calls share, and the *observations*: each
 //! observed block's own totals, which the estimator needs. They are in this module's own encodings, so read them with
-//! [`Aggregation::evaluate`], [`Aggregation::totals`] and [`Aggregation::observations`].
+//! [`Aggregation::evaluate`], [`Aggregation::totals`] and [`Aggregation::observations`]. This file has the exact state,
+//! and `observing` has all that serves only the estimator.
 //!
 //! ```text
 //! batches -> Grouper -> Page -> combine -> Page -> evaluate -> keys and values
@@ -32,6 +33,7 @@ mod layout;
 mod measures;
 mod moments;
 mod numbers;
+mod observing;
 mod percentile;
 mod replicate_totals;
 mod replicates;
@@ -44,7 +46,6 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
 use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use firstlight_model::BlockId;
 
 use self::alignment::Alignment;
 pub use self::call::{Argument, Call, Function};
@@ -60,7 +61,7 @@ pub use self::moments::{
     level_number, replicate_number, single_row_number,
 };
 pub use self::percentile::Percentile;
-use self::state::{GroupedRows, State, sampled_values};
+use self::state::State;
 use crate::error::Result;
 use crate::page::Page;
 
@@ -82,20 +83,9 @@ impl Aggregation {
         Ok(Aggregation::assemble(keys, layout, observable))
     }
 
-    /// Drops the observations column, for an aggregation that will never be estimated.
-    pub fn without_observations(self) -> Aggregation {
-        Aggregation::assemble(self.keys, self.layout, false)
-    }
-
     /// Keeps the bits of floats in keys, for an aggregation that only carries rows: -0.0 must not arrive as 0.0.
     pub fn with_verbatim_keys(self) -> Aggregation {
         Aggregation::assemble(self.keys.into_iter().map(Encoding::verbatim).collect(), self.layout, self.observable)
-    }
-
-    /// Records fewer moments, given that calls are combined in one expression only within each of the `joint` sets.
-    pub fn with_joint_calls(mut self, joint: &[Vec<usize>]) -> Aggregation {
-        self.layout.plan_moments(joint);
-        self
     }
 
     fn assemble(keys: Vec<Encoding>, layout: Layout, observable: bool) -> Aggregation {
@@ -172,92 +162,13 @@ impl Aggregation {
         Ok((Vec::new(), self.layout.evaluations.iter().map(|call| call.of_no_rows()).collect::<Result<_>>()?))
     }
 
-    /// The additive measures behind the calls that can be estimated. Empty if there are no such calls.
-    pub fn measures(&self) -> &[Measure] {
-        &self.layout.measures
-    }
-
     /// Each call's function.
     pub fn functions(&self) -> &[Function] {
         &self.layout.functions
     }
 
-    /// For each call, how it follows from the measures, or `None` if it cannot be estimated.
-    pub fn formulas(&self) -> &[Option<Formula>] {
-        &self.layout.formulas
-    }
-
-    /// Every measure of every row, as `totals[measure][row]`.
-    pub fn totals(&self, page: &Page) -> Vec<Vec<f64>> {
-        self.layout.totals(self.states(page))
-    }
-
-    /// What each observed block added to each row, or `None` if this aggregation keeps no observations.
-    pub fn observations<'a>(&self, page: &'a Page) -> Option<Observations<'a>> {
-        let column = page.batch().columns().last().filter(|_| self.observable)?;
-        Some(Observations::new(column, self.measures().len()))
-    }
-
-    /// Which moments a chunk of the table's sample records, and how to add them up.
-    pub fn moments(&self) -> &MomentLayout {
-        &self.layout.moments
-    }
-
-    /// The same page with only the observations whose numbers are `wanted`. Its states are unchanged.
-    pub fn retain_observations(&self, page: &Page, wanted: impl Fn(BlockId) -> bool) -> Result<Page> {
-        let Some(observations) = self.observations(page) else { return Ok(page.clone()) };
-        let mut columns = page.batch().columns().to_vec();
-        columns.pop();
-        columns.push(observations.only(wanted)?);
-        self.page(columns)
-    }
-
     fn states<'a>(&self, page: &'a Page) -> &'a [ArrayRef] {
         &page.batch().columns()[1 + self.keys.len()..][..self.layout.states.len()]
-    }
-
-    /// Completes a chunk's page, given its hashes and keys and then its states. `units` are as
-    /// [`Grouper::assign_units`] collects them.
-    fn first_page(
-        &self,
-        mut columns: Vec<ArrayRef>,
-        rows: &GroupedRows,
-        observe: Option<Observe>,
-        units: &[BlockId],
-    ) -> Result<Page> {
-        let level = observe.and_then(|observe| match observe {
-            Observe::Level(level) => Some(level_number(level)),
-            Observe::Block(READ_WHOLE) => Some(READ_WHOLE),
-            Observe::Block(number) => moments::replicate_of(number).map(|(level, _)| level),
-        });
-        if let Some(level) = level {
-            let states = &mut columns[1 + self.keys.len()..];
-            for (place, state) in self.layout.states.iter().enumerate() {
-                if let State::SampledValues { all, .. } = state {
-                    states[place] = sampled_values::of_level(&states[*all], level)?;
-                }
-            }
-        }
-        if self.observable {
-            let totals = || self.layout.totals(&columns[1 + self.keys.len()..]);
-            columns.push(match observe {
-                Some(Observe::Block(number)) => {
-                    // A random group's rows also count toward the totals of their level.
-                    let (totals, level) = (totals(), moments::replicate_of(number).map(|(level, _)| level));
-                    let of_level = level.map(|level| (level, totals.clone()));
-                    measures::observe(&Vec::from_iter(of_level.into_iter().chain([(number, totals)])), rows.groups)?
-                }
-                Some(Observe::Level(level)) if !units.is_empty() => {
-                    self.observe_replicates(level, rows, &totals(), units)?
-                }
-                Some(Observe::Level(level)) => {
-                    let states = self.layout.measured_states();
-                    measures::observe(&self.layout.moments.observe(level, &states, rows, totals()), rows.groups)?
-                }
-                None => measures::unobserved(rows.groups),
-            });
-        }
-        self.page(columns)
     }
 
     fn page(&self, columns: Vec<ArrayRef>) -> Result<Page> {

@@ -1,4 +1,5 @@
 //! Runs a single-stage query. [`program`] ties the three phases together, and is the place to start reading.
+//! [`answers`] drives the last two, for multi-stage and continuous queries too.
 //!
 //! ```text
 //! map      block -> scan_reader, scan_filter -> mapper -> page
@@ -8,6 +9,8 @@
 //!
 //! Invariant: the exact answer, including the order of its rows, does not depend on the number of maps or reducers.
 
+pub(crate) mod answers;
+mod estimator_setup;
 pub(crate) mod finisher;
 mod known_count;
 pub(crate) mod large_result;

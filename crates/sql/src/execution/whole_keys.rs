@@ -19,8 +19,9 @@ use firstlight_model::api::Column;
 use firstlight_model::{BlockId, Failure, Level, Plan, Scan};
 use firstlight_storage::tables::SampleDesign;
 
+use super::answers::AnswerBuilder;
+use super::estimator_setup::estimator_with;
 use super::partial_result::CandidateRows;
-use super::program::{AnswerBuilder, estimator_with};
 use super::sampled_scan::sample_of;
 use super::units::{UnitGrouper, as_read_whole, carrying};
 use crate::analysis::block_statistics::outer_statistics;

@@ -18,8 +18,8 @@ use crate::analysis::joined_tables;
 use crate::analysis::split::PlanSplit;
 use crate::analysis::union_scan::UnionScan;
 use crate::error::{Error, Result};
+use crate::execution::answers::AnswerBuilder;
 use crate::execution::partial_result::CandidateRows;
-use crate::execution::program::AnswerBuilder;
 use crate::operators::{Grouping, Operator, RowBatch, ScanPath, rows_of};
 use crate::staged::physical_plan::FinalAggregate;
 

@@ -17,7 +17,7 @@ use crate::analysis::joined_tables;
 use crate::analysis::so_far::columns_so_far;
 use crate::analysis::split::PlanSplit;
 use crate::error::{Error, Result};
-use crate::execution::program::AnswerBuilder;
+use crate::execution::answers::AnswerBuilder;
 use crate::language::Query;
 use crate::operators::{Grouping, ScanPath};
 use crate::staged::physical_plan::FinalStep;

@@ -1,0 +1,105 @@
+//! What an [`Aggregation`] records for the estimator, and how the estimator reads it: measures, observations, moments.
+//!
+//! Invariant: nothing here changes a value that [`Aggregation::evaluate`] gives.
+
+use arrow::array::ArrayRef;
+use firstlight_model::BlockId;
+
+use super::Aggregation;
+use super::measures::{self, Formula, Measure, Observations, Observe};
+use super::moments::{self, MomentLayout, READ_WHOLE, level_number};
+use super::state::{GroupedRows, State, sampled_values};
+use crate::error::Result;
+use crate::page::Page;
+
+impl Aggregation {
+    /// Drops the observations column, for an aggregation that will never be estimated.
+    pub fn without_observations(self) -> Aggregation {
+        Aggregation::assemble(self.keys, self.layout, false)
+    }
+
+    /// Records fewer moments, given that calls are combined in one expression only within each of the `joint` sets.
+    pub fn with_joint_calls(mut self, joint: &[Vec<usize>]) -> Aggregation {
+        self.layout.plan_moments(joint);
+        self
+    }
+
+    /// The additive measures behind the calls that can be estimated. Empty if there are no such calls.
+    pub fn measures(&self) -> &[Measure] {
+        &self.layout.measures
+    }
+
+    /// For each call, how it follows from the measures, or `None` if it cannot be estimated.
+    pub fn formulas(&self) -> &[Option<Formula>] {
+        &self.layout.formulas
+    }
+
+    /// Every measure of every row, as `totals[measure][row]`.
+    pub fn totals(&self, page: &Page) -> Vec<Vec<f64>> {
+        self.layout.totals(self.states(page))
+    }
+
+    /// What each observed block added to each row, or `None` if this aggregation keeps no observations.
+    pub fn observations<'a>(&self, page: &'a Page) -> Option<Observations<'a>> {
+        let column = page.batch().columns().last().filter(|_| self.observable)?;
+        Some(Observations::new(column, self.measures().len()))
+    }
+
+    /// Which moments a chunk of the table's sample records, and how to add them up.
+    pub fn moments(&self) -> &MomentLayout {
+        &self.layout.moments
+    }
+
+    /// The same page with only the observations whose numbers are `wanted`. Its states are unchanged.
+    pub fn retain_observations(&self, page: &Page, wanted: impl Fn(BlockId) -> bool) -> Result<Page> {
+        let Some(observations) = self.observations(page) else { return Ok(page.clone()) };
+        let mut columns = page.batch().columns().to_vec();
+        columns.pop();
+        columns.push(observations.only(wanted)?);
+        self.page(columns)
+    }
+
+    /// Completes a chunk's page, given its hashes and keys and then its states. `units` are as
+    /// [`Grouper::assign_units`] collects them.
+    pub(super) fn first_page(
+        &self,
+        mut columns: Vec<ArrayRef>,
+        rows: &GroupedRows,
+        observe: Option<Observe>,
+        units: &[BlockId],
+    ) -> Result<Page> {
+        let level = observe.and_then(|observe| match observe {
+            Observe::Level(level) => Some(level_number(level)),
+            Observe::Block(READ_WHOLE) => Some(READ_WHOLE),
+            Observe::Block(number) => moments::replicate_of(number).map(|(level, _)| level),
+        });
+        if let Some(level) = level {
+            let states = &mut columns[1 + self.keys.len()..];
+            for (place, state) in self.layout.states.iter().enumerate() {
+                if let State::SampledValues { all, .. } = state {
+                    states[place] = sampled_values::of_level(&states[*all], level)?;
+                }
+            }
+        }
+        if self.observable {
+            let totals = || self.layout.totals(&columns[1 + self.keys.len()..]);
+            columns.push(match observe {
+                Some(Observe::Block(number)) => {
+                    // A random group's rows also count toward the totals of their level.
+                    let (totals, level) = (totals(), moments::replicate_of(number).map(|(level, _)| level));
+                    let of_level = level.map(|level| (level, totals.clone()));
+                    measures::observe(&Vec::from_iter(of_level.into_iter().chain([(number, totals)])), rows.groups)?
+                }
+                Some(Observe::Level(level)) if !units.is_empty() => {
+                    self.observe_replicates(level, rows, &totals(), units)?
+                }
+                Some(Observe::Level(level)) => {
+                    let states = self.layout.measured_states();
+                    measures::observe(&self.layout.moments.observe(level, &states, rows, totals()), rows.groups)?
+                }
+                None => measures::unobserved(rows.groups),
+            });
+        }
+        self.page(columns)
+    }
+}
