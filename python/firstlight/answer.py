@@ -59,6 +59,8 @@ class Answer:
         self.no_interval: dict[str, str] = event.get("no_interval", {})
         #: The columns that are not estimates: their values are over the input read so far, and are not scaled up.
         self.so_far: list[str] = event.get("so_far", [])
+        #: The columns whose cells are `None` for now, since they would mix a total of the whole with a value so far.
+        self.withheld: list[str] = event.get("withheld", [])
         #: How many groups `HAVING` or `LIMIT` hides by their estimates, although they could be in the exact answer.
         self.undecided: int = event.get("undecided", 0)
         #: What an estimate rests on: random "rows" from the table's sample, or whole "blocks". `None` if it is exact.
@@ -107,8 +109,9 @@ class Answer:
         """The rows, in their columns' types. The schema's metadata has `exact` and `coverage`.
 
         In an estimate, each estimated number `x` is followed by `x_low` and `x_high`: floats, and null where there is
-        no interval. `intervals=False` leaves those out. `intervals=True` gives them to every column of numbers, in an
-        exact answer too, so that all of a job's answers have the same columns.
+        no interval. A column that is no estimate is also followed by `x_is_so_far` or `x_is_withheld`, true in each row.
+        `intervals=False` leaves all those out. `intervals=True` gives just the two ends to every column of numbers, in
+        an exact answer too, so that all of a job's answers have the same columns.
         """
         from firstlight.arrow import with_intervals
 

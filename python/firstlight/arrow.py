@@ -75,24 +75,31 @@ def _field_names(type_: pa.DataType) -> list[str]:
 
 
 def with_intervals(table: pa.Table, answer: Answer, intervals: bool | None) -> pa.Table:
-    """Adds the `_low` and `_high` columns and the metadata that `Answer.to_arrow` describes."""
-    taken = set(table.column_names)
+    """Adds the columns and the metadata that `Answer.to_arrow` describes."""
     columns: dict[str, pa.Array[Any] | pa.ChunkedArray[Any]] = {}
+    taken = set(table.column_names)
+
+    def add(label: str, values: pa.Array[Any] | pa.ChunkedArray[Any]) -> None:
+        while label in taken:
+            label += "_"
+        taken.add(label)
+        columns[label] = values
+
     for name in table.column_names:
         values = columns[name] = table[name]
         is_number = pa.types.is_integer(values.type) or pa.types.is_floating(values.type)
         is_wanted = name in answer.estimated if intervals is None else intervals
-        if not (is_wanted and (is_number or pa.types.is_decimal(values.type))):
-            continue
-        for end, label in enumerate((f"{name}_low", f"{name}_high")):
-            while label in taken:
-                label += "_"
-            taken.add(label)
-            if answer.exact:
-                columns[label] = values.cast(pa.float64(), safe=False)
-            else:
-                ends = [row[name][end] if name in row else None for row in answer.intervals]
-                columns[label] = pa.array(ends, pa.float64())
+        if is_wanted and (is_number or pa.types.is_decimal(values.type)):
+            for end, label in enumerate((f"{name}_low", f"{name}_high")):
+                if answer.exact:
+                    add(label, values.cast(pa.float64(), safe=False))
+                else:
+                    ends = [row[name][end] if name in row else None for row in answer.intervals]
+                    add(label, pa.array(ends, pa.float64()))
+        # A column, unlike metadata, shows when a frame is printed, and survives Polars and a CSV file.
+        for mark, marked in (("so_far", answer.so_far), ("withheld", answer.withheld)):
+            if intervals is None and name in marked:
+                add(f"{name}_is_{mark}", pa.array([True] * len(table), pa.bool_()))
     return pa.table(columns, metadata={name: json.dumps(it) for name, it in answer._caveats(len(table)).items()})
 
 

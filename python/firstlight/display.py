@@ -106,7 +106,8 @@ def _notes(answer: Answer) -> list[str]:
     if not answer.exact:
         names: dict[tuple[str, str], list[str]] = {}
         for name, reason in answer.no_interval.items():
-            names.setdefault(("Only so far" if name in answer.so_far else "± ?", reason), []).append(name)
+            mark = "Withheld" if name in answer.withheld else "Only so far" if name in answer.so_far else "± ?"
+            names.setdefault((mark, reason), []).append(name)
         notes += [f"{mark} in {', '.join(columns)}: {reason}" for (mark, reason), columns in names.items()]
     if answer.skipped_records:
         notes.append(f"Bad records skipped: {answer.skipped_records:,}")
@@ -126,7 +127,7 @@ def _basis_note(answer: Answer) -> str:
 def _cells(answer: Answer) -> list[list[str]]:
     def cell(value: Any, name: str, sql_type: str, interval: Interval | None) -> str:
         if value is None:
-            return "NULL"
+            return "?" if name in answer.withheld else "NULL"
         if name not in answer.estimated:
             return str(value)
         is_finite = _is_number(sql_type) and math.isfinite(float(value))

@@ -74,7 +74,7 @@ pub use self::intervals::{ColumnIntervals, Intervals};
 pub use self::key_sample::{InnerGroups, KeyDesign};
 pub use self::limits::Limits;
 pub use self::percentiles::is_inner_percentile;
-pub use self::precision::{MIN_GROUP_SHARE, precision, shortfall};
+pub use self::precision::{MIN_GROUP_SHARE, has_few_loose_rows, precision, shortfall};
 pub use self::reason::{Reason, is_estimable_from_rows};
 pub use self::row_sample::{MIN_ROWS_FOR_ALL_GROUPS, blocks_take_over, unseen_share};
 pub use self::scan_order::prioritize_scan;

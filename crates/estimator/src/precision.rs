@@ -62,6 +62,14 @@ pub fn precision(grades: &UInt64Array, top_k: bool) -> Precision {
     }
 }
 
+/// Whether all but [`BAD_SHARE`] of the rows are free of *loose* cells, which [`precision`] does not wait for: those that can
+/// have no interval, such as a maximum, and wide ones outside the ranking of a top-k answer.
+pub fn has_few_loose_rows(grades: &UInt64Array, top_k: bool) -> bool {
+    let mut grades: Vec<Grade> = grades.values().iter().map(|&bits| Grade::from(bits)).collect();
+    retain_scored(&mut grades, top_k);
+    grades.iter().filter(|grade| grade.has_loose_cell).count() as f64 <= BAD_SHARE * grades.len() as f64
+}
+
 /// About how many times as many rows would bring all but [`BAD_SHARE`] of the cells within [`USABLE_ERROR`], if intervals
 /// narrow with the square root of the rows. It has no margin: a forecast that falls short costs one more estimate, and
 /// one that overshoots costs as many rows again.
@@ -110,6 +118,8 @@ pub(super) struct Grade {
     /// Whether every cell meets the job's `until_error`.
     is_sufficient: bool,
     can_have_intervals: bool,
+    /// See [`has_few_loose_rows`].
+    has_loose_cell: bool,
     /// Whether enough has been read that no group of this size is likely to be missing.
     is_group_set_stable: bool,
 }
@@ -139,6 +149,7 @@ impl Grade {
             shortfall_steps: [u8::MAX, 0],
             is_sufficient: !may_lack_groups,
             can_have_intervals: false,
+            has_loose_cell: false,
             is_group_set_stable,
         }
     }
@@ -157,10 +168,12 @@ impl Grade {
     ) {
         self.can_have_intervals |= !cell.is_err_and(Reason::is_permanent);
         if cell.is_err_and(Reason::is_permanent) {
+            self.has_loose_cell = true;
             return;
         }
         let is_within = |error: f64| cell.is_ok_and(|cell| (cell.high - cell.low) / 2.0 <= error * cell.error_scale);
         self.is_sufficient &= until_error.is_some_and(is_within);
+        self.has_loose_cell |= !output.is_decisive && !is_within(until_error.unwrap_or(0.0).max(USABLE_ERROR));
         if output.is_decisive && self.cells < u8::MAX {
             self.cells += 1;
             self.narrow_cells += u8::from(is_within(USABLE_ERROR));
@@ -193,7 +206,8 @@ impl From<Grade> for u64 {
         let ([a, b], [.., c, d]) = (grade.shortfall_steps, grade.rows.to_le_bytes());
         let flags = u8::from(grade.is_sufficient)
             | u8::from(grade.can_have_intervals) << 1
-            | u8::from(grade.is_group_set_stable) << 2;
+            | u8::from(grade.is_group_set_stable) << 2
+            | u8::from(grade.has_loose_cell) << 3;
         u64::from_le_bytes([a, b, c, d, grade.cells, grade.narrow_cells, grade.sure_cells, flags])
     }
 }
@@ -210,6 +224,7 @@ impl From<u64> for Grade {
             is_sufficient: flags & 1 != 0,
             can_have_intervals: flags & 2 != 0,
             is_group_set_stable: flags & 4 != 0,
+            has_loose_cell: flags & 8 != 0,
         }
     }
 }

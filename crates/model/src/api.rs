@@ -183,6 +183,10 @@ pub struct Answer<Rows> {
     /// Those of them that are not estimates: their values are over the input read so far, and are not scaled up.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub so_far: BTreeSet<String>,
+    /// Those of them whose cells are null, because they would mix a total of the whole input with a value so far. If
+    /// such a value chooses the rows, every column is listed and there are no rows.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub withheld: BTreeSet<String>,
     /// How many groups `HAVING` or `LIMIT` hides by their estimates, although they could be in the exact answer.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub undecided: Option<u64>,
@@ -193,7 +197,7 @@ pub struct Answer<Rows> {
     /// is zero for a query with no groups.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unseen: Option<f64>,
-    /// Whether an estimate is precise enough to act on, or will never have intervals. An exact answer has none.
+    /// Whether every computed column is exact, or has intervals that are tight enough to act on. An exact answer has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub usable: Option<bool>,
     /// How many bad records in the cut were skipped, if the table allows that.
@@ -283,6 +287,7 @@ impl<Rows> Answer<Rows> {
             intervals,
             no_interval,
             so_far: self.so_far,
+            withheld: self.withheld,
             undecided: self.undecided,
             basis: self.basis,
             unseen: self.unseen,

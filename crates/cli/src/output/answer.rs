@@ -61,19 +61,27 @@ impl ParsedAnswer {
         values(&self.event.rows[row], columns)
     }
 
+    /// The ends of one row's intervals, by column name.
+    pub fn intervals(&self, row: usize) -> Result<HashMap<String, [f64; 2]>> {
+        let intervals = self.event.intervals.as_ref().and_then(|rows| rows.get(row)).filter(|_| !self.is_exact);
+        let intervals: Fields = intervals.map_or(Ok(Fields::new()), |row| serde_json::from_str(row.get()))?;
+        Ok(intervals.into_iter().filter_map(|(name, interval)| Some((name, ends(interval)?))).collect())
+    }
+
     /// The first `limit` rows, for people to read.
     pub fn cells(&self, columns: &[Column], limit: usize) -> Result<Vec<Vec<Cell>>> {
         let row_cells = |row| {
-            let intervals = self.event.intervals.as_ref().and_then(|rows| rows.get(row)).filter(|_| !self.is_exact);
-            let intervals: Fields =
-                intervals.map_or(Ok(Fields::new()), |row: &Box<_>| serde_json::from_str(RawValue::get(row)))?;
+            let intervals = self.intervals(row)?;
             let values = self.values(row, columns)?.into_iter().zip(columns);
             Ok(values.map(|(value, column)| self.cell(value, column, intervals.get(&column.name).copied())).collect())
         };
         (0..self.event.rows.len().min(limit)).map(row_cells).collect()
     }
 
-    fn cell(&self, value: JsonValue, column: &Column, interval: Option<&RawValue>) -> Cell {
+    fn cell(&self, value: JsonValue, column: &Column, interval: Option<[f64; 2]>) -> Cell {
+        if self.event.withheld.contains(&column.name) {
+            return Cell::text("?");
+        }
         let JsonValue::Number(digits) = value else {
             let is_so_far = !self.is_exact && self.event.so_far.contains(&column.name);
             return match value {
@@ -88,7 +96,6 @@ impl ParsedAnswer {
         let is_estimated = !self.is_exact && (interval.is_some() || self.event.no_interval.contains_key(&column.name));
         let Some(value) = digits.parse::<f64>().ok().filter(|_| is_estimated) else { return Cell::Number(digits) };
         let is_integer = !digits.contains(['.', 'e', 'E']);
-        let interval = interval.and_then(ends);
         if let Some((value, margin)) = interval.and_then(|ends| figures::with_margin(value, ends, is_integer)) {
             return Cell::Estimate(value, Some(margin));
         }
@@ -104,7 +111,11 @@ impl ParsedAnswer {
     pub fn caveats(&self) -> Vec<String> {
         let mut columns_by_reason: BTreeMap<(&str, &str), Vec<&str>> = BTreeMap::new();
         for (column, reason) in self.event.no_interval.iter().filter(|_| !self.is_exact) {
-            let mark = if self.event.so_far.contains(column) { "Only so far" } else { "± ?" };
+            let mark = match column {
+                _ if self.event.withheld.contains(column) => "Withheld",
+                _ if self.event.so_far.contains(column) => "Only so far",
+                _ => "± ?",
+            };
             columns_by_reason.entry((mark, reason)).or_default().push(column);
         }
         let reasons = columns_by_reason

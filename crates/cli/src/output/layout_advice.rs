@@ -39,7 +39,9 @@ impl LayoutAdvice {
         let rows_read = estimate.coverage * self.table_rows as f64;
         estimate.basis == Some(Basis::Blocks)
             && estimate.coverage >= MIN_COVERAGE
-            && estimate.no_interval.values().any(|reason| reason.contains(RARE_GROUP))
+            // Any other reason, such as a maximum's, may keep the estimate from being usable on every layout.
+            && !estimate.no_interval.is_empty()
+            && estimate.no_interval.values().all(|reason| reason.contains(RARE_GROUP))
             && rows_read >= MIN_ROWS_READ.max(MIN_ROWS_PER_GROUP * estimate.row_count as f64)
     }
 }

@@ -3,6 +3,7 @@
 //! Invariant: an estimate is never printed in a way that could pass for the exact answer.
 
 mod answer;
+mod csv;
 mod eta;
 mod figures;
 mod layout_advice;

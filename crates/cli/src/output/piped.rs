@@ -6,8 +6,8 @@ use anyhow::Result;
 use firstlight_client::{Kind, Line};
 use firstlight_model::api::Column;
 
-use super::answer::{self, JsonValue, ParsedAnswer};
-use super::{Table, View, counted, note, percent, print};
+use super::answer::{self, ParsedAnswer};
+use super::{Table, View, counted, csv, note, percent, print};
 
 /// Passes each event through as the node wrote it.
 pub struct JsonLines;
@@ -53,27 +53,13 @@ pub fn print_table(answer: &ParsedAnswer, columns: &[Column]) -> Result<()> {
     print(table.lines().chain(warning(answer)))
 }
 
-/// RFC 4180, in which NULL is an empty field and the empty string is `""`.
+/// An estimate is marked in the file, and on standard error too.
 pub fn print_csv(answer: &ParsedAnswer, columns: &[Column]) -> Result<()> {
     let mut out = io::BufWriter::new(io::stdout().lock());
-    writeln!(out, "{}", csv_record(columns.iter().map(|column| JsonValue::Text(column.name.clone()))))?;
-    for row in 0..answer.event.rows.len() {
-        writeln!(out, "{}", csv_record(answer.values(row, columns)?))?;
-    }
+    csv::write(answer, columns, &mut out)?;
     out.flush()?;
     warning(answer).into_iter().for_each(note);
     Ok(())
-}
-
-pub fn csv_record(values: impl IntoIterator<Item = JsonValue>) -> String {
-    let fields = values.into_iter().map(|value| match value {
-        JsonValue::Null => String::new(),
-        JsonValue::Text(text) if text.is_empty() || text.contains(['"', ',', '\n', '\r']) => {
-            format!("\"{}\"", text.replace('"', "\"\""))
-        }
-        JsonValue::Text(text) | JsonValue::Number(text) => text,
-    });
-    fields.collect::<Vec<_>>().join(",")
 }
 
 fn warning(answer: &ParsedAnswer) -> Option<String> {
@@ -84,16 +70,4 @@ fn warning(answer: &ParsedAnswer) -> Option<String> {
         warning += &format!(" It holds only the first {} of {}.", event.rows.len(), counted(event.row_count, "row"));
     }
     (!answer.is_exact).then_some(warning)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn csv_tells_null_from_the_empty_string() {
-        let text = |text: &str| JsonValue::Text(text.into());
-        let values = [JsonValue::Null, text(""), text("a \"b\",\nc"), text("d"), JsonValue::Number("-1.50".into())];
-        assert_eq!(csv_record(values), ",\"\",\"a \"\"b\"\",\nc\",d,-1.50");
-    }
 }

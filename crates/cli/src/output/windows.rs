@@ -10,8 +10,7 @@ use firstlight_model::api::{Column, Event, Provisional, Window};
 use serde_json::value::RawValue;
 
 use super::answer::{self, JsonValue};
-use super::piped::csv_record;
-use super::{Cell, PrintFormat, Screen, Table, View, counted, note, print};
+use super::{Cell, PrintFormat, Screen, Table, View, counted, csv, note, print};
 
 /// The open window takes little of the screen, so that the last final one stays in view.
 const OPEN_ROWS: usize = 8;
@@ -51,7 +50,7 @@ impl WindowsView {
     fn print_header(&self) -> Result<()> {
         let names = self.columns.iter().map(|column| column.name.as_str());
         let names = self.adds_start().then_some("window_start").into_iter().chain(names);
-        print(self.is_csv.then(|| csv_record(names.map(|name| JsonValue::Text(name.into())))))
+        print(self.is_csv.then(|| csv::record(names.map(|name| JsonValue::Text(name.into())))))
     }
 
     fn print_window(&mut self, window: &Window<JsonRows>) -> Result<()> {
@@ -76,7 +75,7 @@ impl WindowsView {
         if self.is_csv {
             caveats.for_each(|caveat| note(format!("window {}: {caveat}", window.seq)));
             let start = || self.adds_start().then(|| JsonValue::Text(rfc3339(window.start))).into_iter();
-            let record = |row: &Box<_>| Ok(csv_record(start().chain(answer::values(row, &self.columns)?)));
+            let record = |row: &Box<_>| Ok(csv::record(start().chain(answer::values(row, &self.columns)?)));
             return print(window_rows.iter().map(record).collect::<Result<Vec<_>>>()?);
         }
         let (banner, rows) = (style(format!("Window {}", window.seq)).green().bold(), counted(window.row_count, "row"));

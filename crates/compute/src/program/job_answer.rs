@@ -21,6 +21,8 @@ pub struct ProgramAnswer {
     pub no_interval: BTreeMap<String, String>,
     /// The columns that are not estimates, but only values over the input that has been read.
     pub so_far: BTreeSet<String>,
+    /// The columns whose cells are NULL, because their values would mislead.
+    pub withheld: BTreeSet<String>,
     /// How many groups `HAVING` or `LIMIT` hides by their estimates, although they could be in the exact answer.
     pub undecided_groups: u64,
     /// An estimate's result before scaling, if the plan asks for receipts.
@@ -29,6 +31,8 @@ pub struct ProgramAnswer {
     pub unseen_share: Option<f64>,
     /// How precise an estimate is.
     pub precision: Precision,
+    /// Whether every computed column is exact or has narrow intervals. Clients are told this, and not the `precision`.
+    pub is_usable: bool,
     /// If it is imprecise, about how many times as many rows a usable one needs.
     pub shortfall: f64,
     /// The files that hold an exact answer's rows, in order, if the plan has an output: see [`crate::output`].
@@ -54,10 +58,12 @@ impl ProgramAnswer {
             intervals: None,
             no_interval: BTreeMap::new(),
             so_far: BTreeSet::new(),
+            withheld: BTreeSet::new(),
             undecided_groups: 0,
             unscaled_rows: None,
             unseen_share: None,
             precision: Precision::Usable,
+            is_usable: false,
             shortfall: ProgramAnswer::UNKNOWN_SHORTFALL,
             written: None,
             spilled: None,
@@ -94,12 +100,12 @@ pub struct WindowAnswers {
     pub last_held: Option<WindowId>,
 }
 
-/// What the engine needs to know of an estimate's quality. Each level implies those before it.
+/// What the scheduler needs to know of an estimate's quality. Each level implies those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Precision {
     /// More data would soon make the estimate more useful, so the job is scheduled ahead of those that are usable.
     Imprecise,
-    /// An analyst could act on the estimate, or no estimate of this query will ever have intervals.
+    /// The cells that can have intervals have narrow ones, or no cell of this query can have any.
     Usable,
     /// The estimate meets the job's `until_error`, so the job may stop.
     Sufficient,

@@ -334,11 +334,12 @@ impl CoordinatorDriver {
             }
             ActionOutcome::Finished(outcome) => {
                 let verdict = outcome.map(|FinishedCut { answer, external_rows, verdict }| {
+                    if let Some(answer) = &answer {
+                        self.latency.on_answer(answer, &self.job.plan, &self.runner.metrics);
+                    }
                     // A cut with no answer keeps the previous one, which is what a stopped job ends with.
                     self.answer = answer.or(self.answer.take());
                     self.external_rows = external_rows;
-                    let is_exact = self.coordinator.job_state().commit.complete;
-                    self.latency.on_answer(verdict, is_exact, &self.job.plan, &self.runner.metrics);
                     self.expect_refresh();
                     verdict
                 });

@@ -2,8 +2,9 @@
 
 use chrono::Utc;
 use firstlight_model::Plan;
-use firstlight_protocol::{JobState, Verdict};
+use firstlight_protocol::JobState;
 
+use crate::jobs::event::ArrowAnswer;
 use crate::metrics::Metrics;
 
 /// The latencies that have yet to be recorded. They are measured from the submit time in the plan, so a successor can
@@ -24,14 +25,14 @@ impl LatencyTimers {
     }
 
     /// Records the latencies that this answer ends.
-    pub(super) fn on_answer(&mut self, verdict: Verdict, is_exact: bool, plan: &Plan, metrics: &Metrics) {
+    pub(super) fn on_answer(&mut self, answer: &ArrowAnswer, plan: &Plan, metrics: &Metrics) {
         // The submit time may come from another node's clock, so the difference can be negative.
         let waited_seconds = (Utc::now() - plan.submitted).as_seconds_f64().max(0.0);
-        if verdict != Verdict::NoAnswer && std::mem::take(&mut self.first_pending) {
+        if std::mem::take(&mut self.first_pending) {
             metrics.first_estimate_seconds.observe(waited_seconds);
         }
-        let is_usable = is_exact || matches!(verdict, Verdict::Usable | Verdict::Sufficient);
-        if is_usable && std::mem::take(&mut self.usable_pending) {
+        // The exact answer has no `usable`, and ends the wait if no estimate has.
+        if answer.usable != Some(false) && std::mem::take(&mut self.usable_pending) {
             metrics.usable_estimate_seconds.observe(waited_seconds);
         }
     }

@@ -70,6 +70,11 @@ pub(super) async fn as_arrow(
         ("coverage".to_owned(), answer.coverage.to_string()),
         ("row_count".to_owned(), answer.row_count.to_string()),
     ]);
+    for (key, columns) in [("so_far", &answer.so_far), ("withheld", &answer.withheld)] {
+        if !columns.is_empty() {
+            metadata.insert(key.to_owned(), serde_json::json!(columns).to_string());
+        }
+    }
     if !answer.warnings.is_empty() {
         metadata.insert("warnings".to_owned(), answer.warnings.join("\n"));
     }

@@ -1,7 +1,8 @@
 //! Runs a query as a job, and turns the same events that an HTTP client would get into rows.
 //!
 //! Invariant: the rows end without an error only if they are all there, each once, and are exact or come with a notice
-//! that they are not. A job that nobody is left to read is cancelled.
+//! that they are not. No row has a value so far, which nothing here could mark. A job that nobody is left to read is
+//! cancelled.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -48,10 +49,11 @@ pub(super) struct JobRunner {
 /// A running or ended job, and how much of its answer the client has been sent.
 pub(super) struct JobAnswer {
     runner: JobRunner,
+    user: String,
+    bound: Bound,
     job: JobHandle,
     /// The column types that the client has been told to expect.
     described: Vec<Field>,
-    values: BoundValues,
     events: mpsc::Receiver<Delivery>,
     /// Notices that are waiting to be sent. They go before the rows.
     notices: VecDeque<String>,
@@ -70,16 +72,16 @@ pub(super) struct JobAnswer {
 }
 
 impl JobAnswer {
-    /// Submits `sql`. With `until_error`, the job stops at the first estimate that is that tight.
+    /// Submits a query. With `until_error`, the job stops at the first estimate that is that tight.
     pub(super) async fn start(
         runner: JobRunner,
         user: String,
-        Bound { sql, values, .. }: Bound,
+        bound: Bound,
         until_error: Option<Fraction>,
         described: Vec<Field>,
     ) -> Result<JobAnswer> {
         let options = Options { until_error, ..Options::default() };
-        let submission = Submission { sql: Some(sql), options, ..Submission::default() };
+        let submission = Submission { sql: Some(bound.sql.clone()), options, ..Submission::default() };
         // Dropping a submit halfway could leave a job that nobody knows of. So the submit runs to its end in a task of
         // its own, and if nobody is waiting by then, dropping its `JobAnswer` cancels the job.
         let abandoned = CancellationToken::new();
@@ -91,9 +93,10 @@ impl JobAnswer {
             let events = accepted.follow_from_start().unwrap_or_else(|| mpsc::channel(1).1);
             Ok(JobAnswer {
                 runner,
+                user,
+                bound,
                 job,
                 described,
-                values,
                 events,
                 notices: VecDeque::new(),
                 rows: PendingRows::default(),
@@ -162,7 +165,7 @@ impl JobAnswer {
         let answer = match event.decode()? {
             Event::Started(started) => {
                 let found = Vec::from_iter(started.columns.into_iter().map(Field::from));
-                return check_columns(&found, &self.described, &self.values);
+                return check_columns(&found, &self.described, &self.bound.values);
             }
             Event::Estimate(_) => {
                 self.lost_at = None;
@@ -174,6 +177,9 @@ impl JobAnswer {
                 let message = format!("job {} was cancelled from elsewhere", answer.job);
                 return Err(Error::new(code::QUERY_CANCELED, message));
             }
+            // Most drivers hide notices, so a maximum or a distinct count so far would pass for an estimate. Only the
+            // answer shows whether it has any: with a sample of keys, that depends on the data.
+            Event::Stopped(answer) if !answer.so_far.is_empty() => return self.restart_for_exact_answer().await,
             Event::Stopped(answer) => {
                 self.notices.extend(self.row_count.is_none().then(|| about_estimate(&answer)));
                 answer
@@ -192,6 +198,16 @@ impl JobAnswer {
         if self.more_rows.is_none() && self.rows_taken != answer.row_count {
             return Err(unreadable_answer("rows are missing"));
         }
+        Ok(())
+    }
+
+    /// Replaces the job, which has stopped, by one that runs the same query to its end.
+    async fn restart_for_exact_answer(&mut self) -> Result<()> {
+        let (runner, user, bound) = (self.runner.clone(), self.user.clone(), self.bound.clone());
+        let exact = JobAnswer::start(runner, user, bound, None, self.described.clone()).await?;
+        let mut stopped = std::mem::replace(self, exact);
+        // This spares the stopped job a cancel when it is dropped.
+        stopped.row_count = Some(0);
         Ok(())
     }
 
@@ -248,8 +264,7 @@ fn about_estimate(answer: &api::Answer<ArrowRows>) -> String {
         notice += &format!("\n{note}");
     }
     for (column, why) in &answer.no_interval {
-        let lack = if answer.so_far.contains(column) { "is not an estimate" } else { "has cells with no interval" };
-        notice += &format!("\n{column} {lack}: {why}");
+        notice += &format!("\n{column} has cells with no interval: {why}");
     }
     notice
         + "\nHint: RESET firstlight.until_error gives exact answers; `firstlight watch JOB` shows this one's intervals."

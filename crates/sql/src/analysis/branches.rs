@@ -21,16 +21,18 @@ pub(crate) fn of_each_branch(mut by_branch: Vec<Expr>) -> Expr {
     Expr::Case(Case::new(None, arms.collect(), Some(Box::new(first))))
 }
 
+/// The inverse of [`of_each_branch`]. Returns `None` for an expression that is the same in every branch.
+pub(super) fn alternatives(expr: &Expr) -> Option<Vec<&Expr>> {
+    let Expr::Case(Case { expr: None, when_then_expr, else_expr: Some(first) }) = expr else { return None };
+    let is_by_branch = when_then_expr.iter().zip(1..).all(|((when, _), number)| **when == is_branch(number));
+    is_by_branch.then(|| [&**first].into_iter().chain(when_then_expr.iter().map(|(_, then)| &**then)).collect())
+}
+
 /// What `formula` comes to in the branch of this `number`.
 pub(super) fn in_branch(formula: &Expr, number: i32) -> Result<Expr> {
-    let chosen = formula.clone().transform_up(|part| match part {
-        Expr::Case(Case { expr: None, when_then_expr, else_expr: Some(first) })
-            if when_then_expr.iter().zip(1..).all(|((when, _), number)| **when == is_branch(number)) =>
-        {
-            let own = when_then_expr.into_iter().find(|(when, _)| **when == is_branch(number));
-            Ok(Transformed::yes(*own.map_or(first, |(_, then)| then)))
-        }
-        other => Ok(Transformed::no(other)),
+    let chosen = formula.clone().transform_up(|part| match alternatives(&part) {
+        Some(by_branch) => Ok(Transformed::yes(by_branch.get(number as usize).map_or(by_branch[0], |own| own).clone())),
+        None => Ok(Transformed::no(part)),
     });
     Ok(chosen?.data)
 }

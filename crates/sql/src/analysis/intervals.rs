@@ -3,7 +3,7 @@
 //! Invariant: a column gets an interval only if it is a function of one group's keys and aggregates, and the interval
 //! is computed for that whole function. A column that also depends on other rows or tables gets a reason instead.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, UInt32Array, UInt64Array};
@@ -17,16 +17,13 @@ use firstlight_model::api::Column;
 
 use super::branches::in_branch;
 use super::proportions::quantity_of;
-use super::so_far::columns_so_far;
 use super::split::{PlanSplit, key_columns};
 use crate::error::{Error, Result};
 use crate::operators::lineage::{Lineage, Origin, columns_of};
 use crate::operators::{Expression, Operator, RowBatch, RowLimit};
-use crate::semantics::function_of;
 
 const SPANS_GROUPS: &str = "it is computed from several groups, or with another table's values, after aggregating";
 const OTHER_BRANCHES: &str = "The rows of the UNION's other branches are exact, and need none.";
-const NOT_SCALED: &str = "This is computed over the rows read so far, and is not scaled up.";
 
 /// What the operators above a query's last aggregate mean for its intervals.
 #[derive(Default)]
@@ -34,8 +31,6 @@ pub(crate) struct IntervalAnalysis {
     estimated: Vec<EstimatedColumn>,
     /// The columns in which some cells can never have intervals, by name, each with the reason to show the user.
     pub no_interval: BTreeMap<String, String>,
-    /// Those of them that are not estimates, but only values over the rows read so far.
-    pub so_far: BTreeSet<String>,
     /// The aggregate calls that a `HAVING` or a join tests. Selecting rows by their estimates biases those estimates.
     filtered_by: Vec<usize>,
     /// The aggregate calls behind the first key of a sort, which cause the same selection bias under a `LIMIT`.
@@ -79,24 +74,6 @@ type Carried = (Vec<ArrayRef>, Vec<Option<Reason>>);
 
 impl IntervalAnalysis {
     pub(crate) fn new(split: &PlanSplit, columns: &[Column]) -> Result<IntervalAnalysis> {
-        let mut analysis = IntervalAnalysis::of_last_aggregate(split, columns)?;
-        let is_estimated = |node: &Aggregate, call: usize| match node.aggr_expr[call].clone().unalias_nested().data {
-            Expr::AggregateFunction(call) if split.is_estimated() => {
-                function_of(&call).is_ok_and(|(function, _)| Reason::of(function).is_none())
-            }
-            _ => false,
-        };
-        for (column, is_so_far) in columns.iter().zip(columns_so_far(&split.path, is_estimated)) {
-            // For a function of one group, the estimator has the last word, since it knows what the sample allows.
-            if is_so_far && !analysis.estimated().any(|name| name == column.name) {
-                analysis.so_far.insert(column.name.clone());
-                analysis.no_interval.entry(column.name.clone()).or_insert_with(|| NOT_SCALED.to_owned());
-            }
-        }
-        Ok(analysis)
-    }
-
-    fn of_last_aggregate(split: &PlanSplit, columns: &[Column]) -> Result<IntervalAnalysis> {
         let mut analysis = IntervalAnalysis::default();
         let operators = &split.path.operators;
         let last = operators.iter().rposition(Operator::is_aggregate);
@@ -275,7 +252,16 @@ impl IntervalAnalysis {
         if self.estimated.is_empty() {
             return Precision::Usable;
         }
-        firstlight_estimator::precision(&grades_of(rows), self.limited && !self.ranked_by.is_empty())
+        firstlight_estimator::precision(&grades_of(rows), self.is_top_k())
+    }
+
+    /// Whether the cells that [`IntervalAnalysis::precision`] does not wait for have narrow intervals too.
+    pub(crate) fn has_few_loose_rows(&self, rows: &RowBatch) -> bool {
+        self.estimated.is_empty() || firstlight_estimator::has_few_loose_rows(&grades_of(rows), self.is_top_k())
+    }
+
+    fn is_top_k(&self) -> bool {
+        self.limited && !self.ranked_by.is_empty()
     }
 
     /// About how many times as many rows the answer needs to be usable.
@@ -283,7 +269,7 @@ impl IntervalAnalysis {
         if self.estimated.is_empty() {
             return 1.0;
         }
-        firstlight_estimator::shortfall(&grades_of(rows), self.limited && !self.ranked_by.is_empty())
+        firstlight_estimator::shortfall(&grades_of(rows), self.is_top_k())
     }
 }
 

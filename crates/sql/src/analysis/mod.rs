@@ -6,7 +6,7 @@
 //! - [`intervals`]: which columns of an estimate can have confidence intervals.
 //! - [`proportions`]: which of those columns are proportions, whose errors are judged in points.
 //! - [`sample_key`]: what more can be estimated if the table is sampled by a column.
-//! - [`so_far`]: which columns are no estimates, but only values over the rows read so far.
+//! - [`scaling`]: which values are only over the rows read so far, and which mix those with totals of the whole input.
 //! - [`membership`]: how `HAVING` and `LIMIT` choose groups by their estimates.
 //! - [`block_statistics`]: what the table's index tells the estimator about the blocks that are still unread.
 //! - [`argument_bounds`], [`interval_arithmetic`] and [`joined_tables`]: the most that one unread row can add. Only the
@@ -22,7 +22,7 @@ pub(crate) mod joined_tables;
 pub(crate) mod membership;
 mod proportions;
 pub(crate) mod sample_key;
+pub(crate) mod scaling;
 pub(crate) mod size_limits;
-pub(crate) mod so_far;
 pub(crate) mod split;
 pub(crate) mod union_scan;

@@ -2,6 +2,9 @@
 //!
 //! Invariant: an error over part of the input costs only that early answer, and never fails the job.
 
+use std::collections::BTreeSet;
+
+use arrow::array::Array;
 use bytes::Bytes;
 use firstlight_compute::{ArrowRows, Coverage, Pages, Precision, ProgramAnswer, ResultSpill};
 use firstlight_estimator::{Estimator, MIN_ROWS_FOR_ALL_GROUPS, unseen_share};
@@ -209,6 +212,7 @@ impl AnswerBuilder {
                 intervals: Some(known_count::intervals(&self.columns, &self.analysis, &shown.rows)?),
                 unscaled_rows,
                 precision: if self.may_stop_early { Precision::Sufficient } else { Precision::Usable },
+                is_usable: true,
                 ..ProgramAnswer::plain(shown.row_count as u64, encoded(&self.columns, &shown.rows)?)
             });
         }
@@ -218,7 +222,7 @@ impl AnswerBuilder {
             plain()?
         };
 
-        let (mut no_interval, mut so_far) = (self.analysis.no_interval.clone(), self.analysis.so_far.clone());
+        let (mut no_interval, mut so_far) = (self.analysis.no_interval.clone(), BTreeSet::new());
         for (place, name) in self.analysis.estimated().enumerate() {
             // Partitions may give different reasons. Taking the least makes the choice independent of their order.
             if let Some(reason) = partials.iter().filter_map(|partial| *partial.reasons.get(place)?).min() {
@@ -245,21 +249,32 @@ impl AnswerBuilder {
         });
         // An estimate that holds only its first rows cannot stand for the whole answer.
         let is_cut_short = shown.row_count > shown.rows.count;
-        let at_most = match (may_lack_groups, undecided.forbids_stopping || is_cut_short) {
+        let bounds = self.analysis.bounds(&shown.rows);
+        let has_intervals =
+            |name: &str| bounds.iter().any(|(own, [low, _])| *own == name && low.null_count() < low.len());
+        let without_intervals = Vec::from_iter(no_interval.keys().filter(|name| !has_intervals(name)));
+        // A value so far is marked as one. Any other would be taken to be within `until_error`, which nothing vouches for.
+        let has_unknown_error = without_intervals.iter().any(|&name| !so_far.contains(name));
+        let at_most = match (may_lack_groups, undecided.forbids_stopping || is_cut_short || has_unknown_error) {
             (true, _) => Precision::Imprecise,
             (false, true) => Precision::Usable,
             (false, false) => Precision::Sufficient,
         };
+        let precision = self.analysis.precision(&shown.rows).min(at_most);
+        let is_usable = precision > Precision::Imprecise
+            && without_intervals.is_empty()
+            && self.analysis.has_few_loose_rows(&shown.rows);
         Ok(ProgramAnswer {
             shortfall: self.analysis.shortfall(&shown.rows).max(for_all_groups),
             // Without `GROUP BY` there is no group that could be missing.
             unseen_share: sampled_rows.map(|rows| if self.has_keys { unseen_share(rows) } else { 0.0 }),
-            intervals: Some(ArrowRows::intervals(&self.analysis.bounds(&shown.rows), shown.rows.count)?),
+            intervals: Some(ArrowRows::intervals(&bounds, shown.rows.count)?),
             no_interval,
             so_far,
             undecided_groups: undecided.hidden_groups,
             unscaled_rows,
-            precision: self.analysis.precision(&shown.rows).min(at_most),
+            precision,
+            is_usable,
             ..ProgramAnswer::plain(shown.row_count as u64, encoded(&self.columns, &shown.rows)?)
         })
     }

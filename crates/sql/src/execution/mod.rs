@@ -4,12 +4,13 @@
 //! ```text
 //! map      block -> scan_reader, scan_filter -> mapper -> page
 //! reduce   partition state -> reducer, top_k -> partial_result
-//! finish   partial results -> finisher (large_result, if they were spilled) -> output
+//! finish   partial results -> finisher (large_result, if they were spilled) -> output -> caveats
 //! ```
 //!
 //! Invariant: the exact answer, including the order of its rows, does not depend on the number of maps or reducers.
 
 pub(crate) mod answers;
+pub(crate) mod caveats;
 mod estimator_setup;
 pub(crate) mod finisher;
 mod known_count;

@@ -10,10 +10,12 @@ use firstlight_model::api::Column;
 use firstlight_model::{Chunk, Failure, Plan};
 
 use super::answers::AnswerBuilder;
+use super::caveats::Caveats;
 use super::finisher::AnswerRows;
 use super::mapper::Mapper;
 use super::output::{Destination, destination, exact};
 use super::whole_keys::WholeKeys;
+use crate::analysis::scaling::Scaling;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::language::Query;
@@ -26,17 +28,22 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
     if plan.sampled.is_none() {
         return Ok(Arc::new(LocalProgram { schema, columns, destination: destination(plan), plan: query.plan }));
     }
-    let split = PlanSplit::of(&local::evaluate_subqueries(query.plan)?).ok_or_else(|| {
-        Failure::Permanent(
-            "This node plans the query differently from the one that took it; run one version everywhere".into(),
-        )
-    })?;
+    let split_of = |logical_plan: &LogicalPlan| {
+        PlanSplit::of(logical_plan).ok_or_else(|| {
+            Failure::Permanent(
+                "This node plans the query differently from the one that took it; run one version everywhere".into(),
+            )
+        })
+    };
+    let caveats = Caveats::new(&Scaling::of(&split_of(&query.plan)?, plan)?, &columns);
+    let split = split_of(&local::evaluate_subqueries(query.plan)?)?;
     let mapper = Mapper::new(&split, plan)?;
     Ok(Arc::new(SampledProgram {
         schema,
         whole_keys: WholeKeys::new(&split, plan, &columns, mapper.most_copies())?,
         answers: AnswerBuilder::new(&split, plan, columns, result_spill, || Ok(mapper.most_copies()))?,
         mapper,
+        caveats,
     }))
 }
 
@@ -47,6 +54,7 @@ struct SampledProgram {
     answers: AnswerBuilder,
     /// Builds the early answers instead, if the query counts the keys by which its table is sampled.
     whole_keys: Option<WholeKeys>,
+    caveats: Caveats,
 }
 
 impl Program for SampledProgram {
@@ -74,10 +82,11 @@ impl Program for SampledProgram {
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
-        match self.whole_keys.as_ref().filter(|_| !coverage.complete) {
+        let answer = match self.whole_keys.as_ref().filter(|_| !coverage.complete) {
             Some(whole_keys) => whole_keys.finish((&self.answers, &self.mapper.grouping), partitions, coverage),
             None => self.answers.finish(&self.mapper.grouping, partitions, coverage),
-        }
+        }?;
+        Ok(if coverage.complete { answer } else { self.caveats.apply(answer)? })
     }
 }
 

@@ -3,14 +3,18 @@
 
 pub(crate) mod staged;
 
+use std::collections::BTreeMap;
+
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_model::{Plan, Scan};
 
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::sample_key::KeyUse;
+use crate::analysis::scaling::Scaling;
 use crate::analysis::split::PlanSplit;
 use crate::continuous;
 use crate::error::Result;
+use crate::execution::caveats::Caveats;
 use crate::language::Query;
 use crate::operators::{Operator, ScanPath};
 
@@ -52,12 +56,13 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     lines.push("\nEarly answers".to_owned());
     let nested = KeyUse::of(&split).filter(|_| scan.has_sample()).and_then(|key_use| key_use.nested);
     let estimated = nested.as_ref().map_or(&split, |nested| &nested.outer);
-    lines.extend(early_answers(estimated, &IntervalAnalysis::new(estimated, &query.columns)?, plan));
+    let caveats = Caveats::new(&Scaling::of(&split, plan)?, &query.columns);
+    lines.extend(early_answers(estimated, &IntervalAnalysis::new(estimated, &query.columns)?, &caveats, plan));
     Ok(lines.join("\n"))
 }
 
 /// Describes which columns of an early answer are scaled up and get intervals, and why the others do not.
-fn early_answers(split: &PlanSplit, analysis: &IntervalAnalysis, plan: &Plan) -> Vec<String> {
+fn early_answers(split: &PlanSplit, analysis: &IntervalAnalysis, caveats: &Caveats, plan: &Plan) -> Vec<String> {
     if plan.options.blocking {
         return vec!["  None: this is a blocking run".to_owned()];
     }
@@ -71,8 +76,15 @@ fn early_answers(split: &PlanSplit, analysis: &IntervalAnalysis, plan: &Plan) ->
     } else {
         lines.push("  The result so far, not scaled up".to_owned());
     }
-    lines.extend(analysis.no_interval.iter().map(|(name, why)| format!("  No interval for {name}: {why}")));
+    lines.extend(missing_intervals(analysis.no_interval.clone(), caveats));
     lines
+}
+
+fn missing_intervals(mut no_interval: BTreeMap<String, String>, caveats: &Caveats) -> impl Iterator<Item = String> {
+    caveats.add_reasons(&mut no_interval);
+    no_interval.into_iter().map(|(name, why)| {
+        format!("  No {} for {name}: {why}", if caveats.withheld.contains(&name) { "value" } else { "interval" })
+    })
 }
 
 /// Which table a scan reads, and how much of it.

@@ -3,7 +3,7 @@
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_model::{Input, Plan};
 
-use super::{describe_operator, early_answers, indented};
+use super::{describe_operator, early_answers, indented, missing_intervals};
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::error::Result;
 use crate::language::Query;
@@ -35,6 +35,7 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
         lines.extend(stage_plan.relayed.iter().map(|input| format!("  Pass on {}", name(input))));
         lines.extend(stage_plan.branches.iter().flat_map(of_branch).chain([of_output_mode(&stage_plan.output_mode)]));
     }
+    let caveats = physical.caveats(sampled.as_ref(), plan, &query.columns)?;
     match physical.final_step {
         FinalStep::Rows(row_output) => {
             lines.push(match row_output.row_order {
@@ -51,6 +52,7 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
                 false => "None",
             };
             lines.push(format!("\nEarly answers\n  {early}"));
+            lines.extend(missing_intervals(Default::default(), &caveats).filter(|_| has_early_answers));
         }
         FinalStep::Groups(aggregate) => {
             let stage = physical.stages.len();
@@ -59,7 +61,7 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
             lines.extend(aggregate.above.iter().flat_map(describe_operator));
             lines.push("\nEarly answers".to_owned());
             let split = aggregate.split()?;
-            lines.extend(early_answers(&split, &IntervalAnalysis::new(&split, &query.columns)?, plan));
+            lines.extend(early_answers(&split, &IntervalAnalysis::new(&split, &query.columns)?, &caveats, plan));
         }
     }
     Ok(lines.join("\n"))

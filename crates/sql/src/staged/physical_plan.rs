@@ -8,12 +8,15 @@ use arrow::datatypes::DataType;
 use datafusion::common::DFSchemaRef;
 use datafusion::logical_expr::{Aggregate, LogicalPlan, SortExpr};
 use firstlight_compute::aggregate::Percentile;
-use firstlight_model::{Input, StageGraph, StageId};
+use firstlight_model::api::Column;
+use firstlight_model::{Input, Plan, StageGraph, StageId};
 
 use super::broadcast;
+use crate::analysis::scaling::Scaling;
 use crate::analysis::split::PlanSplit;
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
+use crate::execution::caveats::Caveats;
 use crate::operators::{Operator, Order, ScanPath};
 
 /// The map phase, the stages in dependency order, and the step that makes an answer.
@@ -201,6 +204,19 @@ impl PhysicalPlan {
             BranchSource::Union(scan, _) => Some(scan),
             _ => None,
         }
+    }
+
+    /// What the early answers must say of themselves. With no `sampled` table there are none.
+    pub(crate) fn caveats(&self, sampled: Option<&ScanPath>, plan: &Plan, columns: &[Column]) -> Result<Caveats> {
+        let scaling = match (&self.final_step, sampled) {
+            (FinalStep::Groups(aggregate), _) => Scaling::of(&aggregate.split()?, plan)?,
+            (FinalStep::Rows(rows), Some(path)) if rows.is_estimated => {
+                Scaling::of(&PlanSplit::along(path.clone()), plan)?
+            }
+            (FinalStep::Rows(_), Some(path)) => Scaling::unscaled(path)?,
+            (FinalStep::Rows(_), None) => return Ok(Caveats::default()),
+        };
+        Ok(Caveats::new(&scaling, columns))
     }
 
     /// The dependencies between the stages, which is all that the rest of the engine knows of them.

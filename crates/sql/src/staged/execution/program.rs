@@ -1,12 +1,10 @@
 //! The [`Program`] of a multi-stage query.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, ResultSpill, Stage};
-use firstlight_model::api::Column;
 use firstlight_model::{Chunk, Failure, Plan};
 
 use super::estimating::EstimatingStage;
@@ -14,17 +12,15 @@ use super::mapper::StagedMapper;
 use super::row_finalizer::RowFinalizer;
 use super::stage::SqlStage;
 use crate::analysis::joined_tables;
-use crate::analysis::so_far::columns_so_far;
 use crate::analysis::split::PlanSplit;
 use crate::error::{Error, Result};
 use crate::execution::answers::AnswerBuilder;
+use crate::execution::caveats::Caveats;
 use crate::language::Query;
-use crate::operators::{Grouping, ScanPath};
+use crate::operators::Grouping;
 use crate::staged::physical_plan::FinalStep;
 use crate::staged::planning::choice::Choices;
 use crate::staged::planning::query::plan_stages;
-
-const SO_FAR: &str = "Nothing is scaled up through the stages that lead to this, so it is the value so far.";
 
 /// Plans the query's stages again on this node, and compiles them.
 pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Result<Arc<dyn Program>> {
@@ -35,6 +31,7 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
             "This node plans the query differently from the one that took it; run one version everywhere",
         ));
     }
+    let caveats = physical.caveats(sampled.as_ref(), plan, &query.columns)?;
     let union_scan = physical.union_scan().cloned();
     let stages = physical
         .stages
@@ -45,7 +42,6 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
     let mut estimates = None;
     let finalizer = match physical.final_step {
         FinalStep::Rows(row_output) => {
-            let no_interval = sampled.as_ref().map(|path| unscaled(path, &query.columns)).unwrap_or_default();
             if let Some(split) = sampled.filter(|_| row_output.is_estimated).map(PlanSplit::along)
                 && let Some(node) = &split.grouping
             {
@@ -54,13 +50,7 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
                 let answers = AnswerBuilder::new(&split, plan, query.columns.clone(), result_spill, copies)?;
                 estimates = Some((answers, grouping));
             }
-            Finalizer::Rows(Box::new(RowFinalizer::new(
-                row_output,
-                plan,
-                query.columns.clone(),
-                no_interval,
-                result_spill,
-            )?))
+            Finalizer::Rows(Box::new(RowFinalizer::new(row_output, plan, query.columns.clone(), result_spill)?))
         }
         FinalStep::Groups(aggregate) => {
             let estimated = EstimatingStage::new(aggregate, union_scan, plan, query.columns.clone(), result_spill)?;
@@ -70,13 +60,7 @@ pub(crate) fn load(query: Query, plan: &Plan, result_spill: &ResultSpill) -> Res
     };
     let mapper =
         physical.map.map(|(branch, output_mode)| StagedMapper::new(&branch, &output_mode, plan)).transpose()?;
-    Ok(Arc::new(StagedProgram { schema: query.answer_schema(), mapper, stages, finalizer, estimates }))
-}
-
-/// Gives the reason for having no interval to each column that could be taken for an estimate.
-fn unscaled(path: &ScanPath, columns: &[Column]) -> BTreeMap<String, String> {
-    let marked = columns.iter().zip(columns_so_far(path, |_, _| false)).filter(|(_, is_so_far)| *is_so_far);
-    marked.map(|(column, _)| (column.name.clone(), SO_FAR.to_owned())).collect()
+    Ok(Arc::new(StagedProgram { schema: query.answer_schema(), mapper, stages, finalizer, estimates, caveats }))
 }
 
 struct StagedProgram {
@@ -86,6 +70,7 @@ struct StagedProgram {
     finalizer: Finalizer,
     /// Builds the early answers instead, if the last stage then gives the state of this aggregate.
     estimates: Option<(AnswerBuilder, Grouping)>,
+    caveats: Caveats,
 }
 
 /// The reduce and finish phases, for each kind of [`FinalStep`].
@@ -132,12 +117,11 @@ impl Program for StagedProgram {
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
-        if let Some((answers, grouping)) = self.estimates.as_ref().filter(|_| !coverage.complete) {
-            return answers.finish(grouping, partitions, coverage);
-        }
-        Ok(match &self.finalizer {
-            Finalizer::Rows(finalizer) => finalizer.finish(partitions, coverage),
-            Finalizer::Groups(estimated) => estimated.finish(partitions, coverage),
-        }?)
+        let answer = match (self.estimates.as_ref().filter(|_| !coverage.complete), &self.finalizer) {
+            (Some((answers, grouping)), _) => answers.finish(grouping, partitions, coverage)?,
+            (None, Finalizer::Rows(finalizer)) => finalizer.finish(partitions, coverage)?,
+            (None, Finalizer::Groups(estimated)) => estimated.finish(partitions, coverage)?,
+        };
+        Ok(if coverage.complete { answer } else { self.caveats.apply(answer)? })
     }
 }

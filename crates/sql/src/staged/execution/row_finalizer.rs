@@ -3,7 +3,6 @@
 //! Invariant: the rows are sorted by the query's `ORDER BY` and then by every column, whether the coordinator merges
 //! them or the partitions write them.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -44,7 +43,6 @@ pub(super) struct RowFinalizer {
     max_bytes: usize,
     columns: Vec<Column>,
     destination: Destination,
-    no_interval: BTreeMap<String, String>,
     receipt: bool,
 }
 
@@ -53,7 +51,6 @@ impl RowFinalizer {
         row_output: RowOutput,
         plan: &Plan,
         columns: Vec<Column>,
-        no_interval: BTreeMap<String, String>,
         result_spill: &ResultSpill,
     ) -> Result<RowFinalizer> {
         Ok(RowFinalizer {
@@ -63,7 +60,6 @@ impl RowFinalizer {
             max_bytes: max_bytes_per_partition(plan.reducers),
             columns,
             destination: destination(plan),
-            no_interval,
             receipt: plan.options.receipt,
         })
     }
@@ -95,8 +91,7 @@ impl RowFinalizer {
         let rows = encoded(&self.columns, &shown.rows)?;
         Ok(ProgramAnswer {
             intervals: Some(ArrowRows::intervals(&[], shown.rows.count)?),
-            no_interval: self.no_interval.clone(),
-            so_far: self.no_interval.keys().cloned().collect(),
+            is_usable: true,
             unscaled_rows: self.receipt.then(|| rows.clone()),
             ..ProgramAnswer::plain(shown.row_count as u64, rows)
         })
