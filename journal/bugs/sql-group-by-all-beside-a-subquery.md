@@ -1,6 +1,6 @@
 # A total under `GROUP BY ALL` has no row for an empty input, if its select list has a constant and a subquery
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** a tester of the core
@@ -16,3 +16,6 @@ the subquery's own. DataFusion then groups by the constants.
 subquery is still a key. A correlated one must be, and the text alone does not tell the two apart.
 
 **Attacked.** A tester compared 32 such select lists with DuckDB and the build before, and none got worse. `'a', sum(x) IN (SELECT ...)` also still has no row for an empty input.
+
+**Fix.** The text marks each `GROUP BY ALL` with a call around its `HAVING`. Once names are bound, `group_by_all.rs` makes a marked aggregate a
+total if no key reads a column of its input, even through a subquery. See [journal 104](../104-editions-of-sql.md).

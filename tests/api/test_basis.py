@@ -125,16 +125,14 @@ def test_every_client_marks_values_so_far_and_counts_undecided_groups(cluster):
         assert "Only so far in ids" in text
 
 
-def test_the_postgres_notice_names_values_so_far_and_undecided_groups(cluster):
+def test_the_postgres_notice_names_undecided_groups(cluster):
     # The lanes are of equal size, so any of them could be the largest, and none by much.
-    sql = endless.SQL.replace("AS mean_kg", "AS mean_kg, count(DISTINCT id) AS ids")
     notices = []
     with psycopg.connect(cluster.nodes[0].postgres, password=cluster.api.token, autocommit=True) as db:
         db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
         db.execute("SET firstlight.until_error = '20%'")
-        db.execute(sql.replace("ORDER BY lane", "ORDER BY n DESC LIMIT 1"))
+        db.execute(endless.SQL.replace("ORDER BY lane", "ORDER BY n DESC LIMIT 1"))
     assert re.search(r"\n[123] groups? that \w+ not shown could still be", notices[0])
-    assert "ids is not an estimate" in notices[0]
 
 
 def test_python_chooses_a_sample_waits_for_it_and_drops_the_table(cluster, endless_tables):

@@ -2,7 +2,6 @@
 
 import pytest
 
-from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -313,13 +312,21 @@ def test_a_filter_on_a_union_of_three_reads_each_branch_s_own_column(judge, sql)
     judge.check(sql)
 
 
-NO_ROW = known_bug("sql-group-by-all-beside-a-subquery")
-
-
 @cases(
     control="SELECT 'late' kind, count(*) / 8 FROM t WHERE id > 99 GROUP BY ALL",
     share="SELECT 'late' kind, count(*) / (SELECT count(*) FROM t) FROM t WHERE id > 99 GROUP BY ALL",
-    beside=pytest.param("SELECT (SELECT max(y) FROM u), count(*) FROM t WHERE id > 99 GROUP BY ALL", marks=NO_ROW),
+    beside="SELECT (SELECT max(y) FROM u), count(*) FROM t WHERE id > 99 GROUP BY ALL",
+    with_rows="SELECT (SELECT max(y) FROM u) AS most, count(*) FROM t GROUP BY ALL ORDER BY most, sum(x)",
+    member="SELECT 'a', sum(x) IN (SELECT y FROM u) FROM t WHERE id > 99 GROUP BY ALL",
+    exists="SELECT EXISTS (SELECT 1 FROM u), count(*) FROM t WHERE id > 99 GROUP BY ALL",
+    having="SELECT (SELECT max(y) FROM u) AS most, count(*) AS n FROM t WHERE id > 99 GROUP BY ALL HAVING n < most",
+    having_none="SELECT (SELECT max(y) FROM u), count(*) FROM t WHERE id > 99 GROUP BY ALL HAVING count(*) > 0",
+    alias="SELECT (SELECT max(y) FROM u) AS most, most + 1, count(*) FROM t WHERE id > 99 GROUP BY ALL",
+    nested="SELECT * FROM (SELECT (SELECT max(x) FROM t) AS most, count(*) AS n FROM t WHERE id > 99 GROUP BY ALL)",
+    no_aggregate="SELECT (SELECT max(y) FROM u) FROM t WHERE id > 99 GROUP BY ALL",
+    column="SELECT k, (SELECT max(y) FROM u), count(*) FROM t WHERE id > 99 GROUP BY ALL",
+    correlated="SELECT (SELECT max(y) FROM u WHERE u.k = t.k), count(*) FROM t GROUP BY ALL",
+    unqualified="SELECT (SELECT max(y) FROM u WHERE y > x), count(*) FROM t WHERE id > 99 GROUP BY ALL",
 )
 def test_group_by_all_with_no_column_to_group_by_is_a_total(judge, sql):
     judge.check(sql)

@@ -6,7 +6,6 @@ from datetime import datetime, timedelta
 import psycopg
 import pytest
 
-from support.bugs import known_bug
 from support.judge import cases
 
 
@@ -166,7 +165,7 @@ def test_a_condition_on_the_sign_of_zero_stays_on_its_side_of_a_join(judge, sql)
 )
 def test_a_set_operation_has_the_type_that_its_sides_have_in_common(judge, left, operation, right):
     rows = f"SELECT {left} AS v FROM t {operation} SELECT {right} FROM t"
-    judge.check(f"SELECT replace(v::VARCHAR, 'T', ' ') FROM ({rows}) both_sides")
+    judge.check(f"SELECT v::VARCHAR FROM ({rows}) both_sides")
 
 
 @cases(
@@ -244,9 +243,28 @@ def test_a_percentile_of_huge_integers_keeps_its_fraction(judge, sql):
     judge.check(sql)
 
 
-@known_bug("sql-median-of-a-long-decimal-is-rounded")
-def test_the_median_of_long_decimals_keeps_its_digits(judge):
-    judge.check("SELECT median((9007199254740993 + 2 * id)::DECIMAL(38, 0))::BIGINT FROM t WHERE id <= 3")
+LONG = "(9007199254740993 + 2 * id)::DECIMAL(38, 0)"
+
+
+@cases(
+    cast=f"SELECT median({LONG})::BIGINT FROM t WHERE id <= 3",
+    percentile=f"SELECT quantile_cont({LONG}, 0.25)::VARCHAR FROM t WHERE id <= 5",
+    summed=f"SELECT median(v) FROM (SELECT sum({LONG}::DECIMAL(20, 0)) + 2 AS v FROM t WHERE id <= 3 GROUP BY id)",
+    united=f"SELECT median(v) FROM (SELECT {LONG} AS v FROM t UNION ALL SELECT 1)",
+    chosen=f"SELECT median(CASE WHEN id <= 3 THEN coalesce({LONG}, 0) END) + 2 FROM t",
+    window=f"SELECT median({LONG}) OVER () FROM t WHERE id <= 3",
+    beside_integers="SELECT median(id::DECIMAL(38, 0)) AS a, median((id + 1)::HUGEINT) AS b FROM t",
+    made_integers=f"SELECT median(({LONG} % 100)::HUGEINT + id) FROM t WHERE id <= 2",
+)
+def test_the_median_of_long_decimals_keeps_its_digits(judge, sql):
+    judge.check(sql)
+    judge.check(sql, small_rows=1)
+
+
+def test_the_median_of_a_file_s_long_decimals_keeps_its_digits(judge, tmp_path):
+    judge.duck.execute(f"COPY (SELECT {LONG} AS v FROM t WHERE id <= 3) TO '{tmp_path}/long.parquet'")
+    judge.cluster.add_table("long", tmp_path / "long.parquet")
+    assert judge.ask("SELECT median(v) FROM long") == [(9007199254740997,)]
 
 
 @cases(

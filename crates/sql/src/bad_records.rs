@@ -21,7 +21,7 @@ const ESTIMATE_BYTES_MAX: u64 = 64 << 20;
 /// estimate, a large table counts only with the blocks that this node has read already.
 pub fn skipped_in_whole_tables(plan: &Plan, tables: &Tables, is_exact: bool) -> Result<u64> {
     let Work::Sql(sql) = &plan.work else { return Ok(0) };
-    let query = Query::new(sql, tables, plan.submitted).map_err(|error| error.pointing_into(sql))?;
+    let query = Query::of_job(sql, tables, plan).map_err(|error| error.pointing_into(sql))?;
     let mut needed = BTreeMap::<String, (ScanPath, BTreeSet<BlockId>)>::new();
     for path in scans_in(&query.plan).into_iter().filter(|path| path.table.definition().skip_bad_records) {
         let blocks = path.needed_blocks();

@@ -111,7 +111,9 @@ pub fn columns(request: &Request, tables: &Tables) -> Result<Vec<Column>> {
 /// The Arrow schema of a planned query's result. Unlike [`load`], this reads no broadcast table and runs no subquery.
 pub fn schema_of_plan(plan: &Plan, tables: &Tables) -> Result<SchemaRef> {
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
-    Query::new(sql, tables, plan.submitted).map(|query| query.answer_schema()).map_err(|error| error.pointing_into(sql))
+    Query::in_edition(plan.planner.edition, sql, tables, plan.submitted)
+        .map(|query| query.answer_schema())
+        .map_err(|error| error.pointing_into(sql))
 }
 
 /// The SQL types of those of a query's parameters, such as `$1`, whose types can be inferred.

@@ -62,7 +62,7 @@ EXPRESSIONS = {
         trim(<text>); ltrim(<text>); rtrim(<text>, 'a'); substr(<text>, <small>); substr(<text>, <small>, <positive>);
         left(<text>, <small>); right(<text>, <small>); replace(<text>, <text>, <text>); reverse(<text>);
         repeat(<text>, <small>); lpad(<text>, 4, 'xy'); split_part(<text>, nullif(<text>, ''), <positive>);
-        <int>::VARCHAR;
+        <int>::VARCHAR; <time>::VARCHAR; (<text> || <time>);
         <bool>::VARCHAR; <date>::VARCHAR; @d::VARCHAR; @g::VARCHAR; strftime(<time>, '%Y-%m-%d %H:%M');
         dayname(<date>); regexp_replace(<text>, '[ab]', '-'); (<text> || <int>)""",
     "bool": """8* (<bool> AND <bool>); 8* (<bool> OR <bool>); 8* (NOT <bool>); 3* (<bool> IS <not> <truth>);

@@ -45,6 +45,7 @@ pub(super) fn declarations() -> Vec<Arc<AggregateUDF>> {
         Arc::new(AggregateUDF::from(Declared {
             name,
             aliases,
+            is_of_decimals: false,
             signature: Signature::user_defined(Volatility::Immutable),
         }))
     };
@@ -61,11 +62,20 @@ pub(super) fn declarations() -> Vec<Arc<AggregateUDF>> {
     ]
 }
 
+/// If `name` is a percentile that interpolates, its form that takes no argument for a `HUGEINT`.
+pub(super) fn percentile_of_decimals(name: &str) -> Option<Arc<AggregateUDF>> {
+    let name = ["median", "percentile_cont"].into_iter().find(|&own| own == name)?;
+    let signature = Signature::user_defined(Volatility::Immutable);
+    Some(Arc::new(Declared { name, aliases: Vec::new(), is_of_decimals: true, signature }.into()))
+}
+
 /// An aggregate that has a signature but no DataFusion implementation.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Declared {
     name: &'static str,
     aliases: Vec<String>,
+    /// Whether an argument that could be a `HUGEINT` is known to be [a decimal](super::long_decimals).
+    is_of_decimals: bool,
     signature: Signature,
 }
 
@@ -84,14 +94,15 @@ impl AggregateUDFImpl for Declared {
 
     fn coerce_types(&self, arguments: &[DataType]) -> Result<Vec<DataType>> {
         use DataType::*;
+        let is_hugeint = |value: &DataType| *value == HUGEINT && !self.is_of_decimals;
         Ok(match (self.name, arguments) {
             ("sum" | "avg", [Boolean | Null]) => vec![Int8],
             ("sum" | "avg", [value]) if value.is_floating() => vec![Float64],
             ("sum" | "avg", [value]) if value.is_numeric() || matches!(value, Duration(_)) => vec![value.clone()],
             ("sum" | "avg", _) => return plan_err!("{}() takes one number or length of time", self.name),
             // An integer's percentile has a fraction, which a decimal with no places would drop.
-            ("median", [value]) if *value == HUGEINT => vec![Float64],
-            ("percentile_cont", [value, at]) if *value == HUGEINT && at.is_numeric() => vec![Float64, Float64],
+            ("median", [value]) if is_hugeint(value) => vec![Float64],
+            ("percentile_cont", [value, at]) if is_hugeint(value) && at.is_numeric() => vec![Float64, Float64],
             // The point between two times may be finer than they are.
             ("median", [time @ Timestamp(..)]) => vec![literal_type(time)],
             ("percentile_cont", [time @ Timestamp(..), at]) if at.is_numeric() => vec![literal_type(time), Float64],

@@ -14,8 +14,8 @@ use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_storage::tables::Table;
 
 use super::{
-    aggregates, arithmetic, common_type, early_types, formats, generators, instants, match_count, numeric, plan_limits,
-    times, unknown_names, untyped_text,
+    aggregates, arithmetic, common_type, early_types, formats, generators, group_by_all, instants, long_decimals,
+    match_count, numeric, plan_limits, times, unknown_names, untyped_text,
 };
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable};
@@ -55,7 +55,7 @@ impl Functions {
             .map(match_count::interruptible)
             .chain(formats::functions())
             .chain(numeric::functions())
-            .chain([untyped_text::function(), unknown_names::function()])
+            .chain([untyped_text::function(), unknown_names::function(), group_by_all::function()])
             .collect();
         let aggregate = [SessionStateDefaults::default_aggregate_functions(), aggregates::declarations()].concat();
         let ours: Vec<Arc<dyn ExprPlanner>> = vec![
@@ -224,6 +224,14 @@ impl TypePlanner for DuckDbTypes {
             ast::DataType::Float(
                 ast::ExactNumberInfo::Precision(0 | 54..) | ast::ExactNumberInfo::PrecisionAndScale(..),
             ) => return plan_err!("The precision of a FLOAT is one number of bits, from 1 to 53"),
+            ast::DataType::Decimal(size) | ast::DataType::Numeric(size)
+                if matches!(
+                    size,
+                    ast::ExactNumberInfo::Precision(38) | ast::ExactNumberInfo::PrecisionAndScale(38, 0)
+                ) =>
+            {
+                return Ok(Some(long_decimals::written_type()));
+            }
             ast::DataType::HugeInt => common_type::HUGEINT,
             _ => return Ok(None),
         };

@@ -39,11 +39,11 @@ pub(super) fn keep_whole(peers: &mut [&mut Expr], schema: &DFSchema) {
 }
 
 /// The type of a value, or of the innermost items of a list.
-fn leaf_of(data_type: &DataType) -> &DataType {
+pub(super) fn leaf_of(data_type: &DataType) -> &DataType {
     item_of(data_type).map_or(data_type, leaf_of)
 }
 
-fn with_leaf(data_type: &DataType, leaf: DataType) -> DataType {
+pub(super) fn with_leaf(data_type: &DataType, leaf: DataType) -> DataType {
     match item_of(data_type) {
         Some(item) => DataType::new_list(with_leaf(item, leaf), true),
         None => leaf,

@@ -126,18 +126,10 @@ fn differs_in_arrow(from: &DataType, to: &DataType) -> bool {
 
 fn convert(values: &ArrayRef, to: &DataType, options: &CastOptions, offset: Offset) -> Result<ArrayRef, ArrowError> {
     let cast = |values: &dyn Array, to: &DataType| cast_with_options(values, to, options);
-    let list_of = |item: &DataType| DataType::new_list(item.clone(), true);
     match (values.data_type(), to) {
         (from, _) if !differs_in_arrow(from, to) => cast(values, to),
-        (from, _) if let (Some(from_item), Some(to_item)) = (item_of(from), item_of(to)) => {
-            let (field, offsets, items, nulls) =
-                cast(values, &list_of(from_item))?.as_list::<i32>().clone().into_parts();
-            // The items of a slice lie among those of other rows, which must neither cost time nor fail the cast.
-            let (first, last) = (offsets[0] as usize, offsets[offsets.len() - 1] as usize);
-            let items = convert(&items.slice(first, last - first), to_item, options, offset)?;
-            let field = Arc::new(field.as_ref().clone().with_data_type(to_item.clone()));
-            let offsets = OffsetBuffer::from_lengths(offsets.lengths());
-            cast(&ListArray::try_new(field, offsets, items, nulls)?, to)
+        _ if let Some(item) = item_of(to) => {
+            cast(&map_items(values, |items| convert(items, item, options, offset))?, to)
         }
         (_, DataType::Struct(fields)) => {
             let members = fields.iter().map(|field| match values.as_struct().column_by_name(field.name()) {
@@ -147,11 +139,10 @@ fn convert(values: &ArrayRef, to: &DataType, options: &CastOptions, offset: Offs
             let members = members.collect::<Result<_, _>>()?;
             Ok(Arc::new(StructArray::try_new(fields.clone(), members, values.nulls().cloned())?))
         }
-        // Arrow would pad the fraction of a second to three, six or nine digits.
         (DataType::Time32(_) | DataType::Time64(_), _) => {
             let padded = cast(values, &DataType::Utf8)?;
             let texts = padded.as_string::<i32>().iter();
-            let texts = texts.map(|text| text.map(|it| if it.contains('.') { it.trim_end_matches('0') } else { it }));
+            let texts = texts.map(|text| text.map(without_padded_fraction));
             cast(&texts.collect::<StringArray>(), to)
         }
         // Arrow would divide by a power of ten that no float holds, and make 1.4999999999999998 of 1.5.
@@ -202,6 +193,26 @@ fn convert(values: &ArrayRef, to: &DataType, options: &CastOptions, offset: Offs
         }
         _ => cast(&cast(values, &DataType::Decimal128(38, 0))?, to),
     }
+}
+
+/// The same lists, of any kind, as plain lists of what `convert` makes of their items.
+pub(super) fn map_items(
+    lists: &ArrayRef,
+    convert: impl FnOnce(&ArrayRef) -> Result<ArrayRef, ArrowError>,
+) -> Result<ArrayRef, ArrowError> {
+    let item = item_of(lists.data_type()).unwrap_or(lists.data_type());
+    let lists = arrow::compute::cast(lists, &DataType::new_list(item.clone(), true))?;
+    let (field, offsets, items, nulls) = lists.as_list::<i32>().clone().into_parts();
+    // The items of a slice lie among those of other rows, which must neither cost time nor fail the cast.
+    let (first, last) = (offsets[0] as usize, offsets[offsets.len() - 1] as usize);
+    let items = convert(&items.slice(first, last - first))?;
+    let field = Arc::new(field.as_ref().clone().with_data_type(items.data_type().clone()));
+    Ok(Arc::new(ListArray::try_new(field, OffsetBuffer::from_lengths(offsets.lengths()), items, nulls)?))
+}
+
+/// Arrow pads the fraction of a second to three, six or nine digits, and SQL does not.
+pub(super) fn without_padded_fraction(time: &str) -> &str {
+    if time.contains('.') { time.trim_end_matches('0') } else { time }
 }
 
 fn is_instant(data_type: &DataType) -> bool {

@@ -44,7 +44,8 @@ pub(super) fn unbracket(key: &mut Expr) {
     }
 }
 
-/// DataFusion's `ALL` would group by the constants, and so give no row at all for an empty input.
+/// DataFusion's `ALL` would group by the constants, and so give no row at all for an empty input. This sees
+/// only the text, and leaves what that cannot settle to [`super::group_by_all`].
 pub(super) fn drop_constant_keys(select: &mut Select) {
     if matches!(select.group_by, GroupByExpr::All(_)) && has_only_aggregates_and_constants(&select.projection) {
         select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());

@@ -35,12 +35,14 @@ mod frames;
 mod functions;
 mod generators;
 mod group_by;
+mod group_by_all;
 mod hashes;
 mod instants;
 mod intervals;
 mod kernel;
 mod lists;
 mod lone_subquery;
+mod long_decimals;
 mod lookalikes;
 mod macros;
 mod match_count;
@@ -54,6 +56,7 @@ mod ordering;
 mod overflow;
 mod parameters;
 mod plan_limits;
+mod provenance;
 mod replace;
 mod rows;
 mod scopes;
@@ -66,6 +69,7 @@ mod text_limits;
 mod texts;
 mod ties;
 mod times;
+mod timestamp_text;
 mod unknown_names;
 mod untyped_text;
 mod using;
@@ -80,9 +84,8 @@ use datafusion::execution::context::SQLOptions;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::optimizer::{Analyzer, OptimizerContext};
 use firstlight_compute::budget::check_or_unwind;
-use firstlight_model::Plan;
-use firstlight_model::abridge;
 use firstlight_model::api::Column;
+use firstlight_model::{Plan, SqlEdition, abridge};
 use firstlight_storage::tables::sql_type_name;
 
 use self::build::Names;
@@ -115,15 +118,21 @@ pub(super) struct Query {
 }
 
 impl Query {
-    /// Plans `sql`. `now` is the value of `now()`, and must be the same on every node.
+    /// Plans a new query. `now` is the value of `now()`, and must be the same on every node.
     pub(super) fn new(sql: &str, tables: &Tables, now: DateTime<Utc>) -> Result<Query> {
+        Query::in_edition(SqlEdition::LATEST, sql, tables, now)
+    }
+
+    /// Plans `sql` with the meaning that it has in `edition`.
+    pub(super) fn in_edition(edition: SqlEdition, sql: &str, tables: &Tables, now: DateTime<Utc>) -> Result<Query> {
+        let plan = |syntax| Query::of(syntax, edition, tables, now);
         let syntax = Syntax::parse(sql)?;
         // DataFusion confuses a column of a subquery that has no alias with any table's column of the same name.
         let with_aliases = |error: Error| {
             let mut named = syntax.clone();
             let is_confused = matches!(&error, Error::Query(why) if why.to_string().contains("unqualified field"));
             let may_help = is_confused && scopes::name_all(&mut named.statement);
-            if may_help { Query::of(named, tables, now).or(Err(error)) } else { Err(error) }
+            if may_help { plan(named).or(Err(error)) } else { Err(error) }
         };
         // In a subquery, it takes `depot.id` for a field of the column `depot`, and not for an outer table's column.
         let with_other_names = |error: Error| {
@@ -133,17 +142,17 @@ impl Query {
             let mut renamed = syntax.clone();
             table_names::set_apart(&mut renamed.statement);
             scopes::name_all(&mut renamed.statement);
-            Query::of(renamed, tables, now).or(Err(error))
+            plan(renamed).or(Err(error))
         };
-        Query::of(syntax.clone(), tables, now).or_else(with_aliases).or_else(with_other_names).map_err(|error| {
-            let is_valid = |statement| Query::of(Syntax { statement, ..syntax.clone() }, tables, now).is_ok();
+        plan(syntax.clone()).or_else(with_aliases).or_else(with_other_names).map_err(|error| {
+            let is_valid = |statement| plan(Syntax { statement, ..syntax.clone() }).is_ok();
             error.or_at(|| error_location::locate(&syntax.statement, is_valid))
         })
     }
 
     /// Plans a job's text again. Nodes exchange rows by position, so one that derived another plan must not take part.
     pub(super) fn of_job(sql: &str, tables: &Tables, job: &Plan) -> Result<Query> {
-        let query = Query::new(sql, tables, job.submitted)?;
+        let query = Query::in_edition(job.planner.edition, sql, tables, job.submitted)?;
         if ![0, query.digest].contains(&job.digest) {
             return Err(Error::refusal(
                 "A node planned this query differently from the node that accepted it, so the job was stopped rather \
@@ -154,7 +163,8 @@ impl Query {
     }
 
     fn of(
-        Syntax { statement, mentioned, mut spellings, folded_fields, words, window_call }: Syntax,
+        Syntax { mut statement, mentioned, mut spellings, folded_fields, words, window_call }: Syntax,
+        edition: SqlEdition,
         tables: &Tables,
         now: DateTime<Utc>,
     ) -> Result<Query> {
@@ -164,7 +174,12 @@ impl Query {
             spellings.entry(name).or_insert(spelled);
         }
 
-        let plan = aliases::plan(statement, &catalog)?;
+        let plan = if edition == SqlEdition::First {
+            aliases::plan(statement, &catalog)?
+        } else {
+            group_by_all::mark(&mut statement)?;
+            long_decimals::keep_digits(group_by_all::resolve(aliases::plan(statement, &catalog)?)?)?
+        };
         let names = Names::default();
         let plan = set_operations::number(plan)?;
         let plan = correlation::quantifiers_into_exists(correlation::below_their_nodes(plan, &names)?, &names)?;
@@ -184,6 +199,7 @@ impl Query {
         plan_limits::check_inlining(&plan)?;
         checks::check_types(&plan, &folded_fields)?;
         hashes::check(&plan)?;
+        let plan = if edition == SqlEdition::First { plan } else { timestamp_text::correct_casts(plan)? };
         let plan = conversion::correct_casts(plan)?;
         // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
         let context = OptimizerContext::new_with_config_options(CONFIG.clone())

@@ -14,7 +14,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::utils::{grouping_set_to_exprlist, merge_schema};
+use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan};
 use firstlight_model::stream::TIMING_COLUMN;
 use firstlight_storage::tables::Format;
@@ -22,6 +22,7 @@ use firstlight_storage::tables::Format;
 use super::casts::item_of;
 use super::conversion::{self, Offset, own_cast};
 use super::correlation::has_subquery;
+use super::provenance::{self, Source};
 use super::{WINDOWED, nanoseconds};
 use crate::semantics::CatalogTable;
 use crate::semantics::rewrite::rewrite_expressions;
@@ -227,40 +228,26 @@ impl<'a> Origins<'a> {
     }
 
     fn trace_input(&mut self, column: &Column, node: &LogicalPlan) -> Result<()> {
-        node.inputs().into_iter().try_for_each(|input| match input.schema().maybe_index_of_column(column) {
-            Some(place) => self.trace_output(input, place),
-            None => Ok(()),
-        })
+        provenance::in_inputs(column, node).into_iter().try_for_each(|source| self.trace_source(source, node))
     }
 
     fn trace_output(&mut self, node: &LogicalPlan, place: usize) -> Result<()> {
-        if !self.seen.insert((node, place)) {
+        let is_other_column =
+            CatalogTable::of(node).is_some() && !has_local_times(node.schema().field(place).data_type());
+        if is_other_column || !self.seen.insert((node, place)) {
             return Ok(());
         }
-        let (inputs, fields) = (node.inputs(), node.schema().fields());
-        match node {
-            _ if let Some(table) = CatalogTable::of(node) => {
-                if has_local_times(fields[place].data_type()) {
-                    *(if is_read_from_text(table) { &mut self.moved } else { &mut self.stored }) = true;
-                }
-                Ok(())
-            }
-            LogicalPlan::Projection(projection) => self.trace(&projection.expr[place], node),
-            LogicalPlan::Aggregate(aggregate) => {
-                let keys = grouping_set_to_exprlist(&aggregate.group_expr)?;
-                // Grouping sets have a column of their own between the keys and the calls.
-                let call = (place + aggregate.aggr_expr.len()).checked_sub(fields.len());
-                let expr = keys.get(place).copied().or(call.map(|call| &aggregate.aggr_expr[call]));
-                expr.map_or(Ok(()), |expr| self.trace(expr, node))
-            }
-            LogicalPlan::Window(window) if let Some(call) = place.checked_sub(inputs[0].schema().fields().len()) => {
-                self.trace(&window.window_expr[call], node)
-            }
-            LogicalPlan::Unnest(unnest) => self.trace_output(&unnest.input, unnest.dependency_indices[place]),
-            LogicalPlan::Subquery(inner) => self.trace_output(&inner.subquery, place),
-            LogicalPlan::Join(_) => self.trace_input(&node.schema().qualified_field(place).into(), node),
-            _ => inputs.into_iter().try_for_each(|input| self.trace_output(input, place)),
+        provenance::sources(node, place)?.into_iter().try_for_each(|source| self.trace_source(source, node))
+    }
+
+    fn trace_source(&mut self, source: Source<'_>, node: &LogicalPlan) -> Result<()> {
+        match source {
+            Source::Table(table) if is_read_from_text(table) => self.moved = true,
+            Source::Table(_) => self.stored = true,
+            Source::Expression(expr) => self.trace(expr, node)?,
+            Source::Column(input, place) => self.trace_output(input, place)?,
         }
+        Ok(())
     }
 }
 

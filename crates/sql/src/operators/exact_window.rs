@@ -8,7 +8,7 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, ArrowPrimitiveType, AsArray};
-use arrow::datatypes::{DataType, Decimal128Type, Float64Type, i256};
+use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, i256};
 use datafusion::common::{Result, ScalarValue, exec_datafusion_err, exec_err, internal_err};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Signature, Volatility};
@@ -20,7 +20,9 @@ pub(super) fn implementation(name: &str, argument: &DataType, distinct: bool) ->
     let (name, wanted) = match (name, argument) {
         ("avg", DataType::Decimal128(..)) if !distinct => ("avg", argument.clone()),
         ("avg", _) if argument.is_integer() && !distinct => ("avg", ANY_INTEGER),
-        ("median" | "percentile_cont", DataType::Decimal128(..)) => ("percentile_cont", argument.clone()),
+        ("median" | "percentile_cont", DataType::Decimal128(..) | DataType::Decimal256(..)) => {
+            ("percentile_cont", argument.clone())
+        }
         ("median" | "percentile_cont", _) if argument.is_numeric() => ("percentile_cont", DataType::Float64),
         _ => return None,
     };
@@ -52,6 +54,7 @@ impl AggregateUDFImpl for Exact {
                 Box::new(Mean { sum: i256::ZERO, count: 0, unit: 10_f64.powi((*scale).into()) })
             }
             (_, DataType::Decimal128(..)) => Box::new(Values::<Decimal128Type>::new(&call)),
+            (_, DataType::Decimal256(..)) => Box::new(Values::<Decimal256Type>::new(&call)),
             _ => Box::new(Values::<Float64Type>::new(&call)),
         })
     }
