@@ -73,6 +73,7 @@ mod timestamp_text;
 mod unknown_names;
 mod untyped_text;
 mod using;
+pub mod walk;
 mod windows;
 
 use std::sync::Arc;
