@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::Request;
-use firstlight_model::{BlockId, Plan, Scan, StageGraph, Work};
+use firstlight_model::{BlockId, Plan, PlannerFlags, Scan, SqlEdition, StageGraph, Work};
 
 use super::forecast::{StateForecast, max_groups};
 use super::kept_sample::NeededSample;
@@ -152,8 +152,7 @@ pub(crate) fn base_plan(
         weight: 0,
         reducers: 1,
         stage_graph: StageGraph::default(),
-        has_long_lists: false,
-        gathers_unions: false,
+        planner: PlannerFlags { edition: SqlEdition::LATEST, ..PlannerFlags::default() },
         observed_ranks: 0,
         continuous: None,
         whole_weight,

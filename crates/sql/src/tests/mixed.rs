@@ -20,7 +20,10 @@ fn estimate(warehouse: &Warehouse, sql: &str, small_rows: Option<u64>) -> Progra
 
 fn assert_does_not_pass_for_an_answer(answer: &ProgramAnswer, sql: &str) {
     assert!(!answer.is_usable && answer.precision < Precision::Sufficient, "{sql}");
-    assert!(answer.withheld.iter().all(|it| answer.no_interval.contains_key(it) && !answer.so_far.contains(it)), "{sql}");
+    assert!(
+        answer.withheld.iter().all(|it| answer.no_interval.contains_key(it) && !answer.so_far.contains(it)),
+        "{sql}"
+    );
 }
 
 #[test]
@@ -29,7 +32,10 @@ fn a_mixed_value_is_withheld_and_its_neighbours_are_not() {
         ("SELECT count(*) AS n, PER_ID AS mixed FROM scans", None),
         ("SELECT count(*) AS n, sum(kg) / median(kg) AS mixed, max(kg) - avg(kg) AS gap FROM scans", None),
         ("SELECT CASE WHEN count(*) > 9000 THEN max(kg) ELSE 0 END AS mixed, count(*) FROM scans", None),
-        ("SELECT count(DISTINCT id) AS ids, (SELECT sum(kg) FROM scans) / count(DISTINCT id) AS mixed FROM scans", None),
+        (
+            "SELECT count(DISTINCT id) AS ids, (SELECT sum(kg) FROM scans) / count(DISTINCT id) AS mixed FROM scans",
+            None,
+        ),
         ("SELECT count(*), count(*) / sum(count(DISTINCT id)) OVER () AS mixed FROM scans GROUP BY depot", None),
         ("SELECT count(*), rank() OVER (ORDER BY PER_ID) AS mixed FROM scans GROUP BY depot", None),
         ("SELECT count(*), sum(count(*)) OVER () / count(*) OVER () AS mixed FROM scans GROUP BY depot", None),
@@ -99,7 +105,8 @@ fn a_column_with_no_interval_is_never_usable_and_lets_a_job_stop_only_as_a_value
         ("count(*) / sum(count(*)) OVER ()", false, false),
         ("count(*) > 9600", false, false),
     ] {
-        let answer = estimate(&warehouse, &format!("SELECT depot, count(*), {column} AS x FROM scans GROUP BY 1"), None);
+        let answer =
+            estimate(&warehouse, &format!("SELECT depot, count(*), {column} AS x FROM scans GROUP BY 1"), None);
         assert_eq!((answer.is_usable, answer.precision == Precision::Sufficient), (is_usable, stops), "{column}");
         assert!(answer.precision > Precision::Imprecise, "{column} must not keep its job ahead of the others");
     }

@@ -1,0 +1,43 @@
+//! The SQL planner's choices. Every node plans a query again from its text, and these make all of them plan it alike.
+
+use serde::{Deserialize, Serialize};
+
+use crate::stored;
+
+/// The choices that depend on more than a query's text.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PlannerFlags {
+    /// Whether each group's distinct values are spread over the nodes.
+    pub has_long_lists: bool,
+    /// Whether stages send the branches of a `UNION ALL` of aggregates to the coordinator.
+    pub gathers_unions: bool,
+    /// What the query's text meant when it was submitted.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub edition: SqlEdition,
+}
+
+/// A meaning of SQL. A stored query is always planned in its own edition, so that an upgrade changes neither its answers
+/// nor its plan's digest. A release that changes the logical plan of any valid query adds an edition, at the end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SqlEdition {
+    /// That of the plans that name none.
+    #[default]
+    First,
+    /// A timestamp as text has no `T`, `GROUP BY ALL` ignores uncorrelated subqueries, and a percentile of a
+    /// `DECIMAL(38,0)` is a decimal.
+    Second,
+}
+
+impl SqlEdition {
+    /// The edition of new queries.
+    pub const LATEST: SqlEdition = SqlEdition::Second;
+}
+
+/// A branch of a `UNION ALL` that is read by map tasks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScannedBranch {
+    /// Its table's name.
+    pub table: String,
+    /// Whether the query also reads that table whole somewhere else.
+    pub also_whole: bool,
+}
