@@ -4,7 +4,7 @@ use chrono::Utc;
 use firstlight_model::Plan;
 use firstlight_protocol::JobState;
 
-use crate::jobs::event::ArrowAnswer;
+use super::events::ArrowAnswer;
 use crate::metrics::Metrics;
 
 /// The latencies that have yet to be recorded. They are measured from the submit time in the plan, so a successor can
