@@ -31,7 +31,8 @@ pub use label::{ChunkId, Label, Overlap, Span};
 pub use mix::mix;
 pub use placement::Placement;
 pub use plan::{
-    Fraction, Options, OutputFormat, PinnedTable, Plan, PlannerFlags, ScannedBranch, SegmentId, TableVersion, Work,
+    Fraction, Options, OutputFormat, PinnedTable, Plan, PlannerFlags, ScannedBranch, SegmentId, SqlEdition,
+    TableVersion, Work,
 };
 pub use programs::{Code, Commands, Source, Step, UserProgram};
 pub use sampling::SampleKey;

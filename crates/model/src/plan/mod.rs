@@ -9,7 +9,7 @@ use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
 pub use self::options::{Fraction, Options, OutputFormat};
-pub use self::planner::{PlannerFlags, ScannedBranch};
+pub use self::planner::{PlannerFlags, ScannedBranch, SqlEdition};
 pub use self::tables::{PinnedTable, SegmentId, TableVersion};
 pub use self::work::Work;
 use crate::{Continuous, Scan, StageGraph, stored};

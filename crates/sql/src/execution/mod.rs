@@ -1,13 +1,17 @@
 //! Runs a single-stage query. [`program`] ties the three phases together, and is the place to start reading.
+//! [`answers`] drives the last two, for multi-stage and continuous queries too.
 //!
 //! ```text
 //! map      block -> scan_reader, scan_filter -> mapper -> page
 //! reduce   partition state -> reducer, top_k -> partial_result
-//! finish   partial results -> finisher (large_result, if they were spilled) -> output
+//! finish   partial results -> finisher (large_result, if they were spilled) -> output -> caveats
 //! ```
 //!
 //! Invariant: the exact answer, including the order of its rows, does not depend on the number of maps or reducers.
 
+pub(crate) mod answers;
+pub(crate) mod caveats;
+mod estimator_setup;
 pub(crate) mod finisher;
 mod known_count;
 pub(crate) mod large_result;
