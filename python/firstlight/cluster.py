@@ -16,6 +16,7 @@ from firstlight.engine import Engine
 from firstlight.job import Job
 from firstlight.nodes import (
     BRIEF,
+    CATCHING_UP,
     INDEXING,
     PLANNING,
     UNHEDGED,
@@ -145,6 +146,10 @@ class Cluster:
         sample_seed: int | None = None,
         # Off by default: see `SampleOptions::sample_by` in crates/model/src/sampling.rs.
         sample_by: str | None = None,
+        # Off by default: see `FollowOptions::follow_removals` in crates/model/src/following.rs.
+        follow_removals: bool | None = None,
+        check_every: str | None = None,
+        reset: bool = False,
     ) -> TableSummary:
         """Gives a name to a file, a folder or a data frame, in place of any table that had it.
 
@@ -157,12 +162,17 @@ class Cluster:
         The table can be queried at once, while a job builds its sample of rows. `sample` is the share of the rows to
         keep, such as "1/32", or "off". `sample_seed` decides which rows those are. With `sample_by`, a column of ids,
         the sample holds all the rows of an id or none, so its distinct counts and aggregates by it have intervals.
+
+        The table takes in new files by itself: a small one for every query, and a larger one each `check_every`, which
+        is "1m" by default. With `follow_removals` it also drops the files that are gone. Adding it again, with the same
+        path, keeps the options that are left out, unless `reset` is true.
         """
         path = absolute(source) if isinstance(source, str | os.PathLike) else self._store(source, folder)
         csv = {"header": header, "delimiter": delimiter, "quoting": quoting}
         definition = {"path": path, "schema": schema, "skip_bad_records": skip_bad_records, "csv": csv}
         sampling = {"sample": sample, "sample_seed": sample_seed, "sample_by": sample_by}
-        body = json.dumps(definition | sampling).encode()
+        following = {"follow_removals": follow_removals, "check_every": check_every, "reset": reset}
+        body = json.dumps(definition | sampling | following).encode()
         abandoned: list[str] = []
         while True:
             # Indexing is slow and is not hedged, so first find a node that responds.
@@ -176,8 +186,8 @@ class Cluster:
                 abandoned.append(f"&replaces={attempt}")
 
     def wait_for_table(self, name: str) -> TableSummary:
-        """Returns once the sample covers the table as it is now, or at once if it has none. Raises if a build fails."""
-        table = self._nodes.fetch(Request("POST", route("tables", name, "sample")), PLANNING)
+        """Returns once the table and its sample have its files as they are now. Raises if they cannot."""
+        table = self._nodes.fetch(Request("POST", route("tables", name, "sample")), CATCHING_UP)
         while True:
             sample = table["sample"] or {"state": "ready"}
             if sample["state"] == "failed":

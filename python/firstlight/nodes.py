@@ -92,6 +92,8 @@ class Timeouts:
 BRIEF = Timeouts(1, 3, 15)
 #: For requests that a node answers once it has planned a job.
 PLANNING = Timeouts(2, 30, 120)
+#: For a check of a table, which may index many files. One node does that, however many are asked.
+CATCHING_UP = Timeouts(2, 30, 3600)
 #: For work that is too heavy to start twice.
 INDEXING = Timeouts(3600, 3, 3600)
 #: For a change to whatever has a name. A frozen node would make a hedged copy of it when it woke, so each try goes

@@ -26,44 +26,47 @@ if TYPE_CHECKING:
     import polars as pl
     import pyarrow as pa
 
+#: How often one job is submitted again because its tables have changed under it.
+RESUBMITS_MAX = 10
+RESUBMITTED = "a table's files changed under the job, so it was submitted again on the new version"
+
 
 class Query:
     """A job that has started. One thread at a time may read it."""
 
-    def __init__(self, nodes: Nodes, events: Events, *, is_ours: bool) -> None:
+    def __init__(self, nodes: Nodes, events: Events, submission: Json | None) -> None:
+        self._nodes, self._submission, self._resubmits = nodes, submission, 0
+        self._begin(events)
+
+    def _begin(self, events: Events) -> None:
+        while self._takes_resubmit(events.started):
+            events = self._submit_again()
         if events.started["type"] == "error":
             raise FirstlightError(events.started["message"])
         #: The job's id, by which anyone can watch or cancel it.
         self.job: str = events.started["job"]
         self.columns = [Column(column["name"], column["type"]) for column in events.started["columns"]]
+        #: By table, the `version` that the job reads, the `time` at which that was last known to be current, and whether
+        #: it was checked for this very job, and so is `current`.
+        self.as_of: dict[str, Json] = events.started.get("as_of", {})
         #: Whether the job reads a stream's windows, and so never ends by itself.
         self.is_continuous = "stream" in events.started
         #: The newest answer that has been read.
         self.latest: Answer | None = None
-        self._nodes, self._events = nodes, events
+        self._events = events
         # Whether leaving the job cancels it, and whether a cancel is no surprise.
-        self._is_ours = is_ours and not self.is_continuous
+        self._is_ours = self._submission is not None and not self.is_continuous
         self._expects_cancel = not self._is_ours
         self._end: Json | None = None
 
     @classmethod
     def submit(cls, nodes: Nodes, submission: Json) -> Self:
         """Starts one job, however many tries that takes."""
-        request = Request("POST", route("jobs"), json.dumps(submission).encode(), uuid.uuid4().hex)
-        try:
-            events = Events(nodes, replace(request, path=f"{request.path}?follow=true&omit_large=true", follows=True))
-        except KeyboardInterrupt:
-            # The job may have started. Repeating the submit with the same key gives its id, so it can be cancelled.
-            # A named job is left alone, since it may be one that someone else started.
-            with suppress(FirstlightError):
-                if "name" not in submission:
-                    cancel(nodes, nodes.fetch(request, BRIEF)["job"])
-            raise
-        return cls(nodes, events, is_ours=True)
+        return cls(nodes, _start(nodes, submission), submission)
 
     @classmethod
     def attach(cls, nodes: Nodes, job: str, after: int) -> Self:
-        return cls(nodes, Events(nodes, events_of(job, after), after), is_ours=False)
+        return cls(nodes, Events(nodes, events_of(job, after), after), None)
 
     def __repr__(self) -> str:
         return f"<Query {self.job}: iterate over it, or call {'.windows()' if self.is_continuous else '.exact()'}>"
@@ -141,6 +144,10 @@ class Query:
                 elif event["type"] in ("estimate", "window"):
                     self.latest = (Window if event["type"] == "window" else Answer)(self.columns, event)
                     yield self.latest
+                elif self._takes_resubmit(event):
+                    self._events.close()
+                    self._begin(self._submit_again())
+                    yield f"Resubmitted: {RESUBMITTED}"
                 else:
                     self._end = event
         except (GeneratorExit, KeyboardInterrupt):
@@ -161,6 +168,16 @@ class Query:
                     warnings.warn(display.escaped(warning), stacklevel=2)
             yield self.latest
 
+    def _takes_resubmit(self, event: Json) -> bool:
+        """Whether this is an error after which to submit the job again. One that is being stopped is not."""
+        return bool(event.get("resubmit") and self._submission and self._resubmits < RESUBMITS_MAX)
+
+    def _submit_again(self) -> Events:
+        assert self._submission is not None
+        self._resubmits += 1
+        warnings.warn(RESUBMITTED, stacklevel=2)
+        return _start(self._nodes, self._submission)
+
     def _last_answer(self, event: Json) -> Answer:
         """The node leaves a large exact answer's rows out of its event, and they are fetched as Arrow."""
         if event["type"] != "final" or "output" in event or len(event["rows"]) == event["row_count"]:
@@ -172,8 +189,21 @@ class Query:
 
     def _cancel(self) -> None:
         if self._end is None and not self._nodes.has_ended():
-            self._expects_cancel = True
+            self._expects_cancel, self._submission = True, None
             cancel(self._nodes, self.job)
+
+
+def _start(nodes: Nodes, submission: Json) -> Events:
+    request = Request("POST", route("jobs"), json.dumps(submission).encode(), uuid.uuid4().hex)
+    try:
+        return Events(nodes, replace(request, path=f"{request.path}?follow=true&omit_large=true", follows=True))
+    except KeyboardInterrupt:
+        # The job may have started. Repeating the submit with the same key gives its id, so it can be cancelled.
+        # A named job is left alone, since it may be one that someone else started.
+        with suppress(FirstlightError):
+            if "name" not in submission:
+                cancel(nodes, nodes.fetch(request, BRIEF)["job"])
+        raise
 
 
 def cancel(nodes: Nodes, job: str) -> None:

@@ -80,8 +80,7 @@ def test_a_file_that_becomes_a_link_to_the_secrets_is_not_read(cluster, tmp_path
     decoy.unlink()
     decoy.symlink_to(keys)
     done = cluster.firstlight.attempt("sql", "SELECT * FROM decoy", cluster=cluster.urls)
-    # The mapper that opens the link refuses it, and so does the coordinator's check of the files. Either may be first.
-    assert "secrets, which no job" in done.stderr or "has changed" in done.stderr
+    assert "secrets, which no job" in done.stderr
     assert done.returncode > 0
     assert PASSWORD not in done.stdout + done.stderr
 

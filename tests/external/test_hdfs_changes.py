@@ -36,11 +36,11 @@ def test_an_hdfs_file_that_is_overwritten_with_the_same_size_and_time(tmp_path, 
         if case != "not_added_again":
             cluster.add_table("t", f"{hdfs.url}/{case}")
         event = last_event("sql", "SELECT sum(k) AS k FROM t", **ask)
-        assert (event is None and case == "not_added_again") or event["rows"] == [{"k": 15}]
+        assert event["rows"] == [{"k": 15}]
 
 
 @pytest.mark.parametrize("case", ["one_of_many", "lone_file", "cut_and_appended", "name_service"])
-def test_a_change_that_keeps_the_size_and_time_fails_queries_until_the_table_is_added_again(tmp_path, hdfs, case):
+def test_a_change_that_keeps_the_size_and_time_is_taken_in(tmp_path, hdfs, case):
     """The blocks are in the node's cache by then, so no read meets the change."""
     path, variables, url = f"{case}/day=1/z.csv", hdfs.variables, hdfs.url
     padding = b"0\n" * 50_000
@@ -68,8 +68,9 @@ def test_a_change_that_keeps_the_size_and_time_fails_queries_until_the_table_is_
         else:
             hdfs.write(path, b"k\n" + padding + b"7\n" + padding)
         hdfs._call("PUT", path, "SETTIMES&modificationtime=1700000000000")
-        assert "z.csv has changed" in cluster.fail("sql", "SELECT sum(k) FROM t")
-        cluster.add_table("t", f"{url}/{table}")
+        if case == "one_of_many":
+            # So many files are not checked for every query.
+            cluster.run("table", "wait", "t")
         assert last_event("sql", "SELECT sum(k) AS k FROM t", **ask)["rows"] == [{"k": 7}]
 
 
@@ -123,7 +124,7 @@ def written(hdfs, folder, path, records, state):
 
 
 @pytest.mark.parametrize(("records", "state"), [(100, "synced"), (700_000, "streaming"), (700_000, "closed")])
-def test_a_file_that_is_still_open_is_refused_by_name(hdfs, tmp_path, records, state):
+def test_a_file_that_is_still_open_is_left_for_later_by_name(hdfs, tmp_path, records, state):
     folder = f"open-{state}"
     hdfs.write(f"{folder}/a.csv", b"n\n1000000\n")
     with (
@@ -134,4 +135,8 @@ def test_a_file_that_is_still_open_is_refused_by_name(hdfs, tmp_path, records, s
             cluster.add_table("t", f"{hdfs.url}/{folder}")
             assert cluster.api.run("SELECT count(*) AS n FROM t")[-1]["rows"] == [{"n": records + 1}]
         else:
-            assert "b.csv is still being written" in cluster.fail("table", "add", "t", f"{hdfs.url}/{folder}")
+            assert "b.csv is still being written" in cluster.fail("table", "add", "t", f"{hdfs.url}/{folder}/b.csv")
+            cluster.add_table("t", f"{hdfs.url}/{folder}")
+            last = cluster.api.run("SELECT count(*) AS n FROM t")[-1]
+            assert last["rows"] == [{"n": 1}]
+            assert "b.csv is left out for now" in last["warnings"][0]

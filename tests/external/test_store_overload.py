@@ -80,7 +80,8 @@ def through(firstlight: Firstlight, *proxies: FlakyProxy) -> Firstlight:
 def cluster_on(s3: S3, firstlight: Firstlight, folder: Path) -> Iterator[Cluster]:
     options = {"nodes": NODES, "threads": 1, "memory": "512MiB"}
     with running_cluster(firstlight, folder, shared_store=f"{s3.url}/store", **options) as cluster:
-        cluster.add_table("t", f"{s3.url}/t")
+        # A periodic check would come at some moment of a test that counts requests.
+        cluster.add_table("t", f"{s3.url}/t", check_every="1h")
         yield cluster
 
 

@@ -158,19 +158,16 @@ def check_changes_are_noticed(cluster: Cluster, store, prefix: str) -> None:
     store.write(path, b"n\n1\n")
     cluster.add_table("changing", url)
     store.write(path, b"n\n2\n")
-    assert "has changed" in cluster.fail("sql", "SELECT sum(n) FROM changing")
-    cluster.add_table("changing", url)
     assert total() == 2
     # The cache has all that this query reads, and the very first query after the change must notice it all the same.
     store.write(path, b"n\n3\n")
-    assert "has changed" in cluster.fail("sql", "SELECT sum(n) FROM changing")
+    assert total() == 3
 
-    skipped = f"{prefix}/changing/day=1/b.csv"
-    store.write(skipped, b"n\n4\n")
-    cluster.add_table("changing", url)
-    store.write(skipped, b"n\n5\n")
-    assert "b.csv has changed" in cluster.fail("sql", "SELECT sum(n) FROM changing WHERE day = 2")
-    cluster.add_table("changing", url)
+    added = f"{prefix}/changing/day=1/b.csv"
+    store.write(added, b"n\n4\n")
+    assert total() == 7
+    store.write(added, b"n\n5\n")
+    assert total() == 8
     store.delete(path)
     assert "is gone" in cluster.fail("sql", "SELECT sum(n) FROM changing")
 

@@ -226,18 +226,26 @@ def test_a_line_is_found_deep_in_a_split_file(cluster, made_once, tmp_path):
 
 @pytest.mark.parametrize("suffix", ["parquet", "csv"])
 @pytest.mark.parametrize("change", ["removed", "rewritten", "touched in place"])
-def test_a_missing_or_changed_file_is_named_even_if_it_was_read_before(cluster, tmp_path, suffix, change):
+def test_a_missing_or_changed_file_is_noticed_even_if_it_was_read_before(cluster, tmp_path, suffix, change):
     table, victim = two_files(tmp_path, suffix)
     os.utime(victim, (0, 0))
     cluster.add_sampled_tables({"t": table})
-    final(cluster.sql(SQL))
+    final(before := cluster.sql(SQL))
     if change == "removed":
         victim.unlink()
     elif change == "rewritten":
         write_parcels(victim, 0, 900)
     else:
         overwrite(victim, 100, b"9")
-    assert victim.name in cluster.fail("sql", SQL)
+    done = cluster.firstlight.attempt("sql", SQL, format="csv", cluster=cluster.urls)
+    if change == "removed" or (change == "touched in place" and done.returncode):
+        assert done.returncode
+        assert victim.name in done.stderr
+    else:
+        cluster.add_tables({"afresh": table})
+        assert cluster.api.json("GET", "/v1/tables/t")["source"]["version"] != before[0]["as_of"]["t"]["version"]
+        afresh = cluster.run("sql", SQL.replace("FROM t", "FROM afresh"), format="csv")
+        assert sorted(done.stdout.splitlines()) == sorted(afresh.splitlines())
 
 
 @pytest.mark.parametrize("sql", [f"{COUNT} WHERE id >= 1000", f"{COUNT} WHERE id >= 5000"])
@@ -248,7 +256,8 @@ def test_a_changed_file_is_noticed_even_if_its_old_statistics_rule_it_out(cluste
     cluster.add_sampled_tables({"t": Table(tmp_path)})
     final(cluster.sql(sql))
     write_parcels(skipped if change == "rewritten" else skipped.rename(tmp_path / "c.parquet"), 5000, 6000)
-    assert skipped.name in cluster.fail("sql", sql)
+    ids = [*range(1000, 2000 if sql.endswith("1000") else 0), *range(5000, 6000)]
+    assert final(cluster.sql(sql))["rows"] == [{"n": len(ids), "ids": sum(ids)}]
 
 
 def test_an_overwrite_that_keeps_size_and_time_never_mixes_old_and_new_columns(cluster, tmp_path):
@@ -265,18 +274,18 @@ def test_an_overwrite_that_keeps_size_and_time_never_mixes_old_and_new_columns(c
     for node in cluster.nodes * 3:
         final(node.api.run("SELECT sum(a) FROM t"))
     assert write(2) == size
-    assert "has changed" in cluster.fail("sql", both)
+    assert final(cluster.sql(both))["rows"] == [{"a": 2000, "b": 2000, "top": 2}]
     cluster.add_sampled_tables({"t": Table(tmp_path)})
     for node in cluster.nodes:
         assert final(node.api.run(f"{both} WHERE a > 1"))["rows"] == [{"a": 2000, "b": 2000, "top": 2}]
 
 
-def test_new_files_count_only_once_the_table_is_added_again(cluster, tmp_path):
+def test_a_new_file_counts_even_if_it_is_a_copy_of_another(cluster, tmp_path):
     write_parcels(tmp_path / "old.parquet")
     cluster.add_sampled_tables({"t": Table(tmp_path)})
     write_parcels(tmp_path / "new.parquet")
-    assert final(cluster.sql(COUNT))["rows"][0]["n"] == 1000
-    cluster.add_sampled_tables({"t": Table(tmp_path)})
+    assert final(cluster.sql(COUNT))["rows"][0]["n"] == 2000
+    cluster.run("table", "wait", "t")
     for node in cluster.nodes:
         assert final(node.api.run(COUNT))["rows"][0]["n"] == 2000
 

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use firstlight_client::Client;
 use firstlight_model::api::{
-    CsvHeader, CsvOptions, CsvQuoting, NewTable, SampleOptions, SampleShare, SampleState, SampleSummary,
+    CsvHeader, CsvOptions, CsvQuoting, FollowOptions, NewTable, SampleOptions, SampleShare, SampleState, SampleSummary,
     TableDefinition, TableSummary,
 };
 
@@ -21,7 +21,7 @@ const WAIT_POLL_MAX: Duration = Duration::from_millis(200);
 /// What to do with the catalog.
 #[derive(clap::Subcommand)]
 pub enum TableCommand {
-    /// Index a table's files and give it a name. Add it again after its files change
+    /// Index a table's files and give it a name. It then takes in new files by itself. Adding it again keeps its options
     #[command(after_help = "Examples:
   firstlight table add scans data/scans
   firstlight table add visits logs/ --schema \"at TIMESTAMP, page VARCHAR, ms INTEGER\" --skip-bad-records")]
@@ -52,8 +52,13 @@ pub enum TableCommand {
         // Off by default: see `SampleOptions::sample_by` in crates/model/src/sampling.rs.
         #[arg(long, value_name = "COLUMN")]
         sample_by: Option<String>,
+        #[command(flatten)]
+        following: FollowFlags,
+        /// Give the options that are left out their defaults, instead of keeping those that the table has
+        #[arg(long)]
+        reset: bool,
     },
-    /// Wait until a table's sample covers the table as it is now. Fails, with the reason, if it cannot be
+    /// Wait until a table and its sample have its files as they are now. Fails, with the reason, if they cannot
     Wait {
         /// The table's name
         name: String,
@@ -72,6 +77,18 @@ pub enum TableCommand {
         #[command(flatten)]
         remote: Remote,
     },
+}
+
+/// How a table follows its files.
+#[derive(clap::Args)]
+pub struct FollowFlags {
+    /// Drop the files that leave the folder, as in a compaction or an expiry, instead of failing the queries that need them
+    // Off by default: see `FollowOptions::follow_removals` in crates/model/src/following.rs.
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true")]
+    follow_removals: Option<bool>,
+    /// How often to look for changes. A table of up to 1,000 files is also checked for every query [default: 1m]
+    #[arg(long, value_name = "PERIOD", value_parser = humantime::parse_duration)]
+    check_every: Option<Duration>,
 }
 
 /// How CSV files are written, for when that cannot be detected.
@@ -99,10 +116,26 @@ fn parse_delimiter(text: &str) -> Result<char, std::char::ParseCharError> {
 impl TableCommand {
     pub async fn run(self) -> Result<()> {
         match self {
-            TableCommand::Add { name, path, remote, schema, skip_bad_records, csv, sample, sample_seed, sample_by } => {
+            TableCommand::Add {
+                name,
+                path,
+                remote,
+                schema,
+                skip_bad_records,
+                csv,
+                sample,
+                sample_seed,
+                sample_by,
+                following,
+                reset,
+            } => {
                 let definition = definition(&path, schema, skip_bad_records, csv)?;
                 let sampling = SampleOptions { sample, sample_seed, sample_by };
-                let table = remote.client()?.add_table(&name, &NewTable { definition, sampling }).await?;
+                let following =
+                    FollowOptions { follow_removals: following.follow_removals, check_every: following.check_every };
+                let table =
+                    remote.client()?.add_table(&name, &NewTable { definition, sampling, following, reset }).await?;
+                warn_of_source(&table);
                 output::print([format!("Added {}: {}.", table.name, size(&table))])?;
                 if is_building(&table) {
                     output::print([format!(
@@ -114,6 +147,7 @@ impl TableCommand {
             }
             TableCommand::Wait { name, remote } => {
                 let table = wait_for_sample(&remote.client()?, &name).await?;
+                warn_of_source(&table);
                 output::print([format!("{} is ready. Sample: {}.", table.name, describe(table.sample.as_ref()))])
             }
             TableCommand::Drop { name, remote } => {
@@ -146,7 +180,16 @@ pub async fn wait_for_sample(client: &Client, name: &str) -> Result<TableSummary
 
 pub fn print_tables(tables: &[TableSummary]) -> Result<()> {
     let names = ["table", "format", "columns", "rows", "files", "size", "sample", "path"];
-    output::print(Table::new(names, tables.iter().map(row).collect()).lines())
+    output::print(Table::new(names, tables.iter().map(row).collect()).lines())?;
+    tables.iter().for_each(warn_of_source);
+    Ok(())
+}
+
+/// Names the files that a table leaves for later, has lost, or cannot take in.
+fn warn_of_source(table: &TableSummary) {
+    for warning in table.source.iter().flat_map(|source| source.warnings.iter().chain(&source.error)) {
+        output::note(format!("warning: {}: {}", table.name, output::escaped(warning)));
+    }
 }
 
 pub fn print_columns(table: &TableSummary) -> Result<()> {

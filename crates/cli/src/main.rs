@@ -259,7 +259,7 @@ fn report(error: &anyhow::Error, prints_events: bool) -> ExitCode {
     // A cancelled job's `stopped` has ended its events already.
     if prints_events && !error.is::<query::Cancelled>() {
         // The error is already on standard error, so a failure to print it here loses nothing.
-        output::print(serde_json::to_string(&Event::<()>::Error { message: format!("{error:#}") })).ok();
+        output::print(serde_json::to_string(&Event::<()>::error(format!("{error:#}")))).ok();
     }
     ExitCode::FAILURE
 }

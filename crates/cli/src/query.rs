@@ -7,7 +7,7 @@ use std::{fmt, io};
 
 use anyhow::{Context, Result, bail};
 use firstlight_client::{Client, Events, Kind, Line};
-use firstlight_model::api::{NewTable, SampleOptions, SampleShare};
+use firstlight_model::api::{NewTable, RESUBMITTED, SampleOptions, SampleShare};
 use firstlight_model::{Fraction, Options, OutputFormat, Since};
 use futures::TryStreamExt;
 use futures::future::{Fuse, FutureExt, try_join_all};
@@ -222,7 +222,7 @@ impl LocalTables {
             let definition = catalog::definition(path, schema, self.skip_bad_records, self.csv)?;
             // Building a sample would cost more than the one query that could use it.
             let sampling = SampleOptions { sample: Some(SampleShare::Off), ..SampleOptions::default() };
-            anyhow::Ok(client.add_table(name, &NewTable { definition, sampling }).await?)
+            anyhow::Ok(client.add_table(name, &NewTable { definition, sampling, ..NewTable::default() }).await?)
         });
         try_join_all(additions).await.map(drop)
     }
@@ -270,12 +270,17 @@ pub async fn follow(
     let (mut is_exact, mut has_ended) = (false, false);
     // The job's last event, if a cancel that did not come from here has cut short the answer that was asked for.
     let mut cancellation = None;
+    // What to say of the job's tables below its answer. Only a job that is submitted again starts twice.
+    let mut table_notes: Option<Vec<String>> = None;
     let outcome = loop {
         tokio::select! {
             line = events.try_next() => match line {
                 Ok(Some(line)) => {
                     if line.kind() == Kind::Started {
                         uncancelled_job = line.job().map(String::from);
+                        let resubmitted = table_notes.is_some().then(|| format!("Note: {RESUBMITTED}."));
+                        let ages = line.as_of().iter().filter_map(|(name, as_of)| as_of.note(name));
+                        table_notes = Some(resubmitted.into_iter().chain(ages).collect());
                     }
                     if line.is_continuous_start() {
                         on_interrupt = OnInterrupt::Detach;
@@ -283,6 +288,7 @@ pub async fn follow(
                     is_exact = line.kind() == Kind::Final;
                     has_ended = is_exact || line.kind() == Kind::Stopped;
                     view.show(&line)?;
+                    table_notes.iter().flatten().filter(|_| has_ended).for_each(output::note);
                     let is_ours = matches!(on_interrupt, OnInterrupt::Cancel(_));
                     cancellation = (is_ours && line.is_cancellation()).then_some(line);
                 }

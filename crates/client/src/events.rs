@@ -4,9 +4,10 @@
 //! out or sends an unreadable line is replaced by one to another node, which resumes after the last `seq` delivered.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_model::api::Submission;
+use firstlight_model::api::{RESUBMITS_MAX, RESUBMITTED, Submission};
 use futures::StreamExt;
 use futures::future::ready;
 use futures::stream::{self, BoxStream};
@@ -23,21 +24,31 @@ const READ_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A job's events, from `started` to `final` or `stopped`. Dropping the stream leaves the job running.
 ///
-/// While the client is reconnecting, it reports that in `status` events of its own.
+/// While the client is reconnecting, it reports that in `status` events of its own. If a job that it has submitted
+/// fails because a table has moved on, it submits the job again: a `status` of the state `resubmitted` is then followed
+/// by the new job's `started`.
 pub type Events = BoxStream<'static, Result<Line, Error>>;
 
 /// The job to follow.
 pub(crate) enum JobTarget {
     /// A job that may not exist yet. Every retry sends the same idempotency key, so at most one job is started.
-    New { submission: Box<Submission>, key: String },
+    New { submission: Arc<Submission>, key: String },
     /// A job whose id or name is known.
     Known { job: String },
+}
+
+impl JobTarget {
+    pub(crate) fn new_job(submission: Arc<Submission>) -> JobTarget {
+        JobTarget::New { submission, key: format!("{:032x}", rand::random::<u128>()) }
+    }
 }
 
 /// Returns the job's events, without the answers or windows numbered up to `after`.
 pub(crate) fn follow(client: Client, target: JobTarget, after: u64) -> Events {
     let follower = JobFollower {
         client,
+        submission: if let JobTarget::New { submission, .. } = &target { Some(submission.clone()) } else { None },
+        resubmits: 0,
         target,
         filter: MonotonicFilter::after(after),
         connection: None,
@@ -57,6 +68,9 @@ pub(crate) fn follow(client: Client, target: JobTarget, after: u64) -> Events {
 struct JobFollower {
     client: Client,
     target: JobTarget,
+    /// What this client submitted, unless it only watches.
+    submission: Option<Arc<Submission>>,
+    resubmits: u32,
     filter: MonotonicFilter,
     connection: Option<EventConnection>,
     outage: Option<Outage>,
@@ -114,7 +128,7 @@ impl JobFollower {
             return Ok(announced.then(|| Line::status("running", "connected again".into())).flatten());
         };
         if line.kind() == Kind::Error {
-            return Err(Error::Failed(line.header.message.unwrap_or_default()));
+            return self.on_failed(line);
         }
         if !self.filter.admit(&line.header) {
             return Ok(None);
@@ -132,6 +146,22 @@ impl JobFollower {
             _ => {}
         }
         Ok(Some(line))
+    }
+
+    /// Turns to a new job if the `error` says to, and returns the status that tells the caller.
+    fn on_failed(&mut self, error: Line) -> Result<Option<Line>, Error> {
+        let message = error.header.message.unwrap_or_default();
+        let may_resubmit = error.header.resubmit && self.resubmits < RESUBMITS_MAX;
+        let Some(submission) = self.submission.clone().filter(|_| may_resubmit) else {
+            return Err(Error::Failed(message));
+        };
+        self.resubmits += 1;
+        self.target = JobTarget::new_job(submission);
+        self.filter = MonotonicFilter::default();
+        self.connection = None;
+        self.outage = None;
+        self.tried.clear();
+        Ok(Line::status("resubmitted", RESUBMITTED.to_owned()))
     }
 
     /// Records a lost connection. Returns a "reconnecting" status once per outage, but never before `started`.
@@ -156,7 +186,7 @@ impl JobFollower {
         let (request, mut timeouts) = match &self.target {
             JobTarget::New { submission, key } => {
                 let request = ApiRequest::new(Method::POST, &["jobs"]).query("follow=true").idempotency_key(key);
-                (request.json(submission)?, Timeouts::PLANNING)
+                (request.json(&**submission)?, Timeouts::PLANNING)
             }
             JobTarget::Known { job } => {
                 let request = ApiRequest::new(Method::GET, &["jobs", job, "events"]);

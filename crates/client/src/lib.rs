@@ -107,8 +107,7 @@ impl Client {
     }
 
     fn start(&self, submission: Submission) -> Events {
-        let key = format!("{:032x}", rand::random::<u128>());
-        events::follow(self.clone(), JobTarget::New { submission: Box::new(submission), key }, 0)
+        events::follow(self.clone(), JobTarget::new_job(Arc::new(submission)), 0)
     }
 
     /// Follows a job from its latest answer on, or a continuous one from its first window.
@@ -182,9 +181,9 @@ impl Client {
         self.fetch(ApiRequest::new(Method::GET, &["tables", name]), Timeouts::BRIEF).await
     }
 
-    /// Like [`Client::table`], but first has a stream's sample extended to all that its table holds now.
+    /// Like [`Client::table`], but first has the table take in what its source has now, and start to sample that.
     pub async fn update_sample(&self, name: &str) -> Result<TableSummary, Error> {
-        self.fetch(ApiRequest::new(Method::POST, &["tables", name, "sample"]), Timeouts::PLANNING).await
+        self.fetch(ApiRequest::new(Method::POST, &["tables", name, "sample"]), Timeouts::CATCHING_UP).await
     }
 
     /// Forgets a table and its sample. The table's own files are not touched.

@@ -2,7 +2,9 @@
 //!
 //! Invariant: a [`Line`] is complete, valid JSON. A line that a dying node left half written is never delivered.
 
-use firstlight_model::api::{Event, StopReason};
+use std::collections::BTreeMap;
+
+use firstlight_model::api::{AsOf, Event, StopReason};
 use serde::Deserialize;
 
 /// One event, exactly as the node wrote it. Its rows are not parsed until someone needs them.
@@ -48,6 +50,10 @@ pub(crate) struct EventHeader {
     stream: Option<String>,
     reason: Option<StopReason>,
     #[serde(default)]
+    pub(crate) resubmit: bool,
+    #[serde(default)]
+    as_of: BTreeMap<String, AsOf>,
+    #[serde(default)]
     pub(crate) seq: u64,
     #[serde(default)]
     pub(crate) coverage: f64,
@@ -62,6 +68,11 @@ impl Line {
     /// The id of the job, if the event carries one.
     pub fn job(&self) -> Option<&str> {
         self.header.job.as_deref()
+    }
+
+    /// For a `started` event, the version of each table that the job reads.
+    pub fn as_of(&self) -> &BTreeMap<String, AsOf> {
+        &self.header.as_of
     }
 
     /// Whether this is the `started` event of a continuous job.

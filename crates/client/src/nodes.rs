@@ -59,6 +59,8 @@ impl Timeouts {
     pub(crate) const BRIEF: Timeouts = Timeouts::seconds(1, 3, 15, 15);
     /// For requests that may need a query to be planned first.
     pub(crate) const PLANNING: Timeouts = Timeouts::seconds(2, 3, 60, 120);
+    /// For a check of a table, which may index many files. One node does that, however many are asked.
+    pub(crate) const CATCHING_UP: Timeouts = Timeouts::seconds(2, 3, 60, 3600);
     /// For work that is too expensive to hedge.
     pub(crate) const INDEXING: Timeouts = Timeouts::seconds(3600, 3, 15, 3600);
     /// For a change to whatever has a name. A frozen node would make a hedged copy of it when it woke, so each attempt

@@ -6,9 +6,10 @@ use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use crate::following::{AsOf, ErrorCode, FollowOptions, RESUBMITS_MAX, RESUBMITTED, SourceSummary};
 use crate::progress::Load;
 pub use crate::sampling::{SampleOptions, SampleShare, SampleState, SampleSummary};
-use crate::{Options, UserProgram};
+use crate::{Options, UserProgram, stored};
 
 /// The body of `POST /v1/jobs` and `POST /v1/explain`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -75,10 +76,21 @@ pub enum Event<Rows> {
     Error {
         /// What happened, where, and what to do next.
         message: String,
+        /// The kind of error, if it is one that a client can act on.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        code: Option<ErrorCode>,
+        /// Whether to submit the job again, with a new idempotency key, since its tables have newer versions.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        resubmit: bool,
     },
 }
 
 impl<Rows> Event<Rows> {
+    /// An error of no particular kind.
+    pub fn error(message: String) -> Self {
+        Event::Error { message, code: None, resubmit: false }
+    }
+
     /// The same event, with each set of rows in another form. `convert` is told what each set holds.
     pub fn try_map_rows<Other, E>(
         self,
@@ -114,7 +126,7 @@ impl<Rows> Event<Rows> {
                 Event::Provisional(Provisional { job, published, offsets, records, watermark, windows })
             }
             Event::Status { state, message } => Event::Status { state, message },
-            Event::Error { message } => Event::Error { message },
+            Event::Error { message, code, resubmit } => Event::Error { message, code, resubmit },
         })
     }
 }
@@ -137,6 +149,9 @@ pub struct Started {
     pub coordinator: String,
     /// The columns of its rows.
     pub columns: Vec<Column>,
+    /// By name, the version of each table that it reads.
+    #[serde(default)]
+    pub as_of: BTreeMap<String, AsOf>,
     /// The stream that it reads, if it is continuous.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream: Option<String>,
@@ -472,7 +487,7 @@ pub struct JobSummary {
 }
 
 /// The body of `PUT /v1/tables/NAME`.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct NewTable {
     /// The table's files.
     #[serde(flatten)]
@@ -480,6 +495,12 @@ pub struct NewTable {
     /// The table's sample.
     #[serde(flatten)]
     pub sampling: SampleOptions,
+    /// How the table follows its files.
+    #[serde(flatten)]
+    pub following: FollowOptions,
+    /// Gives the options that are left out their defaults. Otherwise a table that has this name and path keeps its own.
+    #[serde(default)]
+    pub reset: bool,
 }
 
 /// Where a table's files are, and how to read them.
@@ -498,6 +519,22 @@ pub struct TableDefinition {
     /// For CSV, what cannot be told from the files.
     #[serde(default)]
     pub csv: CsvOptions,
+}
+
+impl TableDefinition {
+    /// The `earlier` definition of the same files, with the options that this one gives.
+    pub fn or(self, earlier: TableDefinition) -> TableDefinition {
+        TableDefinition {
+            path: earlier.path,
+            schema: self.schema.or(earlier.schema),
+            skip_bad_records: self.skip_bad_records || earlier.skip_bad_records,
+            csv: CsvOptions {
+                header: self.csv.header.or(earlier.csv.header),
+                delimiter: self.csv.delimiter.or(earlier.csv.delimiter),
+                quoting: self.csv.quoting.or(earlier.csv.quoting),
+            },
+        }
+    }
 }
 
 /// How a table's CSV files are written. What is left out is detected, or else the table is refused.
@@ -557,6 +594,9 @@ pub struct TableSummary {
     pub rows: Option<u64>,
     /// The table's kept sample, unless it is to have none.
     pub sample: Option<SampleSummary>,
+    /// How the table stands to its files. A stream's table has none.
+    #[serde(default, deserialize_with = "stored::since::<5, _, _>")]
+    pub source: Option<SourceSummary>,
 }
 
 /// One of the list that `GET /v1/nodes` returns: a node that holds its lease.

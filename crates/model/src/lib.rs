@@ -8,6 +8,7 @@ pub mod access;
 pub mod api;
 mod cut;
 mod failure;
+mod following;
 mod ids;
 mod label;
 mod mix;
@@ -26,6 +27,7 @@ mod windows;
 
 pub use cut::Cut;
 pub use failure::{Failure, abridge};
+pub use following::{Freshness, SourceCheck};
 pub use ids::{BlockId, EXTREME_LEVEL, JobId, Level, MapId, NodeId, Partition};
 pub use label::{ChunkId, Label, Overlap, Span};
 pub use mix::mix;

@@ -22,6 +22,19 @@ pub struct SampleOptions {
     pub sample_by: Option<String>,
 }
 
+impl SampleOptions {
+    /// These options, with `earlier` ones for those that are not given and do not contradict them.
+    pub fn or(self, earlier: SampleOptions) -> SampleOptions {
+        let sample =
+            self.sample.or(earlier.sample.filter(|&share| share != SampleShare::Off || self.sample_by.is_none()));
+        SampleOptions {
+            sample,
+            sample_seed: self.sample_seed.or(earlier.sample_seed),
+            sample_by: self.sample_by.or(earlier.sample_by.filter(|_| sample != Some(SampleShare::Off))),
+        }
+    }
+}
+
 /// The column by which a table is sampled, as its sample's design records it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SampleKey {

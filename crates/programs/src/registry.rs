@@ -76,6 +76,7 @@ impl Registry {
             observed_ranks: 0,
             whole_weight: 0,
             branches: Vec::new(),
+            freshness: Default::default(),
             continuous: None,
             work: Work::Program(Box::new(program)),
         })

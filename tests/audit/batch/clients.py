@@ -331,15 +331,17 @@ class Client:
         return self.s.call("add " + name, None, self.nodes(), "PUT", f"/v1/tables/{name}", body, timeout=20)[0]
 
     def growing(self) -> None:
-        """Adds files to a table. A query must see all that were confirmed before it, and no part of a file."""
+        """Adds files to a table. A query must see all that were in its folder before it, and no part of a file."""
         grown = self.s.out / "grown"
         if (count := len(list(grown.glob("*.parquet")))) < GROWN_FILES:
             for n in range(count, count + 1 if count else 10):
                 shutil.copy(self.s.out / "data" / "grow" / f"{n:02}.parquet", grown / ".new")
                 self.s.note("growing", files=n + 1)
                 (grown / ".new").rename(grown / f"{n:02}.parquet")
-            if self.add_table("grow") == 200:
+            if count or self.add_table("grow") == 200:
                 self.s.note("grown", files=n + 1)
+            if count % 2:
+                self.add_table("grow")
         self.s.closing.wait(4 * bool(count))
 
     def churning(self) -> None:

@@ -161,6 +161,10 @@ impl View for Live {
             Kind::Started => {
                 self.job = line.job().unwrap_or_default().into();
                 self.columns = answer::columns(line)?;
+                // A job that is submitted again starts from nothing, and may have other columns.
+                self.latest = None;
+                self.widths.clear();
+                self.eta = Eta::default();
             }
             Kind::Estimate => {
                 let answer = ParsedAnswer::parse(line)?;

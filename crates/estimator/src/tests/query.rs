@@ -193,6 +193,7 @@ pub fn plan(job: Job, scan: Scan, weight: u64, observed_ranks: u32) -> Plan {
         planner: Default::default(),
         whole_weight: 0,
         branches: Vec::new(),
+        freshness: Default::default(),
         observed_ranks,
     }
 }

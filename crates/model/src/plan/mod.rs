@@ -5,6 +5,8 @@ mod planner;
 mod tables;
 mod work;
 
+use std::collections::BTreeMap;
+
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 
@@ -12,7 +14,7 @@ pub use self::options::{Fraction, Options, OutputFormat};
 pub use self::planner::{PlannerFlags, ScannedBranch};
 pub use self::tables::{PinnedTable, SegmentId, TableVersion};
 pub use self::work::Work;
-use crate::{Continuous, Scan, StageGraph, stored};
+use crate::{Continuous, Freshness, Scan, StageGraph, stored};
 
 /// Determines the output of every chunk of a job. Cluster membership decides only *where* a chunk runs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,4 +59,14 @@ pub struct Plan {
     /// table, one branch after another, and their tables are pinned in `whole`.
     #[serde(deserialize_with = "stored::since::<4, _, _>")]
     pub branches: Vec<ScannedBranch>,
+    /// By name, how current the added tables were. Any other table was current at the submit.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub freshness: BTreeMap<String, Freshness>,
+}
+
+impl Plan {
+    /// Every table that the job has pinned. One that is both sampled and read whole comes twice.
+    pub fn tables(&self) -> impl Iterator<Item = &PinnedTable> {
+        self.sampled.iter().chain(&self.whole)
+    }
 }

@@ -1,10 +1,10 @@
 //! Builds the events that a job's clients receive: `started`, answers, status changes and errors.
 
-use std::fmt::Display;
+use std::collections::BTreeMap;
 
 use firstlight_compute::{ArrowRows, Precision, ProgramAnswer};
-use firstlight_model::Failure;
-use firstlight_model::api::{self, Basis, Column, Event, Receipt, Started, Stats, StopReason};
+use firstlight_model::api::{self, AsOf, Basis, Column, Event, Receipt, Started, Stats, StopReason};
+use firstlight_model::{Failure, PinnedTable, Plan, SourceCheck};
 use firstlight_protocol::{Commit, Ending, JobState};
 use firstlight_sql as sql;
 use firstlight_storage::tables::sql_type_name;
@@ -32,8 +32,16 @@ pub(crate) async fn started_event(
     let stream = job.plan.continuous.as_ref().map(|continuous| continuous.name.clone());
     let keys = schema.fields().iter().filter(|field| field.metadata().contains_key(sql::KEY_COLUMN));
     let keys = (stream.is_some() && !job.plan.work.is_user_code()).then(|| keys.map(|it| it.name().clone()).collect());
-    let mut started =
-        Started { job: job.id.to_string(), coordinator, columns, stream, keys, plan: None, warnings: Vec::new() };
+    let mut started = Started {
+        job: job.id.to_string(),
+        coordinator,
+        columns,
+        as_of: as_of(&job.plan),
+        stream,
+        keys,
+        plan: None,
+        warnings: Vec::new(),
+    };
     if !has_receipts(&job.plan) {
         return Ok(EncodedEvent::new(Event::Started(started)));
     }
@@ -41,6 +49,16 @@ pub(crate) async fn started_event(
     started.warnings.extend(started.plan.is_none().then(|| PLAN_LOST.to_owned()));
     // The receipt's size grows with the table, so it is encoded on the compute pool.
     loader.pool.run(Priority::Quick, async move { Ok(EncodedEvent::new(Event::Started(started))) }).await
+}
+
+fn as_of(plan: &Plan) -> BTreeMap<String, AsOf> {
+    let of_table = |table: &PinnedTable| {
+        let freshness = plan.freshness.get(&table.name);
+        let time = freshness.map_or(plan.submitted, |freshness| freshness.time);
+        let current = freshness.is_none_or(|freshness| freshness.check == SourceCheck::AtSubmit);
+        (table.name.clone(), AsOf { version: table.version.to_string(), time, current })
+    };
+    plan.tables().filter(|table| table.name != sql::WINDOWED).map(of_table).collect()
 }
 
 /// Adds the job's id, coverage and receipt to what its program computed at `commit`. The caller fills in the stats.
@@ -83,13 +101,8 @@ pub(super) fn last_event(job: &Job, job_state: &JobState, answer: Option<ArrowAn
             answer.reason.get_or_insert(StopReason::Cancelled);
             EncodedEvent::new(Event::Stopped(answer))
         }
-        Ending::Failed(message) => error_event(message),
+        Ending::Failed(message) => EncodedEvent::new(Event::error(message.clone())),
     })
-}
-
-/// The event that reports a job's failure.
-pub(crate) fn error_event(message: &impl Display) -> EncodedEvent {
-    EncodedEvent::new(Event::Error { message: message.to_string() })
 }
 
 /// The status event for the start or the end of a recovery.

@@ -26,7 +26,7 @@ mod stop_timer;
 mod takeover;
 mod window_driver;
 
-pub(crate) use self::events::{error_event, recovery_event, started_event};
+pub(crate) use self::events::{recovery_event, started_event};
 pub(crate) use self::garbage::collect_job_garbage;
 pub(crate) use self::registry::{
     Claim, CoordinatorInput, CoordinatorRegistry, Subscription, receive_partial_result, serve_follower,

@@ -61,9 +61,9 @@ pub(crate) struct CoordinatorRunner {
     pub(crate) inline_result_bytes: u64,
 }
 
-/// The check that the tables' files have not changed since they were indexed. It gives a warning for each table that has
-/// gained files. The exact answer waits for it, and so does an estimate that meets `until_error`, unless a
-/// store is away. Other estimates do not.
+/// The check that the job's versions of its tables were current, which takes no time unless a store was silent at the
+/// submit. It gives the warnings for the job's answers. The exact answer waits for it, and so does an estimate that meets
+/// `until_error`, unless a store is away. Other estimates do not.
 pub(super) type FileCheck = Shared<BoxFuture<'static, Result<Vec<String>, Failure>>>;
 
 /// How often an estimate that waits for the check of its files looks whether a store is away.
@@ -159,6 +159,12 @@ impl CoordinatorRunner {
             // With no last event, each follower falls back to reading the job state and the result itself.
             last_event = None;
         }
+        if let Some(Ending::Failed(why)) = job_state.ending
+            && Failure::Permanent(why).may_be_of_changed_source()
+        {
+            // Only a check of the tables can give this error its code, and each follower waits for that itself.
+            last_event = None;
+        }
         Ok(Some(StoredJobState { version, last_event }))
     }
 
@@ -221,7 +227,7 @@ impl CoordinatorRunner {
         retry_outages(|| outlasting_outages(self.records.store().address(), || retry_transient(&attempt))).await
     }
 
-    /// Verifies that a batch job's tables still have the files that were indexed, or that a continuous job can run.
+    /// Verifies that a batch job's tables were current, or that a continuous job can run.
     pub(super) async fn check_files(
         self: Arc<Self>,
         job: Arc<Job>,
@@ -229,8 +235,7 @@ impl CoordinatorRunner {
     ) -> Result<Vec<String>, Failure> {
         let check = || async {
             if job.plan.continuous.is_none() {
-                let pins = job.plan.sampled.iter().chain(&job.plan.whole).cloned().collect();
-                return self.catalog.check_files(pins).await;
+                return self.catalog.confirm(&job.plan).await;
             }
             // A continuous job has its own copy of its tables. A published window proves that its build can load it.
             let is_proven = has_published

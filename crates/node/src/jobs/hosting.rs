@@ -31,7 +31,7 @@ use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::blobs;
-use crate::cluster::catalog::Catalog;
+use crate::cluster::catalog::{Catalog, LatestTables};
 use crate::cluster::records::{log_prefix, sound_inputs_prefix};
 use crate::jobs::job::Job;
 use crate::scheduler::{Pool, Priority};
@@ -82,7 +82,7 @@ impl Hosting {
     /// Pins a program's input as it is now, stores its files, and plans it. `stream` is the input of a continuous job.
     pub(crate) async fn plan(
         &self,
-        catalog: &Catalog,
+        catalog: &Arc<Catalog>,
         mut program: UserProgram,
         files: BTreeMap<String, String>,
         request: Request,
@@ -92,6 +92,7 @@ impl Hosting {
             refuse_nul_bytes(commands)?;
             commands.files = store_files(&self.store, files).await?;
         }
+        let mut latest = LatestTables::default();
         let table = match (&program.input, stream) {
             (_, Some(stream)) => Arc::new(Table::without_rows((**stream.schema()).clone())?),
             (Source::Lines(path), None) => catalog.lines(path.clone()).await?,
@@ -99,13 +100,15 @@ impl Hosting {
                 let name = input.name().to_owned();
                 let unknown =
                     || Failure::Permanent(format!("there is no table {name}; `firstlight table add` adds one"));
-                catalog.latest(vec![name.clone()]).await?.into_values().next().ok_or_else(unknown)?
+                latest = catalog.latest(vec![name.clone()]).await?;
+                latest.tables.get(&name).cloned().ok_or_else(unknown)?
             }
         };
         // A combiner's result may depend on which records it sees together, and so on whether the sample is built yet.
         let has_combiner =
             matches!(&program.code, Code::Commands(it) if it.steps.iter().take(1).any(|step| step.combiner.is_some()));
-        let plan = self.registry.plan(program, &table, &request)?;
+        let mut plan = self.registry.plan(program, &table, &request)?;
+        latest.admit(&mut plan)?;
         // A blocking job gives no early answers, so the sample would only cost it time.
         Ok(if request.options.blocking || has_combiner {
             plan

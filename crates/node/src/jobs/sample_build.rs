@@ -88,6 +88,7 @@ pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, screen: 
         observed_ranks: 0,
         whole_weight: 0,
         branches: Vec::new(),
+        freshness: Default::default(),
         continuous: None,
     }
 }

@@ -101,6 +101,7 @@ impl Wiring {
             coordinator::collect_job_garbage(membership.clone(), records.clone()),
         );
 
+        lifecycle.spawn_vital("the checker of tables", self.catalog.clone().check_periodically(membership.clone()));
         let (catalog, membership) = (self.catalog.clone(), membership.clone());
         lifecycle.spawn_vital("the preloader of samples", async move { catalog.preload(membership).await });
     }
@@ -299,6 +300,7 @@ impl Wiring {
             under_way,
         });
         let followers = Followers {
+            catalog: self.catalog.clone(),
             clock: self.clock,
             cluster_clock: self.cluster_clock.clone(),
             loader: self.loader.clone(),

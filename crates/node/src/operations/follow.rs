@@ -13,6 +13,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use firstlight_model::api::{ErrorCode, Event};
 use firstlight_model::{Failure, JobId, NodeId};
 use firstlight_protocol::{Ending, Failover, Floor, JobState, Published, Watchlist};
 use firstlight_storage::retry::retry_transient;
@@ -21,13 +22,14 @@ use futures::TryStreamExt;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
+use crate::cluster::catalog::{Catalog, Succession};
 use crate::cluster::clock::{ClusterClock, MonotonicClock};
 use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
 use crate::cluster::wire::{PeerRequest, decode, encode};
-use crate::coordinator::{Subscription, error_event, recovery_event, started_event};
+use crate::coordinator::{Subscription, recovery_event, started_event};
 use crate::jobs::event::{Delivery, EncodedEvent, JobUpdate};
 use crate::jobs::job::Job;
 use crate::jobs::loader::ProgramLoader;
@@ -47,6 +49,7 @@ pub(crate) enum Start {
 /// Serves jobs' events to this node's clients.
 #[derive(Clone)]
 pub(crate) struct Followers {
+    pub(crate) catalog: Arc<Catalog>,
     pub(crate) clock: MonotonicClock,
     pub(crate) cluster_clock: ClusterClock,
     pub(crate) loader: ProgramLoader,
@@ -71,16 +74,33 @@ impl Followers {
             failover: Failover::new(self.clock.now(), 1, self.membership.id()),
         };
         self.lifecycle.spawn(async move {
+            let (node, job) = (follower.node.clone(), follower.job.clone());
+            let following = async {
+                let last_event = match follower.run(start).await {
+                    Ok(last_event) => last_event,
+                    Err(why) if why.is_retryable() => return tracing::warn!(%why, "gave up a client's stream"),
+                    Err(why) => Box::pin(node.error_of(&job, why)).await.into(),
+                };
+                _ = events.send(last_event).await;
+            };
             tokio::select! {
-                            () = events.closed() => {}
-                            outcome = follower.run(start) => match outcome {
-                                Ok(last_event) => drop(events.send(last_event).await),
-                                Err(why) if why.is_retryable() => tracing::warn!(%why, "gave up a client's stream"),
-            Err(why) => drop(events.send(error_event(&why.to_string()).into()).await),
-                            }
-                        }
+                () = events.closed() => {}
+                () = following => {}
+            }
         });
         receiver
+    }
+
+    /// The event for a job's failure. If a table has changed under the job, the table has its new version by the time
+    /// that a client is told to submit the job again.
+    async fn error_of(&self, job: &Job, failure: Failure) -> EncodedEvent {
+        let pins = job.plan.tables().filter(|_| job.plan.continuous.is_none()).cloned().collect();
+        let succession = self.catalog.succession(&failure, pins).await;
+        EncodedEvent::new(Event::Error {
+            message: failure.to_string(),
+            code: (succession != Succession::Unchanged).then_some(ErrorCode::TableChanged),
+            resubmit: succession == Succession::Replaced,
+        })
     }
 
     /// The job's state, read linearizably. A job that was just submitted has none yet, so this waits about a second.
@@ -170,7 +190,7 @@ impl Follower {
                 output::record_published(records, cluster_clock, membership, &self.job, &job_state).await;
             }
             match &job_state.ending {
-                Some(Ending::Failed(why)) => return Ok(error_event(why).into()),
+                Some(Ending::Failed(why)) => return Err(Failure::Permanent(why.clone())),
                 Some(_) => {
                     return retry_transient(|| result::load(&self.node.records, &self.job, job_state.epoch)).await;
                 }

@@ -9,17 +9,17 @@ use std::time::Duration;
 
 use chrono::Utc;
 use firstlight_compute::budget;
-use firstlight_model::api::{Column, Submission};
-use firstlight_model::{Code, Failure, JobId, Options, Plan, mix};
+use firstlight_model::api::{Column, RESUBMITS_MAX, Submission};
+use firstlight_model::{Code, Failure, JobId, Options, PinnedTable, Plan, mix};
 use firstlight_programs::schema_of_commands;
-use firstlight_sql::{self as sql, JoinedRows, Planned, Request, Tables};
+use firstlight_sql::{self as sql, JoinedRows, Planned, Request};
 use firstlight_storage::objects;
 use futures::future::OptionFuture;
 use tokio::time::sleep;
 
 use super::planning_shares::PlanningShares;
 use super::retry_briefly;
-use crate::cluster::catalog::Catalog;
+use crate::cluster::catalog::{Catalog, LatestTables, Succession};
 use crate::cluster::membership::Membership;
 use crate::cluster::quarantine::Statement;
 use crate::cluster::records::JobRecords;
@@ -66,12 +66,13 @@ impl Planner {
     pub(crate) async fn explain(&self, user: &str, submission: Submission) -> Result<String, Failure> {
         let not_a_query = || Failure::Permanent("only a query can be explained; give `sql`".to_owned());
         let request = self.request(user, submission.sql.ok_or_else(not_a_query)?, submission.options)?;
-        self.with_tables(request, sql::explain).await.map(|(text, _)| text)
+        self.with_tables(request, |request, latest| sql::explain(request, &latest.tables)).await.map(|(text, _)| text)
     }
 
     /// The columns of a batch query's answer. Nothing is run.
     pub(crate) async fn columns(&self, user: &str, sql: String) -> Result<Vec<Column>, Failure> {
-        match self.with_tables(self.request(user, sql, Options::default())?, sql::columns).await? {
+        let request = self.request(user, sql, Options::default())?;
+        match self.with_tables(request, |request, latest| sql::columns(request, &latest.tables)).await? {
             (columns, None) => Ok(columns),
             (_, Some(_)) => Err(Failure::Permanent(
                 "Not supported here: a continuous query never ends. Start it with `firstlight sql --name NAME`, \
@@ -83,7 +84,8 @@ impl Planner {
 
     /// The SQL type that is inferred for each placeholder, such as `$1`, of a prepared statement.
     pub(crate) async fn parameter_types(&self, user: &str, sql: String) -> Result<HashMap<String, String>, Failure> {
-        Ok(self.with_tables(self.request(user, sql, Options::default())?, sql::parameter_types).await?.0)
+        let request = self.request(user, sql, Options::default())?;
+        Ok(self.with_tables(request, |request, latest| sql::parameter_types(request, &latest.tables)).await?.0)
     }
 
     /// The plan for a submission, with its tables pinned. A continuous job's stream is pinned in the name of `job`.
@@ -99,7 +101,7 @@ impl Planner {
                 if sql::may_read_the_clock(&request.sql) {
                     request.submitted = self.continuous.cluster_clock.date().await?;
                 }
-                self.with_tables(request, sql::plan_in_full).await?
+                self.with_tables(request, plan_query).await?
             }
             Submission { sql: None, program: Some(program), files, options } => {
                 let request = self.request(user, String::new(), options)?;
@@ -134,8 +136,8 @@ impl Planner {
             let copying = self.pool.run_reading(Priority::Quick, statement.account(&self.pool, None), true, copy);
             statement.unless_quarantined(&self.records, copying).await?;
         }
-        // Blocks were left out on the strength of their statistics, which hold only if no file has changed.
-        self.catalog.check_files(plan.whole.clone()).await.map(drop)
+        // Windows are final, so no check may be left for later.
+        self.catalog.confirm(plan).await.map(drop)
     }
 
     /// What a planner needs to know of a submit, and of the cluster.
@@ -169,7 +171,29 @@ impl Planner {
     async fn with_tables<T: Send + 'static>(
         &self,
         request: Request,
-        planner: fn(&Request, &Tables) -> Result<T, Failure>,
+        planner: fn(&Request, &LatestTables) -> Result<T, Failure>,
+    ) -> Result<(T, Option<WindowRequest>), Failure> {
+        let mut attempts = 0;
+        loop {
+            let mut pins = Vec::new();
+            let failure = match Box::pin(self.try_with_tables(request.clone(), planner, &mut pins)).await {
+                Ok(planned) => return Ok(planned),
+                Err(failure) => failure,
+            };
+            // Planning reads some blocks, whose files may have gone since their table was last checked.
+            attempts += 1;
+            if attempts > RESUBMITS_MAX || self.catalog.succession(&failure, pins).await != Succession::Replaced {
+                return Err(failure);
+            }
+        }
+    }
+
+    /// One attempt at that. It notes in `pins` the versions that it uses.
+    async fn try_with_tables<T: Send + 'static>(
+        &self,
+        request: Request,
+        planner: fn(&Request, &LatestTables) -> Result<T, Failure>,
+        pins: &mut Vec<PinnedTable>,
     ) -> Result<(T, Option<WindowRequest>), Failure> {
         let statement = Statement::new(&request.user, &request.sql);
         let account = statement.account(&self.pool, None);
@@ -180,24 +204,26 @@ impl Planner {
         let ((names, window_call), request) = statement.unless_quarantined(&self.records, parsing).await?;
 
         let look_up = || async {
-            let mut tables = self.catalog.latest(names.clone()).await?;
-            self.continuous.add_tables(&request, &names, &mut tables).await.map(|()| tables)
+            let mut latest = self.catalog.latest(names.clone()).await?;
+            self.continuous.add_tables(&request, &names, &mut latest.tables).await.map(|()| latest)
         };
-        let mut tables = Box::pin(retry_briefly(look_up)).await?;
+        let mut latest = Box::pin(retry_briefly(look_up)).await?;
+        pins.extend(latest.tables.iter().map(|(name, table)| table.pin(name)));
         let windows = window_call.map(|call| self.continuous.windows_of_query(call));
         let windows = OptionFuture::from(windows).await.transpose()?;
         if let Some(windows) = &windows {
-            self.continuous.refuse_live_tables(&tables).await?;
-            tables.insert(sql::WINDOWED.to_owned(), sql::table_of_a_window(windows.stream.schema())?);
+            self.continuous.refuse_live_tables(&latest.tables).await?;
+            latest.tables.insert(sql::WINDOWED.to_owned(), sql::table_of_a_window(windows.stream.schema())?);
         }
 
-        let may_wait = tables.values().any(|table| table.is_remote());
+        let may_wait = latest.tables.values().any(|table| table.is_remote());
+        let latest = Arc::new(latest);
         let plan = async |skip_planning_sample| {
             let request = Request { skip_planning_sample, ..request.clone() };
-            let tables = tables.clone();
+            let latest = latest.clone();
             let turn = self.shares.turn(&self.pool, &request.user, may_wait).await;
             let task = move || {
-                turn.run(|| budget::within(PLANNING_TIME_MAX, || planner(&request, &tables)))?.ok_or_else(too_large)?
+                turn.run(|| budget::within(PLANNING_TIME_MAX, || planner(&request, &latest)))?.ok_or_else(too_large)?
             };
             let planning = self.pool.run_reading(Priority::Quick, account.clone(), may_wait, task);
             statement.unless_quarantined(&self.records, planning).await
@@ -216,6 +242,11 @@ impl Planner {
         };
         Ok((planned?, windows))
     }
+}
+
+fn plan_query(request: &Request, latest: &LatestTables) -> Result<Planned, Failure> {
+    let mut planned = sql::plan_in_full(request, &latest.tables)?;
+    latest.admit(&mut planned.plan).map(|()| planned)
 }
 
 fn too_large() -> Failure {

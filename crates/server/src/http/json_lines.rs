@@ -84,7 +84,7 @@ async fn pieces_of(
     let parts = match parts_once(event, more_rows.is_some()).await {
         Ok(parts) => parts,
         // No other node would do better, and the client stops reading at an error.
-        Err(Failure::Permanent(message)) => parts_of(&EncodedEvent::new(Event::Error { message }), false)?,
+        Err(Failure::Permanent(message)) => parts_of(&EncodedEvent::new(Event::error(message)), false)?,
         Err(failure) => return Err(failure),
     };
     let pieces = parts.into_iter().map(move |part| match part {

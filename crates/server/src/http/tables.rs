@@ -53,8 +53,8 @@ pub(super) async fn show_table(
     catalog.table(&name).await?.map(Json).ok_or_else(|| unknown(&name))
 }
 
-/// Has the sample of a stream's table extended to all the records that are in it now, without waiting for that. An added
-/// table's sample needs no asking, and is left as it is.
+/// Waits until a table has taken in what its source has now, and has its sample extended to that, without waiting for
+/// the sample.
 #[utoipa::path(
     post,
     path = "/v1/tables/{name}/sample",

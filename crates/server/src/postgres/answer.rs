@@ -48,10 +48,11 @@ pub(super) struct JobRunner {
 /// A running or ended job, and how much of its answer the client has been sent.
 pub(super) struct JobAnswer {
     runner: JobRunner,
+    user: String,
+    bound: Bound,
     job: JobHandle,
     /// The column types that the client has been told to expect.
     described: Vec<Field>,
-    values: BoundValues,
     events: mpsc::Receiver<Delivery>,
     /// Notices that are waiting to be sent. They go before the rows.
     notices: VecDeque<String>,
@@ -67,6 +68,10 @@ pub(super) struct JobAnswer {
     row_count: Option<u64>,
     /// When the job's events broke off, if no estimate has come since.
     lost_at: Option<Instant>,
+    /// How many jobs before this one failed because a table changed under them.
+    resubmits: u32,
+    /// Says how old each table may be that was not checked for this job.
+    table_ages: Vec<String>,
 }
 
 impl JobAnswer {
@@ -74,12 +79,12 @@ impl JobAnswer {
     pub(super) async fn start(
         runner: JobRunner,
         user: String,
-        Bound { sql, values, .. }: Bound,
+        bound: Bound,
         until_error: Option<Fraction>,
         described: Vec<Field>,
     ) -> Result<JobAnswer> {
         let options = Options { until_error, ..Options::default() };
-        let submission = Submission { sql: Some(sql), options, ..Submission::default() };
+        let submission = Submission { sql: Some(bound.sql.clone()), options, ..Submission::default() };
         // Dropping a submit halfway could leave a job that nobody knows of. So the submit runs to its end in a task of
         // its own, and if nobody is waiting by then, dropping its `JobAnswer` cancels the job.
         let abandoned = CancellationToken::new();
@@ -91,9 +96,10 @@ impl JobAnswer {
             let events = accepted.follow_from_start().unwrap_or_else(|| mpsc::channel(1).1);
             Ok(JobAnswer {
                 runner,
+                user,
+                bound,
                 job,
                 described,
-                values,
                 events,
                 notices: VecDeque::new(),
                 rows: PendingRows::default(),
@@ -102,6 +108,8 @@ impl JobAnswer {
                 rows_read: 0,
                 row_count: None,
                 lost_at: None,
+                resubmits: 0,
+                table_ages: Vec::new(),
             })
         });
         submit.await.map_err(unreadable_answer)?
@@ -158,17 +166,38 @@ impl JobAnswer {
         Ok(())
     }
 
+    /// Replaces the job, which has failed, by one on its tables' new versions.
+    async fn resubmit(&mut self) -> Result<()> {
+        self.restart(self.job.plan().options.until_error).await?;
+        self.resubmits += 1;
+        self.notices.push_back(api::RESUBMITTED.to_owned());
+        Ok(())
+    }
+
+    /// Replaces the job, which has ended, by another for the same query.
+    async fn restart(&mut self, until_error: Option<Fraction>) -> Result<()> {
+        let (runner, user, bound) = (self.runner.clone(), self.user.clone(), self.bound.clone());
+        let next = JobAnswer::start(runner, user, bound, until_error, self.described.clone()).await?;
+        let mut ended = std::mem::replace(self, next);
+        self.resubmits = ended.resubmits;
+        // This spares the ended job a cancel when it is dropped.
+        ended.row_count = Some(0);
+        Ok(())
+    }
+
     async fn on_event(&mut self, Delivery { event, more_rows }: Delivery) -> Result<()> {
         let answer = match event.decode()? {
             Event::Started(started) => {
+                self.table_ages = started.as_of.iter().filter_map(|(name, as_of)| as_of.note(name)).collect();
                 let found = Vec::from_iter(started.columns.into_iter().map(Field::from));
-                return check_columns(&found, &self.described, &self.values);
+                return check_columns(&found, &self.described, &self.bound.values);
             }
             Event::Estimate(_) => {
                 self.lost_at = None;
                 return Ok(());
             }
-            Event::Error { message } => return Err(Error::from_message(message, code::DATA_EXCEPTION)),
+            Event::Error { resubmit: true, .. } if self.resubmits < api::RESUBMITS_MAX => return self.resubmit().await,
+            Event::Error { message, .. } => return Err(Error::from_message(message, code::DATA_EXCEPTION)),
             Event::Final(answer) => answer,
             Event::Stopped(answer) if answer.reason != Some(api::StopReason::UntilError) => {
                 let message = format!("job {} was cancelled from elsewhere", answer.job);
@@ -183,7 +212,7 @@ impl JobAnswer {
         // The last event may be read more than once, but its notice is sent only the first time.
         if self.row_count.is_none() {
             self.notices.extend(answer.skipped_records.map(|count| format!("{count} bad records were skipped")));
-            self.notices.extend(answer.warnings.iter().cloned());
+            self.notices.extend(answer.warnings.iter().chain(&self.table_ages).cloned());
         }
         self.row_count = Some(answer.row_count);
         self.more_rows = more_rows;

@@ -157,6 +157,7 @@ pub(crate) fn base_plan(
         continuous: None,
         whole_weight,
         branches: Vec::new(),
+        freshness: Default::default(),
     }
 }
 

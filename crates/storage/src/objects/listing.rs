@@ -38,11 +38,16 @@ impl Address {
                 folders.extend(level.common_prefixes.into_iter().map(|key| self.at(key)));
             }
         }
-        let trees = stream::iter(folders).map(|folder| async move {
-            folder.listing_request(|| folder.store().list(Some(&folder.key)).try_collect::<Vec<_>>()).await
-        });
+        let trees = stream::iter(folders).map(|folder| async move { folder.list_flat().await });
         objects.extend(trees.buffer_unordered(FOLDERS_AT_ONCE).try_concat().await?);
         // Some tools mark a folder with an empty object of its name.
+        objects.retain(|object| object.location != self.key);
+        Ok(objects)
+    }
+
+    /// The same, a page at a time, which takes the fewest requests.
+    pub(crate) async fn list_flat(&self) -> Result<Vec<ObjectMeta>, Failure> {
+        let mut objects = self.listing_request(|| self.store().list(Some(&self.key)).try_collect::<Vec<_>>()).await?;
         objects.retain(|object| object.location != self.key);
         Ok(objects)
     }

@@ -22,8 +22,6 @@ const GAP_BYTES: u64 = 32 << 10;
 /// One connection is slow, so a longer range is fetched in concurrent pieces.
 const REQUEST_BYTES: u64 = 8 << 20;
 
-const ADD_AGAIN: &str = "run `firstlight table add` again";
-
 /// An object as it was listed.
 #[derive(Clone)]
 pub(crate) struct ObjectVersion {
@@ -49,8 +47,13 @@ pub(crate) fn with_stamp(fingerprint: i128, stamp: Stamp) -> i128 {
 }
 
 /// The stamp in the fingerprint of a file on HDFS. Files that Firstlight wrote itself are listed without one.
-pub(crate) fn stamp_in(fingerprint: i128) -> Option<Stamp> {
+fn stamp_in(fingerprint: i128) -> Option<Stamp> {
     Some((fingerprint >> u64::BITS) as Stamp).filter(|&stamp| stamp != 0)
+}
+
+/// Whether a file on HDFS that has this fingerprint was open for writing when it was listed.
+pub(crate) fn is_open_on_hdfs(fingerprint: i128) -> bool {
+    stamp_in(fingerprint) == Some(OPEN)
 }
 
 thread_local! {
@@ -166,7 +169,7 @@ impl ObjectVersion {
     }
 
     async fn request(&self, range: Range<u64>) -> Result<Bytes, Failure> {
-        if self.address.has_folders() && stamp_in(self.fingerprint) == Some(OPEN) {
+        if self.address.has_folders() && is_open_on_hdfs(self.fingerprint) {
             return Err(Failure::Permanent(format!(
                 "{} is still being written: wait until it is closed, or have its writer use a name that starts with . or _",
                 self.address
@@ -212,19 +215,14 @@ impl ObjectVersion {
 
     /// Fails unless `now`, the object's current metadata, matches this version.
     pub fn compare(&self, now: Option<&ObjectMeta>) -> Result<(), Failure> {
-        let Some(now) = now else {
-            let address = &self.address;
-            return Err(Failure::Permanent(format!(
-                "cannot read {address}, which is gone: restore it, or {ADD_AGAIN}"
-            )));
-        };
+        let Some(now) = now else { return Err(Failure::file_gone(&self.address)) };
         // The upper half of a fingerprint is not from the metadata.
         let has_same_tag = self.is_immutable || fingerprint_of(now) as u64 == self.fingerprint as u64;
         if has_same_tag && now.size == self.size_bytes { Ok(()) } else { Err(self.changed()) }
     }
 
     fn changed(&self) -> Failure {
-        Failure::Permanent(format!("{} has changed since its table was added: {ADD_AGAIN}", self.address))
+        Failure::source_changed(&self.address)
     }
 
     fn key_of(&self, range: &Range<u64>) -> RangeKey {

@@ -80,6 +80,7 @@ impl BlockBatches {
         form: Form,
         verify: impl FnOnce(&OpenFile, &[usize]) -> Result<(), Failure>,
     ) -> Result<BlockBatches, Failure> {
+        table.refuse_lost(id..id + 1)?;
         let (index, layout) = (&table.index, &table.index.layout);
         let block = layout.blocks[id as usize];
         let entry = &layout.files[block.file as usize];

@@ -74,8 +74,11 @@ pub fn index(
         return Err(Failure::Permanent(format!("{path} has too many blocks: add its folders as separate tables")));
     }
     let statistics = in_parallel(&fields, |field| gather_statistics(field, format, &files, &inspected_files))?;
-    let refresh_info =
-        RefreshInfo { schema_ids, first_number: previous.map_or(0, |previous| previous.first_number(&files, &blocks)) };
+    let refresh_info = RefreshInfo {
+        schema_ids,
+        first_number: previous.map_or(0, |previous| previous.first_number(&files, &blocks)),
+        ..RefreshInfo::default()
+    };
     let definition = definition.clone();
     let layout = Layout { definition, format, folder, files, dialects, blocks, refresh_info, is_outdated: false };
     Ok(Index { layout, schema: Arc::new(Schema::new(fields)), statistics })

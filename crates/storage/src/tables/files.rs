@@ -152,7 +152,7 @@ impl OpenFile {
             (true, true) => Ok(()),
             (true, false) if folder.fingerprint_of(&now) == listed.fingerprint => Ok(()),
             (false, true) => Err(damaged(&listed.path, "its size has changed")),
-            _ => Err(changed(&listed.path)),
+            _ => Err(Failure::source_changed(listed.path.display())),
         }
     }
 
@@ -183,7 +183,7 @@ impl OpenFile {
                 return damaged(&self.identity().path, symptom);
             }
             let path = self.path();
-            Failure::Permanent(format!("{path} is corrupt ({symptom}): replace or remove it, and run {ADD_AGAIN}"))
+            Failure::Permanent(format!("{path} is corrupt ({symptom}): replace or remove it"))
         })
     }
 }
@@ -231,18 +231,12 @@ impl Read for FileStream {
     }
 }
 
-const ADD_AGAIN: &str = "`firstlight table add` again";
-
 /// The failure of a managed file, which no user can add again.
 fn damaged(path: &Path, symptom: impl Display) -> Failure {
     Failure::Permanent(format!(
         "{} is corrupt ({symptom}): restore it from a backup. If it is below windows/, delete it, and it is made again",
         path.display()
     ))
-}
-
-pub(super) fn changed(path: &Path) -> Failure {
-    Failure::Permanent(format!("{} has changed since its table was added: run {ADD_AGAIN}", path.display()))
 }
 
 /// Whether the error is about the file itself, and so would recur on any node. Others, such as a lack of descriptors or
@@ -266,8 +260,10 @@ pub(super) fn unlistable(path: &Path, error: &io::Error) -> Failure {
 
 pub(super) fn unreadable(path: &Path, error: &io::Error) -> Failure {
     let message = format!("cannot read {}: {error}", path.display());
-    if would_recur(error) {
-        Failure::Permanent(format!("{message}: restore it, or run {ADD_AGAIN}"))
+    if error.kind() == ErrorKind::NotFound {
+        Failure::file_gone(path.display())
+    } else if would_recur(error) {
+        Failure::Permanent(format!("{message}: make it readable, or remove it"))
     } else {
         Failure::Transient(message)
     }

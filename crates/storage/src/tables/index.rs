@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::dialect::{CsvSyntax, Dialect, Dialects};
 use super::files::{FileEntry, Folder};
+use super::source::Compaction;
 use super::{ColumnStatistics, Format};
 
 const MAGIC: &[u8] = b"FLTABLE";
@@ -86,6 +87,18 @@ pub struct RefreshInfo {
     pub schema_ids: Vec<u32>,
     /// See [`Table::first_number`](super::Table::first_number).
     pub first_number: i64,
+    /// The sorted positions of the files that were already gone when this version was made.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub lost_files: Vec<u32>,
+    /// The compactions that were under way. The version has one side of each.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub compactions: Vec<Compaction>,
+}
+
+impl RefreshInfo {
+    pub fn is_lost(&self, file: u32) -> bool {
+        self.lost_files.binary_search(&file).is_ok()
+    }
 }
 
 /// A range of one file: rows within one Parquet row group, or bytes of text that hold whole records.

@@ -104,7 +104,6 @@ impl Table {
             is_read_once: false,
             cache: None,
             copy: None,
-            last_check: Arc::default(),
         })
     }
 }

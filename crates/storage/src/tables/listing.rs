@@ -1,4 +1,4 @@
-//! Lists a table's files, on disk or in an object store, and later checks that they have not changed.
+//! Lists a table's files, on disk or in an object store.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::fs;
@@ -11,11 +11,11 @@ use object_store::ObjectMeta;
 use rayon::prelude::*;
 use walkdir::WalkDir;
 
-use super::files::{FileEntry, Folder, changed, unlistable, unreadable};
+use super::files::{FileEntry, Folder, unlistable};
 use super::inspection::in_parallel;
 use super::names::{is_hidden, natural_order};
 use super::{stamps, transactional};
-use crate::objects::{self, Address, ObjectVersion, fingerprint_of};
+use crate::objects::{self, Address, fingerprint_of};
 use crate::output::{CLAIM, SUCCESS};
 
 /// The coarsest resolution of file timestamps on Linux.
@@ -27,16 +27,32 @@ impl Folder {
     /// The files at or below a user's `path` that are not hidden, in natural order.
     pub fn list(path: &str) -> Result<Listed, Failure> {
         let (folder, mut files) = match Address::parse(path)? {
-            Some(address) => objects::wait(async move {
-                let (folder, mut files) = list_in_store(address.clone()).await?;
-                let root = Address::parse(&folder.path.to_string_lossy())?.unwrap_or(address);
-                stamps::add(&root, &mut files).await?;
-                Ok((folder, files))
-            })?,
-            None => list_on_disk(Path::new(path))?,
+            Some(address) => objects::wait(list_in_store(address))?,
+            None => {
+                let in_parallel = |folder: &Folder, paths: &[PathBuf]| {
+                    paths.par_iter().filter_map(|path| folder.entry_if_present(path)).collect()
+                };
+                let listed = list_on_disk(Path::new(path), in_parallel)?;
+                // A second write in the same clock tick as the first would leave the fingerprint unchanged. Wait out
+                // the tick, so that any write after the first read is detected.
+                std::thread::sleep(FILE_CLOCK_TICK);
+                listed
+            }
         };
         files.par_sort_unstable_by(|a, b| natural_order(&a.path, &b.path));
         Ok((folder, files))
+    }
+
+    /// The same files in no order, with the fewest requests and threads, for a table that has few.
+    pub async fn list_few(path: String) -> Result<Vec<FileEntry>, Failure> {
+        let in_turn = |folder: &Folder, paths: &[PathBuf]| {
+            paths.iter().filter_map(|path| folder.entry_if_present(path)).collect()
+        };
+        let listed = match Address::parse(&path)? {
+            Some(root) => objects::start(async move { files_among(&root, root.list_flat().await?).await }).await,
+            None => objects::blocking(move || list_on_disk(Path::new(&path), in_turn)).await,
+        };
+        listed.map(|(_, files)| files)
     }
 
     /// Lists the single file at `path`, which Firstlight wrote itself.
@@ -47,24 +63,9 @@ impl Folder {
         }
     }
 
-    /// Fails if any of `files`, which are on a disk, has been changed or deleted since it was listed. Blocks the calling
-    /// thread.
-    pub fn check_on_disk(&self, files: &[FileEntry]) -> Result<(), Failure> {
-        files.iter().try_for_each(|file| {
-            let path = self.path_of(file);
-            let now = fs::metadata(&path).map_err(|error| unreadable(&path, &error))?;
-            let is_unchanged = (now.len(), self.fingerprint_of(&now)) == (file.size_bytes, file.fingerprint);
-            if is_unchanged { Ok(()) } else { Err(changed(&path)) }
-        })
-    }
-
-    /// The same for files below `root`, in an object store that now has these `objects`.
-    pub fn check_in_store(root: &Address, files: &[FileEntry], objects: &[ObjectMeta]) -> Result<(), Failure> {
-        let by_path: HashMap<_, _> = objects.iter().map(|object| (root.path_to(object), object)).collect();
-        files.iter().try_for_each(|file| {
-            let version = ObjectVersion::new(root.join(&file.path)?, file.size_bytes, file.fingerprint, None);
-            version.compare(by_path.get(file.path.as_str()).copied())
-        })
+    /// `None` if the file has gone since its folder was read.
+    fn entry_if_present(&self, path: &Path) -> Option<Result<FileEntry, Failure>> {
+        Some(self.entry(path)).filter(|entry| entry.is_ok() || !has_vanished(path))
     }
 
     fn entry(&self, path: &Path) -> Result<FileEntry, Failure> {
@@ -87,12 +88,26 @@ impl Folder {
 }
 
 async fn list_in_store(root: Address) -> Result<Listed, Failure> {
-    let url = root.to_string();
     let objects = root.list().await?;
-    // Nothing below the prefix means that the address names one object, or nothing.
-    if objects.is_empty() {
-        return one_object(root, false).await;
+    let is_folder = !objects.is_empty();
+    let listed = files_among(&root, objects).await?;
+    if is_folder {
+        transactional::check_above_in_store(&root).await?;
     }
+    Ok(listed)
+}
+
+/// A table's files, given the `objects` below its `root`.
+async fn files_among(root: &Address, objects: Vec<ObjectMeta>) -> Result<Listed, Failure> {
+    // Nothing below the prefix means that the address names one object, or nothing.
+    let (folder, mut files) =
+        if objects.is_empty() { one_object(root.clone(), false).await? } else { visible_objects(root, &objects)? };
+    stamps::add(&folder.address().unwrap_or(root.clone()), &mut files).await?;
+    Ok((folder, files))
+}
+
+fn visible_objects(root: &Address, objects: &[ObjectMeta]) -> Result<Listed, Failure> {
+    let url = root.to_string();
     let paths = || objects.iter().map(|object| root.path_to(object));
     let folders_with = |name| paths().filter_map(move |path| path.strip_suffix(name)).collect::<BTreeSet<_>>();
     // An object store has no atomic rename, so a job's output is visible before it is complete.
@@ -100,8 +115,7 @@ async fn list_in_store(root: Address) -> Result<Listed, Failure> {
         return Err(Failure::Permanent(format!("a job is still writing {url}/{unfinished}: wait for it to finish")));
     }
     paths().try_for_each(|path| transactional::check_path(&url, up_to_first_hidden_name(path)))?;
-    transactional::check_above_in_store(&root).await?;
-    let shown = paths().zip(&objects).filter(|(path, _)| !path.split('/').any(is_hidden));
+    let shown = paths().zip(objects).filter(|(path, _)| !path.split('/').any(is_hidden));
     let files = shown.map(|(path, object)| entry_of_object(path, object)).collect();
     Ok((Folder { path: url.into(), is_managed: false }, files))
 }
@@ -130,21 +144,24 @@ fn entry_of_object(path: &str, object: &ObjectMeta) -> FileEntry {
     FileEntry { path: path.to_owned(), size_bytes: object.size, fingerprint: fingerprint_of(object) }
 }
 
-fn list_on_disk(root: &Path) -> Result<Listed, Failure> {
+fn list_on_disk(
+    root: &Path,
+    entries: impl Fn(&Folder, &[PathBuf]) -> Result<Vec<FileEntry>, Failure>,
+) -> Result<Listed, Failure> {
     if !root.is_absolute() {
         return Err(Failure::Permanent(format!("the table's path {root:?} is not absolute: give it in full")));
     }
-    let listed = if fs::metadata(root).map_err(|error| unlistable(root, &error))?.is_dir() {
-        let folder = Folder { path: root.to_owned(), is_managed: false };
-        let files = walk(root)?.par_iter().map(|path| folder.entry(path)).collect::<Result<_, _>>()?;
-        (folder, files)
-    } else {
-        one_file(root, false)?
-    };
-    // A second write in the same clock tick as the first would leave the fingerprint unchanged. Wait out the tick, so
-    // that any write after the first read is detected.
-    std::thread::sleep(FILE_CLOCK_TICK);
-    Ok(listed)
+    if !fs::metadata(root).map_err(|error| unlistable(root, &error))?.is_dir() {
+        return one_file(root, false);
+    }
+    let folder = Folder { path: root.to_owned(), is_managed: false };
+    let files = entries(&folder, &walk(root)?)?;
+    Ok((folder, files))
+}
+
+/// Whether nothing is at `path` any more, not even a link that leads nowhere.
+fn has_vanished(path: &Path) -> bool {
+    fs::symlink_metadata(path).is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
 }
 
 fn one_file(path: &Path, is_managed: bool) -> Result<Listed, Failure> {
@@ -154,13 +171,16 @@ fn one_file(path: &Path, is_managed: bool) -> Result<Listed, Failure> {
 }
 
 /// The paths of the visible files below `root`. Fails on any sign of a transactional table format.
-pub(super) fn walk(root: &Path) -> Result<Vec<PathBuf>, Failure> {
+fn walk(root: &Path) -> Result<Vec<PathBuf>, Failure> {
     // Opening a file is checked too, but even the names in a protected folder are not for a job to list.
     root.canonicalize().and_then(|root| crate::secrets::check(&root)).map_err(|error| unlistable(root, &error))?;
     transactional::check_above(root)?;
     let mut walk = WalkDir::new(root).min_depth(1).follow_links(true).into_iter();
     let (mut paths, mut has_links) = (Vec::new(), false);
     while let Some(found) = walk.next() {
+        if found.as_ref().is_err_and(|error| error.depth() > 0 && error.path().is_some_and(has_vanished)) {
+            continue;
+        }
         let found = found.map_err(|error| {
             let path = error.path().unwrap_or(root).to_owned();
             unlistable(&path, &error.into_io_error().unwrap_or(io::Error::other("links loop")))

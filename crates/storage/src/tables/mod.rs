@@ -19,7 +19,6 @@ mod decoder;
 mod dialect;
 mod fetching;
 mod files;
-mod freshness;
 mod index;
 mod inspection;
 mod join;
@@ -31,6 +30,7 @@ mod refresh;
 mod remote;
 mod sample;
 mod seal;
+mod source;
 mod stamps;
 mod statistics;
 #[cfg(test)]
@@ -68,6 +68,7 @@ pub use self::sample::{
 };
 pub use self::seal::finish_sealed;
 pub(crate) use self::seal::{DETACHED_SEAL_SUFFIX, SealedFooter, make_detached_seal};
+pub use self::source::{Occasion, Snapshot, SnapshotSource, SourceState, source_of};
 pub use self::statistics::ColumnStatistics;
 pub(crate) use self::text::JsonColumns;
 pub use self::types::{TIMESTAMP, parse_schema, sql_type_name};
@@ -108,8 +109,6 @@ pub struct Table {
     cache: Option<Arc<DiskCache>>,
     /// See [`Table::with_copy`].
     copy: Option<Arc<CopyReader>>,
-    /// The latest successful [`Table::check_files`].
-    last_check: Arc<tokio::sync::Mutex<Option<freshness::PassedCheck>>>,
 }
 
 /// Reads these columns of a block from a copy of it, or gives `None` if the copy lacks any of them.
@@ -130,12 +129,6 @@ impl Table {
         Table::index_with(definition, None, BlockSizes::USUAL)
     }
 
-    /// Like [`Table::index`], but inspects only new and changed files if the definition is the same as before.
-    pub fn refresh(&self, definition: &TableDefinition) -> Result<Table, Failure> {
-        let previous = (self.definition() == definition && !self.index.layout.is_outdated).then_some(&*self.index);
-        Table::index_after(previous, definition, None, BlockSizes::USUAL)
-    }
-
     /// Indexes the files at or below `path` as plain text. The table has one `Binary` column, `line`.
     pub fn index_lines(path: &str) -> Result<Table, Failure> {
         let definition = TableDefinition { path: path.to_owned(), ..TableDefinition::default() };
@@ -148,17 +141,8 @@ impl Table {
     }
 
     fn index_with(definition: &TableDefinition, format: Option<Format>, sizes: BlockSizes) -> Result<Table, Failure> {
-        Table::index_after(None, definition, format, sizes)
-    }
-
-    fn index_after(
-        previous: Option<&Index>,
-        definition: &TableDefinition,
-        format: Option<Format>,
-        sizes: BlockSizes,
-    ) -> Result<Table, Failure> {
         let threads = indexing_threads(definition)?;
-        let index = || build::index(previous, definition, Folder::list(&definition.path)?, format, sizes);
+        let index = || build::index(None, definition, Folder::list(&definition.path)?, format, sizes);
         // Even the node that builds an index uses a decoded copy, so that all nodes hold exactly the same one.
         Table::from_bytes(&threads.install(index)?.encode()?)
     }
@@ -189,7 +173,6 @@ impl Table {
             is_read_once: false,
             cache: None,
             copy: None,
-            last_check: Arc::default(),
         })
     }
 
@@ -247,6 +230,7 @@ impl Table {
             bytes: layout.files.iter().map(|file| file.size_bytes).sum(),
             rows: self.row_counts.iter().sum(),
             sample: None,
+            source: None,
         }
     }
 

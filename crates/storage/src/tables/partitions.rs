@@ -63,3 +63,9 @@ fn assignments(path: &str) -> impl Iterator<Item = (Cow<'_, str>, Option<Cow<'_,
         (decode(name), (!is_null).then(|| decode(value)))
     })
 }
+
+/// The start of `path` that ends with its innermost partition folder. It is empty if there is none.
+pub fn folder_of(path: &str) -> &str {
+    let folders = &path[..path.rfind('/').map_or(0, |slash| slash + 1)];
+    folders.rfind('=').and_then(|at| Some(&folders[..=at + folders[at..].find('/')?])).unwrap_or("")
+}

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use firstlight_model::Failure;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::files::{FileEntry, changed};
-use crate::objects::{Address, Stamp, stamp_in, with_stamp};
+use super::files::FileEntry;
+use crate::objects::{Address, Stamp, with_stamp};
 
 const FOLDERS_AT_ONCE: usize = 32;
 
@@ -22,18 +22,6 @@ pub(super) async fn add(root: &Address, files: &mut [FileEntry]) -> Result<(), F
         files.iter_mut().zip(stamps).for_each(|(file, stamp)| file.fingerprint = with_stamp(file.fingerprint, stamp));
     }
     Ok(())
-}
-
-/// Fails if the stamp of one of these files has changed.
-pub(super) async fn check(root: &Address, files: &[FileEntry]) -> Result<(), Failure> {
-    // An index of the previous version has no stamps.
-    if !root.has_folders() || files.iter().all(|file| stamp_in(file.fingerprint).is_none()) {
-        return Ok(());
-    }
-    match files.iter().zip(current(root, files).await?).find(|(file, now)| stamp_in(file.fingerprint) != Some(*now)) {
-        Some((file, _)) => Err(changed(root.join(&file.path)?.to_string().as_ref())),
-        None => Ok(()),
-    }
 }
 
 /// The stamp that each of these files has now.

@@ -83,6 +83,12 @@ impl SampleRecord {
         Some(SampleRecord { options: fresh.options, ..record })
     }
 
+    /// The options that give a table this record again, or no sample if it has none.
+    pub(super) fn options_of(record: Option<&SampleRecord>) -> SampleOptions {
+        let off = SampleOptions { sample: Some(SampleShare::Off), ..SampleOptions::default() };
+        record.map_or(off, |record| record.options.clone())
+    }
+
     /// A record with no segments and no build.
     pub(super) fn new(table: &Table, options: SampleOptions) -> SampleRecord {
         let design = design_for(table, &options);

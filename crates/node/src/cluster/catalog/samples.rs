@@ -20,6 +20,7 @@ use futures::future::join_all;
 use tokio::sync::watch;
 
 use super::sample_record::{BuildStatus, SampleRecord};
+use super::source_record::SourceRecord;
 use super::{Catalog, CatalogEntry, PREFIX, index_name, pinned_index_name, run_blocking};
 use crate::cluster::blobs;
 
@@ -105,6 +106,7 @@ impl Catalog {
         options: &SampleOptions,
         key: Option<SampleKey>,
         former: Option<CatalogEntry>,
+        source: SourceRecord,
     ) -> Result<CatalogEntry, Failure> {
         let continues = match former.as_ref().filter(|former| former.sample.is_some()) {
             Some(former) => self.files_of(name, former.version).await.is_ok_and(|former| table.continues(&former)),
@@ -113,14 +115,12 @@ impl Catalog {
         let generation = Generation::after(former.as_ref().map(|former| former.generation));
         let mut sample = SampleRecord::wanted(table, options, key, former.and_then(|former| former.sample), continues);
         if let Some(sample) = &mut sample {
-            // Adding a table again is the remedy for a lost index, which this node's cache would hide.
-            sample.segments().for_each(|id| drop(self.segments.remove(&id)));
             let segments = self.sound_segments(sample).await?;
             if sample.fit(table, &segments)? && sample.running_build().is_none() {
                 sample.begin_build();
             }
         }
-        Ok(CatalogEntry { version: table.version(), summary: table.summary(name), sample, generation })
+        Ok(CatalogEntry { version: table.version(), summary: table.summary(name), sample, generation, source })
     }
 
     /// The record of a stream's sample. It has none until its first build is wanted.

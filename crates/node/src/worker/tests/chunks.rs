@@ -27,7 +27,10 @@ async fn a_chunk_has_the_same_bytes_on_nodes_with_different_threads_and_memory()
     let definition = TableDefinition { path, ..TableDefinition::default() };
     let sampling = SampleOptions { sample: Some(SampleShare::Off), ..SampleOptions::default() };
     let attempt = crate::api::AddAttempt { id: None, replaces: Vec::new() };
-    catalog.add("t", NewTable { definition, sampling }, &attempt, || async { Ok(()) }).await.unwrap();
+    catalog
+        .add("t", NewTable { definition, sampling, ..NewTable::default() }, &attempt, || async { Ok(()) })
+        .await
+        .unwrap();
     let request = Request {
         skip_planning_sample: false,
         sql: "SELECT k, s, sum(x), stddev(x), median(x), count(DISTINCT x) FROM t GROUP BY k, s".to_owned(),
@@ -37,7 +40,7 @@ async fn a_chunk_has_the_same_bytes_on_nodes_with_different_threads_and_memory()
         placement: Default::default(),
         threads: 8,
     };
-    let plan = Arc::new(sql::plan(&request, &catalog.latest(vec!["t".to_owned()]).await.unwrap()).unwrap());
+    let plan = Arc::new(sql::plan(&request, &catalog.latest(vec!["t".to_owned()]).await.unwrap().tables).unwrap());
     let chunk = plan.scan.in_order().next().unwrap();
 
     let mut outputs = Vec::new();

@@ -108,6 +108,7 @@ fn plan() -> Plan {
         observed_ranks: 0,
         whole_weight: 0,
         branches: Vec::new(),
+        freshness: Default::default(),
     }
 }
 

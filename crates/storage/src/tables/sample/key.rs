@@ -77,13 +77,12 @@ pub(super) fn unhashable(error: ArrowError) -> Failure {
 }
 
 impl Table {
-    /// The key for sampling this table by the column `name`. That is the key of `former`'s sample if it still serves, so
-    /// that new files can extend that sample.
-    pub fn sample_key(&self, name: &str, former: Option<&Table>) -> Result<SampleKey, Failure> {
+    /// The key for sampling this table by the column `name`. That is the `former` key if it still serves, so that new
+    /// files can extend its sample.
+    pub fn sample_key(&self, name: &str, former: Option<&SampleKey>) -> Result<SampleKey, Failure> {
         let column = self.key_column(name)?;
         let survey = self.survey(column)?;
         let name = self.schema().field(column).name().clone();
-        let former = former.and_then(|former| former.sample()?.design().key.as_ref());
         let still_serves = |former: &&SampleKey| {
             let largest_whole_rows = survey.rows_of_largest_but(&former.heavy_hitters);
             (former.column, &former.name) == (column, &name)
@@ -143,6 +142,9 @@ impl Table {
         one_in: u64,
     ) -> Result<Vec<Option<u64>>, Failure> {
         let (mut drawn, mut rows) = (Vec::new(), 0);
+        if self.refuse_lost(block..block + 1).is_err() {
+            return Ok(drawn);
+        }
         for batch in self.batches(block, &[column])? {
             for fingerprint in fingerprints(batch?.column(0)).map_err(unhashable)? {
                 drawn.extend((mix(block.into(), rows) <= u64::MAX / one_in).then_some(fingerprint));

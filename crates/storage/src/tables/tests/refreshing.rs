@@ -6,6 +6,7 @@ use std::path::Path;
 use arrow::array::Float64Array;
 
 use super::*;
+use crate::tables::{Occasion, source_of};
 
 fn described(table: &Table) -> Vec<String> {
     let blocks = (0..table.block_count()).map(|block| format!("{:?}", table.receipt(block)));
@@ -15,7 +16,7 @@ fn described(table: &Table) -> Vec<String> {
 
 #[track_caller]
 fn refreshed(fixture: &Fixture, previous: &Table) -> Table {
-    let table = previous.refresh(&fixture.definition).unwrap();
+    let table = added_again(previous, &fixture.definition).unwrap();
     assert_eq!(described(&table), described(&fixture.index()));
     table
 }
@@ -62,7 +63,7 @@ fn only_new_files_are_read_and_one_of_each_schema() {
     write_day(&fixture, 10);
 
     assert!(fixture.try_index().is_err());
-    let table = table.refresh(&fixture.definition).unwrap();
+    let table = added_again(&table, &fixture.definition).unwrap();
     assert_eq!(statistics(&table, 0)[..], Vec::from_iter((1..=10).map(|day| format!("{day}0..{day}2/0"))));
 }
 
@@ -73,7 +74,7 @@ fn a_file_is_read_again_if_it_was_overwritten_with_its_size_and_time_kept() {
     let table = fixture.index();
     corrupt(&days[0]);
     assert_permanent(table.read(0, &[0]), &["day=1", "has changed"]);
-    assert_permanent(table.refresh(&fixture.definition), &["day=1", "corrupt"]);
+    assert_permanent(added_again(&table, &fixture.definition), &["day=1", "corrupt"]);
 }
 
 #[test]
@@ -87,7 +88,7 @@ fn text_is_refreshed_too_and_a_copied_header_is_not_reused() {
 
     fs::remove_file(first).unwrap();
     fixture.write("3.csv", "key,text\n4,dd\n");
-    assert_permanent(table.refresh(&fixture.definition), &["3.csv", "--header"]);
+    assert_permanent(added_again(&table, &fixture.definition), &["3.csv", "--header"]);
     fixture.write("0.csv", "key,text\n0,z\n");
     assert_eq!(columns(&refreshed(&fixture, &table)), "key BIGINT, text VARCHAR");
 }
@@ -104,4 +105,8 @@ fn blocks_keep_their_numbers_as_a_window_of_files_rolls_on() {
 
     (1..6).for_each(|day| drop(write_day(&fixture, day)));
     assert_eq!(refreshed(&fixture, &table).first_number(), -2);
+}
+
+fn added_again(previous: &Table, definition: &TableDefinition) -> Result<Table, Failure> {
+    Ok(source_of(definition)?.snapshot(Some(previous), Occasion::Add)?.table)
 }

@@ -1,0 +1,110 @@
+//! Gives a new job the latest versions of its tables, and says how current they are.
+//!
+//! Invariant: an exact answer lacks no file that its table's source had at the time which the job names, unless a warning
+//! names that file.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use chrono::Utc;
+use firstlight_model::{Failure, Freshness, PinnedTable, Plan, SourceCheck};
+use firstlight_sql::Tables;
+use firstlight_storage::streams::StreamTable;
+use firstlight_storage::tables::Table;
+use futures::future::try_join_all;
+
+use super::following::{Checked, Patience};
+use super::{Catalog, is_plain};
+
+/// Tables for a new job.
+#[derive(Default)]
+pub(crate) struct LatestTables {
+    pub(crate) tables: Tables,
+    /// How current each added table is. A stream's table is always current.
+    freshness: BTreeMap<String, Freshness>,
+}
+
+impl LatestTables {
+    /// Records in a plan that was made from these tables how current they are. Fails if its scan needs a lost file: the
+    /// job could only give estimates, and those would count the file's rows twice if it had merely been renamed.
+    pub(crate) fn admit(&self, plan: &mut Plan) -> Result<(), Failure> {
+        if let Some(table) = plan.sampled.as_ref().and_then(|pin| self.tables.get(&pin.name)) {
+            plan.scan.needed().try_for_each(|blocks| table.refuse_lost(blocks))?;
+        }
+        let of_pin = |pin: &PinnedTable| Some((pin.name.clone(), self.freshness.get(&pin.name)?.clone()));
+        plan.freshness = plan.tables().filter_map(of_pin).collect();
+        Ok(())
+    }
+}
+
+impl Catalog {
+    /// The latest versions of those of `names` that exist.
+    pub(crate) async fn latest(self: &Arc<Self>, names: Vec<String>) -> Result<LatestTables, Failure> {
+        let load = async |name: String| {
+            let (pin, freshness) = match Box::pin(self.pin_added(&name)).await? {
+                Some((pin, freshness)) => (Some(pin), Some(freshness)),
+                None => (Box::pin(self.snapshot(name)).await?, None),
+            };
+            let Some(pin) = pin else { return Ok(None) };
+            Ok::<_, Failure>(Some((self.with_sample_if_at_hand(&pin).await?, pin.name, freshness)))
+        };
+        let loaded = try_join_all(names.into_iter().filter(|name| is_plain(name)).map(load)).await?;
+        let mut latest = LatestTables::default();
+        for (table, name, freshness) in loaded.into_iter().flatten() {
+            latest.freshness.extend(freshness.map(|freshness| (name.clone(), freshness)));
+            latest.tables.insert(name, table);
+        }
+        Ok(latest)
+    }
+
+    /// Makes the checks that a job's submit could not wait for, and fails if one shows that its version was not current.
+    /// Returns the warnings that its answers must carry.
+    pub(crate) async fn confirm(self: &Arc<Self>, plan: &Plan) -> Result<Vec<String>, Failure> {
+        for pin in plan.tables() {
+            if plan.freshness.get(&pin.name).is_some_and(|freshness| freshness.check == SourceCheck::Pending)
+                && let Some(entry) = self.checked_entry(&pin.name.to_lowercase()).await?
+            {
+                entry.source.refuse_if_stuck(&pin.name)?;
+                if entry.version != pin.version {
+                    return Err(Failure::source_changed(&entry.summary.path));
+                }
+            }
+        }
+        Ok(plan.freshness.values().flat_map(|freshness| freshness.warnings.clone()).collect())
+    }
+
+    /// The version of an added table that a job which is submitted now is to read.
+    async fn pin_added(self: &Arc<Self>, name: &str) -> Result<Option<(PinnedTable, Freshness)>, Failure> {
+        let (asked, stored_name) = (Utc::now(), name.to_lowercase());
+        let Some(entry) = self.entry(&stored_name).await? else { return Ok(None) };
+        let is_outdated = self.files_of(name, entry.version).await?.is_outdated();
+        let (time, check, entry) = if entry.source.needs_no_check() && !is_outdated {
+            (self.last_current(&entry), SourceCheck::Periodic, entry)
+        } else {
+            match self.check(&stored_name, &entry, Patience::Brief).await? {
+                Checked::Entry(entry) => (asked, SourceCheck::AtSubmit, *entry),
+                Checked::Dropped => return Ok(None),
+                Checked::Unknown(failure) if is_outdated => return Err(failure),
+                Checked::Unknown(_) => (self.last_current(&entry), SourceCheck::Pending, entry),
+            }
+        };
+        entry.source.refuse_if_stuck(name)?;
+        Ok(Some((entry.pin(name.to_owned()), Freshness { time, check, warnings: entry.source.warnings })))
+    }
+
+    /// A sample that cannot be loaded costs a new job only time.
+    async fn with_sample_if_at_hand(&self, pin: &PinnedTable) -> Result<Arc<Table>, Failure> {
+        let files = self.files_of(&pin.name, pin.version).await?;
+        let table = self.store.unless_away(self.table(pin)).await.unwrap_or(files.clone());
+        let is_lost = pin.sample.iter().any(|id| self.lost_segments.lock().contains(id));
+        Ok(if is_lost { files } else { table })
+    }
+
+    /// Stores a version of a stream's table as it is now. `None` if there is no such stream.
+    async fn snapshot(&self, name: String) -> Result<Option<PinnedTable>, Failure> {
+        let Some((stream, side)) = self.of_stream(&name.to_lowercase()).await? else { return Ok(None) };
+        let (table, sample) = tokio::try_join!(self.stream_table(&stream, side), self.stream_sample(stream.id()))?;
+        let sample = sample.filter(|_| side == StreamTable::Records).map(|it| it.serving()).unwrap_or_default();
+        Ok(Some(PinnedTable { name, version: self.store_index(table).await?.version(), sample }))
+    }
+}

@@ -1,0 +1,108 @@
+//! What the catalog records of how one table follows its source.
+
+use std::time::Duration;
+
+use chrono::{DateTime, Utc};
+use firstlight_model::api::{FollowOptions, SourceSummary, TableDefinition};
+use firstlight_model::{Failure, TableVersion};
+use firstlight_storage::tables::{Occasion, Snapshot, SourceState};
+use serde::{Deserialize, Serialize};
+
+/// Once a periodic check is this late, as after an outage, queries no longer make do with the last one.
+const OVERDUE_AFTER: Duration = Duration::from_secs(10 * 60);
+
+/// A table's options, and the outcome of its latest check. The default is that of a table from before there were checks.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct SourceRecord {
+    /// The index has it too, but adding a table again must keep its options even if the index is lost.
+    pub(super) definition: Option<TableDefinition>,
+    pub(super) options: FollowOptions,
+    /// See [`Snapshot::state`].
+    pub(super) state: Option<SourceState>,
+    /// Whether the table is so small that every query polls its source.
+    pub(super) is_polled: bool,
+    /// When the version was last known to be current. A polled table's time moves only with its state.
+    pub(super) checked_at: Option<DateTime<Utc>>,
+    /// See [`Snapshot::warnings`].
+    pub(super) warnings: Vec<String>,
+    /// What a query that needs every file is told, if any is lost.
+    pub(super) loss: Option<String>,
+    /// Why the latest check made no snapshot.
+    pub(super) error: Option<String>,
+    /// How many checks have been asked for out of turn, and how many of those the latest check began after.
+    pub(super) checks_wanted: u64,
+    pub(super) checks_done: u64,
+}
+
+impl SourceRecord {
+    /// The record after a check that `began` then, and made this snapshot.
+    pub(super) fn with_snapshot(self, snapshot: &Snapshot, began: DateTime<Utc>) -> SourceRecord {
+        let Snapshot { table, state, is_cheap_to_poll, warnings } = snapshot;
+        SourceRecord {
+            definition: Some(table.definition().clone()),
+            state: *state,
+            is_polled: *is_cheap_to_poll,
+            checked_at: Some(began),
+            warnings: warnings.clone(),
+            loss: table.refuse_lost(0..table.block_count()).err().map(|failure| failure.to_string()),
+            error: None,
+            checks_done: self.checks_wanted,
+            ..self
+        }
+    }
+
+    /// The record after a check that found something which the table cannot take in.
+    pub(super) fn with_failure(self, failure: Failure) -> SourceRecord {
+        SourceRecord {
+            state: None,
+            error: Some(failure.abridged().to_string()),
+            checks_done: self.checks_wanted,
+            ..self
+        }
+    }
+
+    /// Whether storing this in place of `stored` would tell anybody anything.
+    pub(super) fn is_news_after(&self, stored: &SourceRecord) -> bool {
+        let checked_at = if self.is_polled { stored.checked_at } else { self.checked_at };
+        SourceRecord { checked_at, ..self.clone() } != *stored
+    }
+
+    /// Whether a node waits for the first member to check the table.
+    pub(super) fn is_check_wanted(&self) -> bool {
+        self.checks_wanted > self.checks_done
+    }
+
+    pub(super) fn occasion(&self) -> Occasion {
+        Occasion::Check { follow_removals: self.options.follow_removals == Some(true) }
+    }
+
+    /// How long ago the version was last known to be current. A time in the future is of a wrong clock, and no better.
+    pub(super) fn age(&self) -> Duration {
+        self.checked_at.map_or(Duration::MAX, |time| (Utc::now() - time).abs().to_std().unwrap_or_default())
+    }
+
+    /// Whether a query may take the table as the periodic checks have left it.
+    pub(super) fn needs_no_check(&self) -> bool {
+        !self.is_polled && (self.error.is_some() || self.age() < self.options.period() + OVERDUE_AFTER)
+    }
+
+    /// Fails if the table lacks something of its source that it cannot take in. No answer may leave that out.
+    pub(super) fn refuse_if_stuck(&self, name: &str) -> Result<(), Failure> {
+        let Some(why) = &self.error else { return Ok(()) };
+        let advice =
+            if self.is_polled { String::new() } else { format!("\n`firstlight table wait {name}` checks it again.") };
+        Err(Failure::Permanent(format!("table {name} cannot follow its files: {why}{advice}")))
+    }
+
+    /// What clients are told.
+    pub(super) fn into_summary(self, version: TableVersion) -> SourceSummary {
+        SourceSummary {
+            version: version.to_string(),
+            as_of: self.checked_at.filter(|_| !self.is_polled),
+            follow_removals: self.options.follow_removals == Some(true),
+            check_every: self.options.period(),
+            warnings: self.warnings.into_iter().chain(self.loss).collect(),
+            error: self.error,
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! Recognises new files that hold the rows of older ones, which their writer has yet to delete.
+//!
+//! The indexes screen the candidates: the inputs are neighbours among the files of the outputs' partition that lie within
+//! the outputs' bounds, and their rows add up exactly (for text, their bytes). Rows that are read from both sides then
+//! confirm the match, so an ordinary append is never held back for its size alone.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
+use std::ptr;
+
+use arrow::array::{Array, make_comparator};
+use arrow::compute::{SortOptions, cast};
+use arrow::error::ArrowError;
+use arrow::row::{RowConverter, SortField};
+use firstlight_model::{BlockId, Failure};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::tables::column_names::find_field;
+use crate::tables::files::FileEntry;
+use crate::tables::inspection::in_parallel;
+use crate::tables::names::natural_order;
+use crate::tables::{Format, Table, partitions};
+
+/// About how many of the outputs' rows are kept, by their hash, to look the inputs' rows up in.
+const KEPT_HASHES: u64 = 4 << 20;
+/// Parquet outputs with more rows are not read. So large a count does not match by chance, beside every column's bounds.
+const READ_ROWS_MAX: u64 = 256 << 20;
+
+/// Files that hold the same rows.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Compaction {
+    pub(super) inputs: Vec<FileEntry>,
+    /// Fewer than the inputs, and at least one.
+    pub(super) outputs: Vec<FileEntry>,
+}
+
+/// A file that has records, in one version of its table.
+#[derive(Clone)]
+struct IndexedFile<'a> {
+    table: &'a Table,
+    entry: &'a FileEntry,
+    blocks: Range<usize>,
+    /// What a compaction preserves: the rows, or for text the bytes after the header.
+    size: u64,
+    is_lost: bool,
+}
+
+struct Search<'a> {
+    previous: &'a Table,
+    table: &'a Table,
+    /// The files of both versions, in order. An input may be gone already, or be as new as its output.
+    files: Vec<IndexedFile<'a>>,
+    /// For each file that can be read, its first block in `table`.
+    first_blocks: HashMap<&'a FileEntry, usize>,
+}
+
+/// The compactions whose outputs `table` has gained since `previous`, and some of whose inputs it has too.
+pub(super) fn find(previous: &Table, table: &Table) -> Result<Vec<Compaction>, Failure> {
+    let (mut files, mut new) = (files_of(previous), files_of(table));
+    let first_blocks = new.iter().filter(|file| !file.is_lost).map(|file| (file.entry, file.blocks.start)).collect();
+    let known = HashSet::<_>::from_iter(files.iter().map(|file| file.entry));
+    new.retain(|file| !known.contains(file.entry));
+    files.extend(new.iter().cloned());
+    files.sort_by(|a, b| natural_order(&a.entry.path, &b.entry.path));
+    let search = Search { previous, table, files, first_blocks };
+
+    let alone = in_parallel(&new, |file| search.compaction_into(std::slice::from_ref(file)))?;
+    let mut by_partition = BTreeMap::<_, Vec<_>>::new();
+    for (file, _) in new.iter().zip(&alone).filter(|(_, found)| found.is_none()) {
+        by_partition.entry(partitions::folder_of(&file.entry.path)).or_default().push(file.clone());
+    }
+    let groups = Vec::from_iter(by_partition.into_values().filter(|files| files.len() > 1));
+    let together = in_parallel(&groups, |files| search.compaction_into(files))?;
+    Ok(alone.into_iter().chain(together).flatten().collect())
+}
+
+fn files_of(table: &Table) -> Vec<IndexedFile<'_>> {
+    let (layout, mut files, mut start) = (&table.index.layout, Vec::new(), 0);
+    for blocks in layout.blocks.chunk_by(|a, b| a.file == b.file) {
+        let file = blocks[0].file;
+        let header_bytes = if layout.format == Format::Parquet { 0 } else { layout.dialects.of(file).header_bytes };
+        files.push(IndexedFile {
+            table,
+            entry: &layout.files[file as usize],
+            blocks: start..start + blocks.len(),
+            size: blocks.iter().map(|block| block.weight).sum::<u64>().saturating_sub(header_bytes),
+            is_lost: layout.refresh_info.is_lost(file),
+        });
+        start += blocks.len();
+    }
+    files.retain(|file| file.size > 0);
+    files
+}
+
+impl Search<'_> {
+    fn compaction_into(&self, outputs: &[IndexedFile]) -> Result<Option<Compaction>, Failure> {
+        let size: u64 = outputs.iter().map(|file| file.size).sum();
+        let partition = partitions::folder_of(&outputs[0].entry.path);
+        let mut candidates =
+            Vec::from_iter(self.files.iter().filter(|file| file.size < size && file.entry.path.starts_with(partition)));
+        let is_output = HashSet::<_>::from_iter(outputs.iter().map(|file| ptr::from_ref(file.entry)));
+        for version in [self.previous, self.table] {
+            self.keep_within_bounds(&mut candidates, version, outputs);
+        }
+        candidates.retain(|file| !is_output.contains(&ptr::from_ref(file.entry)));
+        let mut runs = runs_of_size(&candidates, size);
+        runs.retain(|run| run.len() > outputs.len() && run.iter().any(|it| self.first_blocks.contains_key(it.entry)));
+        let is_too_large = self.table.format() == Format::Parquet && size > READ_ROWS_MAX;
+        let inputs = match runs.first() {
+            None => None,
+            Some(&run) if is_too_large => Some(run),
+            Some(_) => match self.first_copied(&runs, outputs, size) {
+                Err(failure) if failure.is_retryable() || failure.may_be_of_changed_source() => return Err(failure),
+                // A file that cannot be decoded fails the queries that read it, so its rows cannot count twice.
+                outcome => outcome.unwrap_or(None),
+            },
+        };
+        Ok(inputs.map(|inputs| Compaction {
+            inputs: inputs.iter().map(|file| file.entry.clone()).collect(),
+            outputs: outputs.iter().map(|file| file.entry.clone()).collect(),
+        }))
+    }
+
+    /// Drops the candidates of one `version` that are known to have a value outside the outputs' range, in any column.
+    fn keep_within_bounds(&self, candidates: &mut Vec<&IndexedFile>, version: &Table, outputs: &[IndexedFile]) {
+        let output_blocks = || outputs.iter().flat_map(|file| file.blocks.clone());
+        for (column, field) in self.table.schema().fields().iter().enumerate() {
+            let Some((old_column, _)) = find_field(version.schema().fields(), field.name()) else { continue };
+            let (new, old) = (self.table.statistics(column), version.statistics(old_column));
+            for (side, descending) in [(0, false), (1, true)] {
+                // In this order the outermost bound comes first, and an unknown one before that.
+                let order = SortOptions { descending, nulls_first: true };
+                let (new, old) = (&new.loose_bounds[side], &old.loose_bounds[side]);
+                let (Ok(among_new), Ok(with_old)) =
+                    (make_comparator(new, new, order), make_comparator(new, old, order))
+                else {
+                    continue;
+                };
+                let Some(outermost) = output_blocks().min_by(|&a, &b| among_new(a, b)) else { continue };
+                candidates.retain(|it| {
+                    !ptr::eq(it.table, version)
+                        || it.blocks.clone().all(|block| old.is_null(block) || with_old(outermost, block).is_le())
+                });
+            }
+        }
+    }
+
+    /// The first of `runs` in which each file that is still there starts with a block of rows that the outputs have.
+    fn first_copied<'r, 'f>(
+        &self,
+        runs: &[&'r [&'f IndexedFile<'f>]],
+        outputs: &[IndexedFile],
+        size: u64,
+    ) -> Result<Option<&'r [&'f IndexedFile<'f>]>, Failure> {
+        // A compaction may merge partitions, as of hours into their day.
+        let (fields, path) = (self.table.schema().fields(), &runs[0][0].entry.path);
+        let columns =
+            Vec::from_iter((0..fields.len()).filter(|&column| !partitions::sets(path, fields[column].name())));
+        let hashes = |block: usize| row_hashes(self.table, block as BlockId, &columns, size.div_ceil(KEPT_HASHES));
+        let blocks = Vec::from_iter(outputs.iter().flat_map(|file| file.blocks.clone()));
+        let mut copies = HashMap::<u64, u64>::new();
+        for hash in in_parallel(&blocks, |&block| hashes(block))?.into_iter().flatten() {
+            *copies.entry(hash).or_default() += 1;
+        }
+        'runs: for &run in runs {
+            let mut unmatched = HashMap::new();
+            for &block in run.iter().filter_map(|file| self.first_blocks.get(file.entry)) {
+                for hash in hashes(block)? {
+                    match unmatched.entry(hash).or_insert_with(|| copies.get(&hash).copied().unwrap_or(0)) {
+                        0 => continue 'runs,
+                        count => *count -= 1,
+                    }
+                }
+            }
+            return Ok(Some(run));
+        }
+        Ok(None)
+    }
+}
+
+/// The runs of neighbouring `files` whose sizes add up to `size`.
+fn runs_of_size<'r, 'f>(files: &'r [&'f IndexedFile<'f>], size: u64) -> Vec<&'r [&'f IndexedFile<'f>]> {
+    let (mut runs, mut start, mut sum) = (Vec::new(), 0, 0);
+    for (last, file) in files.iter().enumerate() {
+        sum += file.size;
+        while sum > size {
+            sum -= files[start].size;
+            start += 1;
+        }
+        runs.extend((sum == size).then(|| &files[start..=last]));
+    }
+    runs
+}
+
+/// The hashes of a block's rows that are multiples of `one_in`, so that both sides of a compaction keep the same rows.
+fn row_hashes(table: &Table, block: BlockId, columns: &[usize], one_in: u64) -> Result<Vec<u64>, Failure> {
+    let failure = |error: ArrowError| Failure::Permanent(format!("cannot compare rows: {error}"));
+    let types = Vec::from_iter(columns.iter().map(|&column| table.schema().field(column).data_type()));
+    let converter = RowConverter::new(types.iter().map(|&it| SortField::new(it.clone())).collect()).map_err(failure)?;
+    let mut hashes = Vec::new();
+    for batch in table.batches(block, columns)? {
+        let plain =
+            batch?.columns().iter().zip(&types).map(|(values, to)| cast(values, to)).collect::<Result<Vec<_>, _>>();
+        let rows = plain.and_then(|plain| converter.convert_columns(&plain)).map_err(failure)?;
+        hashes.extend(rows.iter().map(|row| xxh3_64(row.data())).filter(|hash| hash.is_multiple_of(one_in)));
+    }
+    Ok(hashes)
+}

@@ -1,0 +1,304 @@
+//! A plain folder, or one file, as a snapshot source.
+//!
+//! A folder has no commits, so each state that a writer passes through must be recognised:
+//!
+//! | A file is | The table |
+//! | --- | --- |
+//! | new, or overwritten | takes it in |
+//! | still being written | leaves it for later |
+//! | a compaction of files that are still there | has either it or them, and never both |
+//! | gone | drops it if removals are accepted, and otherwise keeps it as *lost*, which no job can read |
+
+use std::collections::HashSet;
+
+use arrow::datatypes::DataType;
+use async_trait::async_trait;
+use firstlight_model::Failure;
+use firstlight_model::api::TableDefinition;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::compaction::{self, Compaction};
+use super::unfinished::is_unfinished;
+use super::{Occasion, Snapshot, SnapshotSource, SourceState};
+use crate::objects::Address;
+use crate::tables::column_names::find_field;
+use crate::tables::files::{FileEntry, Folder};
+use crate::tables::index::Index;
+use crate::tables::inspection::{BlockSizes, in_parallel};
+use crate::tables::names::is_known_not_to_be_data;
+use crate::tables::refresh::with_lost_files;
+use crate::tables::{Table, build, indexing_threads};
+
+/// So many files take one request to list in S3, and a few milliseconds on a disk.
+const CHEAP_FILES_MAX: usize = 1000;
+/// HDFS takes a request for each folder.
+const CHEAP_HDFS_FOLDERS_MAX: usize = 32;
+
+/// How often a folder that changes while it is listed or indexed is listed again.
+const LISTINGS_MAX: usize = 8;
+
+pub(super) struct FolderSource {
+    definition: TableDefinition,
+    /// `None` on a disk.
+    address: Option<Address>,
+}
+
+/// What a snapshot makes of a listing.
+#[derive(Default)]
+struct Selection {
+    /// The listed files that the table is to have, in order.
+    taken: Vec<FileEntry>,
+    /// The previous version's files that the table is to keep, although they cannot be read.
+    lost: Vec<FileEntry>,
+    unfinished: Vec<FileEntry>,
+    /// The listed files whose rows the table has from the other side of a compaction.
+    duplicates: Vec<FileEntry>,
+    compactions: Vec<Compaction>,
+}
+
+/// One listing, and the version that it is compared with.
+struct Comparison<'a> {
+    definition: &'a TableDefinition,
+    folder: &'a Folder,
+    listed: &'a [FileEntry],
+    previous: Option<&'a Table>,
+    occasion: Occasion,
+}
+
+#[async_trait]
+impl SnapshotSource for FolderSource {
+    async fn poll(&self) -> Result<SourceState, Failure> {
+        Ok(state_of(&Folder::list_few(self.definition.path.clone()).await?))
+    }
+
+    fn snapshot(&self, previous: Option<&Table>, occasion: Occasion) -> Result<Snapshot, Failure> {
+        let definition = &self.definition;
+        let previous = previous.filter(|previous| previous.definition().path == definition.path);
+        indexing_threads(definition)?.install(|| {
+            let (mut folder, mut listed) = self.list_consistently(previous)?;
+            let mut listings = 1;
+            loop {
+                let comparison = Comparison { definition, folder: &folder, listed: &listed, previous, occasion };
+                let failure = match comparison.index() {
+                    Ok((table, selection)) => {
+                        return Ok(Snapshot {
+                            table,
+                            state: selection.unfinished.is_empty().then(|| state_of(&listed)),
+                            is_cheap_to_poll: self.is_cheap_to_list(&listed),
+                            warnings: selection.warnings(&folder),
+                        });
+                    }
+                    Err(failure) if failure.is_retryable() || listings == LISTINGS_MAX => return Err(failure),
+                    Err(failure) => failure,
+                };
+                // The failure stands unless the folder has changed meanwhile, which may be its cause.
+                let failed_state = state_of(&listed);
+                (folder, listed) = self.list_consistently(previous)?;
+                listings += 1;
+                if state_of(&listed) == failed_state {
+                    return Err(failure);
+                }
+            }
+        })
+    }
+
+    fn is_remote(&self) -> bool {
+        self.address.is_some()
+    }
+
+    fn is_away(&self) -> bool {
+        self.address.as_ref().is_some_and(Address::is_away)
+    }
+}
+
+impl FolderSource {
+    pub(super) fn new(definition: TableDefinition) -> Result<FolderSource, Failure> {
+        Ok(FolderSource { address: Address::parse(&definition.path)?, definition })
+    }
+
+    /// A listing is not atomic. It can pass a compaction's output just before that is written, and reach the inputs just
+    /// after they are deleted. So a listing is believed only if what it lacks was already gone before it began.
+    fn list_consistently(&self, previous: Option<&Table>) -> Result<(Folder, Vec<FileEntry>), Failure> {
+        let mut expected = Vec::from_iter(previous.into_iter().flat_map(|previous| readable_files(&previous.index)));
+        for _ in 1..LISTINGS_MAX {
+            let (folder, listed) = Folder::list(&self.definition.path)?;
+            let (paths, count) = (paths_of(&listed), expected.len());
+            expected.retain(|file| paths.contains(file.path.as_str()));
+            if expected.len() == count {
+                return Ok((folder, listed));
+            }
+        }
+        // A long deletion is under way. Waiting for its end would keep new files out.
+        Folder::list(&self.definition.path)
+    }
+
+    fn is_cheap_to_list(&self, listed: &[FileEntry]) -> bool {
+        let folders = || listed.iter().filter_map(|file| Some(file.path.rsplit_once('/')?.0)).collect::<HashSet<_>>();
+        listed.len() <= CHEAP_FILES_MAX
+            && !(self.address.as_ref().is_some_and(Address::has_folders) && folders().len() > CHEAP_HDFS_FOLDERS_MAX)
+    }
+}
+
+impl Comparison<'_> {
+    fn index(&self) -> Result<(Table, Selection), Failure> {
+        let unfinished = self.unfinished_files()?;
+        let known = self.previous.map_or(&[][..], |previous| &previous.index.layout.refresh_info.compactions);
+        let mut selection = self.select(&unfinished, known);
+        let reusable = self.previous.filter(|it| it.definition() == self.definition && !it.is_outdated());
+        if let Some(unchanged) =
+            reusable.filter(|it| self.occasion != Occasion::Add && selection.is_indexed_by(&it.index))
+        {
+            return Ok((unchanged.clone(), selection));
+        }
+        let mut table = self.build(reusable, &selection)?;
+        let Some(previous) = self.previous else { return Ok((table, selection)) };
+        // Only an index of the new files can show that they are compactions.
+        let found = compaction::find(previous, &table)?;
+        if !found.is_empty() {
+            selection = self.select(&unfinished, &[known, &found].concat());
+            table = self.build(reusable, &selection)?;
+        }
+        if self.occasion != Occasion::Add && !previous.is_outdated() {
+            refuse_decay_to_text(previous, &table)?;
+        }
+        Ok((table, selection))
+    }
+
+    fn previous_files(&self) -> &[FileEntry] {
+        self.previous.map_or(&[], |previous| &previous.index.layout.files)
+    }
+
+    fn unfinished_files(&self) -> Result<Vec<FileEntry>, Failure> {
+        let (indexed, paths) = (HashSet::<_>::from_iter(self.previous_files()), paths_of(self.previous_files()));
+        // Whoever adds a table is told at once if a file that it had, or that it starts with, is cut short.
+        let is_asked_for = |file: &FileEntry| self.occasion == Occasion::Add && paths.contains(file.path.as_str());
+        let may_be_cut_short = self.previous.is_some();
+        let new = self.listed.iter().filter(|file| !indexed.contains(file) && !is_known_not_to_be_data(&file.path));
+        let new = Vec::from_iter(new.filter(|file| !is_asked_for(file)));
+        let found =
+            in_parallel(&new, |&file| Ok(is_unfinished(self.folder, file, may_be_cut_short)?.then(|| file.clone())))?;
+        let unfinished = Vec::from_iter(found.into_iter().flatten());
+        // A program may add a file that it has flushed and not closed. A table of nothing would be no use to it.
+        let is_all = || self.listed.iter().filter(|file| has_data(file)).all(|file| unfinished.contains(file));
+        Ok(if self.occasion == Occasion::Add && is_all() { Vec::new() } else { unfinished })
+    }
+
+    fn select(&self, unfinished: &[FileEntry], compactions: &[Compaction]) -> Selection {
+        let (listed, indexed) = (HashSet::<_>::from_iter(self.listed), HashSet::<_>::from_iter(self.previous_files()));
+        let mut selection = Selection { unfinished: unfinished.to_vec(), ..Selection::default() };
+        for compaction @ Compaction { inputs, outputs } in compactions {
+            let remaining = Vec::from_iter(inputs.iter().filter(|file| listed.contains(file)).cloned());
+            if remaining.is_empty() || !outputs.iter().all(|file| listed.contains(file)) {
+                continue;
+            }
+            // The deletion of the first input is the compaction's commit.
+            let is_committed =
+                indexed.contains(&outputs[0]) || remaining.len() < inputs.len() && self.occasion.accepts_removals();
+            selection.duplicates.extend(if is_committed { remaining } else { outputs.clone() });
+            selection.compactions.push(compaction.clone());
+        }
+        let left_out = HashSet::<_>::from_iter(unfinished.iter().chain(&selection.duplicates));
+        let mut taken = Vec::from_iter(self.listed.iter().filter(|file| !left_out.contains(file)).cloned());
+
+        let (taken_paths, rewritten_paths) = (paths_of(taken.iter().filter(|it| has_data(it))), paths_of(unfinished));
+        let is_lost = |file: &&FileEntry| {
+            let is_missing = has_data(file) && !listed.contains(file) && !taken_paths.contains(file.path.as_str());
+            is_missing && (!self.occasion.accepts_removals() || rewritten_paths.contains(file.path.as_str()))
+        };
+        let lost = Vec::from_iter(self.previous_files().iter().filter(is_lost).cloned());
+        // A file that has been emptied is as lost as one that has been deleted.
+        let lost_paths = paths_of(&lost);
+        taken.retain(|file| !lost_paths.contains(file.path.as_str()));
+        Selection { taken, lost, ..selection }
+    }
+
+    fn build(&self, reusable: Option<&Table>, selection: &Selection) -> Result<Table, Failure> {
+        let mut index = match self.previous.filter(|_| self.occasion != Occasion::Add) {
+            // A table whose files have all gone keeps its columns.
+            Some(previous) if !selection.taken.iter().any(has_data) => {
+                let mut index = build::without_rows((**previous.schema()).clone());
+                index.layout.definition = self.definition.clone();
+                index.layout.format = previous.format();
+                index.layout.folder = self.folder.clone();
+                index
+            }
+            _ => {
+                let listing = (self.folder.clone(), selection.taken.clone());
+                build::index(reusable.map(|it| &*it.index), self.definition, listing, None, BlockSizes::USUAL)?
+            }
+        };
+        if let Some(previous) = self.previous.filter(|_| !selection.lost.is_empty()) {
+            index = with_lost_files(index, &previous.index, &selection.lost)?;
+        }
+        index.layout.refresh_info.compactions = selection.compactions.clone();
+        Table::from_bytes(&index.encode()?)
+    }
+}
+
+impl Selection {
+    fn is_indexed_by(&self, index: &Index) -> bool {
+        let info = &index.layout.refresh_info;
+        self.taken.iter().filter(|file| has_data(file)).eq(readable_files(index))
+            && self.lost.len() == info.lost_files.len()
+            && self.compactions == info.compactions
+    }
+
+    fn warnings(&self, folder: &Folder) -> Vec<String> {
+        let warning =
+            |files: &[FileEntry], why| Some(format!("{} left out for now, as {why}.", subject(folder, files.iter())?));
+        let duplicate = "one side of a compaction: the table has the same rows in other files. To count both, add the \
+            table again with --reset";
+        [warning(&self.unfinished, "still being written"), warning(&self.duplicates, duplicate)]
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+}
+
+/// One stray value in a new file would have every query compare a column's numbers or dates as text.
+fn refuse_decay_to_text(previous: &Table, table: &Table) -> Result<(), Failure> {
+    let decayed = previous.schema().fields().iter().find(|field| {
+        let now = find_field(table.schema().fields(), field.name()).map(|(_, now)| now.data_type());
+        !field.data_type().is_string() && !field.data_type().is_null() && now.is_some_and(DataType::is_string)
+    });
+    let (known, layout) = (HashSet::<_>::from_iter(&previous.index.layout.files), &table.index.layout);
+    match decayed.zip(subject(&layout.folder, layout.files.iter().filter(|file| !known.contains(file)))) {
+        Some((field, new_files)) => Err(Failure::Permanent(format!(
+            "{new_files} new, and the column {} would now be text: mend the values, or run `firstlight table add` \
+             again, which accepts that, and can set the type with --schema",
+            field.name()
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Starts a sentence about some files, if there are any.
+fn subject<'a>(folder: &Folder, mut files: impl Iterator<Item = &'a FileEntry>) -> Option<String> {
+    let first = folder.path_of(files.next()?);
+    Some(match files.count() {
+        0 => format!("{} is", first.display()),
+        others => format!("{} and {others} more are", first.display()),
+    })
+}
+
+fn has_data(file: &FileEntry) -> bool {
+    file.size_bytes > 0 && !is_known_not_to_be_data(&file.path)
+}
+
+/// The files of an index that have data and are not lost, in order.
+fn readable_files(index: &Index) -> impl Iterator<Item = &FileEntry> {
+    let files = index.layout.files.iter().zip(0..);
+    files.filter(|&(file, place)| has_data(file) && !index.layout.refresh_info.is_lost(place)).map(|(file, _)| file)
+}
+
+fn paths_of<'a>(files: impl IntoIterator<Item = &'a FileEntry>) -> HashSet<&'a str> {
+    files.into_iter().map(|file| file.path.as_str()).collect()
+}
+
+/// A digest of a listing, in any order.
+fn state_of(listed: &[FileEntry]) -> SourceState {
+    let digest = |file: &FileEntry| {
+        xxh3_128(&[file.path.as_bytes(), &file.size_bytes.to_le_bytes(), &file.fingerprint.to_le_bytes()].concat())
+    };
+    SourceState(listed.iter().filter(|file| has_data(file)).map(digest).fold(0, u128::wrapping_add))
+}

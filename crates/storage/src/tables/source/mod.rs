@@ -1,0 +1,96 @@
+//! Snapshot sources: whatever says which files a table has now. A plain folder is one, and a transaction log is another.
+//!
+//! Invariant: a snapshot accounts for every file of its source. Each is in the table, or is named by a warning, or else
+//! the snapshot fails.
+
+mod compaction;
+mod folder;
+mod unfinished;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use firstlight_model::api::TableDefinition;
+use firstlight_model::{BlockId, Failure};
+use serde::{Deserialize, Serialize};
+
+pub(super) use self::compaction::Compaction;
+use self::folder::FolderSource;
+use super::Table;
+
+/// Where a table's versions come from.
+#[async_trait]
+pub trait SnapshotSource: Send + Sync {
+    /// Names the source's present state, without reading any data file.
+    async fn poll(&self) -> Result<SourceState, Failure>;
+
+    /// Indexes the source as it is now, with what can be reused of the `previous` version. Blocks the calling thread.
+    fn snapshot(&self, previous: Option<&Table>, occasion: Occasion) -> Result<Snapshot, Failure>;
+
+    /// Whether the source is in an object store, which may stop answering.
+    fn is_remote(&self) -> bool;
+
+    /// Whether that store is known not to answer.
+    fn is_away(&self) -> bool;
+}
+
+/// The source that a definition names.
+pub fn source_of(definition: &TableDefinition) -> Result<Arc<dyn SnapshotSource>, Failure> {
+    Ok(Arc::new(FolderSource::new(definition.clone())?))
+}
+
+/// Differs between any two states of a source that would give different snapshots.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SourceState(u128);
+
+/// Why a snapshot is taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Occasion {
+    /// An administrator is adding the table, and so accepts that files are gone, or that columns have other types.
+    Add,
+    /// The cluster is checking the table, and nobody is looking.
+    Check {
+        /// See [`FollowOptions`](firstlight_model::api::FollowOptions).
+        follow_removals: bool,
+    },
+}
+
+impl Occasion {
+    fn accepts_removals(self) -> bool {
+        self != Occasion::Check { follow_removals: false }
+    }
+}
+
+/// A source at one moment.
+pub struct Snapshot {
+    /// The table. It has the previous version if nothing has changed.
+    pub table: Table,
+    /// The snapshot holds for as long as a poll gives this. `None` if time alone may change it.
+    pub state: Option<SourceState>,
+    /// Whether a poll is so quick that every query can wait for one.
+    pub is_cheap_to_poll: bool,
+    /// Names the source's files that the table leaves for later.
+    pub warnings: Vec<String>,
+}
+
+impl Table {
+    /// Whether an earlier release built the index, with guesses or statistics that must be made again before it answers.
+    pub fn is_outdated(&self) -> bool {
+        self.index.layout.is_outdated
+    }
+
+    /// Fails, naming the file, if any of these blocks is of a file that was already gone when this version was made.
+    pub fn refuse_lost(&self, blocks: Range<BlockId>) -> Result<(), Failure> {
+        let layout = &self.index.layout;
+        let blocks = &layout.blocks[..layout.blocks.len().min(blocks.end as usize)].get(blocks.start as usize..);
+        let (Some(first), Some(last)) = (blocks.and_then(<[_]>::first), blocks.and_then(<[_]>::last)) else {
+            return Ok(());
+        };
+        let lost = &layout.refresh_info.lost_files;
+        match lost.get(lost.partition_point(|&file| file < first.file)).filter(|&&file| file <= last.file) {
+            Some(&file) => Err(Failure::file_gone(layout.folder.path_of(&layout.files[file as usize]).display())),
+            None => Ok(()),
+        }
+    }
+}
