@@ -74,10 +74,10 @@ pub fn index(
         return Err(Failure::Permanent(format!("{path} has too many blocks: add its folders as separate tables")));
     }
     let statistics = in_parallel(&fields, |field| gather_statistics(field, format, &files, &inspected_files))?;
-    let refresh_info =
-        RefreshInfo { schema_ids, first_number: previous.map_or(0, |previous| previous.first_number(&files, &blocks)) };
+    let first_number = previous.map_or(0, |previous| previous.first_number(&files, &blocks));
+    let refresh_info = RefreshInfo { schema_ids, first_number, statistics_rules: parquet::STATISTICS_RULES };
     let definition = definition.clone();
-    let layout = Layout { definition, format, folder, files, dialects, blocks, refresh_info, is_outdated: false };
+    let layout = Layout { definition, format, folder, files, dialects, blocks, refresh_info, is_outdated: false, predates_csv_options: false };
     Ok(Index { layout, schema: Arc::new(Schema::new(fields)), statistics })
 }
 
@@ -93,6 +93,7 @@ pub fn without_rows(schema: Schema) -> Index {
         blocks: Vec::new(),
         refresh_info: RefreshInfo::default(),
         is_outdated: false,
+        predates_csv_options: false,
     };
     Index { layout, schema: Arc::new(schema), statistics }
 }

@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::dialect::{CsvSyntax, Dialect, Dialects};
 use super::files::{FileEntry, Folder};
+use super::parquet::STATISTICS_RULES;
 use super::{ColumnStatistics, Format};
 
 const MAGIC: &[u8] = b"FLTABLE";
@@ -45,9 +46,20 @@ pub struct Layout {
     pub dialects: Dialects,
     pub blocks: Vec<Block>,
     pub refresh_info: RefreshInfo,
-    /// Whether the index is of the previous version, whose guesses about the files a refresh must not reuse.
+    /// Whether an earlier release judged the files in a way that must not be relied on, so they are inspected again.
     #[serde(skip)]
     pub is_outdated: bool,
+    /// Whether the index is of the previous version.
+    #[serde(skip)]
+    pub predates_csv_options: bool,
+}
+
+impl Layout {
+    /// Whether the index may hold statistics of users' Parquet files that today's rules would drop.
+    fn has_unchecked_statistics(&self) -> bool {
+        let has_users_files = !self.folder.is_managed() && !self.files.is_empty();
+        self.format == Format::Parquet && has_users_files && self.refresh_info.statistics_rules < STATISTICS_RULES
+    }
 }
 
 /// A [`Layout`] as the previous version stored it, with no options for CSV.
@@ -74,7 +86,7 @@ impl From<PreviousLayout> for Layout {
             Dialect { csv, header_bytes, columns }
         });
         let dialects = dialects.collect();
-        Layout { definition, format, folder, files, dialects, blocks, refresh_info, is_outdated: true }
+        Layout { definition, format, folder, files, dialects, blocks, refresh_info, is_outdated: true, predates_csv_options: true }
     }
 }
 
@@ -85,6 +97,9 @@ pub struct RefreshInfo {
     pub schema_ids: Vec<u32>,
     /// See [`Table::first_number`](super::Table::first_number).
     pub first_number: i64,
+    /// The [`STATISTICS_RULES`] under which the index was built.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub statistics_rules: u32,
 }
 
 /// A range of one file: rows within one Parquet row group, or bytes of text that hold whole records.
@@ -156,6 +171,7 @@ impl Index {
             let null_counts = nulls.as_primitive().clone();
             ColumnStatistics::new([min.clone(), max.clone()], may_hide_values.as_boolean(), null_counts)
         });
+        let layout = Layout { is_outdated: layout.is_outdated || layout.has_unchecked_statistics(), ..layout };
         Ok(Index { layout, schema: Arc::new(schema), statistics: statistics.collect::<Result<_, _>>()? })
     }
 }

@@ -86,6 +86,7 @@ impl Table {
             blocks,
             refresh_info: Default::default(),
             is_outdated: false,
+            predates_csv_options: false,
         };
         let index = Index { layout, schema: first.schema.clone(), statistics };
         let encoded = snapshot.map_or_else(|| index.encode().map(Bytes::from), Ok)?;

@@ -13,6 +13,7 @@ mod nesting;
 mod ranges;
 mod rle;
 mod row_bytes;
+mod writers;
 
 use std::io::BufReader;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -27,6 +28,7 @@ pub use self::footer::limit_cached_footers;
 pub use self::inspect::inspect;
 pub use self::ranges::ranges;
 pub use self::row_bytes::batch_rows_max;
+pub use self::writers::STATISTICS_RULES;
 use super::files::{FileStream, OpenFile};
 
 /// Enough for a page header, which is all that the `parquet` crate reads as a stream.

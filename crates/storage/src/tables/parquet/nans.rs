@@ -17,6 +17,7 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use parquet::file::statistics::Statistics;
 use rayon::prelude::*;
 
+use super::writers::Writer;
 use super::{bounds, footer, guarded};
 use crate::tables::decoder::BATCH_ROWS;
 use crate::tables::files::OpenFile;
@@ -92,7 +93,7 @@ pub fn find(
     budget: &ReadBudget,
 ) -> Nans {
     let chunk_at = |&(group, leaf): &(usize, usize)| metadata.row_group(group).column(leaf);
-    let bounds_rule_out_nan = gives_no_bounds_beside_nan(metadata.file_metadata().created_by().unwrap_or_default());
+    let bounds_rule_out_nan = Writer::parse(metadata.file_metadata().created_by()).gives_no_bounds_beside_nan();
     let (mut nans, mut uncounted) = (Nans::new(), Vec::new());
     for leaf in footer::flat_leaves(metadata).into_iter().flatten() {
         for place in (0..metadata.num_row_groups()).map(|group| (group, leaf)) {
@@ -121,13 +122,6 @@ pub fn find(
     };
     nans.par_extend(uncounted.into_par_iter().filter_map(|place| Some((place, holds_nan(chunk_at(&place))?))));
     nans
-}
-
-/// Whether this writer leaves out the bounds of a chunk that holds a NaN, as DuckDB has done since 1.3.
-fn gives_no_bounds_beside_nan(created_by: &str) -> bool {
-    let version = created_by.strip_prefix("DuckDB version v").unwrap_or_default();
-    let mut numbers = version.split('.').map(|number| number.parse::<u32>().ok());
-    (numbers.next().flatten(), numbers.next().flatten()) >= (Some(1), Some(3))
 }
 
 /// `None` if the chunk cannot be read, or not by the deadline.

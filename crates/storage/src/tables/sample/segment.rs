@@ -177,7 +177,7 @@ impl Table {
         let described = (path, schema, skip_bad_records, &layout.folder.path, layout.format, columns);
         let mut described = postcard::to_stdvec(&described).map_err(unreadable)?;
         // The samples of streams, and of tables that the previous release indexed, must keep their digests.
-        if !layout.folder.is_managed() && !layout.is_outdated {
+        if !layout.folder.is_managed() && !layout.predates_csv_options {
             // A new file can change how the quotes of the others are read.
             let has_backslashes = layout.dialects.has_quoting(CsvQuoting::Backslash);
             described = postcard::to_extend(&(csv, has_backslashes), described).map_err(unreadable)?;
