@@ -77,7 +77,17 @@ pub fn index(
     let first_number = previous.map_or(0, |previous| previous.first_number(&files, &blocks));
     let refresh_info = RefreshInfo { schema_ids, first_number, statistics_rules: parquet::STATISTICS_RULES };
     let definition = definition.clone();
-    let layout = Layout { definition, format, folder, files, dialects, blocks, refresh_info, is_outdated: false, predates_csv_options: false };
+    let layout = Layout {
+        definition,
+        format,
+        folder,
+        files,
+        dialects,
+        blocks,
+        refresh_info,
+        is_outdated: false,
+        predates_csv_options: false,
+    };
     Ok(Index { layout, schema: Arc::new(Schema::new(fields)), statistics })
 }
 

@@ -86,7 +86,17 @@ impl From<PreviousLayout> for Layout {
             Dialect { csv, header_bytes, columns }
         });
         let dialects = dialects.collect();
-        Layout { definition, format, folder, files, dialects, blocks, refresh_info, is_outdated: true, predates_csv_options: true }
+        Layout {
+            definition,
+            format,
+            folder,
+            files,
+            dialects,
+            blocks,
+            refresh_info,
+            is_outdated: true,
+            predates_csv_options: true,
+        }
     }
 }
 

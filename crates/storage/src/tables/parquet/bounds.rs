@@ -37,7 +37,8 @@ pub fn statistics(
     let writer = Writer::parse(file.created_by());
     let null_counts = blocks.iter().map(|&(group, rows)| null_count(metadata.row_group(group), leaf, rows, &writer));
     let null_counts = null_counts.collect();
-    let unbounded = |null_counts| ColumnStatistics { null_counts, ..ColumnStatistics::unknown(field.data_type(), blocks.len()) };
+    let unbounded =
+        |null_counts| ColumnStatistics { null_counts, ..ColumnStatistics::unknown(field.data_type(), blocks.len()) };
     let is_trusted = |chunk| has_bounds(chunk, field, file.column_order(leaf)) && writer.has_true_bounds(chunk);
     let untrusted: BooleanArray = groups().map(|group| Some(!is_trusted(group.column(leaf)))).collect();
     if untrusted.false_count() == 0 {

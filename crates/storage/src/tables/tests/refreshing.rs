@@ -105,3 +105,16 @@ fn blocks_keep_their_numbers_as_a_window_of_files_rolls_on() {
     (1..6).for_each(|day| drop(write_day(&fixture, day)));
     assert_eq!(refreshed(&fixture, &table).first_number(), -2);
 }
+
+#[test]
+fn statistics_from_before_the_present_rules_are_outdated_and_never_reused() {
+    let fixture = Fixture::new();
+    write_day(&fixture, 5);
+    let mut index = Index::decode(&fixture.index().to_bytes()).unwrap();
+    assert!(!index.layout.is_outdated);
+    index.layout.refresh_info.statistics_rules = 0;
+    index.statistics[0] = ColumnStatistics::constant(&integers([-1]), [Some(3)].into_iter()).unwrap();
+    let old = Table::from_bytes(&index.encode().unwrap()).unwrap();
+    assert!(old.index.layout.is_outdated);
+    assert!(!refreshed(&fixture, &old).index.layout.is_outdated);
+}
