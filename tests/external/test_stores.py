@@ -307,6 +307,19 @@ def test_an_output_whose_claim_meets_a_copy_of_itself_is_published(s3, proxy, pr
         assert "_SUCCESS" in s3.list(f"{prefix}/out")
 
 
+def test_a_copy_that_is_confirmed_but_not_made_does_not_complete_an_output(s3, proxy, prefix, firstlight, tmp_path):
+    """S3 sends its 200 when a copy starts, and can then end the reply with neither a result nor an error."""
+    with cluster_in(f"{s3.url}/{prefix}", through(proxy, firstlight), tmp_path / "cluster") as cluster:
+        proxy.strikes, proxy.chances = re.compile(rb"PUT \S*/out/part-00000"), {"hollow": 1}
+        job = cluster.api.submit("SELECT 1 AS one", output=f"{s3.url}/{prefix}/out")
+        wait_until(lambda: proxy.outcomes["hollow"] >= 3 or "_SUCCESS" in s3.list(f"{prefix}/out"), "it is tried again")
+        assert s3.list(f"{prefix}/out") == ["_FIRSTLIGHT"]
+        proxy.chances = {}
+        final(list(cluster.api.watch(job)))
+        assert s3.list(f"{prefix}/out") == ["_FIRSTLIGHT", "_SUCCESS", "part-00000.parquet"]
+        assert pq.read_table(BytesIO(s3.read(f"{prefix}/out/part-00000.parquet"))).to_pylist() == [{"one": 1}]
+
+
 def test_a_refresh_reads_only_the_new_files(s3, proxy, prefix, firstlight, tmp_path):
     content = data.write_parquet(tmp_path / "a.parquet", data.select("SELECT 1 AS n"), 1).path.read_bytes()
 

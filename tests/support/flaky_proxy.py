@@ -15,6 +15,7 @@ REFUSALS = {
     fate: b"HTTP/1.1 %s\r\nContent-Length: 0\r\nConnection: close\r\n\r\n" % status
     for fate, status in {"fail": b"503 Slow Down", "conflict": b"409 Conflict", "forbidden": b"403 Forbidden"}.items()
 }
+REFUSALS["hollow"] = b'HTTP/1.1 200 OK\r\nConnection: close\r\n\r\n<?xml version="1.0" encoding="UTF-8"?>\n'
 
 
 @dataclass
@@ -28,8 +29,8 @@ class FlakyProxy:
     """The server's capacity. Requests are served in order of arrival, even those whose client has gone."""
     busy_until: float = 0
     chances: dict[str, float] = field(default_factory=dict)
-    """The probability of each fault: `fail` with 503, `conflict` with 409, `forbidden` with 403, `stall` for ever, or
-    be `cut` short."""
+    """The probability of each fault: `fail` with 503, `conflict` with 409, `forbidden` with 403, `stall` for ever, be
+    `cut` short, or get a `hollow` 200 for which nothing is done."""
     strikes: re.Pattern = re.compile(b"")
     """Faults hit only the requests whose start matches this pattern."""
     outcomes: Counter = field(default_factory=Counter)

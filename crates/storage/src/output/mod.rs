@@ -295,5 +295,10 @@ fn remove(folder: &Path) -> io::Result<()> {
 
 /// Some file systems have no hard links.
 fn link_or_copy(from: &Path, to: &Path) -> io::Result<()> {
-    fs::hard_link(from, to).or_else(|_| fs::copy(from, to).and_then(|_| File::open(to)?.sync_all()))
+    fs::hard_link(from, to).or_else(|_| {
+        // NFS can report an error for a link that it has made. Copying over that link would empty the part.
+        let mut copy = File::create_new(to)?;
+        io::copy(&mut File::open(from)?, &mut copy)?;
+        copy.sync_all()
+    })
 }

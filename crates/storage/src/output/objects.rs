@@ -1,7 +1,7 @@
 //! Commits output in an object store, which has no hard links, and may have no renames.
 //!
-//! Invariant: only the parts that a stored job state chose are ever put in the target, and `_SUCCESS` comes last. Every
-//! step is idempotent, and may be run by any node at any time.
+//! Invariant: only the parts that a stored job state chose are ever put in the target, and `_SUCCESS` is written only
+//! once each has been seen there. Every step is idempotent, and may be run by any node at any time.
 //!
 //! In place of an epoch's folder there is a manifest of its parts. On HDFS, publishing renames them into one folder,
 //! and that to the target. On S3, the target is first claimed with a conditional put, which only one job can win, and
@@ -171,12 +171,14 @@ pub(super) fn finished_output_around(target: &Address, place: &Address) -> Resul
     })
 }
 
-/// Moves or copies a staged file to its final name. Succeeds if that has already been done.
+/// Moves or copies a staged file to its final name, and succeeds just if it is then there. The store's reply does not
+/// decide: S3 can answer 200 to a copy that it never made, and a move fails if another node has made it already.
 async fn move_into_place(draft: &Address, part: &Address) -> Result<(), Failure> {
     let (store, failure) = (draft.store(), |error| part.failure("write", error));
-    let brought = match draft.head().await? {
+    let draft_bytes = draft.head().await?.map(|draft| draft.size);
+    let brought = match draft_bytes {
         _ if draft.has_folders() => store.rename(draft.key(), part.key()).await.map_err(failure),
-        Some(large) if large.size > COPY_BYTES_MAX => {
+        Some(bytes) if bytes > COPY_BYTES_MAX => {
             let gone = || Failure::Transient(format!("cannot write {part}: {draft} is gone"));
             let (mut pieces, mut sink) = (draft.read_whole().await?.ok_or_else(gone)?.into_stream(), part.sink());
             while let Some(piece) = pieces.try_next().await.map_err(failure)? {
@@ -186,7 +188,10 @@ async fn move_into_place(draft: &Address, part: &Address) -> Result<(), Failure>
         }
         _ => store.copy(draft.key(), part.key()).await.map_err(failure),
     };
-    if brought.is_err() && part.head().await?.is_some() { Ok(()) } else { brought }
+    match part.head().await? {
+        Some(found) if draft_bytes.is_none_or(|bytes| bytes == found.size) => Ok(()),
+        _ => brought.and(Err(Failure::Transient(format!("the store confirmed {part}, but does not hold it whole")))),
+    }
 }
 
 async fn put(object: &Address, bytes: Vec<u8>) -> Result<(), Failure> {

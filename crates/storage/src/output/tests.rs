@@ -87,3 +87,13 @@ fn a_node_that_sees_no_staging_folder_does_not_take_the_output_for_published() {
     assert_eq!(Output::new(&unmounted.path().join("out"), 7).publish(1), Ok(Publication::NotFound));
     assert_eq!([output.publish(1), output.publish(1)], [Ok(Publication::InPlace), Ok(Publication::InPlace)]);
 }
+
+#[test]
+fn a_link_that_was_made_despite_its_error_does_not_empty_the_part() {
+    let place = tempdir().unwrap();
+    let [draft, part] = ["draft", "part"].map(|name| place.path().join(name));
+    fs::write(&draft, "rows").unwrap();
+    fs::hard_link(&draft, &part).unwrap();
+    assert_eq!(link_or_copy(&draft, &part).unwrap_err().kind(), ErrorKind::AlreadyExists);
+    assert_eq!(contents(place.path()), ["draft=rows", "part=rows"]);
+}
