@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 #: A key and a value. Each is anything that JSON can hold, or a `Decimal`; a key's lists arrive as tuples.
+#: Equal keys, such as `0` and `0.0`, are one key.
 Pair = tuple[Any, Any]
 Function = Callable[..., Any]
 Marked = TypeVar("Marked", bound=Function)

@@ -5,12 +5,18 @@ number that ends in `E0`, which no float does. Dates, times and UUIDs are text, 
 """
 
 import json
+import re
 from datetime import date, time
 from decimal import Decimal
 from typing import Any
 from uuid import UUID
 
 _DECIMAL_ENDING = "E0"
+
+#: Matches within any key that has a whole float, a decimal or a boolean.
+_MAY_HAVE_EQUALS = re.compile(r"\.0\b|e\+|E0|true|false")
+#: A string, a boolean, a float or a decimal. Strings are matched so that nothing inside one is.
+_SCALAR = re.compile(r'"(?:[^"\\]|\\.)*"|true|false|-?\d+[.eE][\d.eE+-]*')
 
 
 class _HasDecimalError(Exception):
@@ -22,11 +28,18 @@ def encode_value(value: Any) -> str:
 
 
 def encode_key(key: Any) -> str:
-    """Equal keys must be equal text, so a decimal loses its trailing zeros, and a float's zero its sign."""
+    """Equal keys of one type are equal text, so a decimal loses its trailing zeros, and a float's zero its sign."""
     if type(key) is int:
         return str(key)
     text = _encode(key, is_key=True)
     return _encode(_decode_unsigned_zeros(text), is_key=True) if "-0.0" in text else text
+
+
+def grouping_key(text: str) -> str:
+    """The one text of all the encoded keys that Python finds equal, as it does `1`, `1.0`, `Decimal(1)` and `True`."""
+    if not _MAY_HAVE_EQUALS.search(text):
+        return text
+    return _SCALAR.sub(lambda scalar: _plainest(scalar[0]), text)
 
 
 def decode_value(text: str) -> Any:
@@ -40,6 +53,20 @@ def decode_key(text: str) -> Any:
         return tuple(map(frozen, key)) if isinstance(key, list) else key
 
     return frozen(_decode_any(text))
+
+
+def _plainest(scalar: str) -> str:
+    """A scalar as the integer that it equals, or else as the float, or else as it is."""
+    if scalar in ("false", "true"):
+        return str(int(scalar == "true"))
+    if scalar[0] == '"':
+        return scalar
+    number = float(scalar)
+    if not scalar.endswith(_DECIMAL_ENDING):
+        return str(int(number)) if number.is_integer() else scalar
+    if "." not in scalar:
+        return scalar.removesuffix(_DECIMAL_ENDING)
+    return repr(number) if Decimal(scalar) == number else scalar
 
 
 def _encode(value: Any, is_key: bool) -> str:

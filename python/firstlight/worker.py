@@ -4,6 +4,9 @@ A task's input is frames, each a little-endian 32-bit length and that many bytes
 whole lines, or Arrow streams; then an empty one. Its output is lines of a key, a tab and a value, as JSON, and then a
 blank line. Whatever the function prints goes to the job's log.
 
+The engine groups lines by their key's text, so a mapper or a combiner writes each key's `grouping_key`. If that is not
+the key's own spelling, one more line carries the spelling as its value. That line sorts before the key's real values.
+
 Usage: worker STEP ROLE INPUT, where ROLE is map, combine or reduce, and INPUT is lines, table or pairs.
 """
 
@@ -19,9 +22,12 @@ from pathlib import Path
 from typing import Any, BinaryIO, TextIO
 
 from firstlight.job import SCRIPT, STEPS, Function, Pair, counters, unwrapped
-from firstlight.pairs import decode_key, decode_value, encode_key, encode_value
+from firstlight.pairs import decode_key, decode_value, encode_key, encode_value, grouping_key
 
 BATCH_ROWS = 8192
+
+#: Starts a value that is a key's spelling. It sorts before every JSON value.
+SPELLING = "!"
 
 
 def main(step: str, role: str, kind: str) -> None:
@@ -36,7 +42,8 @@ def main(step: str, role: str, kind: str) -> None:
     function = pickle.loads(Path(STEPS).read_bytes())[int(step)][role]
     while variables := read_frame(stdin):
         os.environ.update(json.loads(variables))
-        write(stdout, apply(function, role, kind, iter(lambda: read_frame(stdin), b"")))
+        pairs = apply(function, role, kind, iter(lambda: read_frame(stdin), b""))
+        write(stdout, result_lines(pairs) if role == "reduce" else lines_to_group(pairs))
         for (group, name), amount in counters.items():
             names = f"{group.replace(',', ' ')},{name}".replace("\n", " ")
             # The function may have printed part of a line.
@@ -59,9 +66,24 @@ def apply(function: Function, role: str, kind: str, frames: Iterator[bytes]) -> 
     return chain.from_iterable(function(key, values) or () for key, values in groups_of(frames))
 
 
-def write(stdout: TextIO, pairs: Iterator[Pair]) -> None:
-    while text := "".join([f"{encode_key(key)}\t{encode_value(value)}\n" for key, value in islice(pairs, 256)]):
+def write(stdout: TextIO, lines: Iterator[str]) -> None:
+    while text := "".join(islice(lines, 256)):
         stdout.write(text)
+
+
+def result_lines(pairs: Iterator[Pair]) -> Iterator[str]:
+    return (f"{encode_key(key)}\t{encode_value(value)}\n" for key, value in pairs)
+
+
+def lines_to_group(pairs: Iterator[Pair]) -> Iterator[str]:
+    sent_spellings = set()
+    for key, value in pairs:
+        spelling = encode_key(key)
+        group = spelling if type(key) is str or type(key) is int else grouping_key(spelling)
+        if spelling != group and spelling not in sent_spellings:
+            sent_spellings.add(spelling)
+            yield f"{group}\t{SPELLING}{spelling}\n"
+        yield f"{group}\t{encode_value(value)}\n"
 
 
 def lines_of(frames: Iterator[bytes]) -> Iterator[str]:
@@ -78,9 +100,14 @@ def records_of(kind: str, frames: Iterator[bytes]) -> Iterable[Any]:
 
 
 def groups_of(frames: Iterator[bytes]) -> Iterator[tuple[Any, Iterator[Any]]]:
-    """Each key with its values, which are read only as they are asked for."""
+    """Each key with its values, which are read only as they are asked for. Of a key's spellings, the first is used."""
     for key, lines in groupby((line.split("\t") for line in lines_of(frames)), itemgetter(0)):
-        yield decode_key(key), map(decode_value, map(itemgetter(1), lines))
+        values = map(itemgetter(1), lines)
+        value = next(values)
+        spelling = value.removeprefix(SPELLING) if value.startswith(SPELLING) else key
+        while value.startswith(SPELLING):
+            value = next(values)
+        yield decode_key(spelling), map(decode_value, chain([value], values))
 
 
 def batches_of(role: str, kind: str, frames: Iterator[bytes]) -> Iterator[Any]:

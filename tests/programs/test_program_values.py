@@ -15,7 +15,6 @@ import pyarrow.parquet as pq
 import pytest
 
 import firstlight
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.files import (
     FIRSTLIGHT,
@@ -206,15 +205,44 @@ def test_a_node_does_not_delete_files_that_it_did_not_make(tmp_path):
     assert (home / "spills" / "oil.spill").exists()
 
 
-@pytest.mark.parametrize(
-    "zeros",
-    ["0.0 -0.0 numpy.float32(-0.0)", pytest.param("0 0.0 -0.0", marks=known_bug("programs-equal-keys-are-split"))],
-)
+@pytest.mark.parametrize("zeros", ["0.0 -0.0 numpy.float32(-0.0)", "0 0.0 -0.0"])
 def test_equal_numbers_are_one_key(tmp_path, monkeypatch, zeros):
     jobs, lines = module_of(tmp_path, monkeypatch, JOBS), folder_of(tmp_path / "in", {"a.txt": zeros})
     with firstlight.connect() as db:
         answer = db.run(firstlight.Job(map=jobs.zeros, reduce=jobs.total), lines)
     assert answer.pairs == [(0, 3), (("k", 0, -0.05), 3)]
+
+
+KEY_JOBS = """
+from decimal import Decimal
+def pair(line): yield eval(line)
+def each(key, values): return ((key, value) for value in values)
+def shown(key, values): yield repr(key), list(values)
+"""
+
+
+@pytest.mark.parametrize("has_combiner", [False, True], ids=["plain", "combined"])
+def test_equal_keys_arrive_in_one_fixed_spelling_with_their_values_in_order(tmp_path, monkeypatch, has_combiner):
+    spellings = {
+        "2.0": ["2", "Decimal(2)", "2.0"],
+        "3.0": ["3.0", "3"],
+        "4": ["4"],
+        "Decimal('5')": ["Decimal('5.00')", "5"],
+        "True": ["1", "True"],
+        "0.5": ["Decimal('0.5')", "0.5"],
+        "0.1": ["0.1"],
+        "Decimal('0.1')": ["Decimal('0.1')"],
+        "1e+19": ["10**19", "1e19"],
+        "10000000000000000001": ["10**19 + 1"],
+        "('1.0 true', 7.0)": ["('1.0 true', 7)", "('1.0 true', 7.0)"],
+        "('1 1', 7)": ["('1 1', 7)"],
+    }
+    files = {f"{at}.txt": "".join(f"{it[at]}, {at}\n" for it in spellings.values() if it[at:]) for at in range(3)}
+    jobs = module_of(tmp_path, monkeypatch, KEY_JOBS)
+    job = firstlight.Job(map=jobs.pair, combine=jobs.each if has_combiner else None, reduce=jobs.shown)
+    with firstlight.connect() as db:
+        answer = db.run(job, folder_of(tmp_path / "in", files))
+    assert sorted(answer.pairs) == sorted((key, list(range(len(it)))) for key, it in spellings.items())
 
 
 BATCH_JOBS = """
