@@ -150,6 +150,49 @@ def test_the_editor_completes_from_the_catalog_and_mistakes_are_explained(tab, c
     tab.wait_for("That token is wrong")
 
 
+@pytest.mark.parametrize("is_away", [False, True], ids=["open", "away"])
+def test_signing_out_signs_out_the_other_tabs(new_tab, cluster, is_away):
+    tab = new_tab()
+    tab.page.goto(cluster.api.url)
+    tab.page.get_by_role("checkbox").check()
+    tab.page.get_by_label("Token").fill(cluster.api.token)
+    tab.page.keyboard.press("Enter")
+    expect(tab.editor).to_be_visible()
+    other = tab.context.new_page()
+    other.goto(cluster.api.url)
+    expect(other.get_by_role("button", name="Sign out")).to_be_visible()
+    if is_away:
+        other.goto(f"{cluster.api.url}/healthz")
+    tab.press("Sign out")
+    if is_away:
+        wait_until(lambda: other.evaluate("localStorage.getItem('signed-out')"), "the browser has stored the sign-out")
+        other.go_back()
+    expect(other.get_by_label("Token")).to_be_visible()
+    assert "fl_" not in other.evaluate("JSON.stringify([localStorage, sessionStorage])")
+
+
+def test_a_download_hands_no_formula_to_a_spreadsheet(tab, cluster):
+    sql = """SELECT '=1+1' AS "=a", '+1' AS b, '-1' AS c, ' @A1' AS d, 'a=1' AS e, -1 AS f, -1.5::DECIMAL(3, 1) AS g"""
+    tab.run(sql)
+    tab.wait_until_exact()
+    saved = {"'=a": "'=1+1", "b": "'+1", "c": "'-1", "d": "' @A1", "e": "a=1", "f": "-1", "g": "-1.5"}
+    assert tab.download()[1] == [saved]
+    assert cluster.run("sql", sql, format="csv") == "=a,b,c,d,e,f,g\n=1+1,+1,-1, @A1,a=1,-1,-1.5\n"
+
+
+def test_a_downloaded_estimate_says_how_many_rows_it_lacks(tab, cluster):
+    tab.run(endless.SQL.replace("SELECT lane", "SELECT id AS coverage").replace("BY lane", "BY 1"))
+    tab.wait_for("only those are sorted and saved")
+    tab.press("Stop and keep")
+    *_, kept = cluster.api.watch(tab.job)
+    wait_until(lambda: tab.coverage == kept["coverage"], "the last estimate is shown")
+    _, records = tab.download()
+    assert len(records) == len(kept["rows"]) < kept["row_count"]
+    marks = {(float(record["coverage_"]), int(record["rows_omitted"])) for record in records}
+    assert marks == {(kept["coverage"], kept["row_count"] - len(records))}
+    assert "n" not in records[0]
+
+
 def test_a_new_query_stops_the_last_unless_it_was_shared(tab, cluster):
     jobs = []
     for is_shared in (True, False):

@@ -4,7 +4,7 @@
 
 import { effect, signal } from "@preact/signals";
 import { render } from "preact";
-import { holder, members, node, outage, signIn, signOut, storedToken } from "./api/cluster";
+import { followOtherTabs, holder, members, node, outage, signIn, signOutOfEveryTab, storedToken } from "./api/cluster";
 import { ClusterPage } from "./pages/Cluster";
 import { JobsPage } from "./pages/Jobs";
 import { QueryPage, watch } from "./pages/Query";
@@ -68,7 +68,7 @@ function App() {
         </span>
         <span title={holder.value.role}>{holder.value.user}</span>
         <button class="plain theme" aria-label="Light or dark" title="Light or dark" onClick={toggleTheme} />
-        <button class="plain" onClick={() => signOut()}>
+        <button class="plain" onClick={signOutOfEveryTab}>
           Sign out
         </button>
       </header>
@@ -92,6 +92,9 @@ function App() {
 
 document.documentElement.style.colorScheme = localStorage.getItem("theme") ?? "";
 addEventListener("hashchange", () => readAddress(null));
+addEventListener("storage", followOtherTabs);
+addEventListener("pageshow", followOtherTabs);
+followOtherTabs();
 readAddress(storedToken());
 effect(() => void (holder.value || watch(null)));
 render(<App />, document.body);

@@ -23,7 +23,7 @@ interface Props {
   onChoose?(place: number): void;
 }
 
-export function Grid({ sheet: { columns, lines, inexact, soFar }, sort, onSort, chosen, onChoose }: Props) {
+export function Grid({ sheet: { columns, lines, inexact, soFar, withheld }, sort, onSort, chosen, onChoose }: Props) {
   const [scrolledPx, setScrolledPx] = useState(0);
   const box = useRef<HTMLDivElement>(null);
   const count = Math.min(lines.length, ROWS_MAX);
@@ -96,6 +96,7 @@ export function Grid({ sheet: { columns, lines, inexact, soFar }, sort, onSort, 
                     column={column}
                     isInexact={inexact.has(column.name)}
                     isSoFar={soFar?.includes(column.name) ?? false}
+ isWithheld={withheld?.includes(column.name) ?? false}
                   />
                 ))}
               </tr>
@@ -116,9 +117,10 @@ interface CellProps {
   column: Column;
   isInexact: boolean;
   isSoFar: boolean;
+  isWithheld: boolean;
 }
 
-function Cell({ line, column, isInexact, isSoFar }: CellProps) {
+function Cell({ line, column, isInexact, isSoFar, isWithheld }: CellProps) {
   const value = line.row[column.name] ?? null;
   const kind = isNumeric(column) ? "number" : "";
   // Integers are as often years or ids as amounts, and those read badly with commas.
@@ -130,6 +132,7 @@ function Cell({ line, column, isInexact, isSoFar }: CellProps) {
         {plain}
       </td>
     );
+  if (isWithheld) return <td class={`${kind} inexact`} title="Withheld: see below">?</td>;
   if (isSoFar || !line.intervals)
     return (
       <td class={`${kind} inexact`}>

@@ -6,8 +6,9 @@ import { counted, grouped, percent, percentRoundedUp } from "../figures";
 import { Empty, Measures } from "../parts";
 import type { Watch } from "../watch";
 import { Bars, Convergence, lineLike } from "./charts";
+import { download, toCsv } from "./csv";
 import { Grid } from "./Grid";
-import { download, estimatedIn, nameOf, roles, type Sort, sorted, toCsv } from "./sheet";
+import { estimatedIn, nameOf, roles, type Sort, sorted } from "./sheet";
 
 export function Result({ watch, answer, columns }: { watch: Watch; answer: Answer; columns: Column[] }) {
   const [sort, setSort] = useState<Sort>(null);
@@ -16,7 +17,8 @@ export function Result({ watch, answer, columns }: { watch: Watch; answer: Answe
   const [history, isExact] = [watch.history.value, answer.type === "final"];
   const sheet = useMemo(() => {
     const lines = answer.rows.map((row, place) => ({ row, intervals: answer.intervals?.[place] ?? {} }));
-    return { columns, lines: sorted(lines, columns, sort), inexact: estimatedIn(answer), soFar: answer.so_far };
+    const { so_far: soFar, withheld } = answer;
+    return { columns, lines: sorted(lines, columns, sort), inexact: estimatedIn(answer), soFar, withheld };
   }, [answer, sort]);
   const { keys, measures } = useMemo(
     () => roles(columns, estimatedIn(history.findLast(({ type }) => type !== "final") ?? answer)),
@@ -56,7 +58,9 @@ export function Result({ watch, answer, columns }: { watch: Watch; answer: Answe
 
   function save() {
     const kind = isExact ? "exact" : `estimate-${percent(answer.coverage).replace(/[<%]/g, "")}-percent`;
-    download(`${watch.started.value!.job}-${kind}.csv`, toCsv(sheet, isExact ? undefined : answer.coverage));
+    const coverage = isExact ? undefined : answer.coverage;
+    const rows_omitted = answer.row_count - answer.rows.length || undefined;
+    download(`${watch.started.value!.job}-${kind}.csv`, toCsv(sheet, { coverage, rows_omitted }));
   }
 
   return (
@@ -127,13 +131,13 @@ function omissions({ skipped_records, warnings }: Answer) {
 }
 
 function notes(answer: Answer) {
-  const { type, rows, row_count, no_interval, so_far } = answer;
+  const { type, rows, row_count, no_interval, so_far, withheld } = answer;
   const count =
     rows.length < row_count
       ? `The first ${grouped(rows.length)} of ${counted(row_count, "row")}`
       : counted(row_count, "row");
   if (type === "final") return [`${count}.`, ...omissions(answer)];
-  const mark = (column: string) => (so_far?.includes(column) ? "Only so far" : "± ?");
+  const mark = (column: string) => withheld?.includes(column) ? "Withheld" : so_far?.includes(column) ? "Only so far" : "± ?";
   const reasons = Object.entries(no_interval ?? {}).map(([column, why]) => `${mark(column)} in ${column}: ${why}`);
   const partial = rows.length < row_count ? "; only those are sorted and saved" : "";
   return [

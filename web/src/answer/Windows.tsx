@@ -10,8 +10,9 @@ import { AMOUNTS, Chart } from "../Chart";
 import { counted, duration, grouped } from "../figures";
 import { Empty, Measures, Stat } from "../parts";
 import type { Watch } from "../watch";
+import { download, freeName, toCsv } from "./csv";
 import { Grid } from "./Grid";
-import { download, isNumeric, label, nameOf, type Sort, sorted, toCsv } from "./sheet";
+import { isNumeric, label, nameOf, type Sort, sorted } from "./sheet";
 
 const SERIES_MAX = 6;
 
@@ -42,13 +43,15 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
 
   function save() {
     const bounds = ["window_start", "window_end"].filter((name) => !columns.some((column) => column.name === name));
-    const lines = published.flatMap(({ start, end, rows, error }) =>
+    const omitted = freeName("rows_omitted", new Set(columns.map(({ name }) => name)));
+    const lines = published.flatMap(({ start, end, rows, row_count, error }) =>
       (error ? [{ window_error: error }] : rows).map((row) => ({
-        row: { window_start: start, window_end: end, ...row },
+        row: { window_start: start, window_end: end, [omitted]: row_count - rows.length, ...row },
       })),
     );
     const all = [...bounds.map((name) => ({ name, type: "TIMESTAMP" })), ...columns];
     if (failed.length > 0) all.push({ name: "window_error", type: "VARCHAR" });
+    if (published.some(({ rows, row_count }) => rows.length < row_count)) all.push({ name: omitted, type: "BIGINT" });
     download(`${watch.started.value!.job}-windows.csv`, toCsv({ columns: all, lines, inexact: new Set() }));
   }
 

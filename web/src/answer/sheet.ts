@@ -15,6 +15,8 @@ export interface Sheet {
   inexact: Set<string>;
   /** Those of them that are not estimates, but only values over the input read so far. */
   soFar?: string[];
+  /** Those of them that have no value yet, because it would mislead. */
+  withheld?: string[];
 }
 
 export const isInteger = (column: Column) => /^U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?( UNSIGNED)?$/i.test(column.type);
@@ -63,28 +65,4 @@ export function sorted(lines: Line[], columns: Column[], sort: Sort) {
     const [a, b] = [one.row[column.name] ?? null, other.row[column.name] ?? null];
     return a === null || b === null ? Number(a === null) - Number(b === null) : sign * compare(a, b);
   });
-}
-
-/** An estimate says so in the file too: it gains the ends of each interval, and its `coverage` in every row. */
-export function toCsv({ columns, lines, inexact, soFar }: Sheet, coverage?: number) {
-  const fields = columns.flatMap(({ name }): [string, (line: Line) => Value | undefined][] => {
-    if (coverage === undefined || !inexact.has(name)) return [[name, ({ row }) => row[name]]];
-    if (soFar?.includes(name)) return [[`${name}_so_far`, ({ row }) => row[name]]];
-    return [
-      [`${name}_estimate`, ({ row }) => row[name]],
-      [`${name}_low`, ({ intervals }) => intervals?.[name]?.[0]],
-      [`${name}_high`, ({ intervals }) => intervals?.[name]?.[1]],
-    ];
-  });
-  if (coverage !== undefined) fields.push(["coverage", () => coverage]);
-  const quoted = (value: Value | undefined) =>
-    value === "" || /[",\r\n]/.test(text(value)) ? `"${text(value).replaceAll('"', '""')}"` : text(value);
-  const records = [fields.map(([name]) => name), ...lines.map((line) => fields.map(([, of]) => of(line)))];
-  return records.map((record) => record.map(quoted).join(",") + "\r\n").join("");
-}
-
-export function download(name: string, csv: string) {
-  const href = URL.createObjectURL(new Blob([csv], { type: "text/csv" }));
-  Object.assign(document.createElement("a"), { href, download: name }).click();
-  URL.revokeObjectURL(href);
 }

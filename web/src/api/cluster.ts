@@ -27,6 +27,15 @@ let token = "";
 let session = new AbortController();
 const origins = new Set([location.origin]);
 
+/** It changes whenever the user signs out, in any tab. A tab's own token is good only while it stays the same. */
+const lastSignOut = () => localStorage.getItem("signed-out") ?? "";
+
+/** Signs this tab out if another has signed out since this one signed in. The tab may have been asleep or away. */
+export function followOtherTabs() {
+  const seen = sessionStorage.getItem("signed-out");
+  if (seen !== null && seen !== lastSignOut()) endSession();
+}
+
 export const storedToken = () => sessionStorage.getItem("token") ?? localStorage.getItem("token");
 
 /** Signs in, or sets `signedOutBecause`. Unless `remember` is set, the token is kept only as long as the tab. */
@@ -34,16 +43,18 @@ export async function signIn(candidate: string, remember = false) {
   session.abort();
   session = new AbortController();
   holder.value = null;
-  const { signal } = session;
+  const [{ signal }, signedOut] = [session, lastSignOut()];
   try {
     if (!/^[!-~]+$/.test(candidate)) throw new Refusal("That is not a token: it has spaces or unusual characters.");
     token = candidate;
     const [who] = await Promise.all([get<Holder>("me", signal), learnMembers(signal)]);
     if (who.role === "ingest")
       throw new Refusal("That token can only send records. Ask for one with the analyst role.");
+    if (signedOut !== lastSignOut()) return endSession();
     // `remember` saves signing in again in each tab; the gain was not measured, and no journal entry covers it. Off
     // because the token then stays in the browser for its next user. Turn it on only on a computer of one's own.
     (remember ? localStorage : sessionStorage).setItem("token", token);
+    sessionStorage.setItem("signed-out", signedOut);
     holder.value = who;
     void repeat(MEMBERS_PERIOD_MS, signal, () => learnMembers(signal));
   } catch (error) {
@@ -51,10 +62,19 @@ export async function signIn(candidate: string, remember = false) {
   }
 }
 
-export function signOut(because = "") {
+export function signOutOfEveryTab() {
+  signOut();
+  localStorage.setItem("signed-out", String(Math.random()));
+}
+
+function signOut(because = "") {
+  localStorage.removeItem("token");
+  endSession(because);
+}
+
+function endSession(because = "") {
   session.abort();
   sessionStorage.clear();
-  localStorage.removeItem("token");
   token = outage.value = "";
   signedOutBecause.value = because;
   holder.value = null;

@@ -15,6 +15,7 @@ export interface Answer {
   intervals?: Intervals[];
   no_interval?: Record<string, string>;
   so_far?: string[];
+  withheld?: string[];
   undecided?: number;
   basis?: "rows" | "blocks";
   unseen?: number;
