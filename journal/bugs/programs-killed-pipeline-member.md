@@ -1,10 +1,10 @@
 # A command of a pipeline that is killed cuts an exact answer short, unless it is the last
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester of clients and connectors, by reading
-- **Tests:** `tests/programs/test_mapreduce.py::test_a_pipeline_whose_first_command_is_killed_is_run_again`
+- **Tests:** `tests/programs/test_mapreduce.py::test_a_pipeline_whose_first_command_is_killed_is_run_again`, `tests/programs/test_mapreduce.py::test_a_member_of_a_pipeline_that_is_always_killed_fails_the_job`
 
 **How it showed.** In a mapper `A | cat`, `A` was killed after one line of five. The job finished, and counted one.
 
@@ -17,4 +17,7 @@
   Failing on that would fail ordinary jobs.
 - Looking for the `Killed` that `dash` writes to standard error: it writes the same for a deliberate `timeout -s KILL`, and the words depend on the shell.
 
-A fix needs the status of every process, or a rule that fails some commands which work today.
+**Fix.** The node traces a command's processes, and fails the attempt if one that a shell started dies by a signal other than SIGPIPE.
+See [109](../109-watching-users-commands.md).
+
+**Cost.** A deliberate `timeout -s KILL` fails too, and a command cannot trace its own processes.

@@ -8,7 +8,6 @@ from collections import Counter
 import pytest
 
 from support import words
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.events import estimates, final, parse_event, parse_events
 from support.folders import found_below
@@ -145,9 +144,42 @@ def test_with_no_cluster_it_runs_by_itself(firstlight, few_lines):
     assert printed == 'key,value\na,""\na b,""\n'
 
 
-@known_bug("programs-killed-pipeline-member")
 def test_a_pipeline_whose_first_command_is_killed_is_run_again(cluster, few_lines, tmp_path):
     """The first attempt is killed after one line, as by the kernel when memory is short."""
     first = f"if mkdir {tmp_path}/once; then head -n 1; kill -9 $$; fi; cat"
     answer = final(run(cluster, input=few_lines, mapper=f"sh -c '{first}' | cat", reducer="wc -l", reducers=1))
+    assert answer["rows"] == [{"key": "5", "value": ""}]
+
+
+@pytest.mark.parametrize(
+    ("mapper", "told"),
+    [
+        ("sh -c 'kill -KILL $$' | grep x | cat", "SIGKILL"),
+        ("cat | sh -c 'kill -TERM $$' | cat", "SIGTERM"),
+        ("timeout -s KILL 0.1 sleep 999 | cat", "SIGKILL"),
+        ("echo $(sh -c 'kill -USR1 $$')", "SIGUSR1"),
+        ("timeout 999 script", "SIGKILL"),
+    ],
+    ids=["before-a-grep", "middle", "deliberate", "substitution", "in-a-script"],
+)
+def test_a_member_of_a_pipeline_that_is_always_killed_fails_the_job(cluster, few_lines, tmp_path, mapper, told):
+    (tmp_path / "script").write_text("#!/bin/bash\nsh -c 'kill -KILL $$' | cat\necho done\n")
+    error = cluster.fail("mapreduce", input=few_lines, file=tmp_path / "script", mapper=mapper, reducer="cat")
+    assert all(piece in error for piece in ("3 times", "had a command", told)), error
+
+
+@pytest.mark.parametrize(
+    "mapper",
+    [
+        "yes | head -n 5",
+        "cat; echo a | grep x | cat",
+        "(cat; exit 137) | cat",
+        "sleep 999 & cat; kill $!; wait",
+        "timeout 0.1 sleep 999 | cat; cat",
+        "sleep 999 & kill -STOP $!; kill -CONT $!; cat; kill $!",
+    ],
+    ids=["broken-pipe", "no-match", "exit-status", "background-job", "child-of-a-program", "stopped-and-resumed"],
+)
+def test_the_usual_ends_of_a_commands_processes_are_no_failure(cluster, few_lines, mapper):
+    answer = final(run(cluster, input=few_lines, mapper=mapper, reducer="wc -l", reducers=1))
     assert answer["rows"] == [{"key": "5", "value": ""}]

@@ -10,6 +10,7 @@ use firstlight_compute::{Program, Result};
 use firstlight_model::Plan;
 
 use super::input::Reader;
+use super::write_rules::WriteRules;
 
 /// A yield point: it lets more urgent work run, and fails if this work has been cancelled.
 pub(super) type Pause<'a> = &'a (dyn Fn() -> Result<()> + Send + Sync);
@@ -47,6 +48,8 @@ pub struct Setup {
     pub input: Reader,
     /// The node that the program runs on.
     pub host: Arc<dyn Host>,
+    /// Where commands may not write. It does not bind a Rust program.
+    pub write_rules: WriteRules,
 }
 
 /// Makes a registered program from a job's argument.

@@ -22,6 +22,7 @@ mod namespaces;
 mod outages;
 mod pairs;
 mod process;
+mod process_facts;
 mod registry;
 mod shell;
 mod signal_filter;
@@ -32,10 +33,13 @@ mod stage_digests;
 mod steps;
 #[cfg(test)]
 mod tests;
+mod tracer;
 mod watchdog;
+mod write_rules;
 
 pub use self::answer::schema as schema_of_commands;
 pub use self::host::{Files, Host, Setup};
 pub use self::input::{Batches, Reader};
 pub use self::registry::Registry;
 pub use self::shell::remove_task_folders;
+pub use self::write_rules::WriteRules;

@@ -1,15 +1,16 @@
-//! Masks the cluster's secrets from users' commands, with Linux namespaces.
+//! Masks the cluster's secrets from users' commands, and keeps them from changing its data, with Linux namespaces.
 //!
-//! A job's commands run in a user namespace and a mount namespace of their own. There the secrets' paths are empty, and
-//! the kernel shows them no outside process's environment, memory or open files. They keep their user id, and see
-//! everything else as it is. This is not a sandbox: `docs/security.md` says what a programmer can still do.
+//! A job's commands run in a user namespace and a mount namespace of their own. There the secrets' paths are empty, tables
+//! and the store are read-only, and the kernel shows them no outside process's environment, memory or open files. They
+//! keep their user id, and see everything else as it is. This is not a sandbox: `docs/security.md` says what a programmer
+//! can still do.
 //!
 //! Creating namespaces is slow compared with a small task, so one idle process holds them, and each task only enters
 //! them.
 
 use std::ffi::OsString;
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, BufRead, BufReader};
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -17,20 +18,27 @@ use std::process::{Child, Command, Stdio};
 use firstlight_storage::secrets;
 
 use super::process::SHELL;
+use super::write_rules::WriteRules;
 
 const TOOLS: &str = "/usr/sbin:/usr/bin:/sbin:/bin";
 
-/// The script of the process that holds the namespaces. It mounts something empty over each path that it is given. A
-/// second, nested pair of namespaces then locks those mounts and restores the user's own id. The script prints a line
-/// when it is ready, and runs until its input ends.
+/// The script of the process that holds the namespaces. Its arguments are pairs of a mount option and a path, up to `--`,
+/// and then the paths to mount something empty over. A second, nested pair of namespaces locks those mounts and restores
+/// the user's own id. The script prints each path of the pairs that it could not mount, and a NUL when it is ready. It
+/// runs until its input ends.
 const HOLDER: &str = r#"
     cover='
         user=$1 group=$2; shift 2
+        while [ "$1" != -- ]; do
+            mount -n --rbind "$2" "$2" && mount -n -o "remount,bind,$1" "$2" || printf "%s " "$2"
+            shift 2
+        done
+        shift
         for place; do
             if [ -d "$place" ]; then mount -n -t tmpfs -o ro hidden "$place"
             elif [ -e "$place" ]; then mount -n --bind /dev/null "$place"; fi
         done
-        exec unshare --map-user="$user" --map-group="$group" --mount sh -c "echo; read -r _"'
+        exec unshare --map-user="$user" --map-group="$group" --mount sh -c "head -c 1 /dev/zero; read -r _"'
     command -v nsenter >/dev/null &&
         exec unshare --map-root-user --mount sh -ec "$cover" cover "$(id -u)" "$(id -g)" "$@"
 "#;
@@ -42,13 +50,22 @@ pub(super) struct Namespaces {
 
 impl Namespaces {
     /// Creates the namespaces. This fails where they are forbidden, as in many containers.
-    pub(super) fn create() -> io::Result<Namespaces> {
+    pub(super) fn create(write_rules: &WriteRules) -> io::Result<Namespaces> {
         let mut holder = Command::new(SHELL);
-        holder.args(["-c", HOLDER, "holder"]).args(secrets::protected_paths()).env_clear().env("PATH", TOOLS);
+        holder.args(["-c", HOLDER, "holder"]);
+        for (path, access) in write_rules.mounts()? {
+            holder.arg(access.mount_option()).arg(path);
+        }
+        holder.arg("--").args(secrets::protected_paths()).env_clear().env("PATH", TOOLS);
         let holder = holder.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
         let mut namespaces = Namespaces { holder };
-        // The holder writes one byte when the mounts are in place. If it fails, the read meets the end of the pipe.
-        namespaces.holder.stdout.take().ok_or(io::ErrorKind::BrokenPipe)?.read_exact(&mut [0])?;
+        let mut unmounted = Vec::new();
+        BufReader::new(namespaces.holder.stdout.take().ok_or(io::ErrorKind::BrokenPipe)?)
+            .read_until(0, &mut unmounted)?;
+        unmounted.pop_if(|last| *last == 0).ok_or(io::ErrorKind::UnexpectedEof)?;
+        if !unmounted.is_empty() {
+            tracing::warn!(paths = %String::from_utf8_lossy(&unmounted), "cannot mount these for a user's commands");
+        }
         Ok(namespaces)
     }
 

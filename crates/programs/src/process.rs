@@ -25,6 +25,7 @@ use tempfile::TempDir;
 use super::host::Pause;
 use super::memory::MemoryLimit;
 use super::signal_scope;
+use super::tracer::Tracer;
 
 pub(super) const SHELL: &str = "/bin/sh";
 const REAPER: &str = "trap '' HUP INT TERM; read -r _; kill -s KILL 0";
@@ -95,20 +96,28 @@ pub(super) struct TaskIo<'a> {
 }
 
 impl Process {
-    /// Starts `command` in `folder`, and in a group of its own.
+    /// Starts `command` in `folder`, and in a group of its own. It must read one empty line before it forks, which is
+    /// sent once it is being traced.
     pub(super) fn start(mut command: Command, folder: TempDir, resident: bool) -> io::Result<Process> {
         let mut reaper = Command::new(SHELL);
         reaper.args(["-c", REAPER]).env_clear().current_dir(&folder).process_group(0);
         let reaper = reaper.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-        let mut group = ProcessGroup { reaper, child: None };
+        let mut group = ProcessGroup { reaper, child: None, tracer: None, killed_member: None };
 
         command.current_dir(&folder).process_group(group.reaper.id() as i32);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let child = group.child.insert(signal_scope::spawn(&mut command)?);
-        let (Some(stdin), Some(stdout), Some(stderr)) = (child.stdin.take(), child.stdout.take(), child.stderr.take())
+        let (Some(mut stdin), Some(stdout), Some(stderr)) =
+            (child.stdin.take(), child.stdout.take(), child.stderr.take())
         else {
             unreachable!("all three were piped")
         };
+        // A resident process ends each task's output itself, so it cannot be cut short unnoticed.
+        if !resident {
+            group.tracer = Tracer::attach(child.id())?;
+        }
+        // This fails only if the process has ended, which its first task reports.
+        _ = stdin.write_all(b"\n");
         let poll = Poll::new()?;
         let mut stdin = Sender::from(stdin);
         stdin.set_nonblocking(true)?;
@@ -141,6 +150,9 @@ impl Process {
             } else if let Some(status) = status.filter(|status| !status.success() || self.resident) {
                 self.stderr.flush(stderr)?;
                 return Err(TaskError::Program(format!("ended with {status}")));
+            } else if let Some(death) = self.group.killed_member.take() {
+                self.stderr.flush(stderr)?;
+                return Err(TaskError::Program(death));
             } else if status.is_some() && self.stdout.is_closed {
                 if self.stderr.is_closed || output_ended.get_or_insert_with(Instant::now).elapsed() > STDERR_GRACE {
                     self.stderr.flush(stderr)?;
@@ -266,11 +278,17 @@ impl OutputPipe {
 struct ProcessGroup {
     reaper: Child,
     child: Option<Child>,
+    tracer: Option<Tracer>,
+    /// What the tracer found, once the child has ended.
+    killed_member: Option<String>,
 }
 
 impl ProcessGroup {
     fn status(&mut self) -> io::Result<Option<ExitStatus>> {
-        self.child.as_mut().map_or(Ok(None), Child::try_wait)
+        if let Some(tracer) = self.tracer.take_if(|tracer| tracer.is_finished()) {
+            self.killed_member = tracer.finish()?;
+        }
+        self.child.as_mut().filter(|_| self.tracer.is_none()).map_or(Ok(None), Child::try_wait)
     }
 }
 
@@ -285,7 +303,9 @@ impl Drop for ProcessGroup {
         // `wait` first closes the reaper's pipe, which makes it kill the group.
         self.reaper.wait().ok();
         if let Some(child) = &mut self.child {
-            child.kill().and_then(|()| child.wait()).ok();
+            child.kill().ok();
+            _ = self.tracer.take().map(Tracer::finish);
+            child.wait().ok();
         }
     }
 }

@@ -18,11 +18,12 @@ use firstlight_model::{Commands, Failure};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 
-use super::host::{Files, Host, Pause};
+use super::host::{Files, Host, Pause, Setup};
 use super::namespaces::Namespaces;
 use super::outages::{self, KeptInput, Outages};
 use super::pairs::{count, count_all};
 use super::process::{LineSink, Process, SHELL, TaskError, TaskIo};
+use super::write_rules::WriteRules;
 
 /// A command that fails this many times on one input fails the job.
 const ATTEMPTS: u32 = 3;
@@ -34,7 +35,7 @@ const SHOWN_LINES: usize = 20;
 const TASK_FOLDER_PREFIX: &str = "task-firstlight-";
 /// The shell that stands between the node and a command, so that a signal to the command's parent ends only its task.
 /// It also makes the command the kernel's first choice when memory runs out, and ends as the command did.
-const PARENT: &str = r#"exec 3>&2 2>/dev/null; echo 1000 >/proc/self/oom_score_adj
+const PARENT: &str = r#"exec 3>&2 2>/dev/null; echo 1000 >/proc/self/oom_score_adj; read -r _
 (exec "$0" -c "$1" 2>&3 3>&-); status=$?
 case $status in 129|13[0-9]|14[0-3]) kill -$((status - 128)) $$; esac; exit $status"#;
 
@@ -61,21 +62,24 @@ pub(super) struct Shell {
     files: Files,
     /// The folder that holds the job's files, once a task has needed them.
     unpacked: Mutex<Option<Arc<TempDir>>>,
-    /// The namespaces that mask the node's secrets. They are created for the first task, if this machine allows it.
+    write_rules: WriteRules,
+    /// They are created for the first task, if this machine allows it.
     namespaces: OnceLock<Option<Namespaces>>,
     /// Only a continuous job waits for a command that is down.
     outages: Option<Outages>,
 }
 
 impl Shell {
-    pub(super) fn new(commands: Commands, files: Files, host: Arc<dyn Host>, is_continuous: bool) -> Shell {
+    pub(super) fn new(commands: Commands, files: Files, setup: &Setup) -> Shell {
+        let host = setup.host.clone();
         Shell {
             commands,
-            outages: is_continuous.then(|| Outages::new(host.clone())),
+            outages: setup.plan.continuous.is_some().then(|| Outages::new(host.clone())),
             host,
             idle: Mutex::default(),
             files,
             unpacked: Mutex::default(),
+            write_rules: setup.write_rules.clone(),
             namespaces: OnceLock::new(),
         }
     }
@@ -176,10 +180,11 @@ impl Shell {
         command.envs([("LANG", "C.UTF-8"), ("PYTHONHASHSEED", "0"), ("PERL_HASH_SEED", "0")]);
         command.envs(task.variables).envs(&self.commands.environment);
         let warn_unmasked = |error: &io::Error| {
-            tracing::warn!(%error, "a user's commands can read this node's secrets; install util-linux, and allow user namespaces");
+            tracing::warn!(%error, "a user's commands can read this node's secrets and change its tables; install util-linux, and allow user namespaces");
         };
         let (command, _handles) =
-            match self.namespaces.get_or_init(|| Namespaces::create().inspect_err(warn_unmasked).ok()) {
+            match self.namespaces.get_or_init(|| Namespaces::create(&self.write_rules).inspect_err(warn_unmasked).ok())
+            {
                 Some(namespaces) => namespaces.wrap(&command, folder.path())?,
                 None => (command, Vec::new()),
             };

@@ -12,6 +12,8 @@ use std::{fs, io};
 use libc::{BPF_ABS, BPF_JEQ, BPF_JMP, BPF_K, BPF_LD, BPF_RET, BPF_W, c_long, sock_filter};
 use parking_lot::Mutex;
 
+use super::process_facts::ProcessFacts;
+
 /// The calls that name a process or a group, each with the place of that argument. A command that joined a node's group
 /// could signal it as its own.
 const CALLS: [(c_long, u32); 7] = [
@@ -66,19 +68,13 @@ fn protected_ids() -> io::Result<BTreeSet<i32>> {
         return Ok(ids.clone());
     }
     let me = std::process::id() as i32;
-    let (own_name, own_group) = name_and_group(me).ok_or(io::ErrorKind::NotFound)?;
+    let own = ProcessFacts::of(me).ok_or(io::ErrorKind::NotFound)?;
     let processes = fs::read_dir("/proc")?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
-    let nodes = processes.filter_map(|id| Some((id, name_and_group(id).filter(|(name, _)| *name == own_name)?.1)));
-    let nodes = [(me, own_group)].into_iter().chain(nodes).take(NODES_MAX);
+    let nodes = processes.filter_map(|id| Some((id, ProcessFacts::of(id).filter(|it| it.name == own.name)?.group)));
+    let nodes = [(me, own.group)].into_iter().chain(nodes).take(NODES_MAX);
     // A group outside this PID namespace shows as zero, which in a call means the caller's own.
     let ids = nodes.flat_map(|(id, group)| [id, group, -group]).filter(|&id| id != 0).chain([-1]).collect();
     Ok(listing.insert((Instant::now(), ids)).1.clone())
-}
-
-fn name_and_group(process: i32) -> Option<(String, i32)> {
-    let status = fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
-    let (name, fields) = status.split_once('(')?.1.rsplit_once(')')?;
-    Some((name.to_owned(), fields.split_whitespace().nth(2)?.parse().ok()?))
 }
 
 /// A classic BPF program over the kernel's `seccomp_data`: the call's number, its architecture, and from byte 16 its

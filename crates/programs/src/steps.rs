@@ -35,7 +35,7 @@ impl Steps {
     pub(super) fn new(commands: &Commands, files: &Files, setup: &Setup) -> Steps {
         Steps {
             steps: commands.steps.clone(),
-            shell: Shell::new(commands.clone(), files.clone(), setup.host.clone(), setup.plan.continuous.is_some()),
+            shell: Shell::new(commands.clone(), files.clone(), setup),
             run_store: setup.host.run_store().clone(),
             partitions: setup.plan.reducers,
         }

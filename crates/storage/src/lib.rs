@@ -13,6 +13,7 @@ pub mod ipc;
 pub mod meta;
 pub mod objects;
 pub mod output;
+pub mod private;
 pub mod retry;
 pub mod secrets;
 pub mod shared;

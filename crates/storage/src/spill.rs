@@ -28,6 +28,7 @@ impl SpillFolder {
     /// Creates the folder if need be, and deletes the spills that a dead process left in it.
     pub fn open(path: &Path) -> io::Result<SpillFolder> {
         fs::create_dir_all(path)?;
+        crate::private::make_private(path)?;
         for entry in fs::read_dir(path)? {
             let file = entry?.path();
             let is_numbered = file.file_stem().and_then(|stem| stem.to_str()?.parse::<u64>().ok()).is_some();

@@ -268,6 +268,13 @@ fn folder_of(id: u64) -> String {
     format!("cluster-{id:016x}")
 }
 
+/// Whether a folder of this name at the shared store's root is some cluster's.
+pub(crate) fn is_cluster_folder(name: &str) -> bool {
+    name.strip_prefix("cluster-")
+        .and_then(|id| u64::from_str_radix(id, 16).ok())
+        .is_some_and(|id| folder_of(id) == name)
+}
+
 fn marker_key(heartbeat: u64) -> String {
     format!("{MARKERS}/{heartbeat:020}")
 }

@@ -21,7 +21,7 @@ use firstlight_compute::budget::{self, Account};
 use firstlight_compute::runs::RunStore;
 use firstlight_compute::windows::PaneProgram;
 use firstlight_model::{Code, Commands, Failure, JobId, Plan, Source, UserProgram, Work};
-use firstlight_programs::{Files, Host, Reader, Registry, Setup};
+use firstlight_programs::{Files, Host, Reader, Registry, Setup, WriteRules};
 use firstlight_sql::{Request, Tables};
 use firstlight_storage::shared::{SharedStore, is_damage};
 use firstlight_storage::tables::Table;
@@ -53,6 +53,8 @@ pub(crate) struct Hosting {
     /// The Rust programs that are linked into this binary.
     registry: Registry,
     scratch: PathBuf,
+    /// The rules for every job's commands, but for those of the tables.
+    write_rules: WriteRules,
     node_name: String,
     stopping: CancellationToken,
     run_store: RunStore,
@@ -66,6 +68,7 @@ impl Hosting {
         registry: Registry,
         pool: Pool,
         run_store: RunStore,
+        store_root: &SharedStore,
         store: SharedStore,
         stopping: CancellationToken,
     ) -> std::io::Result<Hosting> {
@@ -76,7 +79,21 @@ impl Hosting {
         {
             tracing::warn!(%error, folder = %scratch.display(), "cannot remove old scratch files");
         }
-        Ok(Hosting { pool, registry, scratch, node_name: settings.name.clone(), stopping, run_store, store })
+        let embedded_logs = settings.cluster_dir.as_ref().map(|dir| dir.join("log"));
+        let write_rules = WriteRules {
+            read_only: store_root.folder().map(Path::to_owned).into_iter().chain(embedded_logs).collect(),
+            writable: settings.allow_output.iter().chain([&scratch]).cloned().collect(),
+        };
+        Ok(Hosting {
+            pool,
+            registry,
+            scratch,
+            write_rules,
+            node_name: settings.name.clone(),
+            stopping,
+            run_store,
+            store,
+        })
     }
 
     /// Pins a program's input as it is now, stores its files, and plans it. `stream` is the input of a continuous job.
@@ -117,13 +134,15 @@ impl Hosting {
     /// Loads a batch job's program. That runs users' code, and so happens on the programs' threads.
     pub(crate) async fn load(
         &self,
+        catalog: &Catalog,
         job: &Job,
         account: Account,
         program: &UserProgram,
         tables: Tables,
     ) -> Result<Arc<dyn Program>, Failure> {
         let no_input = || Failure::Permanent("the job's plan has no input; submit it again".to_owned());
-        let (files, setup) = self.prepare(job, program, tables.into_values().next().ok_or_else(no_input)?).await?;
+        let (files, setup) =
+            self.prepare(catalog, job, program, tables.into_values().next().ok_or_else(no_input)?).await?;
         let (registry, program) = (self.registry.clone(), program.clone());
         self.pool.run_task(Priority::Quick, account, move || registry.load(&program, &files, setup)).await
     }
@@ -131,16 +150,23 @@ impl Hosting {
     /// Loads the program that a continuous job runs for each window. `table` has the columns of its stream.
     pub(crate) async fn load_per_window(
         &self,
+        catalog: &Catalog,
         job: &Job,
         program: &UserProgram,
         table: Arc<Table>,
     ) -> Result<Arc<dyn PaneProgram>, Failure> {
-        let (files, setup) = self.prepare(job, program, table).await?;
+        let (files, setup) = self.prepare(catalog, job, program, table).await?;
         Registry::load_per_window(program, &files, setup)
     }
 
     /// Fetches the job's files, and builds what its program may use of this node.
-    async fn prepare(&self, job: &Job, program: &UserProgram, table: Arc<Table>) -> Result<(Files, Setup), Failure> {
+    async fn prepare(
+        &self,
+        catalog: &Catalog,
+        job: &Job,
+        program: &UserProgram,
+        table: Arc<Table>,
+    ) -> Result<(Files, Setup), Failure> {
         let store = &self.store;
         let files = match &program.code {
             Code::Commands(Commands { files: Some(digest), .. }) => {
@@ -160,10 +186,10 @@ impl Hosting {
             runtime: Handle::current(),
             logged_bytes: AtomicUsize::new(0),
         });
-        Ok((
-            files,
-            Setup { plan: job.plan.clone(), input: Reader::new(table, &program.input)?.scanning(&job.plan.scan), host },
-        ))
+        let mut write_rules = self.write_rules.clone();
+        write_rules.read_only.extend(catalog.added_tables().await?.into_iter().map(|table| table.path.into()));
+        let input = Reader::new(table, &program.input)?.scanning(&job.plan.scan);
+        Ok((files, Setup { plan: job.plan.clone(), input, host, write_rules }))
     }
 }
 

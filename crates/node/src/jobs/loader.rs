@@ -87,7 +87,9 @@ impl ProgramLoader {
         match (&job.plan.continuous, &job.plan.work) {
             (Some(continuous), _) => self.load_continuous(job, continuous, tables).await,
             (None, Work::Sql(_)) => self.load_query(job, tables).await,
-            (None, Work::Program(program)) => self.hosting.load(job, self.account(job), program, tables).await,
+            (None, Work::Program(program)) => {
+                self.hosting.load(&self.catalog, job, self.account(job), program, tables).await
+            }
             (None, &Work::Sample { ref table, seed, one_in, levels, ref key, ref screen }) => {
                 let (table, design) = (tables[table].clone(), SampleDesign { seed, one_in, levels, key: key.clone() });
                 Ok(Arc::new(SampleBuild::new(job, table, design, screen, self.store.clone())?))
@@ -158,7 +160,7 @@ impl ProgramLoader {
             }
             Work::Program(program) => {
                 let table = Arc::new(Table::without_rows((**stream.schema()).clone())?);
-                self.hosting.load_per_window(job, program, table).await?
+                self.hosting.load_per_window(&self.catalog, job, program, table).await?
             }
             Work::Sample { .. } => return Err(Failure::Permanent("a stream's windows have no sample".to_owned())),
         };

@@ -111,6 +111,7 @@ impl Node {
 
         // Then claim this machine's ports and folders, so that a mistake in them fails before any peer sees the node.
         security::protect_secrets(&settings)?;
+        security::protect_data(&settings, &store_root, &store)?;
         let Listeners { http, url, postgres, postgres_address, peers, exchange_address, tls } =
             Listeners::bind(&settings).await?;
         let limits = settings.limits();
@@ -123,8 +124,15 @@ impl Node {
         let program_pool =
             Pool::start(limits.threads, budget.clone()).context("cannot start the threads for programs")?;
         let stopping = lifecycle.stopping.clone();
-        let hosting =
-            Hosting::open(&settings, programs, program_pool.clone(), run_store.clone(), store.clone(), stopping)?;
+        let hosting = Hosting::open(
+            &settings,
+            programs,
+            program_pool.clone(),
+            run_store.clone(),
+            &store_root,
+            store.clone(),
+            stopping,
+        )?;
 
         // Join the cluster. What peers send from now on waits in `incoming` until the router runs.
         let opened = retry_transient(|| before_joining(meta.clone())).await?;

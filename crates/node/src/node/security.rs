@@ -2,17 +2,18 @@
 //!
 //! Invariant: a node sends nothing across a network in plain text, unless `--allow-plain-text` says that it may.
 
-use std::fs::Permissions;
 use std::net::IpAddr;
-use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 
 use anyhow::{Context as _, Result, bail};
 use firstlight_storage::meta::{EtcdCredentials, MetaStore};
-use firstlight_storage::secrets;
+use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::Logs;
+use firstlight_storage::{private, secrets};
 use firstlight_transport::Tls;
 
 use crate::Settings;
+use crate::cluster::rollback::is_cluster_folder;
 
 const OR_ALLOW_IT: &str = "or, if no one else can use this network, give --allow-plain-text";
 
@@ -22,13 +23,29 @@ pub(crate) fn protect_secrets(settings: &Settings) -> Result<()> {
     let metadata = settings.cluster_dir.as_ref().filter(|_| settings.etcd.is_empty()).map(|dir| dir.join("metadata"));
     if let Some(folder) = &metadata {
         // The metadata holds the nodes' secret, which the machine's other users must not read.
-        let closed = std::fs::set_permissions(folder, Permissions::from_mode(0o700));
-        closed.with_context(|| format!("cannot make {} private", folder.display()))?;
+        make_private(folder)?;
     }
     for place in metadata.into_iter().chain(settings.secrets.clone()).chain(settings.kafka_properties.clone()) {
         secrets::protect(&place).with_context(|| format!("cannot use {}", place.display()))?;
     }
     Ok(())
+}
+
+/// Keeps the machine's other users from the cluster's part of the shared store, and from this node's cache. The store's
+/// `root` is left as it is, since other users' clusters may share it.
+pub(crate) fn protect_data(settings: &Settings, root: &SharedStore, own: &SharedStore) -> Result<()> {
+    for entry in root.folder().and_then(|root| root.read_dir().ok()).into_iter().flatten().flatten() {
+        if entry.file_name().to_str().is_some_and(is_cluster_folder) && entry.file_type()?.is_dir() {
+            // An earlier cluster's folder has data too. Another user's cannot be changed.
+            _ = private::make_private(&entry.path());
+        }
+    }
+    own.folder().into_iter().chain([settings.dir.join("cache").as_path()]).try_for_each(make_private)
+}
+
+fn make_private(folder: &Path) -> Result<()> {
+    private::make_private(folder)
+        .with_context(|| format!("cannot make {} private; run the nodes as the user who owns it", folder.display()))
 }
 
 /// How to secure connections, for a node that clients and other nodes reach at these addresses.

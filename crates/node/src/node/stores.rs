@@ -9,7 +9,7 @@ use firstlight_storage::shared::SharedStore;
 use firstlight_storage::streams::Logs;
 
 use super::security;
-use crate::cluster::rollback::cluster_folder;
+use crate::cluster::rollback::{cluster_folder, is_cluster_folder};
 use crate::settings::Settings;
 
 /// The metadata store, and the root of the shared store.
@@ -44,7 +44,7 @@ pub(super) async fn refuse_other_spelling(
         return Ok(());
     }
     // Other clusters' folders and keys may be closed to this node, which is then none of theirs.
-    for folder in root.list_prefixes("").await.unwrap_or_default().iter().filter(|it| it.starts_with("cluster-")) {
+    for folder in root.list_prefixes("").await.unwrap_or_default().iter().filter(|it| is_cluster_folder(it)) {
         let identity = root.below(folder)?.identity().await.unwrap_or(None);
         let Some(name) = identity.filter(|name| *name != settings.store_name()) else { continue };
         let theirs = security::open_etcd(&Settings { store: Some(name.clone()), ..settings.clone() })?;

@@ -6,6 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -133,7 +134,7 @@ impl DiskCache {
     fn write(&self, key: RangeKey, bytes: &[u8]) -> bool {
         let path = path_of(&self.folder, key);
         let write = || -> io::Result<()> {
-            let create = || File::create(&path);
+            let create = || File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
             let mut file = create().or_else(|_| fs::create_dir_all(path.with_file_name("")).and_then(|()| create()))?;
             file.write_all(bytes)?;
             file.write_all(&checksum(key, bytes))

@@ -143,6 +143,11 @@ impl SharedStore {
         }
     }
 
+    /// The store's folder, unless it is in an object store.
+    pub fn folder(&self) -> Option<&std::path::Path> {
+        self.true_folder.as_deref()
+    }
+
     /// Runs `work` that only saves time, and abandons it if the store turns out to be away.
     pub async fn unless_away<T>(&self, work: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
         match self.address() {
