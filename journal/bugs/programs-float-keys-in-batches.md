@@ -11,7 +11,7 @@ The package before the fix is right on both.
 
 **Cause.** A whole float is written as an integer, and a batch's type is inferred from the keys that happen to share it.
 
-**Fix.** That part of the fix was undone: a whole float stays a float. So [`0` and `0.0` are two keys](programs-equal-keys-are-split.md) again.
+**Fix.** That part of the fix was undone: a whole float stays a float. `0` and `0.0` were later [made one key in another way](programs-equal-keys-are-split.md).
 
 **Cost.** None.
 

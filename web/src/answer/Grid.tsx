@@ -96,7 +96,7 @@ export function Grid({ sheet: { columns, lines, inexact, soFar, withheld }, sort
                     column={column}
                     isInexact={inexact.has(column.name)}
                     isSoFar={soFar?.includes(column.name) ?? false}
- isWithheld={withheld?.includes(column.name) ?? false}
+                    isWithheld={withheld?.includes(column.name) ?? false}
                   />
                 ))}
               </tr>
@@ -132,7 +132,12 @@ function Cell({ line, column, isInexact, isSoFar, isWithheld }: CellProps) {
         {plain}
       </td>
     );
-  if (isWithheld) return <td class={`${kind} inexact`} title="Withheld: see below">?</td>;
+  if (isWithheld)
+    return (
+      <td class={`${kind} inexact`} title="Withheld: see below">
+        ?
+      </td>
+    );
   if (isSoFar || !line.intervals)
     return (
       <td class={`${kind} inexact`}>

@@ -137,7 +137,8 @@ function notes(answer: Answer) {
       ? `The first ${grouped(rows.length)} of ${counted(row_count, "row")}`
       : counted(row_count, "row");
   if (type === "final") return [`${count}.`, ...omissions(answer)];
-  const mark = (column: string) => withheld?.includes(column) ? "Withheld" : so_far?.includes(column) ? "Only so far" : "± ?";
+  const mark = (column: string) =>
+    withheld?.includes(column) ? "Withheld" : so_far?.includes(column) ? "Only so far" : "± ?";
   const reasons = Object.entries(no_interval ?? {}).map(([column, why]) => `${mark(column)} in ${column}: ${why}`);
   const partial = rows.length < row_count ? "; only those are sorted and saved" : "";
   return [

@@ -108,7 +108,7 @@ pub struct RefreshInfo {
     /// See [`Table::first_number`](super::Table::first_number).
     pub first_number: i64,
     /// The [`STATISTICS_RULES`] under which the index was built.
-    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    //TMP #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub statistics_rules: u32,
 }
 
@@ -169,7 +169,7 @@ impl Index {
 
     fn read(version: u8, frame: &[u8]) -> Result<Index, Box<dyn Error>> {
         let bytes = zstd::decode_all(frame)?;
-        let (layout, stream) = match version {
+        let (mut layout, stream): (Layout, _) = match version {
             PREVIOUS_VERSION => {
                 postcard::take_from_bytes::<PreviousLayout>(&bytes).map(|(it, rest)| (it.into(), rest))?
             }
@@ -181,7 +181,7 @@ impl Index {
             let null_counts = nulls.as_primitive().clone();
             ColumnStatistics::new([min.clone(), max.clone()], may_hide_values.as_boolean(), null_counts)
         });
-        let layout = Layout { is_outdated: layout.is_outdated || layout.has_unchecked_statistics(), ..layout };
+        layout.is_outdated |= layout.has_unchecked_statistics();
         Ok(Index { layout, schema: Arc::new(schema), statistics: statistics.collect::<Result<_, _>>()? })
     }
 }

@@ -6,6 +6,8 @@ use std::path::Path;
 use arrow::array::Float64Array;
 
 use super::*;
+use crate::tables::ColumnStatistics;
+use crate::tables::index::Index;
 
 fn described(table: &Table) -> Vec<String> {
     let blocks = (0..table.block_count()).map(|block| format!("{:?}", table.receipt(block)));
