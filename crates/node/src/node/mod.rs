@@ -112,6 +112,7 @@ impl Node {
 
         // Then claim this machine's ports and folders, so that a mistake in them fails before any peer sees the node.
         security::protect_secrets(&settings)?;
+        security::protect_data(&settings, &store_root, &store)?;
         let Listeners { http, url, postgres, postgres_address, peers, exchange_address, tls } =
             Listeners::bind(&settings).await?;
         let limits = settings.limits();
@@ -124,8 +125,15 @@ impl Node {
         let program_pool =
             Pool::start(limits.threads, budget.clone()).context("cannot start the threads for programs")?;
         let stopping = lifecycle.stopping.clone();
-        let hosting =
-            Hosting::open(&settings, programs, program_pool.clone(), run_store.clone(), store.clone(), stopping)?;
+        let hosting = Hosting::open(
+            &settings,
+            programs,
+            program_pool.clone(),
+            run_store.clone(),
+            &store_root,
+            store.clone(),
+            stopping,
+        )?;
 
         let logs = stores::open_logs(&settings)?;
         let streams = Arc::new(Streams::new(meta.clone(), store.clone(), logs, settings.stream_bytes()));

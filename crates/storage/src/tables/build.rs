@@ -77,10 +77,21 @@ pub fn index(
     let refresh_info = RefreshInfo {
         schema_ids,
         first_number: previous.map_or(0, |previous| previous.first_number(&files, &blocks)),
+        statistics_rules: parquet::STATISTICS_RULES,
         ..RefreshInfo::default()
     };
     let definition = definition.clone();
-    let layout = Layout { definition, format, folder, files, dialects, blocks, refresh_info, is_outdated: false };
+    let layout = Layout {
+        definition,
+        format,
+        folder,
+        files,
+        dialects,
+        blocks,
+        refresh_info,
+        is_outdated: false,
+        predates_csv_options: false,
+    };
     Ok(Index { layout, schema: Arc::new(Schema::new(fields)), statistics })
 }
 
@@ -96,6 +107,7 @@ pub fn without_rows(schema: Schema) -> Index {
         blocks: Vec::new(),
         refresh_info: RefreshInfo::default(),
         is_outdated: false,
+        predates_csv_options: false,
     };
     Index { layout, schema: Arc::new(schema), statistics }
 }

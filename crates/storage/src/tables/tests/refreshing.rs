@@ -7,6 +7,8 @@ use arrow::array::Float64Array;
 
 use super::*;
 use crate::tables::{Occasion, source_of};
+use crate::tables::ColumnStatistics;
+use crate::tables::index::Index;
 
 fn described(table: &Table) -> Vec<String> {
     let blocks = (0..table.block_count()).map(|block| format!("{:?}", table.receipt(block)));
@@ -109,4 +111,17 @@ fn blocks_keep_their_numbers_as_a_window_of_files_rolls_on() {
 
 fn added_again(previous: &Table, definition: &TableDefinition) -> Result<Table, Failure> {
     Ok(source_of(definition)?.snapshot(Some(previous), Occasion::Add)?.table)
+}
+
+#[test]
+fn statistics_from_before_the_present_rules_are_outdated_and_never_reused() {
+    let fixture = Fixture::new();
+    write_day(&fixture, 5);
+    let mut index = Index::decode(&fixture.index().to_bytes()).unwrap();
+    assert!(!index.layout.is_outdated);
+    index.layout.refresh_info.statistics_rules = 0;
+    index.statistics[0] = ColumnStatistics::constant(&integers([-1]), [Some(3)].into_iter()).unwrap();
+    let old = Table::from_bytes(&index.encode().unwrap()).unwrap();
+    assert!(old.index.layout.is_outdated);
+    assert!(!refreshed(&fixture, &old).index.layout.is_outdated);
 }
