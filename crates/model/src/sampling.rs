@@ -23,7 +23,7 @@ pub struct SampleOptions {
 }
 
 /// The column by which a table is sampled, as its sample's design records it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SampleKey {
     /// The column's position in the table.
     pub column: usize,

@@ -74,6 +74,8 @@ impl Monitor {
             ("evicted_runs", "Retained runs that were dropped for lack of disk", self.run_store.evicted_runs()),
             ("cache_read_bytes", "Bytes of tables that were read from the cache", cache.read_bytes()),
             ("cache_fetched_bytes", "Bytes that were fetched from stores into the cache", cache.fetched_bytes()),
+            ("decoded_hits", "Columns of blocks that were found decoded", self.catalog.decoded().hits()),
+            ("decoded_misses", "Columns of blocks that had to be decoded", self.catalog.decoded().misses()),
         ] {
             registry.register(name, help, ConstCounter::new(count));
         }

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
+use firstlight_model::BlockId;
 use firstlight_model::stream::{Decision, StreamId};
-use firstlight_model::{BlockId, TableVersion};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
 use super::ChunkRows;
-use crate::tables::Table;
+use crate::tables::{BlockName, Table};
 
 const CACHED_PAGES: usize = 256;
 const CACHED_PARTS: usize = 4096;
@@ -29,7 +29,7 @@ const BLOCK_TTL: Duration = Duration::from_secs(20);
 enum CacheKey {
     Chunk(StreamId, u32, u64),
     /// Some columns of a block of a table's file. One block holds many small chunks.
-    Block(TableVersion, BlockId, Vec<usize>),
+    Block(BlockName, Vec<usize>),
 }
 
 #[derive(Clone)]
@@ -87,7 +87,7 @@ impl StreamCache {
         (table, block, columns): (&Table, BlockId, &[usize]),
         read: impl FnOnce() -> Result<Vec<RecordBatch>, Why>,
     ) -> Result<Arc<[RecordBatch]>, Why> {
-        let key = CacheKey::Block(table.version(), block, columns.to_vec());
+        let key = CacheKey::Block(table.block_name(block), columns.to_vec());
         if let Some(Cached::Block(batches, _)) = self.get(&key) {
             return Ok(batches);
         }

@@ -83,28 +83,32 @@ impl BlockBatches {
         let (index, layout) = (&table.index, &table.index.layout);
         let block = layout.blocks[id as usize];
         let entry = &layout.files[block.file as usize];
-        let file = layout.folder.open_cached(entry, table.cache.as_ref())?;
+        let file = layout.folder.open_cached(entry, table.caches.disk.as_ref())?;
+        let is_in_folder =
+            |field: &Field| layout.format != Format::Lines && partitions::sets(&entry.path, field.name());
 
         // Take what the cache already has, and note which other columns it would now admit.
         let (mut wanted, mut fills) = (Vec::new(), Vec::new());
+        let cache = table.caches.decoded.as_ref().map(|decoded| (decoded, table.block_name(id)));
+        let look_up = if table.caches.is_read_once { DecodedColumns::peek } else { DecodedColumns::look_up };
         for (place, &column) in columns.iter().enumerate() {
-            let key = (table.files_version, id, column);
-            let mut whole = None;
-            let look_up = if table.is_read_once { DecodedColumns::peek } else { DecodedColumns::look_up };
-            match table.decoded.as_ref().map(|decoded| look_up(decoded, key)) {
-                Some(Lookup::Hit(held)) => whole = Some(held),
-                Some(Lookup::Admitted) => fills.push(CacheFill { key, place, batches: Vec::new() }),
-                Some(Lookup::NotAdmitted) | None => {}
+            let (field, mut whole) = (&index.schema.fields()[column], None);
+            // A table that starts below a partition folder may have cached the file's own column of the same name.
+            if let Some((decoded, name)) = cache.filter(|_| !is_in_folder(field)) {
+                let key = (name, table.caches.column_digests[column]);
+                match look_up(decoded, key) {
+                    Lookup::Hit(held) => whole = Some(held),
+                    Lookup::Admitted => fills.push(CacheFill { key, place, batches: Vec::new() }),
+                    Lookup::NotAdmitted => {}
+                }
             }
-            wanted.push((index.schema.fields()[column].clone(), whole));
+            wanted.push((field.clone(), whole));
         }
         // In an object store, fetch all the remaining columns together, not one request at a time.
         fetching::buffer(&file, layout.format, block, &lacking(&wanted))?;
         let uncached = columns.iter().zip(&wanted).filter(|(_, (_, whole))| whole.is_none());
         verify(&file, &Vec::from_iter(uncached.map(|(&column, _)| column)))?;
 
-        let is_in_folder =
-            |field: &Field| layout.format != Format::Lines && partitions::sets(&entry.path, field.name());
         let mut batch_rows = BATCH_ROWS;
         let decoder = match layout.format {
             Format::Parquet => {
@@ -141,7 +145,7 @@ impl BlockBatches {
             Ok((field, source))
         };
         let columns = wanted.into_iter().map(with_source).collect::<Result<_, Failure>>()?;
-        let cache_fills = table.decoded.clone().map(|decoded| (decoded, fills));
+        let cache_fills = table.caches.decoded.clone().map(|decoded| (decoded, fills));
         let is_declared = layout.definition.schema.is_some();
         Ok(BlockBatches { file, decoder, columns, cache_fills, form, is_declared, rows_read: 0, has_ended: false })
     }

@@ -1,7 +1,7 @@
 //! A cache of decoded columns that a node's jobs share, so that a block which many of them need is decoded once.
 //!
 //! Invariant: an entry holds exactly what [`BlockBatches`](super::BlockBatches) would decode, or a mask or key bytes of
-//! a sample. Only a successful read inserts one, and its key includes the table's version. A read still checks that its
+//! a sample. Only a successful read inserts one, and `caches.rs` says what its key covers. A read still checks that its
 //! file is unchanged, even on a hit.
 //!
 //! The admission policy is to cache a column on its *second* miss. Caching costs page faults for fresh memory, which a
@@ -11,9 +11,10 @@
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use arrow::array::ArrayRef;
-use firstlight_model::{BlockId, TableVersion};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+
+use super::BlockName;
 
 /// The approximate overhead of an entry, without its arrays.
 const ENTRY_BYTES: u64 = 256;
@@ -25,8 +26,8 @@ const SHARING_JOBS_MIN: usize = 8;
 /// The capacity changes in this many steps, so that most calls to resize the cache do nothing.
 const STEPS: u64 = 16;
 
-/// One column of one block of one table.
-pub(super) type ColumnKey = (TableVersion, BlockId, usize);
+/// A block, and a digest of which column is meant and of how it is decoded.
+pub(super) type ColumnKey = (BlockName, u128);
 
 /// A bounded cache of decoded Parquet columns. Nothing in it depends on a query.
 pub struct DecodedColumns {
@@ -36,6 +37,8 @@ pub struct DecodedColumns {
     /// How far below `capacity_bytes` the cache is currently limited.
     released_bytes: AtomicU64,
     is_shared: AtomicBool,
+    hits: AtomicU64,
+    misses: AtomicU64,
 }
 
 /// The outcome of a lookup.
@@ -50,7 +53,14 @@ impl DecodedColumns {
     /// An empty cache of this size.
     pub fn new(capacity_bytes: u64) -> DecodedColumns {
         let columns = Cache::with_weighter((capacity_bytes / USUAL_COLUMN_BYTES) as usize + 1, capacity_bytes, Size);
-        DecodedColumns { columns, capacity_bytes, released_bytes: AtomicU64::new(0), is_shared: AtomicBool::new(false) }
+        DecodedColumns {
+            columns,
+            capacity_bytes,
+            released_bytes: AtomicU64::new(0),
+            is_shared: AtomicBool::new(false),
+            hits: AtomicU64::new(0),
+            misses: AtomicU64::new(0),
+        }
     }
 
     /// Tells the admission policy how many jobs the node works on.
@@ -75,8 +85,21 @@ impl DecodedColumns {
         self.columns.weight()
     }
 
+    /// How many lookups have found their column.
+    pub fn hits(&self) -> u64 {
+        self.hits.load(Relaxed)
+    }
+
+    /// How many lookups have not found their column.
+    pub fn misses(&self) -> u64 {
+        self.misses.load(Relaxed)
+    }
+
     pub(super) fn look_up(&self, key: ColumnKey) -> Lookup {
-        match self.columns.get(&key) {
+        let entry = self.columns.get(&key);
+        let counter = if matches!(entry, Some(Some(_))) { &self.hits } else { &self.misses };
+        counter.fetch_add(1, Relaxed);
+        match entry {
             Some(Some(column)) => Lookup::Hit(column),
             Some(None) => Lookup::Admitted,
             // A full cache would evict a column that has proved itself for one that has not.
@@ -117,11 +140,11 @@ mod tests {
 
     #[test]
     fn a_column_is_admitted_on_its_second_miss_and_evicted_for_job_state() {
-        let (cache, key) = (DecodedColumns::new(1 << 30), (TableVersion(1), 7, 0));
+        let (cache, key) = (DecodedColumns::new(1 << 30), (BlockName(1), 0));
         assert!(matches!(cache.look_up(key), Lookup::NotAdmitted));
         assert!(matches!(cache.look_up(key), Lookup::Admitted));
         cache.insert(key, Arc::new(Int64Array::from_value(1, 8192)));
-        assert!(matches!(cache.look_up((TableVersion(2), 7, 0)), Lookup::NotAdmitted));
+        assert!(matches!(cache.look_up((BlockName(2), 0)), Lookup::NotAdmitted));
 
         cache.resize_for_job_state(1 << 28);
         assert!(matches!(cache.look_up(key), Lookup::Hit(_)));
@@ -133,9 +156,9 @@ mod tests {
     fn among_many_jobs_the_first_miss_is_enough_while_there_is_room() {
         let cache = DecodedColumns::new(1 << 22);
         cache.set_running_jobs(SHARING_JOBS_MIN);
-        let is_admitted = |block: &BlockId| {
-            let is_admitted = matches!(cache.look_up((TableVersion(1), *block, 0)), Lookup::Admitted);
-            cache.insert((TableVersion(1), *block, 0), Arc::new(Int64Array::from_value(1, 1024)));
+        let is_admitted = |block: &u128| {
+            let is_admitted = matches!(cache.look_up((BlockName(*block), 0)), Lookup::Admitted);
+            cache.insert((BlockName(*block), 0), Arc::new(Int64Array::from_value(1, 1024)));
             is_admitted
         };
         assert!((300..450).contains(&(0..1000).take_while(is_admitted).count()));

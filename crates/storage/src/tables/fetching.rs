@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use super::files::OpenFile;
 use super::index::Block;
 use super::{Format, Table, parquet};
-use crate::objects::{self, DiskCache, Priority, outlasting_outages, with_urgency};
+use crate::objects::{self, Priority, outlasting_outages, with_urgency};
 
 /// The most that is prefetched of a text block. A longer block is a whole compressed file, and the rest is streamed.
 const TEXT_EXTENT_BYTES: u64 = 16 << 20;
@@ -25,12 +25,6 @@ const READ_AHEAD_BLOCKS: usize = 16;
 pub type Fetch = BoxFuture<'static, Result<(), Failure>>;
 
 impl Table {
-    /// Makes the table cache in `cache` what it reads from an object store.
-    pub fn cached_in(mut self, cache: Arc<DiskCache>) -> Table {
-        self.sample = self.sample.take().map(|sample| sample.equipped(|files| files.cached_in(cache.clone())));
-        Table { cache: self.is_remote().then_some(cache), ..self }
-    }
-
     /// Whether the table's files are in an object store.
     pub fn is_remote(&self) -> bool {
         self.index.layout.folder.is_remote()
@@ -38,7 +32,7 @@ impl Table {
 
     /// A future that brings these columns of a block into the disk cache. `None` if the table is local or has no cache.
     pub fn fetch(&self, block: BlockId, columns: &[usize]) -> Option<Fetch> {
-        let (layout, cache) = (&self.index.layout, self.cache.as_ref()?);
+        let (layout, cache) = (&self.index.layout, self.caches.disk.as_ref()?);
         let (format, block) = (layout.format, layout.blocks[block as usize]);
         let file = layout.folder.open_cached(&layout.files[block.file as usize], Some(cache));
         let fields: Vec<FieldRef> = columns.iter().map(|&column| self.schema().fields()[column].clone()).collect();

@@ -5,9 +5,8 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use bytes::Bytes;
+use firstlight_model::Failure;
 use firstlight_model::api::TableDefinition;
-use firstlight_model::{Failure, TableVersion};
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::build;
 use super::files::{FileEntry, Folder};
@@ -89,22 +88,6 @@ impl Table {
         };
         let index = Index { layout, schema: first.schema.clone(), statistics };
         let encoded = snapshot.map_or_else(|| index.encode().map(Bytes::from), Ok)?;
-        let row_counts = index.layout.blocks.iter().map(|block| block.weight).collect();
-        let version = TableVersion(xxh3_128(&encoded));
-        Ok(Table {
-            index: Arc::new(index),
-            version,
-            files_version: version,
-            sample: None,
-            encoded,
-            row_counts,
-            total_weight: Default::default(),
-            bad_records: Arc::default(),
-            decoded: None,
-            is_read_once: false,
-            cache: None,
-            copy: None,
-            last_check: Arc::default(),
-        })
+        Ok(Table::new(index, encoded))
     }
 }

@@ -27,7 +27,7 @@ const LOWEST_LEVEL_ROWS: u64 = 1 << 17;
 const TEXT_BYTES_PER_ROW: u64 = 100;
 
 /// The parameters that fix a sample's rows.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SampleDesign {
     /// The seed of the ranks.
     pub seed: u64,

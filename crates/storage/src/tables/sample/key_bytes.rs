@@ -12,9 +12,6 @@ use super::Sample;
 use crate::tables::Table;
 use crate::tables::decoded::Lookup;
 
-/// Its place among a block's columns in the cache.
-const KEY_BYTES_COLUMN: usize = usize::MAX - 1;
-
 impl Sample {
     /// A byte for each row of one of the sample's blocks, or NULL where the row's key is not whole. `None` if the design
     /// has no key. The other arguments are those of [`Sample::read`].
@@ -25,8 +22,10 @@ impl Sample {
         check: &dyn Fn() -> Result<(), Failure>,
     ) -> Result<Option<UInt8Array>, Failure> {
         let Some(key) = &self.design().key else { return Ok(None) };
-        let cache_key = (table.version(), block, KEY_BYTES_COLUMN);
-        if let Some(Lookup::Hit(bytes)) = table.decoded.as_ref().map(|cache| cache.look_up(cache_key)) {
+        let gone = self.stored_sources(block).enumerate().filter(|(_, (source, _))| source.is_none());
+        let gone = Vec::from_iter(gone.map(|(place, _)| place));
+        let entry = self.files.derived_entry(block, ("key bytes", self.design(), gone));
+        if let Some(Lookup::Hit(bytes)) = entry.map(|(cache, cache_key)| cache.look_up(cache_key)) {
             return Ok(Some(bytes.as_primitive().clone()));
         }
         let mut ranks = Vec::new();
@@ -34,7 +33,7 @@ impl Sample {
             ranks.extend(self.design().ranks_of_keys(batch.column(0))?);
         }
         let bytes = UInt8Array::from_iter(ranks.into_iter().map(|rank| rank.map(|rank| rank as u8)));
-        table.decoded.iter().for_each(|cache| cache.insert(cache_key, Arc::new(bytes.clone())));
+        entry.into_iter().for_each(|(cache, cache_key)| cache.insert(cache_key, Arc::new(bytes.clone())));
         Ok(Some(bytes))
     }
 }

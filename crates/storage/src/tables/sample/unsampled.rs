@@ -14,9 +14,6 @@ use super::{Ranks, Sample};
 use crate::tables::decoded::Lookup;
 use crate::tables::{Format, Table};
 
-/// In the cache, masks follow a block's columns from this place on: two for each depth of sample.
-const FIRST_MASK_COLUMN: usize = usize::MAX / 2;
-
 /// A cursor over one block's rows, from its first.
 pub struct UnsampledRows(Mask);
 
@@ -50,14 +47,18 @@ impl Sample {
         if table.format() != Format::Parquet {
             return Ok(UnsampledRows(Mask::Streamed(draw()?)));
         }
-        // Unlike a column's key, this has the version that names the sample too.
-        let variant = 2 * usize::from(self.design().levels) + usize::from(leaves_extremes_in_table);
-        let key = (table.version(), block, FIRST_MASK_COLUMN + variant);
-        if let Some(Lookup::Hit(mask)) = table.decoded.as_ref().map(|cache| cache.look_up(key)) {
+        // Ranks follow from the path below the table's folder, or from the key as it is decoded.
+        let layout = &table.index.layout;
+        let path = &layout.files[layout.blocks[block as usize].file as usize].path;
+        let key_column = self.design().key.as_ref().and_then(|key| table.caches.column_digests.get(key.column));
+        let extremes = self.index.extreme_sources.get(&block).map(|&(segment, _)| self.index.segments[segment].id());
+        let inputs = ("unsampled", self.design(), path, key_column, extremes, leaves_extremes_in_table);
+        let entry = table.derived_entry(block, inputs);
+        if let Some(Lookup::Hit(mask)) = entry.map(|(cache, key)| cache.look_up(key)) {
             return Ok(UnsampledRows(Mask::Whole(mask.as_boolean().clone())));
         }
         let mask = draw()?.next_unsampled(table.weight(block) as usize);
-        table.decoded.iter().for_each(|cache| cache.insert(key, Arc::new(mask.clone())));
+        entry.into_iter().for_each(|(cache, key)| cache.insert(key, Arc::new(mask.clone())));
         Ok(UnsampledRows(Mask::Whole(mask)))
     }
 }

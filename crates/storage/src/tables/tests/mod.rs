@@ -20,7 +20,8 @@ use firstlight_model::Failure;
 use firstlight_model::api::{Column, TableDefinition};
 use tempfile::TempDir;
 
-use super::{BlockSizes, Table};
+use super::Table;
+use super::inspection::BlockSizes;
 
 /// A folder to write a table in, and the table's definition.
 struct Fixture {

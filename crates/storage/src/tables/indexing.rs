@@ -1,0 +1,65 @@
+//! The ways to make a [`Table`] from files. The work itself is in `build.rs`.
+
+use arrow::datatypes::Schema;
+use firstlight_model::Failure;
+use firstlight_model::api::TableDefinition;
+
+use super::files::Folder;
+use super::index::Index;
+use super::inspection::BlockSizes;
+use super::{Format, Table, build};
+
+/// Threads that index a table in an object store mostly wait for the network, so there are many.
+const STORE_THREADS: usize = 128;
+
+/// Indexing gets a pool of its own, which ends with it, because idle threads would hold on to the memory that they had used.
+pub(super) fn indexing_threads(definition: &TableDefinition) -> Result<rayon::ThreadPool, Failure> {
+    // A count of zero means one thread for each core.
+    let count = if definition.path.contains("://") { STORE_THREADS } else { 0 };
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(count).build();
+    threads.map_err(|error| Failure::Transient(format!("cannot start threads to index: {error}")))
+}
+
+impl Table {
+    /// Lists and inspects the table's files, in parallel.
+    pub fn index(definition: &TableDefinition) -> Result<Table, Failure> {
+        Table::index_with(definition, None, BlockSizes::USUAL)
+    }
+
+    /// Like [`Table::index`], but inspects only new and changed files if the definition is the same as before.
+    pub fn refresh(&self, definition: &TableDefinition) -> Result<Table, Failure> {
+        let previous = (self.definition() == definition && !self.index.layout.is_outdated).then_some(&*self.index);
+        Table::index_after(previous, definition, None, BlockSizes::USUAL)
+    }
+
+    /// Indexes the files at or below `path` as plain text. The table has one `Binary` column, `line`.
+    pub fn index_lines(path: &str) -> Result<Table, Failure> {
+        let definition = TableDefinition { path: path.to_owned(), ..TableDefinition::default() };
+        Table::index_with(&definition, Some(Format::Lines), BlockSizes::USUAL)
+    }
+
+    /// A table that has these columns and no files, to plan with.
+    pub fn without_rows(schema: Schema) -> Result<Table, Failure> {
+        Table::from_bytes(&build::without_rows(schema).encode()?)
+    }
+
+    pub(super) fn index_with(
+        definition: &TableDefinition,
+        format: Option<Format>,
+        sizes: BlockSizes,
+    ) -> Result<Table, Failure> {
+        Table::index_after(None, definition, format, sizes)
+    }
+
+    pub(super) fn index_after(
+        previous: Option<&Index>,
+        definition: &TableDefinition,
+        format: Option<Format>,
+        sizes: BlockSizes,
+    ) -> Result<Table, Failure> {
+        let threads = indexing_threads(definition)?;
+        let index = || build::index(previous, definition, Folder::list(&definition.path)?, format, sizes);
+        // Even the node that builds an index uses a decoded copy, so that all nodes hold exactly the same one.
+        Table::from_bytes(&threads.install(index)?.encode()?)
+    }
+}
