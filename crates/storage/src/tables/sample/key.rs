@@ -22,7 +22,8 @@ use rayon::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::design::approximate_rows;
-use crate::tables::{Format, Table, indexing_threads, sql_type_name};
+use crate::tables::indexing::indexing_threads;
+use crate::tables::{Format, Table, sql_type_name};
 
 /// Heavy hitters are looked for in this many blocks, one at random from each equal part of the table. A fixed stride could
 /// miss a key that has the same place in every file. `table add` waits for the survey.
