@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 
 use super::dialect::{CsvSyntax, Dialect, Dialects};
 use super::files::{FileEntry, Folder};
-use super::source::Compaction;
 use super::parquet::STATISTICS_RULES;
+use super::source::Compaction;
 use super::{ColumnStatistics, Format};
 
 const MAGIC: &[u8] = b"FLTABLE";

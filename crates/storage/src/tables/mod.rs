@@ -34,8 +34,8 @@ mod refresh;
 mod remote;
 mod sample;
 mod seal;
-mod source;
 mod snapshot;
+mod source;
 mod stamps;
 mod statistics;
 #[cfg(test)]

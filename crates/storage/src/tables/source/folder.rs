@@ -24,10 +24,11 @@ use crate::objects::Address;
 use crate::tables::column_names::find_field;
 use crate::tables::files::{FileEntry, Folder};
 use crate::tables::index::Index;
+use crate::tables::indexing::indexing_threads;
 use crate::tables::inspection::{BlockSizes, in_parallel};
 use crate::tables::names::is_known_not_to_be_data;
 use crate::tables::refresh::with_lost_files;
-use crate::tables::{Table, build, indexing_threads};
+use crate::tables::{Table, build};
 
 /// So many files take one request to list in S3, and a few milliseconds on a disk.
 const CHEAP_FILES_MAX: usize = 1000;

@@ -6,9 +6,9 @@ use std::path::Path;
 use arrow::array::Float64Array;
 
 use super::*;
-use crate::tables::{Occasion, source_of};
 use crate::tables::ColumnStatistics;
 use crate::tables::index::Index;
+use crate::tables::{Occasion, source_of};
 
 fn described(table: &Table) -> Vec<String> {
     let blocks = (0..table.block_count()).map(|block| format!("{:?}", table.receipt(block)));
