@@ -123,3 +123,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_returning_nodes.py::test_a_node_of_a_lost_cluster_takes_no_records_of_a_recovered_stream`: it demanded an empty table if the woken node gave no reply, but a node that exits may have logged the batch. Such a batch is now repeated under its key, and the table must always have the record once. An acknowledged batch is not repeated. Second reader: the old test was wrong, since a batch with no reply may be stored or not. The new one is stricter: both cases must now end with the record once, a refusal for good still fails it, and it fails on the build before the fix.
 - `tests/api/test_result.py::test_python_takes_no_cut_result_for_a_whole_one`: its proxy has moved to a function that a second test shares. `tests/faults/failing_stat.c` can now fail folders too, if a test asks for it. No case or assertion changed. Second reader, by reading: as strict; the old cut is the first batch, as before.
 - `tests/sql/test_sample_estimates.py::test_intervals_do_not_widen_when_the_tables_own_blocks_begin`: it needs two estimates after the sample, and both cases once had only one. Its filter was meant to be costly, but on idle cores the job took 70 ms. The filter now reads a column of many values, and 24 runs had 9 to 38 further estimates. No assertion changed. Second reader, by reading: the old test was wrong, and the new one is at least as strict. It still depends on timing, with more margin.
+- `tests/api/test_stale_tables.py` is replaced by `tests/api/test_following.py`, since [tables follow their folders](../115-following-a-folder.md). Second reader, by reading and running: stricter. Each of its four tests has a successor that demands the right value where it took an error or a warning, and every client is still shown a warning. That warning is no longer tested on the smaller side of a join.
+- For the same reason, four tests of `tests/sql/test_tables.py`, three of `tests/external/test_hdfs_changes.py` and `check_changes_are_noticed` of `tests/external/test_stores.py` demand the new files' answer where they demanded an error. Second reader, by reading and running: as strict; stale values still fail each. The store's test no longer changes a file that its query skips, which `test_a_changed_file_is_noticed_even_if_its_old_statistics_rule_it_out` does on a disk.
+- `tests/api/test_containment.py` accepts one refusal where it took two, and `tests/audit/batch/clients.py` expects a file to count once it is in the folder. `tests/external/test_store_overload.py` adds its table with `--check-every 1h`. Second reader, by reading: the first two are stricter. The last keeps its limits and its workload: its small table is still listed for every query, and only the new periodic listing is kept out of its counts.

@@ -4,7 +4,7 @@
 - **Class:** 2
 - **Reported as:** tables 17
 - **Found by:** the author of the `tables` report on `96875c7`
-- **Tests:** `tests/external/test_hdfs_changes.py::test_an_hdfs_file_that_is_overwritten_with_the_same_size_and_time`, `tests/external/test_hdfs_changes.py::test_a_change_that_keeps_the_size_and_time_fails_queries_until_the_table_is_added_again`
+- **Tests:** `tests/external/test_hdfs_changes.py::test_an_hdfs_file_that_is_overwritten_with_the_same_size_and_time`, `tests/external/test_hdfs_changes.py::test_a_change_that_keeps_the_size_and_time_is_taken_in`
 
 **How it showed.** Two bytes were changed in the middle of 200 kB of CSV, and the time was set back. The old sum was the exact
 answer. In a table of over 32 files, a change to the ends was also unseen until the table was added again.

@@ -4,7 +4,7 @@
 - **Class:** 2
 - **Reported as:** tables 19
 - **Found by:** the author of the `tables` report on `96875c7`
-- **Tests:** `tests/api/test_stale_tables.py::test_a_file_added_after_the_table_is_counted_or_mentioned`, `tests/api/test_stale_tables.py::test_every_client_names_the_files_that_an_answer_leaves_out`, `tests/api/test_stale_tables.py::test_an_answer_names_an_object_that_has_joined_the_only_one_of_its_folder`
+- **Tests:** `tests/api/test_following.py::test_a_small_table_is_current_for_every_query`, `tests/api/test_following.py::test_every_client_names_a_text_file_that_is_still_open`, `tests/api/test_following.py::test_an_object_joins_the_only_one_of_its_folder_and_a_cached_copy_does_not_stand_in_for_a_lost_one`
 
 **How it showed.** The sum lacked `tuesday.csv`, with no sign.
 
@@ -18,3 +18,5 @@ Arrow result all pass on.
 **Attacked.** The folder was named with a trailing slash, with `.` and `..`, and by a link, and had marker files and a
 Parquet file with no rows. None gave a false warning. After a new partition, all seven queries warned, even those
 answered from statistics or pruned to nothing.
+
+**Later.** A warning was no fix: the answer was still called exact. [Tables now take in new files](../115-following-a-folder.md).

@@ -4,7 +4,7 @@
 - **Class:** 2
 - **Reported as:** tables 10
 - **Found by:** the author of the `tables` report on `96875c7`
-- **Tests:** `tests/api/test_stale_tables.py::test_an_estimate_that_ends_its_job_is_not_of_files_that_were_replaced`, `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`
+- **Tests:** `tests/api/test_following.py::test_an_estimate_that_ends_its_job_is_not_of_files_that_were_replaced`, `tests/external/test_store_overload.py::test_a_warm_cluster_answers_with_the_store_down_and_what_needs_the_store_waits`
 
 **How it showed.** With a warm cache and a slow store, the mean was 49.5 where the files held 1,049.5.
 

@@ -305,6 +305,16 @@ def test_every_client_submits_such_a_job_again_and_says_so(cluster, tmp_path):
     assert rows == [(LARGE - 4,)]
     assert "submitted again" in notices
 
+    (tmp_path / "day=1/709.csv").unlink()
+    with running_chromium() as browser:
+        tab = Tab(browser)
+        tab.sign_in(cluster.api)
+        tab.run(SUM)
+        tab.wait_until_exact()
+        tab.wait_for("submitted again")
+        tab.wait_for("t is read as of")
+        assert list(cluster.api.watch(tab.job))[-1]["rows"] == [{"n": LARGE - 5}]
+
 
 def test_an_estimate_that_ends_its_job_is_not_of_files_that_were_replaced(on_s3):
     """Every file of a cached table is replaced, and the store takes 0.3 s a request."""

@@ -4,11 +4,12 @@
 
 import { batch, signal } from "@preact/signals";
 import { get, holder, send } from "./api/cluster";
-import { follow, type Target } from "./api/events";
+import { follow, TableChanged, type Target } from "./api/events";
 import type { Answer, JobEvent, Progress, Started, Submission, TimeWindow } from "./api/types";
 
 const HISTORY_MAX = 48;
 const WINDOWS_MAX = 90;
+const RESUBMITS_MAX = 10;
 const KEPT_ROWS_MAX = 200_000;
 /** How far back a job's speed is measured: enough to smooth out refreshes, yet follow changes in load. */
 const PACE_MEMORY_MS = 20_000;
@@ -29,6 +30,8 @@ export class Watch {
   readonly isStopping = signal(false);
   /** Whether only this page is likely to want the job: it was submitted here, and its link was not copied. */
   isPrivate = false;
+  /** The earlier jobs of this query, which failed because a table changed under them. */
+  readonly replacedJobs: (string | undefined)[] = [];
   /** How long the job took, if it was submitted from this page. */
   tookMs?: number;
   private readonly began = performance.now();
@@ -83,7 +86,7 @@ export class Watch {
     this.leave();
   }
 
-  private async run() {
+  private async run(): Promise<void> {
     const { asked, following } = this;
     let target: Target;
     if (typeof asked === "string") {
@@ -95,7 +98,15 @@ export class Watch {
       this.isPrivate = true;
       target = { submission: asked };
     }
-    for await (const event of follow(target, following.signal)) batch(() => this.take(event));
+    try {
+      for await (const event of follow(target, following.signal)) batch(() => this.take(event));
+    } catch (error) {
+      const isWanted = typeof asked !== "string" && !this.isStopping.value;
+      if (!(error instanceof TableChanged && isWanted && this.replacedJobs.length < RESUBMITS_MAX)) throw error;
+      this.replacedJobs.push(this.started.value?.job);
+      batch(() => ([this.started.value, this.answer.value, this.history.value, this.pace] = [null, null, [], []]));
+      return this.run();
+    }
   }
 
   private take(event: JobEvent) {

@@ -34,6 +34,9 @@ export function Job({ watch, showsExecution }: { watch: Watch; showsExecution: b
           {watch.recovery}
         </p>
       )}
+      {tableNotes(watch).map((note) => (
+        <p class="notice">{note}</p>
+      ))}
       {failure}
       <nav class="tabs" aria-label="Views of the job">
         <a href={`#/jobs/${job}`} aria-current={!showsExecution}>
@@ -61,6 +64,15 @@ export function Job({ watch, showsExecution }: { watch: Watch; showsExecution: b
       )}
     </section>
   );
+}
+
+/** Which versions of its tables the job reads, where that may surprise, in the command line's words. */
+function tableNotes(watch: Watch) {
+  const ages = Object.entries(watch.started.value!.as_of ?? {})
+    .filter(([, { current }]) => !current)
+    .map(([name, { time }]) => `${name} is read as of ${time.slice(0, 19).replace("T", " ")} UTC.`);
+  const resubmitted = "A table's files changed under the job, so it was submitted again on the new version.";
+  return watch.replacedJobs.length > 0 ? [resubmitted, ...ages] : ages;
 }
 
 /** The card's headline. `kind` sets its colours, and is `exact` only for a final answer. */

@@ -16,6 +16,9 @@ const LINE_CHARACTERS_MAX = 100e6;
 const POLL_PERIOD_MS = 2_000;
 const TURN_MS = 700;
 
+/** A job failed because a table has a newer version, on which the same query would run. */
+export class TableChanged extends Refusal {}
+
 export type Target = { submission: Submission } | { job: string; after: number };
 
 export async function* follow(target: Target, signal: AbortSignal): AsyncGenerator<JobEvent> {
@@ -55,7 +58,7 @@ export async function* follow(target: Target, signal: AbortSignal): AsyncGenerat
           break;
         }
       } else if (event.type === "error") {
-        throw new Refusal(event.message);
+        throw event.resubmit ? new TableChanged(event.message) : new Refusal(event.message);
       } else if (event.type === "final" || event.type === "stopped") {
         if (event.coverage < coverage) break;
         return yield event;

@@ -40,6 +40,7 @@ export type Started = {
   job: string;
   coordinator: string;
   columns: Column[];
+  as_of?: Record<string, { time: string; current: boolean }>;
   stream?: string;
   keys?: string[];
 };
@@ -50,7 +51,7 @@ export type JobEvent =
   | (TimeWindow & { type: "window"; seq: number })
   | { type: "provisional"; published: number; records: number; watermark: string | null; windows: TimeWindow[] }
   | { type: "status"; state: string; message: string }
-  | { type: "error"; message: string };
+  | { type: "error"; message: string; resubmit?: boolean };
 
 export type Submission = { sql: string; every?: string; until_error?: string };
 export type Holder = { user: string; role: string };

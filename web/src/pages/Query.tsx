@@ -70,7 +70,8 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
   }, [job]);
   useEffect(() => {
     // An effect runs a frame late, by when another query may have replaced this one.
-    if (!job && startedJob && watched.peek() === current) location.replace(`#/jobs/${startedJob}`);
+    const isBehind = !job || current?.replacedJobs.includes(job);
+    if (isBehind && startedJob && watched.peek() === current) location.replace(`#/jobs/${startedJob}`);
   }, [job, startedJob]);
   useEffect(() => {
     if (sql && typeof current?.asked === "string") write(sql);

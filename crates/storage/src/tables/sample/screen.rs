@@ -94,7 +94,8 @@ impl Screen {
             return Ok(Screen::default());
         }
         // The rows of a file that extends a sample are unusual if they are unlike the table's, however alike they are.
-        let batches = pilot_batches(table, &Vec::from_iter(0..table.block_count()), &numeric)?;
+        let readable = (0..table.block_count()).filter(|&block| table.refuse_lost(block..block + 1).is_ok());
+        let batches = pilot_batches(table, &Vec::from_iter(readable), &numeric)?;
         let mut columns = Vec::new();
         for (place, &column) in numeric.iter().enumerate() {
             columns.extend(ScreenedColumn::of(column, Vec::from_iter(batches.iter().map(|batch| &batch[place]))));
