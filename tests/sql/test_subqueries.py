@@ -321,7 +321,6 @@ def test_a_filter_on_a_union_of_three_reads_each_branch_s_own_column(judge, sql)
     exists="SELECT EXISTS (SELECT 1 FROM u), count(*) FROM t WHERE id > 99 GROUP BY ALL",
     having="SELECT (SELECT max(y) FROM u) AS most, count(*) AS n FROM t WHERE id > 99 GROUP BY ALL HAVING n < most",
     having_none="SELECT (SELECT max(y) FROM u), count(*) FROM t WHERE id > 99 GROUP BY ALL HAVING count(*) > 0",
-    alias="SELECT (SELECT max(y) FROM u) AS most, most + 1, count(*) FROM t WHERE id > 99 GROUP BY ALL",
     nested="SELECT * FROM (SELECT (SELECT max(x) FROM t) AS most, count(*) AS n FROM t WHERE id > 99 GROUP BY ALL)",
     no_aggregate="SELECT (SELECT max(y) FROM u) FROM t WHERE id > 99 GROUP BY ALL",
     column="SELECT k, (SELECT max(y) FROM u), count(*) FROM t WHERE id > 99 GROUP BY ALL",
@@ -330,3 +329,8 @@ def test_a_filter_on_a_union_of_three_reads_each_branch_s_own_column(judge, sql)
 )
 def test_group_by_all_with_no_column_to_group_by_is_a_total(judge, sql):
     judge.check(sql)
+
+
+def test_group_by_all_sees_through_the_alias_of_a_subquery_which_duckdb_refuses(judge):
+    sql = "SELECT (SELECT max(y) FROM u) AS most, most + 1, count(*) FROM t WHERE id > 99 GROUP BY ALL"
+    assert judge.ask(sql) == [(100, 101, 0)]

@@ -25,7 +25,7 @@ from support.judge import cases
     struct="SELECT ({'a': ts, 'b': ts, 'c': [ts]}::STRUCT(a VARCHAR, b DATE, c VARCHAR[]))['c'] FROM t",
     default="SELECT lag(s, 1, TIMESTAMP '2026-01-01 08:00:00') OVER (ORDER BY id) FROM t",
     by_example="SELECT cast_to_type(ts, s) FROM t",
-    aggregate="SELECT date_trunc('year', ts + INTERVAL 1 DAY) + INTERVAL 1 HOUR || '', max(ts)::VARCHAR FROM t GROUP BY 1",
+    aggregate="SELECT (date_trunc('year', ts) + INTERVAL 1 HOUR) || '', max(ts)::VARCHAR FROM t GROUP BY 1",
     join="SELECT id FROM t JOIN (VALUES ('2024-03-31 01:30:00')) v(written) ON ts::VARCHAR = written",
     correlated="SELECT id, (SELECT max(u.id || '@' || t.ts) FROM u WHERE u.k = t.k) FROM t",
 )

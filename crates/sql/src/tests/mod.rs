@@ -2,6 +2,7 @@
 
 mod answers;
 mod early;
+mod editions;
 mod mixed;
 mod planning;
 mod proportions;
