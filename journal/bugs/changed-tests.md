@@ -125,3 +125,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_sample_estimates.py::test_intervals_do_not_widen_when_the_tables_own_blocks_begin`: it needs two estimates after the sample, and both cases once had only one. Its filter was meant to be costly, but on idle cores the job took 70 ms. The filter now reads a column of many values, and 24 runs had 9 to 38 further estimates. No assertion changed. Second reader, by reading: the old test was wrong, and the new one is at least as strict. It still depends on timing, with more margin.
 - `tests/api/test_basis.py::test_the_postgres_notice_names_undecided_groups` no longer asks for a distinct count, nor demands the notice that it "is not an estimate": [that port now returns no value so far](estimates-mixed-scales.md). Second reader, by reading and running: stricter. Its other assertion is unchanged, and `test_the_postgres_port_returns_no_value_so_far` demands the exact values instead.
 - `tests/sql/test_values.py` and `tests/sql/test_subqueries.py`: the tests of [long decimals](sql-median-of-a-long-decimal-is-rounded.md) and [`GROUP BY ALL`](sql-group-by-all-beside-a-subquery.md) lose their marks and gain cases, and that of set operations no longer replaces a `T` before it compares. The fuzzer's grammar gains two forms. Second reader, by reading and running: stricter; every old case is still there.
+- `crates/sql/src/tests/unknowns.rs::whatever_is_not_scaled_up_is_marked_as_so_far` demanded that `count(*) / approx_distinct(id)` be shown as a value so far, but [it mixes scales](estimates-mixed-scales.md). `mixed.rs` now demands that it is withheld, and a ratio of two values so far takes its place. It awaits a second reader.

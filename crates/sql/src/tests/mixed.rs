@@ -30,6 +30,7 @@ fn assert_does_not_pass_for_an_answer(answer: &ProgramAnswer, sql: &str) {
 fn a_mixed_value_is_withheld_and_its_neighbours_are_not() {
     let cases = [
         ("SELECT count(*) AS n, PER_ID AS mixed FROM scans", None),
+        ("SELECT count(*), count(*) / approx_distinct(id) AS mixed FROM scans GROUP BY depot", None),
         ("SELECT count(*) AS n, sum(kg) / median(kg) AS mixed, max(kg) - avg(kg) AS gap FROM scans", None),
         ("SELECT CASE WHEN count(*) > 9000 THEN max(kg) ELSE 0 END AS mixed, count(*) FROM scans", None),
         (

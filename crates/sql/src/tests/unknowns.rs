@@ -27,7 +27,7 @@ fn after(blocks: u32, warehouse: &Warehouse, sql: &str, options: Options) -> Pro
 fn whatever_is_not_scaled_up_is_marked_as_so_far() {
     let cases: [(&str, &[&str]); 10] = [
         ("SELECT count(*) AS n, count(DISTINCT id) AS ids, max(kg) AS most FROM scans", &["ids", "most"]),
-        ("SELECT depot, count(*) / approx_distinct(id) AS ratio FROM scans GROUP BY 1", &["ratio"]),
+        ("SELECT depot, max(id) / approx_distinct(id) AS ratio FROM scans GROUP BY 1", &["ratio"]),
         ("SELECT count(DISTINCT id) AS ids FROM scans", &["ids"]),
         ("SELECT median(kg) AS middle, sum(DISTINCT id) AS ids FROM scans", &["ids", "middle"]),
         ("SELECT n, count(*) AS depots FROM ({}) GROUP BY n", &["depots", "n"]),
