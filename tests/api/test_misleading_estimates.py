@@ -10,7 +10,6 @@ import psycopg
 import pytest
 
 from firstlight import connect
-from support import endless
 from support.cluster import Cluster, running_cluster
 
 ROWS = 2_000_000
