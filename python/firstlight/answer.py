@@ -109,7 +109,7 @@ class Answer:
         """The rows, in their columns' types. The schema's metadata has `exact` and `coverage`.
 
         In an estimate, each estimated number `x` is followed by `x_low` and `x_high`: floats, and null where there is
-        no interval. A column that is no estimate is also followed by `x_is_so_far` or `x_is_withheld`, true in each row.
+        no interval. A column that is no estimate also has `x_is_so_far` or `x_is_withheld`, true in each row.
         `intervals=False` leaves all those out. `intervals=True` gives just the two ends to every column of numbers, in
         an exact answer too, so that all of a job's answers have the same columns.
         """

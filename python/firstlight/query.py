@@ -46,7 +46,7 @@ class Query:
         #: The job's id, by which anyone can watch or cancel it.
         self.job: str = events.started["job"]
         self.columns = [Column(column["name"], column["type"]) for column in events.started["columns"]]
-        #: By table, the `version` that the job reads, the `time` at which that was last known to be current, and whether
+        #: By table, the `version` that the job reads, the `time` when that was last known to be current, and whether
         #: it was checked for this very job, and so is `current`.
         self.as_of: dict[str, Json] = events.started.get("as_of", {})
         #: Whether the job reads a stream's windows, and so never ends by itself.

@@ -28,7 +28,7 @@ class State:
 
     answer: Counter
     since: datetime
-    until: datetime = datetime.max.replace(tzinfo=UTC)
+    until: datetime = datetime.max.replace(tzinfo=UTC)  # noqa: RUF009
 
 
 def counts(rows: list[dict]) -> Counter:

@@ -1,6 +1,5 @@
 """Subqueries, joins and totals keep their meaning when the planner rearranges them."""
 
-
 from support.judge import cases
 
 
