@@ -126,3 +126,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_stale_tables.py` is replaced by `tests/api/test_following.py`, since [tables follow their folders](../115-following-a-folder.md). Second reader, by reading and running: stricter. Each of its four tests has a successor that demands the right value where it took an error or a warning, and every client is still shown a warning. That warning is no longer tested on the smaller side of a join.
 - For the same reason, four tests of `tests/sql/test_tables.py`, three of `tests/external/test_hdfs_changes.py` and `check_changes_are_noticed` of `tests/external/test_stores.py` demand the new files' answer where they demanded an error. Second reader, by reading and running: as strict; stale values still fail each. The store's test no longer changes a file that its query skips, which `test_a_changed_file_is_noticed_even_if_its_old_statistics_rule_it_out` does on a disk.
 - `tests/api/test_containment.py` accepts one refusal where it took two, and `tests/audit/batch/clients.py` expects a file to count once it is in the folder. `tests/external/test_store_overload.py` adds its table with `--check-every 1h`. Second reader, by reading: the first two are stricter. The last keeps its limits and its workload: its small table is still listed for every query, and only the new periodic listing is kept out of its counts.
+- `tests/api/test_basis.py::test_the_postgres_notice_names_undecided_groups` no longer asks for a distinct count, nor demands the notice that it "is not an estimate": [that port now returns no value so far](estimates-mixed-scales.md). Second reader, by reading and running: stricter. Its other assertion is unchanged, and `test_the_postgres_port_returns_no_value_so_far` demands the exact values instead.
+- `tests/sql/test_values.py` and `tests/sql/test_subqueries.py`: the tests of [long decimals](sql-median-of-a-long-decimal-is-rounded.md) and [`GROUP BY ALL`](sql-group-by-all-beside-a-subquery.md) lose their marks and gain cases, and that of set operations no longer replaces a `T` before it compares. The fuzzer's grammar gains two forms. Second reader, by reading and running: stricter; every old case is still there.
+- `crates/sql/src/tests/unknowns.rs::whatever_is_not_scaled_up_is_marked_as_so_far` demanded that `count(*) / approx_distinct(id)` be shown as a value so far, but [it mixes scales](estimates-mixed-scales.md). `mixed.rs` now demands that it is withheld, and a ratio of two values so far takes its place. It awaits a second reader.
