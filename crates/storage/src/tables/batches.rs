@@ -3,8 +3,10 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, DictionaryArray, Int32Array, RecordBatch, RecordBatchOptions, new_null_array};
-use arrow::compute::{concat, take};
+use arrow::array::{
+    ArrayRef, AsArray, BooleanArray, DictionaryArray, Int32Array, RecordBatch, RecordBatchOptions, new_null_array,
+};
+use arrow::compute::{concat, filter_record_batch, take};
 use arrow::datatypes::{DataType, Field, FieldRef, Int32Type, Schema, UInt16Type};
 use arrow::error::ArrowError;
 use firstlight_model::{BlockId, Failure};
@@ -40,6 +42,8 @@ pub struct BlockBatches {
     form: Form,
     /// Whether the user chose the columns' types.
     is_declared: bool,
+    /// Which of the decoded rows a transaction log has not deleted, unless that is all of them.
+    live_rows: Option<BooleanArray>,
     rows_read: usize,
     has_ended: bool,
 }
@@ -84,9 +88,10 @@ impl BlockBatches {
         let (index, layout) = (&table.index, &table.index.layout);
         let block = layout.blocks[id as usize];
         let entry = &layout.files[block.file as usize];
+        let block = entry.stored_range(block);
         let file = layout.folder.open_cached(entry, table.caches.disk.as_ref())?;
         let is_in_folder =
-            |field: &Field| layout.format != Format::Lines && partitions::sets(&entry.path, field.name());
+            |field: &Field| layout.format != Format::Lines && partitions::is_constant(entry, field.name());
 
         // Take what the cache already has, and note which other columns it would now admit.
         let (mut wanted, mut fills) = (Vec::new(), Vec::new());
@@ -139,7 +144,7 @@ impl BlockBatches {
                 (Some(whole), _) => ColumnSource::Whole(whole),
                 (None, Some(position)) => ColumnSource::Decoded(position),
                 (None, None) => {
-                    let value = partitions::constant(&entry.path, &field)?;
+                    let value = partitions::constant(entry, &field)?;
                     ColumnSource::Constant(repeat(value, batch_rows).map_err(|error| file.failure(error))?)
                 }
             };
@@ -148,7 +153,17 @@ impl BlockBatches {
         let columns = wanted.into_iter().map(with_source).collect::<Result<_, Failure>>()?;
         let cache_fills = table.caches.decoded.clone().map(|decoded| (decoded, fills));
         let is_declared = layout.definition.schema.is_some();
-        Ok(BlockBatches { file, decoder, columns, cache_fills, form, is_declared, rows_read: 0, has_ended: false })
+        Ok(BlockBatches {
+            file,
+            decoder,
+            columns,
+            cache_fills,
+            form,
+            is_declared,
+            live_rows: entry.live_rows(block),
+            rows_read: 0,
+            has_ended: false,
+        })
     }
 
     /// How many bad records have been left out so far.
@@ -189,6 +204,10 @@ impl BlockBatches {
         }
         let options = RecordBatchOptions::new().with_row_count(Some(rows));
         let batch = RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), arrays, &options);
+        let batch = match &self.live_rows {
+            Some(live) => batch.and_then(|all| filter_record_batch(&all, &live.slice(self.rows_read - rows, rows))),
+            None => batch,
+        };
         batch.map(Some).map_err(|error| self.file.failure(error))
     }
 
@@ -230,12 +249,14 @@ impl Iterator for BlockBatches {
     type Item = Result<RecordBatch, Failure>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        if self.has_ended {
-            return None;
+        while !self.has_ended {
+            let next = self.next_batch().transpose();
+            self.has_ended = !matches!(next, Some(Ok(_)));
+            if !matches!(&next, Some(Ok(batch)) if batch.num_rows() == 0) {
+                return next;
+            }
         }
-        let next = self.next_batch().transpose();
-        self.has_ended = !matches!(next, Some(Ok(_)));
-        next
+        None
     }
 }
 

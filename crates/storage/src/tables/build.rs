@@ -29,7 +29,10 @@ pub fn index(
 ) -> Result<Index, Failure> {
     let path = &definition.path;
     let previous = previous.map(PreviousIndex::new);
-    let declared = definition.schema.as_deref().map(parse_schema).transpose()?;
+    let declared = match &folder.log_schema {
+        Some(logged) => Some(logged.to_schema()?),
+        None => definition.schema.as_deref().map(parse_schema).transpose()?,
+    };
     let (format, files) = match format {
         Some(format) => (format, listed),
         None => choose_files(path, &folder, listed, previous.as_ref())?,
@@ -181,7 +184,7 @@ fn gather_statistics(
     inspected_files: &[InspectedFile],
 ) -> Result<ColumnStatistics, Failure> {
     let failure = |error: ArrowError| Failure::Permanent(format!("cannot index the column {}: {error}", field.name()));
-    let is_in_folder = |file: &FileEntry| format != Format::Lines && partitions::sets(&file.path, field.name());
+    let is_in_folder = |file: &FileEntry| format != Format::Lines && partitions::is_constant(file, field.name());
     let files = files.iter().zip(inspected_files).map(|(file, inspected)| (file, inspected, is_in_folder(file)));
     let (files, mut parts) = (Vec::from_iter(files), Vec::new());
     // Files that share their arrays are sliced and cast together.
@@ -196,7 +199,7 @@ fn gather_statistics(
         for (file, inspected, _) in run {
             let rows =
                 inspected.blocks.iter().map(|block| (format == Format::Parquet).then_some(block.end - block.start));
-            parts.push(ColumnStatistics::constant(&partitions::constant(&file.path, field)?, rows).map_err(failure)?);
+            parts.push(ColumnStatistics::constant(&partitions::constant(file, field)?, rows).map_err(failure)?);
         }
     }
     ColumnStatistics::concat(field.data_type(), &parts).map_err(failure)

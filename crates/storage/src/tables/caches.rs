@@ -66,7 +66,7 @@ impl Table {
         let file = &layout.files[block.file as usize];
         // A path's own hash leaves out its separators.
         let path = layout.folder.path_of(file).into_os_string();
-        BlockName(digest((path, file.size_bytes, file.fingerprint, block.start, block.weight)))
+        BlockName(digest((path, file.size_bytes, file.fingerprint, &file.logged, block.start, block.weight)))
     }
 
     /// The cache of decoded columns, and the key there of what follows from a block's rows and from `inputs` alone.

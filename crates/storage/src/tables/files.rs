@@ -12,22 +12,26 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use firstlight_model::Failure;
+use firstlight_model::{Failure, stored};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::logged::{LogSchema, LoggedFile};
 use super::remote::RemoteFile;
 use crate::objects::{Address, DiskCache, ObjectVersion};
 
 /// A file as it was listed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FileEntry {
-    /// The path relative to the table's folder.
+    /// The path relative to the table's folder. A log may also name a file elsewhere, in full.
     pub path: String,
     pub size_bytes: u64,
     /// Changes whenever the file's contents do: see [`Folder::fingerprint_of`]. In an object store, it is a hash of the
     /// ETag.
     pub(super) fingerprint: i128,
+    /// What a transaction log says of the file. Such a file is immutable, and its fingerprint comes from the log.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub(super) logged: Option<Arc<LoggedFile>>,
 }
 
 /// The root folder of a table's files.
@@ -36,9 +40,17 @@ pub struct Folder {
     /// A full path, or a URL.
     pub(super) path: PathBuf,
     pub(super) is_managed: bool,
+    /// The table's columns, if a transaction log sets them.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub(super) log_schema: Option<Arc<LogSchema>>,
 }
 
 impl Folder {
+    /// A user's plain folder.
+    pub(super) fn at(path: impl Into<PathBuf>) -> Folder {
+        Folder { path: path.into(), ..Folder::default() }
+    }
+
     /// Whether Firstlight wrote the files itself, as it does a stream's. Such files are immutable, and their names are
     /// never reused.
     pub fn is_managed(&self) -> bool {
@@ -59,7 +71,11 @@ impl Folder {
     }
 
     pub fn path_of(&self, entry: &FileEntry) -> PathBuf {
-        self.path.join(&entry.path)
+        self.join(&entry.path)
+    }
+
+    pub(super) fn join(&self, path: &str) -> PathBuf {
+        if path.contains("://") { path.into() } else { self.path.join(path) }
     }
 
     pub fn is_remote(&self) -> bool {
@@ -80,9 +96,10 @@ impl Folder {
     pub fn open_cached(&self, entry: &FileEntry, cache: Option<&Arc<DiskCache>>) -> Result<OpenFile, Failure> {
         let path = self.path_of(entry);
         let FileEntry { size_bytes, fingerprint, .. } = *entry;
+        let is_immutable = self.is_managed || entry.logged.is_some();
         let source = match Address::parse(&path.to_string_lossy())? {
             Some(address) => FileSource::Store(RemoteFile::new(
-                ObjectVersion::new(address, size_bytes, fingerprint, cache.cloned()).immutable(self.is_managed),
+                ObjectVersion::new(address, size_bytes, fingerprint, cache.cloned()).immutable(is_immutable),
                 size_bytes,
             )),
             None => {
@@ -90,8 +107,13 @@ impl Folder {
             }
         };
         let identity = FileIdentity { path, size_bytes, fingerprint };
-        let file =
-            OpenFile(Arc::new(Opened { source, identity, is_managed: self.is_managed, read_failure: OnceLock::new() }));
+        let file = OpenFile(Arc::new(Opened {
+            source,
+            identity,
+            is_managed: self.is_managed,
+            log_schema: self.log_schema.clone(),
+            read_failure: OnceLock::new(),
+        }));
         file.check_unchanged()?;
         Ok(file)
     }
@@ -113,6 +135,7 @@ struct Opened {
     source: FileSource,
     identity: FileIdentity,
     is_managed: bool,
+    log_schema: Option<Arc<LogSchema>>,
     /// The first read error. Decoders flatten I/O errors into their own messages, so [`OpenFile::failure`] finds the
     /// cause here.
     read_failure: OnceLock<Failure>,
@@ -129,6 +152,10 @@ impl OpenFile {
             FileSource::Disk(..) => None,
             FileSource::Store(remote) => Some(remote),
         }
+    }
+
+    pub(super) fn log_schema(&self) -> Option<&LogSchema> {
+        self.0.log_schema.as_deref()
     }
 
     pub fn identity(&self) -> &FileIdentity {
@@ -150,7 +177,7 @@ impl OpenFile {
         let now = file.metadata().map_err(|error| unreadable(&listed.path, &error))?;
         match (now.len() == listed.size_bytes, folder.is_managed) {
             (true, true) => Ok(()),
-            (true, false) if folder.fingerprint_of(&now) == listed.fingerprint => Ok(()),
+            (true, false) if folder.log_schema.is_some() || folder.fingerprint_of(&now) == listed.fingerprint => Ok(()),
             (false, true) => Err(damaged(&listed.path, "its size has changed")),
             _ => Err(Failure::source_changed(listed.path.display())),
         }

@@ -132,7 +132,7 @@ pub struct Block {
     /// The file's position in [`Layout::files`].
     pub file: u32,
     pub start: u64,
-    /// The length of the range, in rows or bytes.
+    /// The length of the range, in rows or bytes. Rows that a transaction log has deleted do not count.
     pub weight: u64,
 }
 

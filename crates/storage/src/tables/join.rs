@@ -64,8 +64,10 @@ impl Table {
             // Renumber each part's files to follow those of the parts before it.
             blocks.extend(its_blocks.iter().map(|block| Block { file: files.len() as u32 + block.file, ..*block }));
             let below_root = folder.path.strip_prefix(root).unwrap_or(&folder.path);
-            let moved =
-                |file: &FileEntry| FileEntry { path: below_root.join(&file.path).display().to_string(), ..*file };
+            let moved = |file: &FileEntry| FileEntry {
+                path: below_root.join(&file.path).display().to_string(),
+                ..file.clone()
+            };
             files.extend(its_files.iter().map(moved));
         }
         let statistics = first.schema.fields().iter().enumerate().map(|(column, field)| {
@@ -79,7 +81,7 @@ impl Table {
         let layout = Layout {
             definition: TableDefinition { path, ..TableDefinition::default() },
             format: Format::Parquet,
-            folder: Folder { path: root.to_owned(), ..first.layout.folder },
+            folder: Folder { path: root.to_owned(), ..first.layout.folder.clone() },
             files,
             dialects: Default::default(),
             blocks,

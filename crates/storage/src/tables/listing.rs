@@ -83,6 +83,7 @@ impl Folder {
             path: below.to_owned(),
             size_bytes: metadata.len(),
             fingerprint: self.fingerprint_of(&metadata),
+            logged: None,
         })
     }
 }
@@ -117,7 +118,7 @@ fn visible_objects(root: &Address, objects: &[ObjectMeta]) -> Result<Listed, Fai
     paths().try_for_each(|path| transactional::check_path(&url, up_to_first_hidden_name(path)))?;
     let shown = paths().zip(objects).filter(|(path, _)| !path.split('/').any(is_hidden));
     let files = shown.map(|(path, object)| entry_of_object(path, object)).collect();
-    Ok((Folder { path: url.into(), is_managed: false }, files))
+    Ok((Folder::at(url), files))
 }
 
 /// Truncates `path` after its first hidden component. Nothing inside a hidden folder is part of the table.
@@ -137,11 +138,11 @@ async fn one_object(address: Address, is_managed: bool) -> Result<Listed, Failur
     let missing = || Failure::Permanent(format!("cannot list {url}: nothing is there: check the path"));
     let object = if address.key().is_root() { None } else { address.head().await? }.ok_or_else(missing)?;
     let (folder, name) = url.rsplit_once('/').ok_or_else(missing)?;
-    Ok((Folder { path: folder.into(), is_managed }, vec![entry_of_object(name, &object)]))
+    Ok((Folder { is_managed, ..Folder::at(folder) }, vec![entry_of_object(name, &object)]))
 }
 
 fn entry_of_object(path: &str, object: &ObjectMeta) -> FileEntry {
-    FileEntry { path: path.to_owned(), size_bytes: object.size, fingerprint: fingerprint_of(object) }
+    FileEntry { path: path.to_owned(), size_bytes: object.size, fingerprint: fingerprint_of(object), logged: None }
 }
 
 fn list_on_disk(
@@ -154,7 +155,7 @@ fn list_on_disk(
     if !fs::metadata(root).map_err(|error| unlistable(root, &error))?.is_dir() {
         return one_file(root, false);
     }
-    let folder = Folder { path: root.to_owned(), is_managed: false };
+    let folder = Folder::at(root);
     let files = entries(&folder, &walk(root)?)?;
     Ok((folder, files))
 }
@@ -165,7 +166,7 @@ fn has_vanished(path: &Path) -> bool {
 }
 
 fn one_file(path: &Path, is_managed: bool) -> Result<Listed, Failure> {
-    let folder = Folder { path: path.parent().unwrap_or(path).to_owned(), is_managed };
+    let folder = Folder { is_managed, ..Folder::at(path.parent().unwrap_or(path)) };
     let file = folder.entry(path)?;
     Ok((folder, vec![file]))
 }

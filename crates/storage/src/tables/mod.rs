@@ -26,6 +26,8 @@ mod indexing;
 mod inspection;
 mod join;
 mod listing;
+#[expect(dead_code, reason = "no source has a log yet")]
+mod logged;
 mod names;
 mod parquet;
 mod partitions;

@@ -13,13 +13,14 @@ use percent_encoding::percent_decode_str;
 use super::column_names::same_name;
 use super::conversion::cast_strictly;
 use super::files::FileEntry;
+use super::logged::PartitionValue;
 use super::text::InferredColumns;
 use super::types::sql_type_name;
 
 /// The columns that partition folders define, with types inferred from their values.
 pub fn columns(files: &[FileEntry]) -> Vec<Field> {
     let mut guesses = InferredColumns::default();
-    for (name, value) in files.iter().flat_map(|file| assignments(&file.path)) {
+    for (name, value) in files.iter().filter(|file| file.logged.is_none()).flat_map(|file| assignments(&file.path)) {
         guesses.column(&name).observe(value.as_deref());
     }
     let mut fields = guesses.fields();
@@ -30,8 +31,14 @@ pub fn columns(files: &[FileEntry]) -> Vec<Field> {
     fields
 }
 
-/// The constant value, possibly null, of a column that is not read from the file at `path`. The innermost folder wins.
-pub fn constant(path: &str, field: &Field) -> Result<ArrayRef, Failure> {
+/// The constant value, possibly null, of a column that is not read from the file. The innermost folder wins.
+pub fn constant(file: &FileEntry, field: &Field) -> Result<ArrayRef, Failure> {
+    let path = &file.path;
+    if let Some(logged) = &file.logged {
+        let value = logged.value_of(field.name()).unwrap_or(&PartitionValue::Null);
+        let malformed = |error| format!("the log has a malformed value of {} for {path}: {error}", field.name());
+        return value.to_array(field.data_type()).map_err(|error| Failure::Permanent(malformed(error)));
+    }
     let Some((_, Some(text))) = assignments(path).filter(|(name, _)| same_name(name, field.name())).last() else {
         return Ok(new_null_array(field.data_type(), 1));
     };
@@ -46,6 +53,11 @@ pub fn constant(path: &str, field: &Field) -> Result<ArrayRef, Failure> {
              rename the folder, or give the column another type with --schema"
         ))
     })
+}
+
+/// Whether the file's partition gives the column a value: by the table's log if it has one, and otherwise by a folder.
+pub fn is_constant(file: &FileEntry, column: &str) -> bool {
+    file.logged.as_ref().map_or_else(|| sets(&file.path, column), |logged| logged.value_of(column).is_some())
 }
 
 /// Whether a folder above the file at `path` gives the column a value.

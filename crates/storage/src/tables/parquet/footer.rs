@@ -16,9 +16,11 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use super::nesting::DepthChecked;
+use super::renaming::renamed;
 use crate::tables::column_names::find_field;
 use crate::tables::files::{FileIdentity, OpenFile};
 use crate::tables::index::Block;
+use crate::tables::logged::LogColumn;
 use crate::tables::types::TIMESTAMP;
 
 const CACHE_BYTES: u64 = 64 << 20;
@@ -53,7 +55,7 @@ pub fn for_indexing(file: &OpenFile, with_page_index: bool) -> Result<ArrowReade
         &DepthChecked(file),
         options().with_encoding_stats_as_mask(false).with_offset_index_policy(page_index(with_page_index)),
     )?;
-    retype(&footer)
+    adapt(file, &footer)
 }
 
 /// Returns the footer without statistics, from the cache if possible.
@@ -64,7 +66,7 @@ pub fn for_decoding(file: &OpenFile, with_page_index: bool) -> Result<ArrowReade
             &DepthChecked(file),
             options.with_offset_index_policy(page_index(with_page_index)),
         )?;
-        retype(&footer)
+        adapt(file, &footer)
     })
 }
 
@@ -111,6 +113,16 @@ pub fn flat_leaves(metadata: &ParquetMetaData) -> Vec<Option<usize>> {
         }
     }
     leaves
+}
+
+/// The footer with the names and the types that a table knows the file's columns by.
+fn adapt(file: &OpenFile, footer: &ArrowReaderMetadata) -> Result<ArrowReaderMetadata, ParquetError> {
+    match file.log_schema().filter(|log| !log.columns.iter().all(LogColumn::is_unmapped)) {
+        Some(log) => {
+            retype(&ArrowReaderMetadata::try_new(renamed(footer.metadata(), &log.columns)?.into(), options())?)
+        }
+        None => retype(footer),
+    }
 }
 
 /// Corrects two of the types that the `parquet` crate infers.

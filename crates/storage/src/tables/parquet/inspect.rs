@@ -135,14 +135,19 @@ fn inspect_entry(listing: &TableFiles, entry: &FileEntry, budget: &ReadBudget) -
         let may_split = footer.metadata().row_groups().iter().any(|group| wanted_parts(group, block_rows) >= 2);
         if may_split { footer::for_indexing(&file, true) } else { Ok(footer) }
     })?;
-    if !listing.is_one_file {
+    if !listing.is_one_file && entry.logged.is_none() {
         transactional::check_footer(&listing.folder.path_of(entry), footer.metadata().file_metadata())?;
     }
     let nans = guarded(&file, || Ok(nans::find(&file, || listing.folder.open(entry), footer.metadata(), budget)))?;
-    guarded(&file, || inspect_file(&footer, block_rows, &nans))
+    guarded(&file, || inspect_file(entry, &footer, block_rows, &nans))
 }
 
-fn inspect_file(footer: &ArrowReaderMetadata, block_rows: u64, nans: &Nans) -> Result<FileWithSchema, ParquetError> {
+fn inspect_file(
+    entry: &FileEntry,
+    footer: &ArrowReaderMetadata,
+    block_rows: u64,
+    nans: &Nans,
+) -> Result<FileWithSchema, ParquetError> {
     let metadata = footer.metadata();
     let (mut blocks, mut columns) = (Vec::new(), HashMap::new());
     let mut groups_of_blocks = Vec::new();
@@ -150,7 +155,9 @@ fn inspect_file(footer: &ArrowReaderMetadata, block_rows: u64, nans: &Nans) -> R
     for group in 0..metadata.num_row_groups() {
         let rows = metadata.row_group_num_rows(group)? as u64;
         let parts = wanted_parts(metadata.row_group(group), block_rows).min(affordable_parts(metadata, group));
-        for block in split(first_row..first_row + rows, parts) {
+        let live =
+            split(first_row..first_row + rows, parts).map(|rows| rows.start..rows.start + entry.live_count(rows));
+        for block in live.filter(|rows| !rows.is_empty()) {
             groups_of_blocks.push((group, block.end - block.start));
             blocks.push(block);
         }
@@ -256,7 +263,8 @@ fn check_declared(
     schemas: &[Fields],
     files: &[InspectedFile],
 ) -> Result<Vec<Field>, Failure> {
-    let has_no_columns = schemas.iter().all(|schema| schema.is_empty());
+    // A log may have added a column that no file has yet.
+    let may_be_absent = listing.folder.log_schema.is_some() || schemas.iter().all(|schema| schema.is_empty());
     for field in declared.fields() {
         let name = field.name();
         let mut is_found = listing.partitions.iter().any(|partition| same_name(partition.name(), name));
@@ -284,7 +292,7 @@ fn check_declared(
                 )));
             }
         }
-        if !is_found && !has_no_columns {
+        if !is_found && !may_be_absent {
             return Err(Failure::Permanent(format!(
                 "no file has a column called {name}: check its spelling, or leave out --schema"
             )));

@@ -11,6 +11,7 @@ mod inspect;
 mod nans;
 mod nesting;
 mod ranges;
+mod renaming;
 mod rle;
 mod row_bytes;
 mod writers;
