@@ -149,6 +149,7 @@ class Cluster:
         # Off by default: see `FollowOptions::follow_removals` in crates/model/src/following.rs.
         follow_removals: bool | None = None,
         check_every: str | None = None,
+        snapshot: int | str | None = None,
         reset: bool = False,
     ) -> TableSummary:
         """Gives a name to a file, a folder or a data frame, in place of any table that had it.
@@ -166,10 +167,13 @@ class Cluster:
         The table takes in new files by itself: a small one for every query, and a larger one each `check_every`, which
         is "1m" by default. With `follow_removals` it also drops the files that are gone. Adding it again, with the same
         path, keeps the options that are left out, unless `reset` is true.
+
+        A Delta Lake or Iceberg table follows its log, unless `snapshot` names a version, a snapshot, a tag or a branch.
         """
         path = absolute(source) if isinstance(source, str | os.PathLike) else self._store(source, folder)
         csv = {"header": header, "delimiter": delimiter, "quoting": quoting}
         definition = {"path": path, "schema": schema, "skip_bad_records": skip_bad_records, "csv": csv}
+        definition["snapshot"] = None if snapshot is None else str(snapshot)
         sampling = {"sample": sample, "sample_seed": sample_seed, "sample_by": sample_by}
         following = {"follow_removals": follow_removals, "check_every": check_every, "reset": reset}
         body = json.dumps(definition | sampling | following).encode()

@@ -19,6 +19,7 @@ from support.events import final
 from support.flaky_proxy import FlakyProxy, running_flaky_proxy
 from support.folders import found_below
 from support.hdfs import running_hdfs
+from support.lakes import written_by_spark
 from support.oracle import Oracle
 from support.processes import kill, wait_until
 from support.promises import assert_promises_kept
@@ -180,6 +181,17 @@ def check_tables_with_logs_are_refused(cluster: Cluster, store, prefix: str) -> 
             assert f"in the {format}" in cluster.fail("table", "add", "lake", f"{store.url}/{prefix}/{format}{below}")
 
 
+def check_lakes(cluster: Cluster, store, prefix: str, folder: Path) -> None:
+    written_by_spark(folder)
+    for name in ("delta_by_id", "iceberg_3"):
+        for file in filter(Path.is_file, (folder / name).rglob("*")):
+            store.write(f"{prefix}/lakes/{file.relative_to(folder)}", file.read_bytes())
+        cluster.add_table("lake", f"{store.url}/{prefix}/lakes/{name}/")
+        expected = pq.read_table(folder / "expected" / name / "current", columns=["id", "hub", "weight"])
+        rows = final(cluster.sql("SELECT id, hub, weight FROM lake ORDER BY id"))["rows"]
+        assert rows == expected.sort_by("id").to_pylist()
+
+
 def check_generate(firstlight: Firstlight, store, prefix: str, folder: Path) -> None:
     firstlight.run("generate", rows=4_000_100, out=f"{store.url}/{prefix}/made", share="1/2")
     assert store.list(f"{prefix}/made") == ["scans/part-00001.parquet"]
@@ -211,6 +223,7 @@ def test_tables_results_and_outputs_in_a_remote_store(kind, firstlight, referenc
             check_output(cluster, store, prefix, text)
             check_changes_are_noticed(cluster, store, prefix)
             check_tables_with_logs_are_refused(cluster, store, prefix)
+            check_lakes(cluster, store, prefix, tmp_path / "lakes")
             check_stream(cluster)
         check_generate(firstlight, store, prefix, tmp_path / "generated")
 

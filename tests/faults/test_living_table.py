@@ -1,22 +1,20 @@
 """The main job runs in a loop while its table's files are appended, compacted and expired, and nodes are killed."""
 
-import threading
 from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import UTC, datetime
 from pathlib import Path
 
-import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
+from faults.living import Analysts, answer_for, counts
 from support import data
 from support.cluster import running_cluster
 from support.files import SMALL, folder_of, parquet
-from support.processes import kill, wait_until
+from support.processes import kill
 from support.workload import LATE_BY_DEPOT
 
 DAYS, FILES_A_DAY, FILE_ROWS = 5, 3, 8000
@@ -29,17 +27,6 @@ class State:
     answer: Counter
     since: datetime
     until: datetime = datetime.max.replace(tzinfo=UTC)  # noqa: RUF009
-
-
-def counts(rows: list[dict]) -> Counter:
-    delivered = Counter({(row["depot"], "delivered"): row["n"] for row in rows})
-    return delivered + Counter({(row["depot"], "late"): round(row["n"] * row["late_rate"]) for row in rows})
-
-
-def answer_for(scans: pa.Table) -> Counter:
-    with duckdb.connect(config={"threads": 1}) as oracle:
-        oracle.register("scans", scans)
-        return counts(pa.table(oracle.sql(LATE_BY_DEPOT.sql)).to_pylist())
 
 
 class Log:
@@ -92,22 +79,11 @@ def test_every_answer_is_right_for_the_version_that_it_names(firstlight, tmp_pat
     log.append(0)
     # Empty files cost a listing as much as any others.
     folder_of(log.folder, {f"padding/{n}.csv": "" for n in range(1000 if size == "large" else 0)})
-    runs, is_over = [], threading.Event()
 
-    with running_cluster(firstlight, tmp_path, nodes=3, **SMALL) as cluster, ThreadPoolExecutor() as pool:
-
-        def ask() -> None:
-            while not is_over.is_set():
-                submitted, events = datetime.now(UTC), cluster.sql(LATE_BY_DEPOT.sql, every="10ms")
-                runs.append((submitted, events, datetime.now(UTC)))
-
-        def await_an_answer() -> None:
-            count = len(runs)
-            wait_until(lambda: len(runs) > count or any(it.done() for it in analysts), "a query has ended")
-
+    with running_cluster(firstlight, tmp_path, nodes=3, **SMALL) as cluster:
         cluster.add_table("scans", log.folder, sample="1/4", follow_removals=True, check_every="1s")
-        analysts, log.pause = [pool.submit(ask) for _ in range(3)], await_an_answer
-        try:
+        with Analysts(cluster) as analysts:
+            log.pause = analysts.await_an_answer
             for day in range(1, DAYS):
                 log.append(day)
                 # A compaction can be recognised only if its inputs have been seen.
@@ -119,19 +95,12 @@ def test_every_answer_is_right_for_the_version_that_it_names(firstlight, tmp_pat
                 cluster.up()
                 if day >= 2:
                     log.expire(day - 2)
-        finally:
-            is_over.set()
-        for analyst in analysts:
-            analyst.result()
         cluster.run("table", "wait", "scans")
         last = cluster.sql(LATE_BY_DEPOT.sql)[-1]
         assert (counts(last["rows"]), last.get("warnings")) == (log.states[-1].answer, None)
 
     by_version = {}
-    for submitted, events, ended in runs:
-        started = [event for event in events if event["type"] == "started"][-1]
-        assert (events[-1]["type"], events[-1]["job"]) == ("final", started["job"])
-        as_of, answer = started["as_of"]["scans"], counts(events[-1]["rows"])
+    for submitted, as_of, answer, ended in analysts.runs:
         assert by_version.setdefault(as_of["version"], answer) == answer
         time = datetime.fromisoformat(as_of["time"])
         assert answer in [state.answer for state in log.states if state.until >= time and state.since <= ended], as_of

@@ -52,6 +52,9 @@ pub enum TableCommand {
         // Off by default: see `SampleOptions::sample_by` in crates/model/src/sampling.rs.
         #[arg(long, value_name = "COLUMN")]
         sample_by: Option<String>,
+        /// The Delta Lake version, or the Iceberg snapshot, tag or branch, to read in place of the current one
+        #[arg(long, value_name = "VERSION")]
+        snapshot: Option<String>,
         #[command(flatten)]
         following: FollowFlags,
         /// Give the options that are left out their defaults, instead of keeping those that the table has
@@ -126,10 +129,11 @@ impl TableCommand {
                 sample,
                 sample_seed,
                 sample_by,
+                snapshot,
                 following,
                 reset,
             } => {
-                let definition = definition(&path, schema, skip_bad_records, csv)?;
+                let definition = TableDefinition { snapshot, ..definition(&path, schema, skip_bad_records, csv)? };
                 let sampling = SampleOptions { sample, sample_seed, sample_by };
                 let following =
                     FollowOptions { follow_removals: following.follow_removals, check_every: following.check_every };
@@ -205,7 +209,7 @@ pub fn definition(
     csv: CsvFlags,
 ) -> Result<TableDefinition> {
     let csv = CsvOptions { header: csv.header, delimiter: csv.delimiter, quoting: csv.quoting };
-    Ok(TableDefinition { path: absolute(path)?, schema, skip_bad_records, csv })
+    Ok(TableDefinition { path: absolute(path)?, snapshot: None, schema, skip_bad_records, csv })
 }
 
 fn is_building(table: &TableSummary) -> bool {

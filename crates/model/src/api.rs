@@ -524,6 +524,9 @@ pub struct TableDefinition {
     /// For CSV, what cannot be told from the files.
     #[serde(default)]
     pub csv: CsvOptions,
+    /// The Delta Lake version, or the Iceberg snapshot, tag or branch, to read in place of the current one.
+    #[serde(default, deserialize_with = "stored::since::<5, _, _>")]
+    pub snapshot: Option<String>,
 }
 
 impl TableDefinition {
@@ -532,6 +535,7 @@ impl TableDefinition {
         TableDefinition {
             path: earlier.path,
             schema: self.schema.or(earlier.schema),
+            snapshot: self.snapshot.or(earlier.snapshot),
             skip_bad_records: self.skip_bad_records || earlier.skip_bad_records,
             csv: CsvOptions {
                 header: self.csv.header.or(earlier.csv.header),

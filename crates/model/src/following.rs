@@ -67,7 +67,7 @@ pub struct SourceSummary {
 /// The version of a table that a job reads.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct AsOf {
-    /// A digest of the table's files. Jobs that name one version read the same rows.
+    /// The Delta Lake version, the id of the Iceberg snapshot, or else a digest of the table's files.
     pub version: String,
     /// When the version was last known to be current.
     pub time: DateTime<Utc>,
@@ -87,6 +87,8 @@ impl AsOf {
 pub struct Freshness {
     /// When the version was last known to be current.
     pub time: DateTime<Utc>,
+    /// What the table's log calls the version, if it has one.
+    pub commit: Option<String>,
     /// Which check showed that.
     pub check: SourceCheck,
     /// Names the source's files that the version leaves for later.

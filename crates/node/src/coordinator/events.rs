@@ -56,7 +56,8 @@ fn as_of(plan: &Plan) -> BTreeMap<String, AsOf> {
         let freshness = plan.freshness.get(&table.name);
         let time = freshness.map_or(plan.submitted, |freshness| freshness.time);
         let current = freshness.is_none_or(|freshness| freshness.check == SourceCheck::AtSubmit);
-        (table.name.clone(), AsOf { version: table.version.to_string(), time, current })
+        let version = freshness.and_then(|it| it.commit.clone()).unwrap_or_else(|| table.version.to_string());
+        (table.name.clone(), AsOf { version, time, current })
     };
     plan.tables().filter(|table| table.name != sql::WINDOWED).map(of_table).collect()
 }

@@ -26,7 +26,6 @@ mod indexing;
 mod inspection;
 mod join;
 mod listing;
-#[expect(dead_code, reason = "no source has a log yet")]
 mod logged;
 mod names;
 mod parquet;

@@ -96,10 +96,15 @@ impl Table {
     pub fn summary(&self, name: &str) -> TableSummary {
         let layout = &self.index.layout;
         let columns = self.schema().fields().iter();
+        let (path, format) = match &layout.folder.log_schema {
+            // Outputs and programs are kept out of this path, which a name in a catalog would not do.
+            Some(log) => (layout.folder.path.display().to_string(), format!("{:?}", log.format)),
+            None => (layout.definition.path.clone(), layout.format.to_string()),
+        };
         TableSummary {
             name: name.to_owned(),
-            path: layout.definition.path.clone(),
-            format: layout.format.to_string(),
+            path,
+            format,
             columns: columns
                 .map(|field| Column { name: field.name().clone(), sql_type: sql_type_name(field.data_type()) })
                 .collect(),

@@ -1,4 +1,4 @@
-//! Detects table formats that keep a transaction log, such as Delta Lake and Iceberg, in order to refuse them.
+//! Detects table formats that keep a transaction log, so that their files are never read as a plain folder.
 //!
 //! Such a table's folder also holds files that were replaced or never committed, and rows that were deleted. Only the
 //! log says which are live, so reading the folder, or one inside or around it, would give a wrong answer.
@@ -26,14 +26,20 @@ static LOGS: [LogFolder; 5] = [
     LogFolder { format: "Delta Lake", folder: "_delta_log", entry: None },
     LogFolder { format: "Hudi", folder: ".hoodie", entry: None },
     LogFolder { format: "Spark Structured Streaming", folder: "_spark_metadata", entry: None },
-    LogFolder { format: "Iceberg", folder: "metadata", entry: Some(is_iceberg_metadata) },
+    LogFolder { format: "Iceberg", folder: "metadata", entry: Some(is_of_iceberg_log) },
     LogFolder { format: "Paimon", folder: "snapshot", entry: Some(is_paimon_snapshot) },
 ];
 
 /// `v3.metadata.json` or `00003-UUID.metadata.json`, with `.gz` before or after if it is compressed.
-fn is_iceberg_metadata(name: &str) -> bool {
+pub fn is_iceberg_metadata(name: &str) -> bool {
     name.trim_end_matches(".gz").ends_with(".metadata.json")
         && name.trim_start_matches('v').starts_with(|first: char| first.is_ascii_digit())
+}
+
+/// A metadata file or a manifest, `UUID-m0.avro`. Either kind may fill the first page of a listing.
+pub fn is_of_iceberg_log(name: &str) -> bool {
+    let manifest = name.strip_suffix(".avro").and_then(|stem| stem.rsplit_once("-m"));
+    is_iceberg_metadata(name) || manifest.is_some_and(|(_, number)| is_number(number))
 }
 
 fn is_paimon_snapshot(name: &str) -> bool {
@@ -74,8 +80,7 @@ pub fn check_above(folder: &Path) -> Result<(), Failure> {
     let true_folder = folder.canonicalize().unwrap_or_else(|_| folder.to_owned());
     for root in folder.ancestors().skip(1).chain(true_folder.ancestors().skip(1)) {
         for log in LOGS.iter().filter(|log| root.join(log.folder).is_dir()) {
-            let mut entries = fs::read_dir(root.join(log.folder)).into_iter().flatten().flatten();
-            if log.entry.is_none_or(|is_entry| entries.any(|it| is_entry(&it.file_name().to_string_lossy()))) {
+            if log.entry.is_none_or(|is_entry| has_entry_on_disk(&root.join(log.folder), is_entry)) {
                 return Err(refusal(log.format, root.display()));
             }
         }
@@ -83,21 +88,28 @@ pub fn check_above(folder: &Path) -> Result<(), Failure> {
     Ok(())
 }
 
-/// Like [`check_above`], in an object store. Credentials may be limited to the table's own prefix, so a listing that is
-/// denied is not an error.
-pub async fn check_above_in_store(folder: &Address) -> Result<(), Failure> {
+/// Whether the folder exists, and has such an entry.
+pub fn has_entry_on_disk(folder: &Path, is_entry: fn(&str) -> bool) -> bool {
+    fs::read_dir(folder).into_iter().flatten().flatten().any(|it| is_entry(&it.file_name().to_string_lossy()))
+}
+
+/// The same in an object store. Credentials may be limited to the table's own prefix, so a listing that is denied is not
+/// an error.
+pub async fn has_entry_in_store(folder: &Address, is_entry: fn(&str) -> bool) -> Result<bool, Failure> {
     /// Only one page is listed: a log shows itself there, and an unrelated folder of the same name may be huge.
     const NAMES_READ: usize = 1000;
+    let first_page = || folder.store().list(Some(folder.key())).take(NAMES_READ).try_collect::<Vec<_>>();
+    match folder.listing_request(first_page).await {
+        Err(Failure::Permanent(_)) => Ok(false),
+        objects => Ok(objects?.iter().any(|object| is_entry(folder.path_to(object)))),
+    }
+}
+
+/// Like [`check_above`], in an object store.
+pub async fn check_above_in_store(folder: &Address) -> Result<(), Failure> {
     let places = folder.folders_above().flat_map(|root| LOGS.iter().map(move |log| (root.clone(), log)));
     let checks = places.map(|(root, log)| async move {
-        let place = root.join(log.folder)?;
-        let first_page = || place.store().list(Some(place.key())).take(NAMES_READ).try_collect::<Vec<_>>();
-        let objects = match place.listing_request(first_page).await {
-            Err(Failure::Permanent(_)) => return Ok(()),
-            outcome => outcome?,
-        };
-        let mut names = objects.iter().map(|object| place.path_to(object));
-        match names.any(|name| log.entry.is_none_or(|is_entry| is_entry(name))) {
+        match has_entry_in_store(&root.join(log.folder)?, log.entry.unwrap_or(|_| true)).await? {
             true => Err(refusal(log.format, &root)),
             false => Ok(()),
         }
@@ -111,17 +123,19 @@ pub fn check_footer(path: &Path, footer: &FileMetaData) -> Result<(), Failure> {
         return Ok(());
     }
     Err(Failure::Permanent(format!(
-        "{} was written for a table in the Iceberg format, which is not supported yet. Only that table's log says \
-         which of its files and rows count. Export it to a new folder of Parquet files, without the key \
-         `iceberg.schema` in their metadata, and add that",
+        "{} was written for a table in the Iceberg format. Only that table's log says which of its files and rows \
+         count, so add the table by its root, which has the folder `metadata`",
         path.display()
     )))
 }
 
 fn refusal(format: &str, root: impl Display) -> Failure {
+    let advice = match format {
+        "Delta Lake" | "Iceberg" => "Run `firstlight table add` with just that path",
+        _ => "That format is not supported: export the table to a new folder of Parquet files, and add that",
+    };
     Failure::Permanent(format!(
-        "{root} is a table in the {format} format, which is not supported yet. Only its log says which of its files \
-         and rows count, so neither it, nor a folder inside or around it, can be read as plain files. Export it to a \
-         new folder of Parquet files, and add that"
+        "{root} is a table in the {format} format. Only its log says which of its files and rows count, so neither it, \
+         nor a folder inside or around it, can be read as plain files. {advice}"
     ))
 }

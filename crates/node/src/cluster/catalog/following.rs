@@ -13,7 +13,7 @@ use chrono::{DateTime, Utc};
 use firstlight_model::{Failure, PinnedTable, TableVersion};
 use firstlight_storage::meta::Put;
 use firstlight_storage::retry::retry_transient;
-use firstlight_storage::tables::{SnapshotSource, SourceState, source_of};
+use firstlight_storage::tables::{SnapshotSource, SourceState, Table};
 use quick_cache::sync::Cache;
 use tokio::time::{sleep, timeout};
 
@@ -36,7 +36,7 @@ const REMEMBERED_POLLS: usize = 1024;
 
 /// This node's checks.
 pub(super) struct Checks {
-    /// By the source's path.
+    /// By the source's path, and the commits that are wanted and known.
     polls: SingleFlight<SourceState>,
     /// By the table's name.
     refreshes: SingleFlight<Option<CatalogEntry>>,
@@ -120,10 +120,10 @@ impl Catalog {
         patience: Patience,
     ) -> Result<Checked, Failure> {
         let (began, table) = (Utc::now(), self.files_of(name, entry.version).await?);
-        let (source, path) = (source_of(table.definition())?, &table.definition().path);
+        let (source, path) = (table.source()?, &table.definition().path);
         let checked = if entry.source.is_polled {
             let wait = if patience == Patience::Brief && source.is_remote() { POLL_WAIT_MAX } else { Duration::MAX };
-            let poll = timeout(wait, unless_away(&*source, path, self.poll(path, source.clone())));
+            let poll = timeout(wait, unless_away(&*source, path, self.poll(&table, &entry.source)));
             match poll.await.unwrap_or_else(|_| Err(silence_of(path))) {
                 Ok(state) if Some(state) == entry.source.state && !table.is_outdated() => Some(entry.clone()),
                 Err(failure) if failure.is_retryable() => return Ok(Checked::Unknown(failure)),
@@ -147,8 +147,10 @@ impl Catalog {
         entry.source.checked_at.max(self.checks.last_current.get(&entry.version)).unwrap_or_default()
     }
 
-    async fn poll(&self, path: &str, source: Arc<dyn SnapshotSource>) -> Result<SourceState, Failure> {
-        self.checks.polls.run(path, async move { source.poll().await }).await
+    async fn poll(&self, table: &Table, known: &SourceRecord) -> Result<SourceState, Failure> {
+        let (source, definition, commit) = (table.source()?, table.definition(), known.commit.clone());
+        let key = format!("{} {:?}", definition.path, (&definition.snapshot, &commit));
+        self.checks.polls.run(&key, async move { source.poll(commit).await }).await
     }
 
     /// Has the first member check a table out of turn, and waits until it has.
@@ -189,9 +191,16 @@ impl Catalog {
     /// `None` if the `former` version has been replaced meanwhile, perhaps from a later listing than this one.
     async fn refresh_from(&self, name: &str, former: CatalogEntry) -> Result<Option<CatalogEntry>, Failure> {
         let (began, previous) = (Utc::now(), self.files_of(name, former.version).await?);
+        // A poll costs a folder as much as a snapshot does, and a log far less.
+        let is_unchanged = match (&former.source.commit, former.source.state) {
+            (Some(_), Some(state)) if !previous.is_outdated() => {
+                self.poll(&previous, &former.source).await == Ok(state)
+            }
+            _ => false,
+        };
         let (occasion, key) = (former.source.occasion(), former.sample.and_then(|sample| sample.design.key));
         let snapshot = move || {
-            let snapshot = source_of(previous.definition())?.snapshot(Some(&previous), occasion)?;
+            let snapshot = previous.source()?.snapshot(Some(&previous), occasion)?;
             let key = match key {
                 Some(key) if snapshot.table.version() != previous.version() => {
                     // The survey may meet a file that has gone since the listing, which the next check will not.
@@ -202,8 +211,10 @@ impl Catalog {
             };
             Ok((snapshot, key))
         };
-        let (source, successor) = match run_blocking(snapshot).await {
-            Ok((snapshot, key)) => {
+        let outcome = if is_unchanged { Ok(None) } else { run_blocking(snapshot).await.map(Some) };
+        let (source, successor) = match outcome {
+            Ok(None) => (former.source.confirmed(began), None),
+            Ok(Some((snapshot, key))) => {
                 let source = former.source.with_snapshot(&snapshot, began);
                 let is_new = snapshot.table.version() != former.version;
                 (source, if is_new { Some((self.store_index(snapshot.table).await?, key)) } else { None })

@@ -30,6 +30,10 @@ impl LatestTables {
     pub(crate) fn admit(&self, plan: &mut Plan) -> Result<(), Failure> {
         if let Some(table) = plan.sampled.as_ref().and_then(|pin| self.tables.get(&pin.name)) {
             plan.scan.needed().try_for_each(|blocks| table.refuse_lost(blocks))?;
+            if plan.options.receipt && table.has_deleted_rows() {
+                let why = "a receipt cannot name the rows of a file that has deleted rows: leave out --receipt";
+                return Err(Failure::Permanent(why.to_owned()));
+            }
         }
         let of_pin = |pin: &PinnedTable| Some((pin.name.clone(), self.freshness.get(&pin.name)?.clone()));
         plan.freshness = plan.tables().filter_map(of_pin).collect();
@@ -89,7 +93,10 @@ impl Catalog {
             }
         };
         entry.source.refuse_if_stuck(name)?;
-        Ok(Some((entry.pin(name.to_owned()), Freshness { time, check, warnings: entry.source.warnings })))
+        Ok(Some((
+            entry.pin(name.to_owned()),
+            Freshness { time, commit: entry.source.commit, check, warnings: entry.source.warnings },
+        )))
     }
 
     /// A sample that cannot be loaded costs a new job only time.

@@ -17,6 +17,8 @@ pub(super) struct SourceRecord {
     /// The index has it too, but adding a table again must keep its options even if the index is lost.
     pub(super) definition: Option<TableDefinition>,
     pub(super) options: FollowOptions,
+    /// See [`Snapshot::commit`].
+    pub(super) commit: Option<String>,
     /// See [`Snapshot::state`].
     pub(super) state: Option<SourceState>,
     /// Whether the table is so small that every query polls its source.
@@ -37,18 +39,22 @@ pub(super) struct SourceRecord {
 impl SourceRecord {
     /// The record after a check that `began` then, and made this snapshot.
     pub(super) fn with_snapshot(self, snapshot: &Snapshot, began: DateTime<Utc>) -> SourceRecord {
-        let Snapshot { table, state, is_cheap_to_poll, warnings } = snapshot;
+        let Snapshot { table, commit, state, is_cheap_to_poll, warnings } = snapshot;
         SourceRecord {
             definition: Some(table.definition().clone()),
+            commit: commit.clone(),
             state: *state,
             is_polled: *is_cheap_to_poll,
-            checked_at: Some(began),
             warnings: warnings.clone(),
             loss: table.refuse_lost(0..table.block_count()).err().map(|failure| failure.to_string()),
             error: None,
-            checks_done: self.checks_wanted,
-            ..self
+            ..self.confirmed(began)
         }
+    }
+
+    /// The record after a check that `began` then, and found the source as it was.
+    pub(super) fn confirmed(self, began: DateTime<Utc>) -> SourceRecord {
+        SourceRecord { checked_at: Some(began), checks_done: self.checks_wanted, ..self }
     }
 
     /// The record after a check that found something which the table cannot take in.
@@ -97,7 +103,7 @@ impl SourceRecord {
     /// What clients are told.
     pub(super) fn into_summary(self, version: TableVersion) -> SourceSummary {
         SourceSummary {
-            version: version.to_string(),
+            version: self.commit.unwrap_or_else(|| version.to_string()),
             as_of: self.checked_at.filter(|_| !self.is_polled),
             follow_removals: self.options.follow_removals == Some(true),
             check_every: self.options.period(),

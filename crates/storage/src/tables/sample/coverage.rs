@@ -55,7 +55,9 @@ impl SampleCoverage {
                     let block = layout.blocks.binary_search_by_key(&(file, source.start), |it| (it.file, it.start));
                     block.ok().filter(|&block| is_same && layout.blocks[block].weight == source.weight)
                 });
-                coverage.is_stale |= namesake.is_some() && found.is_none();
+                // A table with deleted rows gives no receipts, so a delete need not take the whole segment out of use.
+                coverage.is_stale |=
+                    found.is_none() && namesake.is_some_and(|&it| !layout.files[it as usize].has_deleted_rows());
                 let claimed = found.filter(|&block| !std::mem::replace(&mut is_covered[block], true));
                 *if claimed.is_some() { &mut coverage.weight } else { &mut coverage.gone_weight } += source.weight;
                 coverage.blocks.push(claimed.map(|block| block as BlockId));

@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::compaction::{self, Compaction};
 use super::unfinished::is_unfinished;
-use super::{Occasion, Snapshot, SnapshotSource, SourceState};
+use super::{CHEAP_FILES_MAX, Occasion, Snapshot, SnapshotSource, SourceState};
 use crate::objects::Address;
 use crate::tables::column_names::find_field;
 use crate::tables::files::{FileEntry, Folder};
@@ -30,8 +30,6 @@ use crate::tables::names::is_known_not_to_be_data;
 use crate::tables::refresh::with_lost_files;
 use crate::tables::{Table, build};
 
-/// So many files take one request to list in S3, and a few milliseconds on a disk.
-const CHEAP_FILES_MAX: usize = 1000;
 /// HDFS takes a request for each folder.
 const CHEAP_HDFS_FOLDERS_MAX: usize = 32;
 
@@ -68,7 +66,7 @@ struct Comparison<'a> {
 
 #[async_trait]
 impl SnapshotSource for FolderSource {
-    async fn poll(&self) -> Result<SourceState, Failure> {
+    async fn poll(&self, _: Option<String>) -> Result<SourceState, Failure> {
         Ok(state_of(&Folder::list_few(self.definition.path.clone()).await?))
     }
 
@@ -84,6 +82,7 @@ impl SnapshotSource for FolderSource {
                     Ok((table, selection)) => {
                         return Ok(Snapshot {
                             table,
+                            commit: None,
                             state: selection.unfinished.is_empty().then(|| state_of(&listed)),
                             is_cheap_to_poll: self.is_cheap_to_list(&listed),
                             warnings: selection.warnings(&folder),
@@ -114,6 +113,12 @@ impl SnapshotSource for FolderSource {
 
 impl FolderSource {
     pub(super) fn new(definition: TableDefinition) -> Result<FolderSource, Failure> {
+        if definition.snapshot.is_some() {
+            let path = &definition.path;
+            return Err(Failure::Permanent(format!(
+                "--snapshot needs a Delta Lake or Iceberg table, and {path} is none"
+            )));
+        }
         Ok(FolderSource { address: Address::parse(&definition.path)?, definition })
     }
 

@@ -5,6 +5,7 @@
 
 mod compaction;
 mod folder;
+mod log;
 mod unfinished;
 
 use std::ops::Range;
@@ -17,13 +18,18 @@ use serde::{Deserialize, Serialize};
 
 pub(super) use self::compaction::Compaction;
 use self::folder::FolderSource;
+use self::log::LogSource;
 use super::Table;
+use super::logged::LogFormat;
+
+/// So many files take one request to list in S3, and a few milliseconds on a disk.
+const CHEAP_FILES_MAX: usize = 1000;
 
 /// Where a table's versions come from.
 #[async_trait]
 pub trait SnapshotSource: Send + Sync {
-    /// Names the source's present state, without reading any data file.
-    async fn poll(&self) -> Result<SourceState, Failure>;
+    /// Names the source's present state, without reading any data file. The last known [`Snapshot::commit`] saves a search.
+    async fn poll(&self, known_commit: Option<String>) -> Result<SourceState, Failure>;
 
     /// Indexes the source as it is now, with what can be reused of the `previous` version. Blocks the calling thread.
     fn snapshot(&self, previous: Option<&Table>, occasion: Occasion) -> Result<Snapshot, Failure>;
@@ -35,9 +41,16 @@ pub trait SnapshotSource: Send + Sync {
     fn is_away(&self) -> bool;
 }
 
-/// The source that a definition names.
+/// The source that a definition names. Blocks the calling thread, to look for a log.
 pub fn source_of(definition: &TableDefinition) -> Result<Arc<dyn SnapshotSource>, Failure> {
-    Ok(Arc::new(FolderSource::new(definition.clone())?))
+    source_in(log::detect(&definition.path)?, definition.clone())
+}
+
+fn source_in(format: Option<LogFormat>, definition: TableDefinition) -> Result<Arc<dyn SnapshotSource>, Failure> {
+    Ok(match format {
+        Some(format) => Arc::new(LogSource { format, definition }),
+        None => Arc::new(FolderSource::new(definition)?),
+    })
 }
 
 /// Differs between any two states of a source that would give different snapshots.
@@ -66,6 +79,8 @@ impl Occasion {
 pub struct Snapshot {
     /// The table. It has the previous version if nothing has changed.
     pub table: Table,
+    /// What the source itself calls this moment, if it has a log: a Delta version, or the id of an Iceberg snapshot.
+    pub commit: Option<String>,
     /// The snapshot holds for as long as a poll gives this. `None` if time alone may change it.
     pub state: Option<SourceState>,
     /// Whether a poll is so quick that every query can wait for one.
@@ -75,6 +90,16 @@ pub struct Snapshot {
 }
 
 impl Table {
+    /// The source that this is a snapshot of.
+    pub fn source(&self) -> Result<Arc<dyn SnapshotSource>, Failure> {
+        source_in(self.index.layout.folder.log_schema.as_ref().map(|log| log.format), self.definition().clone())
+    }
+
+    /// Whether a log has deleted some of the rows of any file. This passes over all the files.
+    pub fn has_deleted_rows(&self) -> bool {
+        self.index.layout.files.iter().any(|file| file.has_deleted_rows())
+    }
+
     /// Whether an earlier release built the index, with guesses or statistics that must be made again before it answers.
     pub fn is_outdated(&self) -> bool {
         self.index.layout.is_outdated
