@@ -202,10 +202,13 @@ def test_files_that_iceberg_imported_are_read_by_its_name_mapping(cluster, tmp_p
     lake = Iceberg(tmp_path, rows.schema, **{"format-version": format_version})
     lake.table.add_files([str(folder_of(tmp_path / "old", {"a=5/0.parquet": parquet(rows)}) / "a=5/0.parquet")])
     cluster.add_table("t", lake.root)
-    for old, new in [("a", "c"), ("b", "a"), ("c", "b"), ("place.x", "z")]:
+    for old, new in [("a", "c"), ("place.x", "z")]:
         assert_current(cluster, lake)
         lake.table.update_schema().rename_column(old, new).commit()
-    assert read(cluster, "a = 20")[1] == [{"id": 1, "b": 10, "a": 20, "place": {"z": 1, "y": 2}}]
+    assert read(cluster, "c = 10")[1] == [{"id": 1, "c": 10, "b": 20, "place": {"z": 1, "y": 2}}]
+    # pyiceberg leaves the name to both columns.
+    lake.table.update_schema().rename_column("b", "a").commit()
+    assert "its column a could be either c or a" in cluster.fail("sql", "SELECT * FROM t")
 
 
 @pytest.mark.parametrize("cause", ["a failed commit", "a dropped table"])

@@ -1,4 +1,4 @@
-"""Writes `spark.tar.xz`: Delta Lake and Iceberg tables, and under `expected/` what Spark reads of each of their versions.
+"""Writes `spark.tar.xz`: Delta Lake and Iceberg tables, and under `expected/` what Spark reads of each version.
 
 It needs pyspark 4.1, and as its arguments the jars io.delta:delta-{spark_4.1_2.13,storage,kernel-api}:4.4.1
 and org.apache.iceberg:iceberg-spark-runtime-4.1_2.13:1.12.0.
@@ -81,23 +81,18 @@ def record(schema, values):
 
 
 def delete_by_equality(name, keys, partition=None):
-    """Spark reads equality deletes, and writes none. This writes them as Flink does, with Iceberg's own library."""
+    """Spark reads equality deletes, and writes none. This writes them with Iceberg's own library."""
     table = java.spark.Spark3Util.loadIcebergTable(spark._jsparkSession, f"ice.{name}")
     schema = table.schema().select(list(keys[0]))
     path = f"{table.location()}/data/equality-{table.currentSnapshot().sequenceNumber()}.parquet"
-    spec = (
-        next(spec for spec in table.specs().values() if spec.isUnpartitioned()) if partition is None else table.spec()
-    )
+    spec = table.spec() if partition else table.specs()[0]
     ids = spark.sparkContext._gateway.new_array(spark._jvm.int, len(keys[0]))
     for place, column in enumerate(schema.columns()):
         ids[place] = column.fieldId()
     factory = getattr(java.data, "GenericFileWriterFactory$Builder")(table).equalityFieldIds(ids)
     file = java.encryption.EncryptedFiles.plainAsEncryptedOutput(table.io().newOutputFile(path))
-    writer = (
-        factory.equalityDeleteRowSchema(schema)
-        .build()
-        .newEqualityDeleteWriter(file, spec, partition and record(spec.partitionType(), partition))
-    )
+    partition = partition and record(spec.partitionType(), partition)
+    writer = factory.equalityDeleteRowSchema(schema).build().newEqualityDeleteWriter(file, spec, partition)
     for key in keys:
         writer.write(record(schema, key))
     writer.close()
@@ -108,7 +103,8 @@ def write_iceberg(name, format_version):
     table = f"ice.{name}"
     spark.sql(
         f"""CREATE TABLE {table} TBLPROPERTIES ('format-version' = {format_version},
-        write.delete.mode = 'merge-on-read', write.update.mode = 'merge-on-read', write.delete.granularity = 'partition',
+        write.delete.mode = 'merge-on-read', write.update.mode = 'merge-on-read',
+        write.delete.granularity = 'partition',
         'write.parquet.row-group-size-bytes' = 1, 'write.parquet.row-group-check-min-record-count' = 60)
         AS {ROWS.format(0, 200)}"""
     )

@@ -38,9 +38,15 @@ fn members(group: &Type, columns: &[LogColumn]) -> Result<Vec<TypePtr>> {
             Some(id) => id == info.id(),
             None => column.stored_names.iter().any(|name| same_name(name, info.name())),
         };
-        match columns.iter().find(is_it) {
-            Some(column) => with_type(stored, &column.name, &column.log_type),
-            None => rebuilt(stored, &format!("\0{place}"), children(stored).to_vec()),
+        match Vec::from_iter(columns.iter().filter(is_it))[..] {
+            [column] => with_type(stored, &column.name, &column.log_type),
+            [one, other, ..] => Err(ParquetError::General(format!(
+                "by the table's log, its column {} could be either {} or {}",
+                info.name(),
+                one.name,
+                other.name
+            ))),
+            [] => rebuilt(stored, &format!("\0{place}"), children(stored).to_vec()),
         }
     };
     children(group).iter().enumerate().map(rename).collect()

@@ -94,7 +94,10 @@ pub(super) fn read(definition: &TableDefinition) -> Result<Commit, Failure> {
         let unnumbered = |_| refusal(&log.place, format!("--snapshot must be a version's number, and is {name:?}"));
         builder = builder.at_version(name.parse().map_err(unnumbered)?);
     }
-    let snapshot = builder.build(&*log.engine).map_err(|error| log.failure(error))?;
+    let snapshot = builder.build(&*log.engine).map_err(|error| match (log.failure(error), &definition.snapshot) {
+        (Failure::Permanent(why), Some(name)) => Failure::Permanent(format!("--snapshot {name}: {why}")),
+        (failure, _) => failure,
+    })?;
     let state = state_of(&definition.path, snapshot.version(), false)?;
     let configuration = snapshot.table_configuration();
     let columns = columns_of(&snapshot.schema(), configuration.column_mapping_mode());
