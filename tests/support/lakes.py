@@ -37,7 +37,7 @@ class Delta:
         return [str(version) for version in range(self.table.version() + 1)]
 
     def read(self, version: str) -> pa.Table:
-        return deltalake.DeltaTable(self.root, int(version)).to_pyarrow_table()
+        return deltalake.DeltaTable(self.root, int(version)).to_pyarrow_table(engine="datafusion")
 
     def append(self, rows: pa.Table) -> None:
         deltalake.write_deltalake(self.root, rows, mode="append", schema_mode="merge")
