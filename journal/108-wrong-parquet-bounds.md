@@ -43,6 +43,8 @@ A footer need not say which of Arrow's columns came as dictionaries, so all text
 An index does not record its files' writers, so it cannot be mended without their footers. It now records the edition of the rules. One of an
 earlier edition is outdated, and is rebuilt before a query is planned on it. The table's sample is kept, because its rows do not depend on bounds.
 
+A file that is lost by then has no footer to judge. It keeps only the bounds that its folders give, so a query that might need it fails.
+
 The other way was to ignore an old index's bounds until a rebuild in the background had ended. Then a query for one day of a 30 TB table would scan all of it,
 which takes far longer than reading the footers.
 

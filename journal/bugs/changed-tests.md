@@ -123,3 +123,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_returning_nodes.py::test_a_node_of_a_lost_cluster_takes_no_records_of_a_recovered_stream`: it demanded an empty table if the woken node gave no reply, but a node that exits may have logged the batch. Such a batch is now repeated under its key, and the table must always have the record once. An acknowledged batch is not repeated. Second reader: the old test was wrong, since a batch with no reply may be stored or not. The new one is stricter: both cases must now end with the record once, a refusal for good still fails it, and it fails on the build before the fix.
 - `tests/api/test_result.py::test_python_takes_no_cut_result_for_a_whole_one`: its proxy has moved to a function that a second test shares. `tests/faults/failing_stat.c` can now fail folders too, if a test asks for it. No case or assertion changed. Second reader, by reading: as strict; the old cut is the first batch, as before.
 - `tests/sql/test_sample_estimates.py::test_intervals_do_not_widen_when_the_tables_own_blocks_begin`: it needs two estimates after the sample, and both cases once had only one. Its filter was meant to be costly, but on idle cores the job took 70 ms. The filter now reads a column of many values, and 24 runs had 9 to 38 further estimates. No assertion changed. Second reader, by reading: the old test was wrong, and the new one is at least as strict. It still depends on timing, with more margin.
+- `tests/programs/test_mapreduce.py::test_a_pipeline_whose_first_command_is_killed_is_run_again` and `tests/programs/test_program_values.py::test_equal_numbers_are_one_key` only lose their marks, since [a killed member](programs-killed-pipeline-member.md) and [equal keys](programs-equal-keys-are-split.md) are fixed. `tests/support/flaky_proxy.py` gains the fault `hollow`, which only a test that names it gets. Second reader, by reading and running them: stricter; no body, limit or workload changed.

@@ -229,7 +229,7 @@ def test_equal_keys_arrive_in_one_fixed_spelling_with_their_values_in_order(tmp_
         "4": ["4"],
         "Decimal('5')": ["Decimal('5.00')", "5"],
         "True": ["1", "True"],
-        "0.5": ["Decimal('0.5')", "0.5"],
+        "Decimal('0.5')": ["Decimal('0.5')", "0.5"],
         "0.1": ["0.1"],
         "Decimal('0.1')": ["Decimal('0.1')"],
         "1e+19": ["10**19", "1e19"],

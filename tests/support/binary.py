@@ -14,11 +14,12 @@ WITH_PACKAGE = {"PYTHONPATH": str(RELEASE_BUILD.parents[2] / "python")}
 
 
 def flags(**options) -> list[str]:
-    """`until_error="2%", receipt=True` as `--until-error 2% --receipt`. None and False are left out."""
+    """`until_error="2%", receipt=True` as `--until-error 2% --receipt`. None and False are left out; a list repeats."""
     words = []
     for name, value in options.items():
-        if value is not None and value is not False:
-            words += ["--" + name.replace("_", "-")] + ([] if value is True else [str(value)])
+        for each in value if isinstance(value, list) else [value]:
+            if each is not None and each is not False:
+                words += ["--" + name.replace("_", "-")] + ([] if each is True else [str(each)])
     return words
 
 

@@ -105,7 +105,7 @@ pub fn without_rows(schema: Schema) -> Index {
         files: Vec::new(),
         dialects: Default::default(),
         blocks: Vec::new(),
-        refresh_info: RefreshInfo::default(),
+        refresh_info: RefreshInfo { statistics_rules: parquet::STATISTICS_RULES, ..RefreshInfo::default() },
         is_outdated: false,
         predates_csv_options: false,
     };

@@ -58,7 +58,7 @@ pub struct Layout {
 
 impl Layout {
     /// Whether the index may hold statistics of users' Parquet files that today's rules would drop.
-    fn has_unchecked_statistics(&self) -> bool {
+    pub fn has_unchecked_statistics(&self) -> bool {
         let has_users_files = !self.folder.is_managed() && !self.files.is_empty();
         self.format == Format::Parquet && has_users_files && self.refresh_info.statistics_rules < STATISTICS_RULES
     }

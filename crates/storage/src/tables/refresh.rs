@@ -17,7 +17,7 @@ use super::column_names::find_field;
 use super::files::FileEntry;
 use super::index::{Block, Index};
 use super::names::natural_order;
-use super::{ColumnStatistics, Format};
+use super::{ColumnStatistics, Format, partitions};
 
 /// The previous index, with a lookup by file.
 pub struct PreviousIndex<'a> {
@@ -95,7 +95,10 @@ pub fn with_lost_files(mut index: Index, previous: &Index, lost: &[FileEntry]) -
     let statistics = fields.iter().map(|field| {
         let parts = runs.iter().map(|run| {
             let ((_, from, first), blocks) = (&run[0], run.iter().map(|(.., file)| file.blocks.len()).sum());
-            match find_field(from.schema.fields(), field.name()) {
+            // A lost file's footer cannot be judged again, and a wrong bound would let a query pass over the file.
+            let is_trusted = !from.layout.has_unchecked_statistics()
+                || run.iter().all(|(entry, ..)| partitions::sets(&entry.path, field.name()));
+            match find_field(from.schema.fields(), field.name()).filter(|_| is_trusted) {
                 Some((column, _)) => from.statistics[column].slice(first.first_block, blocks).cast(field.data_type()),
                 None => Ok(ColumnStatistics::unknown(field.data_type(), blocks)),
             }

@@ -116,7 +116,7 @@ fn added_again(previous: &Table, definition: &TableDefinition) -> Result<Table, 
 #[test]
 fn statistics_from_before_the_present_rules_are_outdated_and_never_reused() {
     let fixture = Fixture::new();
-    write_day(&fixture, 5);
+    let file = write_day(&fixture, 5);
     let mut index = Index::decode(&fixture.index().to_bytes()).unwrap();
     assert!(!index.layout.is_outdated);
     index.layout.refresh_info.statistics_rules = 0;
@@ -124,4 +124,13 @@ fn statistics_from_before_the_present_rules_are_outdated_and_never_reused() {
     let old = Table::from_bytes(&index.encode().unwrap()).unwrap();
     assert!(old.index.layout.is_outdated);
     assert!(!refreshed(&fixture, &old).index.layout.is_outdated);
+
+    let (source, occasion) = (source_of(&fixture.definition).unwrap(), Occasion::Check { follow_removals: false });
+    let checked = || source.snapshot(Some(&old), occasion).unwrap().table;
+    assert_eq!(described(&checked()), described(&fixture.index()));
+
+    fs::remove_file(file).unwrap();
+    let with_lost_file = checked();
+    assert!(!with_lost_file.is_outdated() && with_lost_file.statistics(0).min.is_null(0));
+    assert_eq!(statistics(&with_lost_file, 1), statistics(&old, 1), "the folder still gives the day");
 }
