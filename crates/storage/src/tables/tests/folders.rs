@@ -188,7 +188,7 @@ fn a_changed_or_missing_file_fails_by_name_even_when_no_column_is_read() {
 
         file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
         assert_permanent(started.collect::<Result<Vec<_>, _>>(), &[name, "has changed"]);
-        assert_permanent(table.read(0, &[]), &[name, "has changed", "firstlight table add"]);
+        assert_permanent(table.read(0, &[]), &[name, "has changed", "run the job again"]);
 
         (&file).write_all(b"2\n").unwrap();
         file.set_modified(modified).unwrap();
