@@ -19,6 +19,7 @@ class Benchmark:
 
 BENCHMARKS = {
     "rush": Benchmark("rush", "80 different queries sent at once: the number that matters most"),
+    "cost": Benchmark("cost", "the CPU for each row behind a usable estimate and an exact answer, on two tables"),
     "reference": Benchmark("reference", "each reference query alone, beside DuckDB"),
     "layouts": Benchmark("layouts", "the wait, the cost of a sample and the honesty gate, on each of five layouts"),
     "analysts": Benchmark("analysts", "80 analysts who think, ask, stop and rush, beside heavy jobs"),
