@@ -15,7 +15,7 @@ from pathlib import Path
 
 TIMEOUT_S = 120
 
-# Below the range from which `cluster up` draws, and the kernel's ephemeral one. Ray draws from all that lie above those.
+# Below the range from which `cluster up` draws, and the kernel's ephemeral one. Ray draws from all above those.
 SERVER_PORTS = range(2_400, 7_000)
 # A process keeps only its latest ports, so that there are enough for a hundred workers.
 RESERVED_PORTS = 40
