@@ -97,7 +97,7 @@ The stored format is still 4: this build reads all that 96875c7 stored, but not 
 ### Tables
 
 - Names match in any case between files, a partition folder wins over a stored column, and links count once. A pipe is refused.
-- [CSV's header, delimiter and quoting](../docs/tables.md#csv) are decided for the whole table, and ambiguous CSV is refused. `""` in a
+- [CSV's header, delimiter and quoting](../docs/text-files.md#options) are decided for the whole table, and ambiguous CSV is refused. `""` in a
   text column is the empty string, and text after a closing quote makes a record bad.
 - With no `--schema`, a value that its inferred type would alter, or a JSON key that inference did not see, makes a record bad.
 - Long integers are not rounded because their column also has floats: [such a column](../docs/tables.md#columns) is text, or needs `--schema`.

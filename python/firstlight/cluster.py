@@ -141,6 +141,13 @@ class Cluster:
         header: str | None = None,
         delimiter: str | None = None,
         quoting: str | None = None,
+        date_format: str | None = None,
+        null_markers: list[str] | None = None,
+        decimal_comma: bool | None = None,
+        encoding: str | None = None,
+        skip_lines: int | None = None,
+        # Off by default: see `TextOptions::keep_empty_rows` in crates/model/src/text_options.rs.
+        keep_empty_rows: bool | None = None,
         folder: Location | None = None,
         sample: str | None = None,
         sample_seed: int | None = None,
@@ -157,7 +164,9 @@ class Cluster:
         node must be able to read. A local engine has a folder of its own.
 
         For CSV that is refused as ambiguous, give the `header` ("all", "first" or "none"), the `delimiter`, or the
-        `quoting` ("doubled", "backslash" or "none").
+        `quoting` ("doubled", "backslash" or "none"). Where text does not show how it is written, give its `date_format`
+        ("dmy", "mdy", "ymd" or a pattern such as "%d/%m/%Y"), its `null_markers`, whether it has a `decimal_comma`, its
+        `encoding`, the `skip_lines` above its header, or whether to `keep_empty_rows`.
 
         The table can be queried at once, while a job builds its sample of rows. `sample` is the share of the rows to
         keep, such as "1/32", or "off". `sample_seed` decides which rows those are. With `sample_by`, a column of ids,
@@ -170,9 +179,11 @@ class Cluster:
         path = absolute(source) if isinstance(source, str | os.PathLike) else self._store(source, folder)
         csv = {"header": header, "delimiter": delimiter, "quoting": quoting}
         definition = {"path": path, "schema": schema, "skip_bad_records": skip_bad_records, "csv": csv}
+        text = {"date_format": date_format, "null_markers": null_markers, "decimal_comma": decimal_comma}
+        lines = {"encoding": encoding, "skip_lines": skip_lines, "keep_empty_rows": keep_empty_rows}
         sampling = {"sample": sample, "sample_seed": sample_seed, "sample_by": sample_by}
         following = {"follow_removals": follow_removals, "check_every": check_every, "reset": reset}
-        body = json.dumps(definition | sampling | following).encode()
+        body = json.dumps(definition | {"text": text | lines} | sampling | following).encode()
         abandoned: list[str] = []
         while True:
             # Indexing is slow and is not hedged, so first find a node that responds.

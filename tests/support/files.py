@@ -62,3 +62,8 @@ def refusal(table: Path, sql: str = "SELECT * FROM t", **options) -> str:
 
 def is_control(request) -> bool:
     return "control" in request.node.name
+
+
+def rows_and_warnings(table: Path, sql: str, *words, **options) -> tuple[list[tuple], str]:
+    last = FIRSTLIGHT.events("sql", sql, *words, table=f"t={table}", **options)[-1]
+    return [tuple(row.values()) for row in last["rows"]], " ".join(last.get("warnings", []))

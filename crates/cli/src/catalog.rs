@@ -6,13 +6,13 @@ use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use firstlight_client::Client;
 use firstlight_model::api::{
-    CsvHeader, CsvOptions, CsvQuoting, FollowOptions, NewTable, SampleOptions, SampleShare, SampleState, SampleSummary,
-    TableDefinition, TableSummary,
+    FollowOptions, NewTable, SampleOptions, SampleShare, SampleState, SampleSummary, TableDefinition, TableSummary,
 };
 
 use crate::connect::Remote;
 use crate::output::{self, Cell, Table, counted, grouped};
 use crate::paths::absolute;
+use crate::text_flags::TextFlags;
 
 /// `table wait` polls with exponential backoff between these two pauses.
 const WAIT_POLL_MIN: Duration = Duration::from_millis(20);
@@ -41,7 +41,7 @@ pub enum TableCommand {
         #[arg(long)]
         skip_bad_records: bool,
         #[command(flatten)]
-        csv: CsvFlags,
+        text: TextFlags,
         /// The share of the rows to keep as a sample, from which estimates start [default: 1/9, or less if large]
         #[arg(long, value_name = "1/N|off")]
         sample: Option<SampleShare>,
@@ -91,28 +91,6 @@ pub struct FollowFlags {
     check_every: Option<Duration>,
 }
 
-/// How CSV files are written, for when that cannot be detected.
-#[derive(Clone, Copy, Default, clap::Args)]
-pub struct CsvFlags {
-    /// Which CSV files start with a header [default: detected]
-    #[arg(long, value_name = "all|first|none", value_parser = parse_word::<CsvHeader>)]
-    header: Option<CsvHeader>,
-    /// The character between CSV fields, or \t for a tab [default: detected]
-    #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
-    delimiter: Option<char>,
-    /// Whether CSV has "" or \" for a quote inside quotes, or quotes no field [default: detected]
-    #[arg(long, value_name = "doubled|backslash|none", value_parser = parse_word::<CsvQuoting>)]
-    quoting: Option<CsvQuoting>,
-}
-
-fn parse_word<Word: serde::de::DeserializeOwned>(text: &str) -> Result<Word, serde_json::Error> {
-    serde_json::from_value(text.into())
-}
-
-fn parse_delimiter(text: &str) -> Result<char, std::char::ParseCharError> {
-    if text == "\\t" { Ok('\t') } else { text.parse() }
-}
-
 impl TableCommand {
     pub async fn run(self) -> Result<()> {
         match self {
@@ -122,14 +100,14 @@ impl TableCommand {
                 remote,
                 schema,
                 skip_bad_records,
-                csv,
+                text,
                 sample,
                 sample_seed,
                 sample_by,
                 following,
                 reset,
             } => {
-                let definition = definition(&path, schema, skip_bad_records, csv)?;
+                let definition = definition(&path, schema, skip_bad_records, text)?;
                 let sampling = SampleOptions { sample, sample_seed, sample_by };
                 let following =
                     FollowOptions { follow_removals: following.follow_removals, check_every: following.check_every };
@@ -202,10 +180,10 @@ pub fn definition(
     path: &str,
     schema: Option<String>,
     skip_bad_records: bool,
-    csv: CsvFlags,
+    text: TextFlags,
 ) -> Result<TableDefinition> {
-    let csv = CsvOptions { header: csv.header, delimiter: csv.delimiter, quoting: csv.quoting };
-    Ok(TableDefinition { path: absolute(path)?, schema, skip_bad_records, csv })
+    let (csv, text) = text.into_options();
+    Ok(TableDefinition { path: absolute(path)?, schema, skip_bad_records, csv, text })
 }
 
 fn is_building(table: &TableSummary) -> bool {

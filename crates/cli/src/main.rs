@@ -25,6 +25,7 @@ mod settings;
 mod shell;
 mod signals;
 mod stream;
+mod text_flags;
 mod token;
 
 use std::io;

@@ -16,6 +16,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval_at};
 use crate::connect::Remote;
 use crate::output::{self, LayoutAdvice, PrintFormat, View};
 use crate::signals::{INTERRUPTED, Signals};
+use crate::text_flags::TextFlags;
 use crate::{catalog, node, paths};
 
 /// How often the elapsed time on the terminal is redrawn.
@@ -56,7 +57,7 @@ pub struct QueryArguments {
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "With no cluster")]
-#[command(group = clap::ArgGroup::new("csv").args(["header", "delimiter", "quoting"]).multiple(true).requires("table"))]
+#[command(group = clap::ArgGroup::new("text").args(TextFlags::IDS).multiple(true).requires("table"))]
 pub struct LocalTables {
     /// A table: a file, or a folder that is read at any depth. Parquet, CSV or JSON lines. May be repeated
     #[arg(long, value_name = "NAME=PATH", value_parser = parse_named_value, conflicts_with = "cluster")]
@@ -69,7 +70,7 @@ pub struct LocalTables {
     #[arg(long, requires = "table")]
     skip_bad_records: bool,
     #[command(flatten)]
-    csv: catalog::CsvFlags,
+    text: TextFlags,
 }
 
 /// The options of a continuous job.
@@ -219,7 +220,7 @@ impl LocalTables {
         }
         let additions = self.table.iter().map(async |(name, path)| {
             let schema = self.schema.iter().find(|(table, _)| table == name).map(|(_, schema)| schema.clone());
-            let definition = catalog::definition(path, schema, self.skip_bad_records, self.csv)?;
+            let definition = catalog::definition(path, schema, self.skip_bad_records, self.text.clone())?;
             // Building a sample would cost more than the one query that could use it.
             let sampling = SampleOptions { sample: Some(SampleShare::Off), ..SampleOptions::default() };
             anyhow::Ok(client.add_table(name, &NewTable { definition, sampling, ..NewTable::default() }).await?)

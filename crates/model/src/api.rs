@@ -9,6 +9,7 @@ use utoipa::ToSchema;
 pub use crate::following::{AsOf, ErrorCode, FollowOptions, RESUBMITS_MAX, RESUBMITTED, SourceSummary};
 use crate::progress::Load;
 pub use crate::sampling::{SampleOptions, SampleShare, SampleState, SampleSummary};
+pub use crate::text_options::TextOptions;
 use crate::{Options, UserProgram, stored};
 
 /// The body of `POST /v1/jobs` and `POST /v1/explain`.
@@ -524,6 +525,9 @@ pub struct TableDefinition {
     /// For CSV, what cannot be told from the files.
     #[serde(default)]
     pub csv: CsvOptions,
+    /// For CSV and JSON, how values and lines are written.
+    #[serde(default, deserialize_with = "stored::since::<5, _, _>")]
+    pub text: TextOptions,
 }
 
 impl TableDefinition {
@@ -538,6 +542,7 @@ impl TableDefinition {
                 delimiter: self.csv.delimiter.or(earlier.csv.delimiter),
                 quoting: self.csv.quoting.or(earlier.csv.quoting),
             },
+            text: self.text.or(earlier.text),
         }
     }
 }

@@ -22,6 +22,7 @@ mod scan;
 mod stage_graph;
 pub mod stored;
 pub mod stream;
+mod text_options;
 pub mod vital;
 mod windows;
 

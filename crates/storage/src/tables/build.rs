@@ -43,6 +43,7 @@ pub fn index(
         is_one_file: matches!(&files[..], [only] if Path::new(path).ends_with(&only.path)),
         declared: declared.as_ref(),
         csv: &definition.csv,
+        text: &definition.text,
         partitions: &partitions,
         sizes,
         previous: previous.as_ref(),

@@ -1,8 +1,10 @@
 //! The dialects of a table's text files, as its index stores them. `text/syntax.rs` and `text/header.rs` detect them.
 
 use std::collections::HashMap;
+use std::ops::BitAndAssign;
 
 use firstlight_model::api::CsvQuoting;
+use firstlight_model::stored;
 use serde::{Deserialize, Serialize};
 
 /// How one file's records are split into columns.
@@ -10,10 +12,91 @@ use serde::{Deserialize, Serialize};
 pub struct Dialect {
     /// `None` for JSON.
     pub csv: Option<CsvSyntax>,
-    /// The length of the header, in decompressed bytes. Zero if there is none.
+    /// The length of the header and of any lines above it, in decoded bytes.
     pub header_bytes: u64,
     /// For CSV, the column of each field. For JSON, the columns that keys may set.
     pub columns: Vec<String>,
+    /// `None` in an index of format 4, which read only SQL's own forms. A job that has pinned one keeps its rows.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub style: Option<Style>,
+    /// What was assumed of the table's files, and how to say otherwise. Only the first file has any.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub assumptions: Vec<String>,
+}
+
+/// How one file's values and blank lines are written.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Style {
+    /// The notation of each of the dialect's columns.
+    pub notations: Vec<Notation>,
+    /// Whether a line of nothing but delimiters is a record.
+    pub keeps_empty_rows: bool,
+}
+
+/// The conventions that one column's dates and numbers may follow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Notation {
+    pub dates: Conventions,
+    pub numbers: Conventions,
+}
+
+impl Default for Notation {
+    fn default() -> Notation {
+        Notation { dates: Conventions::ANY, numbers: Conventions::ANY }
+    }
+}
+
+impl BitAndAssign for Notation {
+    fn bitand_assign(&mut self, other: Notation) {
+        self.dates &= other.dates;
+        self.numbers &= other.numbers;
+    }
+}
+
+/// A set of ways to read a date, or a number, with a bit for each. A value rules out those that cannot read it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Conventions(u8);
+
+impl Conventions {
+    pub const ANY: Conventions = Conventions(7);
+    /// No one convention reads all the values, so each value must speak for itself.
+    pub const MIXED: Conventions = Conventions(0);
+    pub const DAY_FIRST: Conventions = Conventions(1);
+    pub const MONTH_FIRST: Conventions = Conventions(2);
+    pub const YEAR_FIRST: Conventions = Conventions(4);
+    pub const DECIMAL_POINT: Conventions = Conventions(1);
+    pub const DECIMAL_COMMA: Conventions = Conventions(2);
+    /// Numbers have a decimal point, and no groups.
+    pub const SQL_NUMBERS: Conventions = Conventions(4);
+
+    /// Those that gave one of these `readings`, which are in the order of the bits.
+    pub fn that_read(readings: &[Option<String>]) -> Conventions {
+        Conventions(readings.iter().enumerate().map(|(place, it)| u8::from(it.is_some()) << place).sum())
+    }
+
+    /// Whether a value may have the reading at this place.
+    pub fn allows(self, place: usize) -> bool {
+        self == Conventions::MIXED || self.contains(Conventions(1 << place))
+    }
+
+    pub fn contains(self, other: Conventions) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    pub fn has_both_decimal_marks(self) -> bool {
+        self.contains(Conventions::DECIMAL_POINT) && self.contains(Conventions::DECIMAL_COMMA)
+    }
+
+    /// An option is for the whole table, so it yields in a column whose values all follow another convention.
+    pub fn narrowed_by(self, given: Conventions) -> Conventions {
+        if given != Conventions::ANY && (self.contains(given) || self == Conventions::MIXED) { given } else { self }
+    }
+}
+
+impl BitAndAssign for Conventions {
+    fn bitand_assign(&mut self, other: Conventions) {
+        self.0 &= other.0;
+    }
 }
 
 /// How CSV is split into records and fields.
@@ -33,6 +116,16 @@ pub struct Dialects {
 impl Dialects {
     pub fn has_quoting(&self, quoting: CsvQuoting) -> bool {
         self.distinct.iter().any(|dialect| dialect.csv.is_some_and(|csv| csv.quoting == quoting))
+    }
+
+    /// What was assumed of the files, and how to say otherwise.
+    pub fn assumptions(&self) -> impl Iterator<Item = String> {
+        self.distinct.iter().flat_map(|dialect| dialect.assumptions.clone())
+    }
+
+    /// Whether some were detected by a release that took dates and numbers in other forms for text.
+    pub fn lack_styles(&self) -> bool {
+        self.distinct.iter().any(|dialect| dialect.style.is_none())
     }
 
     pub fn of(&self, file: u32) -> &Dialect {

@@ -51,7 +51,7 @@ pub struct Layout {
     /// Whether an earlier release judged the files in a way that must not be relied on, so they are inspected again.
     #[serde(skip)]
     pub is_outdated: bool,
-    /// Whether the index is of the previous version.
+    /// Whether the index is of the previous version, whose samples have a digest without CSV's options.
     #[serde(skip)]
     pub predates_csv_options: bool,
 }
@@ -85,7 +85,7 @@ impl From<PreviousLayout> for Layout {
         let dialects = previous.dialects_by_file.iter().map(|&position| {
             let (delimiter, header_bytes, columns) = previous.distinct_dialects[position as usize].clone();
             let csv = delimiter.map(|delimiter| CsvSyntax { delimiter, quoting: CsvQuoting::Doubled });
-            Dialect { csv, header_bytes, columns }
+            Dialect { csv, header_bytes, columns, ..Dialect::default() }
         });
         let dialects = dialects.collect();
         Layout {
@@ -193,7 +193,7 @@ impl Index {
             let null_counts = nulls.as_primitive().clone();
             ColumnStatistics::new([min.clone(), max.clone()], may_hide_values.as_boolean(), null_counts)
         });
-        layout.is_outdated |= layout.has_unchecked_statistics();
+        layout.is_outdated |= layout.has_unchecked_statistics() || layout.dialects.lack_styles();
         Ok(Index { layout, schema: Arc::new(schema), statistics: statistics.collect::<Result<_, _>>()? })
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema};
 use firstlight_model::Failure;
-use firstlight_model::api::CsvOptions;
+use firstlight_model::api::{CsvOptions, TextOptions};
 use rayon::prelude::*;
 
 use super::column_names::same_name;
@@ -36,6 +36,7 @@ pub struct TableFiles<'a> {
     /// The columns that the user gave, if any.
     pub declared: Option<&'a Schema>,
     pub csv: &'a CsvOptions,
+    pub text: &'a TextOptions,
     /// The columns that Hive-style partition folders define.
     pub partitions: &'a [Field],
     pub sizes: BlockSizes,

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
-use firstlight_model::api::{CsvQuoting, TableDefinition};
+use firstlight_model::api::{CsvQuoting, TableDefinition, TextOptions};
 use firstlight_model::stored::{self, RecordReader};
 use firstlight_model::{BlockId, Failure, JobId, Level, SegmentId, TableVersion};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,7 @@ use super::census::Census;
 use super::extremes::{ExtremeRows, note_extreme_rows};
 use super::writer::RowGroup;
 use super::{SampleDesign, SampleFile};
+use crate::tables::dialect::Dialect;
 use crate::tables::files::FileEntry;
 use crate::tables::index::Block;
 use crate::tables::{Format, Table};
@@ -174,7 +175,7 @@ impl Table {
     pub(super) fn reading_digest(&self) -> Result<u128, Failure> {
         let layout = &self.index.layout;
         let columns = Vec::from_iter(self.schema().fields().iter().map(|it| (it.name(), it.data_type().to_string())));
-        let TableDefinition { path, schema, skip_bad_records, csv } = &layout.definition;
+        let TableDefinition { path, schema, skip_bad_records, csv, text } = &layout.definition;
         let described = (path, schema, skip_bad_records, &layout.folder.path, layout.format, columns);
         let mut described = postcard::to_stdvec(&described).map_err(unreadable)?;
         // The samples of streams, and of tables that the previous release indexed, must keep their digests.
@@ -183,16 +184,26 @@ impl Table {
             let has_backslashes = layout.dialects.has_quoting(CsvQuoting::Backslash);
             described = postcard::to_extend(&(csv, has_backslashes), described).map_err(unreadable)?;
         }
+        if *text != TextOptions::default() {
+            described = postcard::to_extend(text, described).map_err(unreadable)?;
+        }
         Ok(xxh3_128(&described))
     }
 
     /// A digest of how one file's records are split into columns. For CSV, that can change while the file does not: one
     /// with no header takes its columns from another.
     pub(super) fn dialect_digest(&self, file: u32) -> Result<u64, Failure> {
-        if self.format() != Format::Csv {
+        if !matches!(self.format(), Format::Csv | Format::JsonLines) {
             return Ok(0);
         }
-        Ok(xxh3_64(&postcard::to_stdvec(self.index.layout.dialects.of(file)).map_err(unreadable)?))
+        let Dialect { csv, header_bytes, columns, style, assumptions: _ } = self.index.layout.dialects.of(file);
+        // An index of format 4 has no style, and its samples must keep their digests.
+        let described = match style {
+            None if csv.is_none() => return Ok(0),
+            None => postcard::to_stdvec(&(csv, header_bytes, columns)),
+            Some(style) => postcard::to_stdvec(&(csv, header_bytes, columns, style)),
+        };
+        Ok(xxh3_64(&described.map_err(unreadable)?))
     }
 }
 

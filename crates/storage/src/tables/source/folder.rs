@@ -28,7 +28,7 @@ use crate::tables::indexing::indexing_threads;
 use crate::tables::inspection::{BlockSizes, in_parallel};
 use crate::tables::names::is_known_not_to_be_data;
 use crate::tables::refresh::with_lost_files;
-use crate::tables::{Table, build};
+use crate::tables::{Table, build, text};
 
 /// So many files take one request to list in S3, and a few milliseconds on a disk.
 const CHEAP_FILES_MAX: usize = 1000;
@@ -82,11 +82,13 @@ impl SnapshotSource for FolderSource {
                 let comparison = Comparison { definition, folder: &folder, listed: &listed, previous, occasion };
                 let failure = match comparison.index() {
                     Ok((table, selection)) => {
+                        let mut warnings = selection.warnings(&folder);
+                        warnings.extend(table.index.layout.dialects.assumptions());
                         return Ok(Snapshot {
                             table,
                             state: selection.unfinished.is_empty().then(|| state_of(&listed)),
                             is_cheap_to_poll: self.is_cheap_to_list(&listed),
-                            warnings: selection.warnings(&folder),
+                            warnings,
                         });
                     }
                     Err(failure) if failure.is_retryable() || listings == LISTINGS_MAX => return Err(failure),
@@ -160,7 +162,7 @@ impl Comparison<'_> {
             table = self.build(reusable, &selection)?;
         }
         if self.occasion != Occasion::Add && !previous.is_outdated() {
-            refuse_decay_to_text(previous, &table)?;
+            refuse_other_reading(previous, &table)?;
         }
         Ok((table, selection))
     }
@@ -256,21 +258,31 @@ impl Selection {
     }
 }
 
-/// One stray value in a new file would have every query compare a column's numbers or dates as text.
-fn refuse_decay_to_text(previous: &Table, table: &Table) -> Result<(), Failure> {
+/// A new file must not change how the others are read. One stray value in it would have every query compare a column's
+/// numbers or dates as text.
+fn refuse_other_reading(previous: &Table, table: &Table) -> Result<(), Failure> {
     let decayed = previous.schema().fields().iter().find(|field| {
         let now = find_field(table.schema().fields(), field.name()).map(|(_, now)| now.data_type());
         !field.data_type().is_string() && !field.data_type().is_null() && now.is_some_and(DataType::is_string)
     });
     let (known, layout) = (HashSet::<_>::from_iter(&previous.index.layout.files), &table.index.layout);
-    match decayed.zip(subject(&layout.folder, layout.files.iter().filter(|file| !known.contains(file)))) {
-        Some((field, new_files)) => Err(Failure::Permanent(format!(
-            "{new_files} new, and the column {} would now be text: mend the values, or run `firstlight table add` \
-             again, which accepts that, and can set the type with --schema",
+    let Some(new_files) = subject(&layout.folder, layout.files.iter().filter(|file| !known.contains(file))) else {
+        return Ok(());
+    };
+    let complaint = match (decayed, text::reread_file(&previous.index, &table.index)) {
+        (Some(field), _) => format!(
+            "the column {} would now be text: mend the values, or run `firstlight table add` again, which accepts that, \
+             and can name a value that stands for NULL with --null, or set the type with --schema",
             field.name()
-        ))),
-        None => Ok(()),
-    }
+        ),
+        (_, Some(file)) => format!(
+            "{} would now be read with another header, delimiter or quoting: run `firstlight table add` again, which \
+             accepts that, and can set them with --header, --delimiter and --quoting",
+            file.path
+        ),
+        _ => return Ok(()),
+    };
+    Err(Failure::Permanent(format!("{new_files} new, and {complaint}")))
 }
 
 /// Starts a sentence about some files, if there are any.

@@ -3,23 +3,31 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, StringArray};
+use arrow::array::{ArrayRef, Decimal128Array, Float64Array, Int64Array, ListArray, StringArray, StructArray};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::cast;
-use arrow::compute::kernels::cast_utils::{Parser, parse_decimal, string_to_datetime};
-use arrow::datatypes::{DataType, Date32Type, Decimal128Type, Time64MicrosecondType, Time64NanosecondType, TimeUnit};
+use arrow::compute::kernels::cast_utils::parse_decimal;
+use arrow::datatypes::{DataType, Decimal128Type, FieldRef, Fields};
 use arrow::error::ArrowError;
-use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY, as_date};
-use chrono::{NaiveDate, Utc};
 
-use super::time_forms::{in_iso_form, is_time_of_day};
+use super::json::{for_each_item, for_each_member};
+use super::spelling::{Meaning, Spelling, is_given_null};
+use super::sql_forms::{parse_float, parse_integer, would_alter};
+use super::time_forms::date_readings;
 
-pub const DATE_BYTES: usize = "2026-12-01".len();
+/// The most values in one list. It bounds memory, since the three bytes `{},` make a NULL for each member of a struct.
+const LIST_CELLS_MAX: usize = 1 << 24;
 
 pub struct ColumnBuilder {
     data_type: DataType,
     /// Whether the type was inferred, and so may be wrong for values that inference did not see.
     is_inferred: bool,
+    /// `None` reads only SQL's own forms, since a stream's records must keep the fates that were stored for them.
+    spelling: Option<Spelling>,
+    /// See [`Spelling::agrees_with_sql`].
+    agrees_with_sql: bool,
+    /// A value that was refused for having several meanings, and how to choose one.
+    doubt: Option<(String, &'static str)>,
     is_valid: Vec<bool>,
     values: Values,
 }
@@ -30,23 +38,50 @@ enum Values {
     Floats(Vec<f64>),
     Decimals { values: Vec<i128>, digits: u8, scale: i8 },
     Texts { bytes: Vec<u8>, offsets: Vec<i32> },
+    Lists { field: FieldRef, items: Box<ColumnBuilder>, offsets: Vec<i32> },
+    Structs { fields: Fields, members: Vec<ColumnBuilder> },
 }
 
 impl ColumnBuilder {
     pub fn new(data_type: &DataType) -> ColumnBuilder {
+        ColumnBuilder::spelled(data_type, false, None)
+    }
+
+    /// If the type `is_inferred`, the builder refuses any value for which inference would have chosen another type, since
+    /// it would be altered.
+    pub fn spelled(data_type: &DataType, is_inferred: bool, spelling: Option<&Spelling>) -> ColumnBuilder {
+        let inner = |field: &FieldRef| ColumnBuilder::spelled(field.data_type(), is_inferred, spelling);
         let values = match *data_type {
+            DataType::List(ref field) => {
+                Values::Lists { field: field.clone(), items: inner(field).into(), offsets: vec![0] }
+            }
+            DataType::Struct(ref fields) => {
+                Values::Structs { fields: fields.clone(), members: fields.iter().map(inner).collect() }
+            }
             DataType::Utf8 => Values::Texts { bytes: Vec::new(), offsets: vec![0] },
             DataType::Float32 | DataType::Float64 => Values::Floats(Vec::new()),
             DataType::Decimal128(digits, scale) => Values::Decimals { values: Vec::new(), digits, scale },
             DataType::UInt64 => Values::Decimals { values: Vec::new(), digits: 20, scale: 0 },
             _ => Values::Integers(Vec::new()),
         };
-        ColumnBuilder { data_type: data_type.clone(), is_inferred: false, is_valid: Vec::new(), values }
+        ColumnBuilder {
+            data_type: data_type.clone(),
+            is_inferred,
+            spelling: spelling.cloned(),
+            agrees_with_sql: spelling.is_none_or(|spelling| spelling.agrees_with_sql(data_type)),
+            doubt: None,
+            is_valid: Vec::new(),
+            values,
+        }
     }
 
-    /// A builder that refuses any value for which inference would have chosen another type, since it would be altered.
-    pub fn inferred(data_type: &DataType) -> ColumnBuilder {
-        ColumnBuilder { is_inferred: true, ..ColumnBuilder::new(data_type) }
+    /// The `doubt` of this builder, or of one inside it.
+    pub fn doubt(&self) -> Option<&(String, &'static str)> {
+        match &self.values {
+            Values::Lists { items, .. } => items.doubt(),
+            Values::Structs { members, .. } => members.iter().find_map(ColumnBuilder::doubt),
+            _ => self.doubt.as_ref(),
+        }
     }
 
     pub fn is_text(&self) -> bool {
@@ -72,14 +107,45 @@ impl ColumnBuilder {
             self.resize(self.len() + 1);
             return true;
         };
-        let (data_type, trimmed) = (&self.data_type, text.trim_ascii());
-        // A declared type reads no further forms, since a stream's records must keep the fates that were stored for them.
-        let is_inferred_date = self.is_inferred && matches!(data_type, DataType::Date32 | DataType::Timestamp(..));
-        let trimmed = &*if is_inferred_date { in_iso_form(trimmed) } else { trimmed.into() };
+        let trimmed = text.trim_ascii();
+        if self.spelling.as_ref().is_some_and(|spelling| is_given_null(&spelling.options, trimmed)) {
+            return self.push(None);
+        }
+        (self.agrees_with_sql && self.push_in_sql_form(text, trimmed)) || self.push_in_other_form(trimmed)
+    }
+
+    fn push_in_other_form(&mut self, text: &str) -> bool {
+        let meaning = match &self.spelling {
+            Some(spelling) => spelling.meaning(&self.data_type, text),
+            // Format 4 inferred dates that start with the year.
+            None if self.is_inferred && matches!(text.as_bytes().get(4), Some(b'-' | b'/')) => {
+                let [.., year_first] = date_readings(text);
+                year_first.map_or(Meaning::None, Meaning::Value)
+            }
+            None => Meaning::None,
+        };
+        match meaning {
+            Meaning::Value(value) => self.push_in_sql_form(&value, &value),
+            Meaning::Null => self.push(None),
+            Meaning::Ambiguous(doubt) => {
+                self.doubt = Some((text.to_owned(), doubt));
+                false
+            }
+            // What is left is the same in any notation, as `NaN` is, unless it has a decimal point.
+            Meaning::None if self.agrees_with_sql || (self.data_type.is_numeric() && text.contains('.')) => false,
+            Meaning::None => self.push_in_sql_form(text, text),
+        }
+    }
+
+    #[inline]
+    fn push_in_sql_form(&mut self, text: &str, trimmed: &str) -> bool {
+        let data_type = &self.data_type;
         if self.is_inferred && would_alter(data_type, trimmed) {
             return false;
         }
         let pushed = match &mut self.values {
+            Values::Lists { items, offsets, .. } => items.push_items(trimmed).map(|end| offsets.push(end)),
+            Values::Structs { fields, members } => push_members(trimmed, fields, members, self.is_valid.len()),
             Values::Texts { bytes, offsets } => {
                 bytes.extend_from_slice(text.as_bytes());
                 i32::try_from(bytes.len()).ok().map(|end| offsets.push(end))
@@ -96,10 +162,29 @@ impl ColumnBuilder {
         pushed.map(|()| self.is_valid.push(true)).is_some()
     }
 
+    /// Adds all the items of a JSON array or none, and returns the offset after them.
+    fn push_items(&mut self, array: &str) -> Option<i32> {
+        let (start, mut all_fit) = (self.len(), true);
+        let end_max = start + LIST_CELLS_MAX / cells_of(&self.data_type);
+        let parsed = for_each_item(array, |item| {
+            all_fit = all_fit && self.len() < end_max && self.push(item.as_ref().map(|item| item.text.as_ref()));
+        });
+        let end = i32::try_from(self.len()).ok().filter(|_| parsed.is_ok() && all_fit);
+        if end.is_none() {
+            self.resize(start);
+        }
+        end
+    }
+
     /// Drops the values past `rows`, or adds nulls up to there.
     pub fn resize(&mut self, rows: usize) {
         self.is_valid.resize(rows, false);
         match &mut self.values {
+            Values::Lists { items, offsets, .. } => {
+                offsets.resize(rows + 1, items.len() as i32);
+                items.resize(offsets[rows] as usize);
+            }
+            Values::Structs { members, .. } => members.iter_mut().for_each(|member| member.resize(rows)),
             Values::Integers(values) => values.resize(rows, 0),
             Values::Floats(values) => values.resize(rows, 0.0),
             Values::Decimals { values, .. } => values.resize(rows, 0),
@@ -114,6 +199,14 @@ impl ColumnBuilder {
     pub fn finish(&mut self) -> Result<ArrayRef, ArrowError> {
         let nulls = Some(NullBuffer::from(take(&mut self.is_valid))).filter(|nulls| nulls.null_count() > 0);
         let widest: ArrayRef = match &mut self.values {
+            Values::Lists { field, items, offsets } => {
+                let offsets = OffsetBuffer::new(std::mem::replace(offsets, vec![0]).into());
+                Arc::new(ListArray::try_new(field.clone(), offsets, items.finish()?, nulls)?)
+            }
+            Values::Structs { fields, members } => {
+                let members = members.iter_mut().map(ColumnBuilder::finish).collect::<Result<_, _>>()?;
+                Arc::new(StructArray::try_new(fields.clone(), members, nulls)?)
+            }
             Values::Integers(values) => Arc::new(Int64Array::new(take(values).into(), nulls)),
             Values::Floats(values) => Arc::new(Float64Array::new(take(values).into(), nulls)),
             Values::Decimals { values, digits, scale } => {
@@ -128,121 +221,27 @@ impl ColumnBuilder {
     }
 }
 
-/// Whether the text might parse as an inferred type, but only by losing something.
-fn would_alter(data_type: &DataType, text: &str) -> bool {
+/// Parses a JSON object into row `row` of all its `members` or of none. A key that is no member would be lost, so it fails.
+fn push_members(object: &str, fields: &Fields, members: &mut [ColumnBuilder], row: usize) -> Option<()> {
+    let mut all_fit = true;
+    let parsed = for_each_member(object.as_bytes(), |key, value| match fields.find(key) {
+        Some((position, _)) => {
+            // If a key is repeated, its last value wins.
+            members[position].resize(row);
+            all_fit &= members[position].push(value.as_ref().map(|value| value.text.as_ref()));
+        }
+        None => all_fit &= value.is_none(),
+    });
+    let is_pushed = parsed.is_ok() && all_fit;
+    members.iter_mut().for_each(|member| member.resize(row + usize::from(is_pushed)));
+    is_pushed.then_some(())
+}
+
+/// How many values one of this type holds, if each of its lists has one item.
+pub fn cells_of(data_type: &DataType) -> usize {
     match data_type {
-        DataType::Int64 => is_code(text),
-        DataType::Float64 => is_code(text) || is_rounded_by_float(text),
-        DataType::Date32 => text.len() != DATE_BYTES,
-        DataType::Time64(_) => !is_time_of_day(text),
-        DataType::Boolean => !text.eq_ignore_ascii_case("true") && !text.eq_ignore_ascii_case("false"),
-        _ => has_more_digits_than(data_type, text),
-    }
-}
-
-/// Whether the type is a timestamp, and the text has a finer fraction of a second than that holds.
-pub fn has_more_digits_than(data_type: &DataType, text: &str) -> bool {
-    let digits = match data_type {
-        DataType::Timestamp(TimeUnit::Nanosecond, _) => 9,
-        DataType::Timestamp(..) => 6,
-        _ => return false,
-    };
-    let fraction = text.bytes().skip_while(|&byte| byte != b'.').skip(1).take_while(u8::is_ascii_digit);
-    fraction.skip(digits).any(|digit| digit != b'0')
-}
-
-/// Whether the text is like a postal code, a telephone number or a long serial number, which no number can hold.
-pub fn is_code(text: &str) -> bool {
-    let digits = text.strip_prefix('-').unwrap_or(text).as_bytes();
-    let is_too_long = || digits.len() > 18 && digits.iter().all(u8::is_ascii_digit) && text.parse::<i64>().is_err();
-    matches!(digits, [b'0', b'0'..=b'9', ..] | [b'+', ..]) || is_too_long()
-}
-
-/// Whether the text is an integer that a float would turn into another. JavaScript and Go write a large float as its
-/// shortest digits and then zeros, and that is no such integer.
-pub fn is_rounded_by_float(text: &str) -> bool {
-    const EXACT_DIGITS: usize = 15;
-    let is_rounded = |integer: i64| integer as f64 as i128 != integer.into() && (integer as f64).to_string() != text;
-    text.len() > EXACT_DIGITS && text.parse().is_ok_and(is_rounded)
-}
-
-/// Parses any type that Arrow holds as an integer. A timestamp with an offset is moved to UTC.
-pub fn parse_integer(data_type: &DataType, text: &str) -> Option<i64> {
-    let is_any_of = |words: [&str; 4]| words.iter().any(|word| text.eq_ignore_ascii_case(word));
-    match data_type {
-        DataType::Boolean if is_any_of(["true", "t", "yes", "1"]) => Some(1),
-        DataType::Boolean if is_any_of(["false", "f", "no", "0"]) => Some(0),
-        DataType::Int8 => text.parse::<i8>().ok().map(i64::from),
-        DataType::Int16 => text.parse::<i16>().ok().map(i64::from),
-        DataType::Int32 => text.parse::<i32>().ok().map(i64::from),
-        DataType::Int64 => text.parse().ok(),
-        DataType::UInt8 => text.parse::<u8>().ok().map(i64::from),
-        DataType::UInt16 => text.parse::<u16>().ok().map(i64::from),
-        DataType::UInt32 => text.parse::<u32>().ok().map(i64::from),
-        // A date beyond the calendar, or a leap second, could be stored but never shown.
-        DataType::Date32 => {
-            // The day of a timestamp is the one that is written, and not that in UTC.
-            let day = text.split([' ', 'T', 't']).next()?;
-            Date32Type::parse(text)
-                .and_then(|days| if day == text { Some(days) } else { Date32Type::parse(day) })
-                .map(i64::from)
-                .filter(|&days| as_date::<Date32Type>(days).is_some())
-        }
-        DataType::Time64(TimeUnit::Nanosecond) if text.contains(':') => {
-            Time64NanosecondType::parse(text).filter(|&time| time < NANOSECONDS_IN_DAY)
-        }
-        DataType::Time64(_) if text.contains(':') => {
-            Time64MicrosecondType::parse(text).filter(|&time| time < MICROSECONDS_IN_DAY)
-        }
-        DataType::Timestamp(TimeUnit::Nanosecond, _) => string_to_datetime(&Utc, text).ok()?.timestamp_nanos_opt(),
-        DataType::Timestamp(..) => usual_timestamp(text.as_bytes())
-            .or_else(|| string_to_datetime(&Utc, text).ok().map(|time| time.timestamp_micros())),
-        _ => None,
-    }
-}
-
-/// A fast path for timestamps like `2027-01-04T10:00:00.123Z`, which Arrow's parser takes three times as long to read.
-fn usual_timestamp(text: &[u8]) -> Option<i64> {
-    let number = |digits: &[u8]| {
-        digits.iter().try_fold(0, |sum, digit| digit.is_ascii_digit().then(|| sum * 10 + u32::from(digit - b'0')))
-    };
-    let (whole, fraction) = text.strip_suffix(b"Z").unwrap_or(text).split_first_chunk::<19>()?;
-    let [_, _, _, _, b'-', _, _, b'-', _, _, b'T' | b' ', _, _, b':', _, _, b':', _, _] = whole else { return None };
-    let micros = match fraction {
-        [] => 0,
-        [b'.', digits @ ..] if (1..=6).contains(&digits.len()) => number(digits)? * 10u32.pow(6 - digits.len() as u32),
-        _ => return None,
-    };
-    let field = |at: usize| number(&whole[at..at + 2]);
-    let date = NaiveDate::from_ymd_opt(number(&whole[..4])? as i32, field(5)?, field(8)?)?;
-    Some(date.and_hms_micro_opt(field(11)?, field(14)?, field(17)?, micros)?.and_utc().timestamp_micros())
-}
-
-/// Parses a float. Digits that are too large for the type, such as the code `12e345`, are not infinity.
-pub fn parse_float(data_type: &DataType, text: &str) -> Option<f64> {
-    let float = match data_type {
-        DataType::Float32 => text.parse::<f32>().ok().map(f64::from),
-        _ => text.parse().ok(),
-    };
-    float.filter(|float| float.is_finite() || !text.bytes().any(|byte| byte.is_ascii_digit()))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_usual_timestamps_are_read_as_the_library_reads_them() {
-        let mut accepted = 0;
-        for text in ["2024-02-29T23:59:59.123456Z", "1969-12-31 00:00:00.5", "0001-01-01T10:20:30"] {
-            for (at, letter) in (0..text.len()).flat_map(|at| "0123679:.-+TZ x".chars().map(move |letter| (at, letter)))
-            {
-                let text = format!("{}{letter}{}", &text[..at], &text[at + 1..]);
-                let Some(micros) = usual_timestamp(text.as_bytes()) else { continue };
-                assert_eq!(string_to_datetime(&Utc, &text).unwrap().timestamp_micros(), micros, "{text}");
-                accepted += 1;
-            }
-        }
-        assert!(accepted > 200);
+        DataType::List(item) => cells_of(item.data_type()),
+        DataType::Struct(members) => members.iter().map(|member| cells_of(member.data_type())).sum(),
+        _ => 1,
     }
 }

@@ -1,14 +1,19 @@
 //! Decodes one block of CSV or JSON lines. Invariant: between records, all column builders have the same length.
 
+use std::sync::Arc;
+
 use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, TimeUnit};
 use firstlight_model::Failure;
 
-use super::column::{ColumnBuilder, has_more_digits_than, parse_integer};
+use super::SHOWN_CHARACTERS;
+use super::column::{ColumnBuilder, cells_of};
 use super::csv::{CsvError, CsvParser, QUOTING_ADVICE};
 use super::flat_json;
 use super::json::for_each_member;
-use super::records::{Record, Records};
+use super::records::{ENCODING_ADVICE, Record, Records};
+use super::spelling::Spelling;
+use super::sql_forms::{has_more_digits_than, parse_integer};
 use crate::tables::column_names::position_of;
 use crate::tables::decoder::{BATCH_ROWS, Decoder};
 use crate::tables::dialect::Dialect;
@@ -19,11 +24,17 @@ use crate::tables::types::sql_type_name;
 /// Keeps a batch of long records well within the 2 GiB that Arrow's strings can address.
 const BATCH_BYTES: usize = 64 << 20;
 
-/// How much of a name or a value is quoted in saying why a record is bad.
-pub(super) const SHOWN_CHARACTERS: usize = 60;
+const BAD_RECORD_ADVICE: &str = "Fix the record, or run `firstlight table add` again: with --null, --date-format or \
+     --decimal-comma to say how values are written, with other types in --schema, or with --skip-bad-records";
 
-pub const BAD_RECORD_ADVICE: &str =
-    "Fix the record, or run `firstlight table add` again with other types in --schema, or with --skip-bad-records";
+/// Reports the latest record as bad. One that is merely in another encoding must not be skipped.
+pub fn bad_record(records: &Records, why: &str) -> Failure {
+    if records.is_utf8() {
+        records.failure(why, BAD_RECORD_ADVICE)
+    } else {
+        records.failure(CsvError::NotUtf8.why(), ENCODING_ADVICE)
+    }
+}
 
 /// Starts to decode those of the table's `columns` that the file holds.
 pub fn open(file: &OpenFile, index: &Index, block: Block, columns: &[usize]) -> Result<Box<dyn Decoder>, Failure> {
@@ -31,13 +42,22 @@ pub fn open(file: &OpenFile, index: &Index, block: Block, columns: &[usize]) -> 
     let held = dialect.columns.iter().map(|name| index.schema.fields().find(name));
     let wanted = held.clone().enumerate().filter(|(_, found)| found.is_some_and(|(at, _)| columns.contains(&at)));
     let is_inferred = index.layout.definition.schema.is_none();
-    let builder = if is_inferred { ColumnBuilder::inferred } else { ColumnBuilder::new };
+    let options = Arc::new(index.layout.definition.text.clone());
+    let builders = held.enumerate().map(|(position, found)| {
+        let (at, field) = found?;
+        let notation = dialect.style.as_ref().map(|style| style.notations[position]);
+        let is_read = columns.contains(&at);
+        let spelling = notation.map(|notation| Spelling { notation, options: options.clone(), is_read });
+        Some(ColumnBuilder::spelled(field.data_type(), is_inferred, spelling.as_ref()))
+    });
+    let widest_cells = index.schema.fields().iter().map(|field| cells_of(field.data_type())).max().unwrap_or(1);
     Ok(Box::new(TextDecoder {
         file: file.clone(),
-        records: Records::open(file, block.start..block.end(), dialect.csv)?,
+        records: Records::open(file, block.start..block.end(), dialect.csv, &options)?,
         csv: dialect.csv.map(CsvParser::new),
         wanted: wanted.map(|(position, _)| position).collect(),
-        columns: held.map(|found| found.map(|(_, field)| builder(field.data_type()))).collect(),
+        columns: builders.collect(),
+        batch_bytes: BATCH_BYTES / widest_cells,
         dialect,
         other_keys: if is_inferred { OtherKeys::Bad } else { OtherKeys::Ignored },
         skips_bad_records: index.layout.definition.skip_bad_records,
@@ -63,6 +83,8 @@ struct TextDecoder {
     columns: Vec<Option<ColumnBuilder>>,
     /// The positions in `columns` of the requested columns.
     wanted: Vec<usize>,
+    /// The text in one batch. It is less for wide structs, whose missing members take memory but no text.
+    batch_bytes: usize,
     other_keys: OtherKeys,
     skips_bad_records: bool,
     skipped_records: u64,
@@ -75,7 +97,7 @@ impl Decoder for TextDecoder {
 
     fn next_rows(&mut self) -> Result<Option<(usize, Vec<ArrayRef>)>, Failure> {
         let (mut rows, mut bytes) = (0, 0);
-        while rows < BATCH_ROWS && bytes < BATCH_BYTES {
+        while rows < BATCH_ROWS && bytes <= self.batch_bytes {
             let Some(record) = self.records.next()? else { break };
             if !self.dialect.is_data(&record) {
                 continue;
@@ -94,12 +116,15 @@ impl Decoder for TextDecoder {
                     rows += 1;
                     bytes += length;
                 }
+                // Such a record is not bad, and queries that do not read the column count it.
+                Err(_) if let Some((why, advice)) = self.doubt() => return Err(self.records.failure(&why, advice)),
+                Err(_) if self.csv.is_none() && self.dialect.style.is_some() && self.records.split_line() => {}
                 // A stray quote may have swallowed good records, which must not be skipped as one bad one.
                 Err(why) if is_misquoted && (!self.skips_bad_records || self.records.spans_lines()) => {
                     return Err(self.records.failure(&why, QUOTING_ADVICE));
                 }
                 Err(_) if self.skips_bad_records => self.skipped_records += 1,
-                Err(why) => return Err(self.records.failure(&why, BAD_RECORD_ADVICE)),
+                Err(why) => return Err(bad_record(&self.records, &why)),
             }
             // Roll back a bad record's values, and fill a good one's missing keys with nulls.
             self.columns
@@ -121,14 +146,35 @@ impl Decoder for TextDecoder {
     }
 }
 
+impl TextDecoder {
+    /// The column and the value that was refused for having several meanings, and how to choose one.
+    fn doubt(&self) -> Option<(String, &'static str)> {
+        self.columns.iter().zip(&self.dialect.columns).find_map(|(column, name)| {
+            let (value, advice) = column.as_ref()?.doubt()?;
+            Some((format!("{name} has {value:?}, which can be read in more than one way"), *advice))
+        })
+    }
+}
+
 impl Dialect {
-    /// Whether a record is data, as opposed to the header or a blank line.
+    /// Whether a record is data, as opposed to the header, a line above it, or a blank line.
     pub(super) fn is_data(&self, record: &Record) -> bool {
-        let is_blank = match self.csv {
-            Some(_) => record.bytes.is_empty() && self.columns.len() != 1,
-            None => record.bytes.trim_ascii().is_empty(),
+        let is_blank = match (self.csv, &self.style) {
+            (None, _) => record.bytes.trim_ascii().is_empty(),
+            _ if self.columns.len() == 1 => false,
+            (_, None) => record.bytes.is_empty(),
+            (_, Some(style)) if self.is_empty_row(record) => !style.keeps_empty_rows,
+            _ => record.bytes.iter().all(|&byte| byte == b' '),
         };
         !is_blank && record.place.start >= self.header_bytes
+    }
+
+    /// Whether a line of CSV has delimiters, and otherwise only spaces.
+    pub(super) fn is_empty_row(&self, record: &Record) -> bool {
+        self.csv.is_some_and(|csv| {
+            record.bytes.iter().all(|&byte| byte == csv.delimiter || byte == b' ')
+                && record.bytes.contains(&csv.delimiter)
+        })
     }
 }
 

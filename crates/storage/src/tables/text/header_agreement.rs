@@ -59,3 +59,16 @@ pub fn check_agreement(headers: &[Header], declared: &Schema) -> Result<(), Fail
     }
     Ok(())
 }
+
+/// Makes a header's names distinct, and generates those that are empty.
+pub fn distinct_names(header: &[String]) -> Vec<String> {
+    let mut taken = HashSet::new();
+    let distinct = |(position, name): (usize, &String)| {
+        let name = if name.is_empty() { format!("column{position}") } else { name.clone() };
+        // The second suffix tried is the position, so that many equal names take linear time.
+        let suffixes = [1].into_iter().chain(position.max(2)..);
+        let mut candidates = [name.clone()].into_iter().chain(suffixes.map(|suffix| format!("{name}_{suffix}")));
+        candidates.find(|candidate| taken.insert(candidate.clone())).unwrap_or_default()
+    };
+    header.iter().enumerate().map(distinct).collect()
+}

@@ -1,61 +1,62 @@
 //! Inspects text files: detects each one's dialect, splits it into blocks, and infers the schema if none was declared.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use firstlight_model::Failure;
 
-use super::COLUMNS_MAX;
-use super::csv::CsvParser;
-use super::decode::BAD_RECORD_ADVICE;
+use super::SHOWN_CHARACTERS;
+use super::evidence::Evidence;
 use super::header::csv_dialects;
-use super::inference::{InferredColumns, InferredType};
-use super::json::for_each_member;
-use super::records::Records;
+use super::records::encoding_of;
+use super::spelling::given_notation;
 use super::split::split;
-use crate::tables::column_names::same_name;
-use crate::tables::dialect::Dialect;
+use super::survey::{TextFile, infer};
+use crate::tables::column_names::{folded, same_name};
+use crate::tables::dialect::{Conventions, Dialect, Notation, Style};
 use crate::tables::files::FileEntry;
 use crate::tables::inspection::{InspectedFile, InspectedTable, TableFiles, in_parallel};
 use crate::tables::names::Suffix;
 use crate::tables::{ColumnStatistics, Format};
 
-/// Types are inferred from about this many blocks' worth of text, spread over the table. A smaller one is read whole.
-const SAMPLED_BLOCKS: u64 = 64;
-
-struct TextFile<'a> {
-    entry: &'a FileEntry,
-    dialect: Dialect,
-    blocks: Vec<Range<u64>>,
-}
+/// Every answer repeats a table's assumptions, so only the first few are kept.
+const ASSUMPTIONS_MAX: usize = 8;
 
 pub fn inspect(listing: &TableFiles, format: Format) -> Result<InspectedTable, Failure> {
+    let (given, mut assumptions) = (given_notation(listing.text)?, Vec::new());
     let dialects = match format {
-        Format::Csv => csv_dialects(listing)?,
+        Format::Csv => csv_dialects(listing, &mut assumptions)?,
         _ => vec![Dialect::default(); listing.files.len()],
     };
-    let unsplit = |(entry, dialect)| TextFile { entry, dialect, blocks: Vec::new() };
+    let style = Style { notations: Vec::new(), keeps_empty_rows: listing.text.keep_empty_rows == Some(true) };
+    let unsplit = |(entry, dialect)| TextFile {
+        entry,
+        dialect: Dialect { style: Some(style.clone()), ..dialect },
+        blocks: Vec::new(),
+    };
     let mut files: Vec<TextFile> = listing.files.iter().zip(dialects).map(unsplit).collect();
     let blocks = in_parallel(&files, |file| blocks_of(listing, file))?;
     files.iter_mut().zip(blocks).for_each(|(file, blocks)| file.blocks = blocks);
 
-    let fields = match listing.declared {
-        Some(declared) => check_declared(listing, declared, &files)?,
-        None => {
-            let inferred = infer(listing, &files)?;
-            if inferred.has_variants() {
-                let names = files.iter_mut().flat_map(|file| &mut file.dialect.columns);
-                names.for_each(|name| *name = inferred.spelling(name).to_owned());
-            }
-            inferred.fields()
-        }
+    let (fields, notations) = match listing.declared {
+        Some(declared) => (check_declared(listing, declared, &files)?, HashMap::new()),
+        None => infer_columns(listing, &mut files, given, &mut assumptions)?,
     };
+    // No value of a declared column was examined, so its `1.200` is a fraction only as long as `9,5` is an error.
+    let numbers = match given.numbers {
+        numbers if format == Format::Csv && numbers != Conventions::ANY => numbers,
+        _ => Conventions::SQL_NUMBERS,
+    };
+    let notation_of = |name: &String| notations.get(name).copied().unwrap_or(Notation { numbers, ..given });
+    assumptions.truncate(ASSUMPTIONS_MAX);
     let (mut inspected_files, mut dialects) = (Vec::new(), Vec::new());
     for TextFile { mut dialect, blocks, .. } in files {
         if format == Format::JsonLines {
             dialect.columns = fields.iter().map(Field::name).cloned().collect();
         }
+        dialect.style = Some(Style { notations: dialect.columns.iter().map(notation_of).collect(), ..style });
+        dialect.assumptions = std::mem::take(&mut assumptions);
         let unknown = ColumnStatistics::unknown(&DataType::Null, blocks.len());
         let columns = dialect.columns.iter().map(|name| (name.clone(), unknown.clone())).collect();
         inspected_files.push(InspectedFile::new(blocks, columns));
@@ -69,17 +70,96 @@ pub fn inspect(listing: &TableFiles, format: Format) -> Result<InspectedTable, F
     })
 }
 
+/// The table's columns and the notation of each. The `files` are given the table's spelling of each name.
+fn infer_columns(
+    listing: &TableFiles,
+    files: &mut [TextFile],
+    given: Notation,
+    assumptions: &mut Vec<String>,
+) -> Result<(Vec<Field>, HashMap<String, Notation>), Failure> {
+    let inferred = infer(listing, files, assumptions)?;
+    if inferred.has_variants() {
+        let names = files.iter_mut().flat_map(|file| &mut file.dialect.columns);
+        names.for_each(|name| *name = inferred.spelling(name).to_owned());
+    }
+    let earlier = earlier_notations(listing);
+    let (mut fields, mut notations) = (Vec::new(), HashMap::new());
+    for (name, evidence) in inferred.unified() {
+        let mut notation = evidence.notation(earlier.get(&folded(&name)).copied().unwrap_or_default(), given);
+        if files[0].dialect.csv.is_none() {
+            notation.numbers = Conventions::SQL_NUMBERS;
+        }
+        let field = Field::new(&name, evidence.data_type(notation, given), true);
+        let is_mark_open = field.data_type().is_numeric() && given.numbers == Conventions::ANY;
+        assumptions.extend(assumption_about(&name, &evidence, is_mark_open.then_some(notation.numbers), files));
+        notations.insert(name, if field.data_type().is_string() { Notation::default() } else { notation });
+        fields.push(field);
+    }
+    Ok((fields, notations))
+}
+
+/// The notations, by folded name, in which the files that have not changed were read. They count as evidence, so that a
+/// new file can put the meaning of an old value in doubt, but never give it another.
+fn earlier_notations(listing: &TableFiles) -> HashMap<String, Notation> {
+    let dialects = listing.files.iter().filter_map(|entry| earlier_dialect(listing, entry));
+    let mut notations = HashMap::<_, Notation>::new();
+    for dialect in HashSet::<_>::from_iter(dialects) {
+        for (name, notation) in dialect.columns.iter().zip(dialect.style.iter().flat_map(|style| &style.notations)) {
+            *notations.entry(folded(name)).or_default() &= *notation;
+        }
+    }
+    notations
+}
+
+fn earlier_dialect<'a>(listing: &TableFiles<'a>, entry: &FileEntry) -> Option<&'a Dialect> {
+    Some(listing.previous?.index.layout.dialects.of(listing.unchanged(entry)?.file))
+}
+
+/// Says so if a column is text by accident, or if its `decimal_mark`, which no option gave, is unusual for its files.
+fn assumption_about(
+    name: &str,
+    evidence: &Evidence,
+    decimal_mark: Option<Conventions>,
+    files: &[TextFile],
+) -> Option<String> {
+    let what = match (files[0].dialect.csv.map(|csv| csv.delimiter), decimal_mark) {
+        _ if evidence.is_text_by_accident() => {
+            let cause = match evidence.stray() {
+                Some((value, file)) => format!("{} has {value:?} there", files[*file].entry.path),
+                None => "its values are of several types".to_owned(),
+            };
+            format!(
+                "is text, and is compared as text, because {cause}. Mend the values, name one that stands for NULL with \
+                 --null, or give the type with --schema"
+            )
+        }
+        (Some(b','), Some(Conventions::DECIMAL_COMMA)) => {
+            "was taken for numbers with a decimal comma. If it is text, give --schema; --decimal-comma confirms it"
+                .to_owned()
+        }
+        (Some(b';'), Some(Conventions::DECIMAL_POINT)) if evidence.may_group_by_points() => {
+            "was read with a decimal point. If its points group thousands, give --decimal-comma; --decimal-comma=false \
+             confirms it"
+                .to_owned()
+        }
+        _ => return None,
+    };
+    Some(format!("The column {name:.SHOWN_CHARACTERS$} {what}."))
+}
+
 fn blocks_of(listing: &TableFiles, TextFile { entry, dialect, .. }: &TextFile) -> Result<Vec<Range<u64>>, Failure> {
     if entry.size_bytes == 0 {
         return Ok(Vec::new());
     }
     // Where records end depends on the syntax, which other files may have changed.
-    if let Some((previous, unchanged)) = listing.previous.zip(listing.unchanged(entry))
-        && previous.index.layout.dialects.of(unchanged.file).csv == dialect.csv
+    if let Some(unchanged) = listing.unchanged(entry)
+        && earlier_dialect(listing, entry).is_some_and(|earlier| earlier.csv == dialect.csv)
     {
         return Ok(unchanged.blocks());
     }
-    if Suffix::of(&entry.path).compression.is_some() {
+    // In an encoding of several bytes, part of a character may look like a newline or a delimiter.
+    let is_multibyte = encoding_of(listing.text)?.is_some_and(|encoding| !encoding.is_single_byte());
+    if is_multibyte || Suffix::of(&entry.path).compression.is_some() {
         return Ok(std::iter::once(0..entry.size_bytes).collect());
     }
     let file = listing.folder.open(entry)?;
@@ -97,93 +177,4 @@ fn check_declared(listing: &TableFiles, declared: &Schema, files: &[TextFile]) -
         ))),
         None => Ok(declared.fields().iter().map(|field| field.as_ref().clone()).collect()),
     }
-}
-
-/// Infers the schema from a systematic sample of blocks.
-fn infer(listing: &TableFiles, files: &[TextFile]) -> Result<InferredColumns, Failure> {
-    let budget_bytes = SAMPLED_BLOCKS * listing.sizes.text_bytes;
-    let blocks = files.iter().flat_map(|file| file.blocks.iter().map(move |block| (file, block)));
-    // A large compressed file counts as one ordinary block, so that the sample takes in many such files.
-    let bytes = blocks.clone().map(|(_, block)| (block.end - block.start).min(listing.sizes.text_bytes));
-    let stride = bytes.sum::<u64>().div_ceil(budget_bytes).max(1);
-    let sample: Vec<_> = blocks.step_by(stride as usize).collect();
-    // This limit affects only compressed files, whose blocks can be of any length.
-    let limit_bytes = (budget_bytes / sample.len().max(1) as u64).max(2 * listing.sizes.text_bytes);
-    let sampled = in_parallel(&sample, |(file, block)| infer_block(listing, file, block, limit_bytes))?;
-
-    let mut guesses = InferredColumns::default();
-    // Register the headers' columns first, so that they keep their order.
-    for name in files.iter().flat_map(|file| &file.dialect.columns) {
-        guesses.column(name);
-    }
-    if guesses.has_variants() {
-        files.iter().for_each(|file| guesses.occur_together(&file.dialect.columns));
-    }
-    for (block, _) in &sampled {
-        guesses.merge(block);
-        check_width(&guesses)?;
-    }
-    match sampled.into_iter().find_map(|(_, bad_record)| bad_record) {
-        Some(bad_record) if guesses.is_empty() => Err(bad_record),
-        _ => Ok(guesses),
-    }
-}
-
-fn check_width(guesses: &InferredColumns) -> Result<(), Failure> {
-    if guesses.len() <= COLUMNS_MAX {
-        return Ok(());
-    }
-    Err(Failure::Permanent(format!("the table has over {COLUMNS_MAX} columns: name those that you need with --schema")))
-}
-
-fn observe_object(record: &[u8], columns: &mut InferredColumns) -> Result<(), Failure> {
-    _ = for_each_member(record, |key, value| {
-        if columns.len() <= COLUMNS_MAX {
-            columns.column(key).observe_json(value);
-        }
-    });
-    check_width(columns)?;
-    if columns.has_variants() {
-        let mut keys = Vec::new();
-        _ = for_each_member(record, |key, _| keys.push(key.to_owned()));
-        columns.occur_together(&keys);
-    }
-    Ok(())
-}
-
-/// Infers types from one block. Bad records are skipped, and left for a job to report. A file's first bad record is
-/// returned too, to explain the failure if the table turns out to have no good ones.
-fn infer_block(
-    listing: &TableFiles,
-    TextFile { entry, dialect, .. }: &TextFile,
-    block: &Range<u64>,
-    limit_bytes: u64,
-) -> Result<(InferredColumns, Option<Failure>), Failure> {
-    let mut records = Records::open(&listing.folder.open(entry)?, block.clone(), dialect.csv)?;
-    let mut csv = dialect.csv.map(CsvParser::new);
-    let (mut by_key, mut by_field) = (InferredColumns::default(), vec![InferredType::default(); dialect.columns.len()]);
-    let mut first_bad_record = None;
-    while let Some(record) = records.next()?.filter(|record| record.place.start - block.start < limit_bytes) {
-        if !dialect.is_data(&record) {
-            continue;
-        }
-        if let Some(csv) = &mut csv {
-            let fields = csv.fields(&record).ok().filter(|fields| fields.len() == by_field.len());
-            by_field
-                .iter_mut()
-                .zip(fields.into_iter().flatten())
-                .for_each(|(guess, text)| guess.observe_record_field(text));
-            continue;
-        }
-        // A broken record's keys may be garbage, so it is validated to its end before any key becomes a column.
-        match for_each_member(record.bytes, |_, _| {}) {
-            Ok(()) => observe_object(record.bytes, &mut by_key)?,
-            Err(why) if block.start == 0 && first_bad_record.is_none() => {
-                first_bad_record = Some(records.failure(&why, BAD_RECORD_ADVICE));
-            }
-            Err(_) => {}
-        }
-    }
-    dialect.columns.iter().zip(by_field).for_each(|(name, guess)| *by_key.column(name) = guess);
-    Ok((by_key, first_bad_record))
 }

@@ -4,8 +4,9 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::Schema;
 use arrow::error::ArrowError;
 
+use super::SHOWN_CHARACTERS;
 use super::column::ColumnBuilder;
-use super::decode::{OtherKeys, SHOWN_CHARACTERS, push_json};
+use super::decode::{OtherKeys, push_json};
 
 /// Accumulates JSON records into columns.
 pub struct JsonColumns {

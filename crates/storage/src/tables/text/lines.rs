@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, BinaryBuilder};
 use arrow::datatypes::{DataType, Field};
 use firstlight_model::Failure;
+use firstlight_model::api::TextOptions;
 
 use super::records::Records;
 use super::split::split;
@@ -53,7 +54,7 @@ fn inspect_file(listing: &TableFiles, entry: &FileEntry, block_bytes: u64) -> Re
 }
 
 pub fn open(file: &OpenFile, block: Block) -> Result<Box<dyn Decoder>, Failure> {
-    Ok(Box::new(Lines(Records::open(file, block.start..block.end(), None)?)))
+    Ok(Box::new(Lines(Records::open(file, block.start..block.end(), None, &TextOptions::default())?)))
 }
 
 struct Lines(Records);

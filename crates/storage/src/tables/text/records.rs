@@ -3,12 +3,15 @@
 use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 
+use encoding_rs::{Encoding, UTF_8};
+use encoding_rs_io::DecodeReaderBytesBuilder;
 use firstlight_model::Failure;
-use firstlight_model::api::CsvQuoting;
+use firstlight_model::api::{CsvQuoting, TextOptions};
 use flate2::read::MultiGzDecoder;
-use memchr::{memchr_iter, memchr2_iter};
+use memchr::{memchr_iter, memchr2_iter, memmem};
 
 use super::csv::QUOTING_ADVICE;
+use super::json::records_within;
 use crate::tables::dialect::CsvSyntax;
 use crate::tables::files::OpenFile;
 use crate::tables::names::{Compression, Suffix};
@@ -20,16 +23,31 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// Bounds the memory that a file with no newlines, or with a stray quote, can take.
 const LONGEST_RECORD_BYTES: usize = 64 << 20;
 
+pub const ENCODING_ADVICE: &str = "Name the files' encoding with --encoding, such as windows-1252 (Excel's plain CSV) or utf-16, or save them as UTF-8";
+
+/// The encoding of a table's files, unless that is UTF-8.
+pub fn encoding_of(options: &TextOptions) -> Result<Option<&'static Encoding>, Failure> {
+    let Some(label) = &options.encoding else { return Ok(None) };
+    let encoding = Encoding::for_label_no_replacement(label.as_bytes()).ok_or_else(|| {
+        Failure::Permanent(format!("{label:?} is no known encoding: give one like windows-1252, utf-16 or shift_jis"))
+    })?;
+    Ok(Some(encoding).filter(|&encoding| encoding != UTF_8))
+}
+
 pub struct Records {
     file: OpenFile,
     input: BufReader<Box<dyn Read + Send>>,
     csv: Option<CsvSyntax>,
+    encoding: Option<&'static Encoding>,
     block_start: u64,
     /// The offset of the next byte in the decompressed file.
     position: u64,
     lines_read: u64,
     lines_before_record: u64,
     record: Vec<u8>,
+    /// Where the latest line starts, and those of its records that are still to come. See [`Records::split_line`].
+    line_start: u64,
+    rest_of_line: std::vec::IntoIter<String>,
 }
 
 /// A record without its line ending.
@@ -41,14 +59,27 @@ pub struct Record<'a> {
 
 impl Records {
     /// Opens a block's byte range, decompressing it if the file's name says so. `csv` is `None` for JSON.
-    pub fn open(file: &OpenFile, block: Range<u64>, csv: Option<CsvSyntax>) -> Result<Records, Failure> {
+    pub fn open(
+        file: &OpenFile,
+        block: Range<u64>,
+        csv: Option<CsvSyntax>,
+        options: &TextOptions,
+    ) -> Result<Records, Failure> {
         let stored = file.stream(block.clone());
-        let input: Box<dyn Read + Send> = match Suffix::of(&file.path().to_string()).compression {
+        let mut input: Box<dyn Read + Send> = match Suffix::of(&file.path().to_string()).compression {
             Some(Compression::Gzip) => Box::new(MultiGzDecoder::new(stored)),
             Some(Compression::Zstd) => Box::new(zstd::Decoder::new(stored).map_err(|error| file.failure(error))?),
             Some(Compression::Other) | None => Box::new(stored),
         };
+        let encoding = encoding_of(options)?;
+        if encoding.is_some() {
+            let mut decoder = DecodeReaderBytesBuilder::new();
+            input = Box::new(decoder.encoding(encoding).bom_override(block.start == 0).build(input));
+        }
         Ok(Records {
+            encoding,
+            line_start: block.start,
+            rest_of_line: Vec::new().into_iter(),
             file: file.clone(),
             input: BufReader::with_capacity(BUFFER_BYTES, input),
             csv,
@@ -62,7 +93,11 @@ impl Records {
 
     /// The next record, which may be a blank line.
     pub fn next(&mut self) -> Result<Option<Record<'_>>, Failure> {
-        let start = self.position;
+        if let Some(record) = self.rest_of_line.next() {
+            self.record = record.into_bytes();
+            return Ok(Some(Record { bytes: &self.record, place: self.line_start..self.position }));
+        }
+        self.line_start = self.position;
         self.record.clear();
         self.lines_before_record = self.lines_read;
         let mut quotes = self.csv.map(Quotes::new);
@@ -80,10 +115,24 @@ impl Records {
         if is_inside_quotes && self.spans_lines() {
             return Err(self.failure("a quote is opened and never closed", QUOTING_ADVICE));
         }
+        // The decoder puts this character in the place of bytes that it cannot read.
+        if let Some(encoding) = self.encoding.filter(|_| memmem::find(&self.record, "\u{fffd}".as_bytes()).is_some()) {
+            return Err(self.failure(&format!("it is not {}", encoding.name()), ENCODING_ADVICE));
+        }
         let bytes = self.record.strip_suffix(b"\n").unwrap_or(&self.record);
         let bytes = bytes.strip_suffix(b"\r").unwrap_or(bytes);
-        let record = Record { bytes, place: start..self.position };
+        let record = Record { bytes, place: self.line_start..self.position };
         Ok((!self.record.is_empty()).then_some(record))
+    }
+
+    /// If the latest record, which is bad JSON, has [good ones within](records_within) it, makes those come next.
+    pub fn split_line(&mut self) -> bool {
+        let within = records_within(&self.record).filter(|_| self.rest_of_line.len() == 0);
+        within.map(|records| self.rest_of_line = records.into_iter()).is_some()
+    }
+
+    pub fn is_utf8(&self) -> bool {
+        str::from_utf8(&self.record).is_ok()
     }
 
     /// Whether the latest record has more than one line.
