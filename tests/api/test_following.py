@@ -170,7 +170,9 @@ def test_a_program_may_add_a_file_that_it_has_flushed_and_not_closed(cluster, tm
 @pytest.mark.parametrize(
     ("name", "data"), [("b.orc", b"ORC"), ("b.parquet", content("parquet", [1])), ("b.csv", b"n\nmany\n")], ids=range(3)
 )
-def test_a_file_that_cannot_be_taken_in_fails_queries_by_name_until_it_is_moved(cluster, tmp_path, name, data, is_large):
+def test_a_file_that_cannot_be_taken_in_fails_queries_by_name_until_it_is_moved(
+    cluster, tmp_path, name, data, is_large
+):
     if is_large:
         add_large(cluster, tmp_path)
     else:
@@ -304,6 +306,16 @@ def test_every_client_submits_such_a_job_again_and_says_so(cluster, tmp_path):
     rows, notices = through_postgres(cluster, SUM)
     assert rows == [(LARGE - 4,)]
     assert "submitted again" in notices
+
+    (tmp_path / "day=1/709.csv").unlink()
+    with running_chromium() as browser:
+        tab = Tab(browser)
+        tab.sign_in(cluster.api)
+        tab.run(SUM)
+        tab.wait_until_exact()
+        tab.wait_for("submitted again")
+        tab.wait_for("t is read as of")
+        assert list(cluster.api.watch(tab.job))[-1]["rows"] == [{"n": LARGE - 5}]
 
 
 def test_an_estimate_that_ends_its_job_is_not_of_files_that_were_replaced(on_s3):
