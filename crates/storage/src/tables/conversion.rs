@@ -4,16 +4,45 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Date32Array};
+use arrow::array::{Array, ArrayRef, AsArray, Date32Array, ListArray, MapArray, StructArray, new_null_array};
 use arrow::compute::{CastOptions, cast, cast_with_options};
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type};
 use arrow::error::ArrowError;
 
 use super::text::parse_integer;
+use super::types::counterpart;
 
 /// Like a cast that fails on overflow, but it also fails rather than drop the fraction of a number or make it infinite.
-/// Text is read as a date in the way that it is in a text file.
+/// Text is read as a date in the way that it is in a text file. A struct's members are matched by name, and those that
+/// it lacks are null.
 pub fn cast_strictly(array: &ArrayRef, wanted: &DataType) -> Result<ArrayRef, ArrowError> {
+    let nulls = array.nulls().cloned();
+    Ok(match (array.data_type(), wanted) {
+        (stored, _) if stored == wanted => array.clone(),
+        _ if array.logical_null_count() == array.len() => new_null_array(wanted, array.len()),
+        (DataType::Struct(stored), DataType::Struct(fields)) => {
+            let members = fields.iter().map(|field| match counterpart(field, fields, stored) {
+                Some(position) => cast_strictly(array.as_struct().column(position), field.data_type()),
+                None => Ok(new_null_array(field.data_type(), array.len())),
+            });
+            Arc::new(StructArray::try_new(fields.clone(), members.collect::<Result<_, _>>()?, nulls)?)
+        }
+        (DataType::List(_), DataType::List(item)) => {
+            let list = array.as_list::<i32>();
+            let items = cast_strictly(list.values(), item.data_type())?;
+            Arc::new(ListArray::try_new(item.clone(), list.offsets().clone(), items, nulls)?)
+        }
+        (DataType::Map(..), DataType::Map(entry, is_sorted)) if let DataType::Struct(pair) = entry.data_type() => {
+            let map = array.as_map();
+            let halves = map.entries().columns().iter().zip(pair).map(|(half, it)| cast_strictly(half, it.data_type()));
+            let entries = StructArray::try_new(pair.clone(), halves.collect::<Result<_, _>>()?, None)?;
+            Arc::new(MapArray::try_new(entry.clone(), map.offsets().clone(), entries, nulls, *is_sorted)?)
+        }
+        _ => cast_flat(array, wanted)?,
+    })
+}
+
+fn cast_flat(array: &ArrayRef, wanted: &DataType) -> Result<ArrayRef, ArrowError> {
     let stored = match array.data_type() {
         DataType::Dictionary(_, values) => values,
         stored => stored,
@@ -58,9 +87,14 @@ pub fn check_integers_kept(array: &ArrayRef, wanted: &DataType) -> Result<(), Ar
         (DataType::List(_), DataType::List(item)) => {
             return check_integers_kept(array.as_list::<i32>().values(), item.data_type());
         }
-        (DataType::Struct(_), DataType::Struct(fields)) => {
-            let mut members = array.as_struct().columns().iter().zip(fields);
-            return members.try_for_each(|(member, field)| check_integers_kept(member, field.data_type()));
+        (DataType::Struct(stored), DataType::Struct(fields)) => {
+            let mut members = fields.iter().filter_map(|field| Some((counterpart(field, fields, stored)?, field)));
+            return members
+                .try_for_each(|(at, field)| check_integers_kept(array.as_struct().column(at), field.data_type()));
+        }
+        (DataType::Map(..), DataType::Map(entry, _)) if let DataType::Struct(pair) = entry.data_type() => {
+            let mut halves = array.as_map().entries().columns().iter().zip(pair);
+            return halves.try_for_each(|(half, field)| check_integers_kept(half, field.data_type()));
         }
         _ => return Ok(()),
     }

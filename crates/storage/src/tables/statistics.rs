@@ -67,7 +67,7 @@ impl ColumnStatistics {
     /// The statistics after a cast. Only a widening cast is sure to preserve order, so any other loses the bounds.
     pub(super) fn cast(&self, to: &DataType) -> Result<Self, ArrowError> {
         let null_counts = self.null_counts.clone();
-        if widen(self.min.data_type(), to).as_ref() != Some(to) {
+        if to.is_nested() || widen(self.min.data_type(), to).as_ref() != Some(to) {
             return Ok(ColumnStatistics { null_counts, ..Self::unknown(to, self.min.len()) });
         }
         ColumnStatistics::new(

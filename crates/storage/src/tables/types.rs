@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Schema, TimeUnit};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, Field, FieldRef, Fields, Schema, TimeUnit};
 use firstlight_model::Failure;
 use sqlparser::ast::{self, ExactNumberInfo, TimezoneInfo};
 use sqlparser::dialect::GenericDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+
+use super::column_names::{find_field, same_name};
 
 /// What `TIMESTAMP` means in a schema.
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
@@ -168,14 +170,32 @@ pub fn widen(a: &DataType, b: &DataType) -> Option<DataType> {
             Some(Time64(TimeUnit::Microsecond.max(*a_unit).max(*b_unit)))
         }
         (List(a), List(b)) => Some(List(widen_field(a, b)?)),
-        (Struct(a), Struct(b)) if a.iter().map(|field| field.name()).eq(b.iter().map(|field| field.name())) => {
-            Some(Struct(a.iter().zip(b).map(|(a, b)| widen_field(a, b)).collect::<Option<_>>()?))
+        (Struct(a), Struct(b)) => {
+            let widened =
+                a.iter().map(|member| widen_field(member, counterpart(member, a, b).map_or(member, |at| &b[at])));
+            let added = b.iter().filter(|member| counterpart(member, b, a).is_none()).map(|it| widen_field(it, it));
+            Some(Struct(widened.chain(added).collect::<Option<_>>()?))
+        }
+        (Map(a, _), Map(b, _)) => {
+            // Writers differ in what they call a map's keys and values.
+            let (Struct(a_pair), Struct(b_pair)) = (a.data_type(), b.data_type()) else { return None };
+            let key = Arc::unwrap_or_clone(widen_field(a_pair.first()?, b_pair.first()?)?).with_nullable(false);
+            let pair = [key.into(), widen_field(a_pair.get(1)?, b_pair.get(1)?)?];
+            Some(Map(Field::new_struct(a.name(), pair, false).into(), false))
         }
         _ => {
             let ((a_whole, a_scale), (b_whole, b_scale)) = (digits_around_point(a)?, digits_around_point(b)?);
             decimal(a_whole.max(b_whole) + a_scale.max(b_scale), a_scale.max(b_scale))
         }
     }
+}
+
+/// The position among `others` of the struct's member that is `member` of `own`. Names match in any case, unless either
+/// struct has that name in two cases.
+pub fn counterpart(member: &Field, own: &Fields, others: &Fields) -> Option<usize> {
+    let is_alone = |fields: &Fields| fields.iter().filter(|it| same_name(it.name(), member.name())).count() == 1;
+    let (position, found) = find_field(others, member.name())?;
+    (found.name() == member.name() || (is_alone(own) && is_alone(others))).then_some(position)
 }
 
 fn widen_field(a: &Field, b: &Field) -> Option<FieldRef> {

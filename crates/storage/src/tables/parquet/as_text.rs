@@ -10,6 +10,8 @@ use parquet::errors::ParquetError;
 use parquet::schema::types::Type;
 use uuid::Uuid;
 
+use crate::tables::types::counterpart;
+
 /// The type that a table gives to `column`, which the `parquet` crate reads as `read`.
 pub fn exposed_type(read: &DataType, column: &Type) -> DataType {
     with_text_leaves(read, &mut are_leaves_text(column).into_iter())
@@ -44,7 +46,9 @@ pub fn keeps_bytes(wanted: &DataType, read: &DataType) -> bool {
     let keeps = |(wanted, read): (&FieldRef, &FieldRef)| keeps_bytes(wanted.data_type(), read.data_type());
     match (wanted, read) {
         (List(wanted), List(read)) | (Map(wanted, _), Map(read, _)) => keeps((wanted, read)),
-        (Struct(wanted), Struct(read)) => wanted.iter().zip(read).all(keeps),
+        (Struct(wanted), Struct(read)) => {
+            wanted.iter().filter_map(|member| Some((member, &read[counterpart(member, wanted, read)?]))).all(keeps)
+        }
         _ => wanted == read || !(read.is_nested() || matches!(read, Binary | FixedSizeBinary(_))),
     }
 }

@@ -10,7 +10,7 @@ use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::Type;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{
-    ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData, ParquetStatisticsPolicy::SkipAll,
+    ColumnChunkMetaData, FileMetaData, PageIndexPolicy, ParquetMetaData, ParquetStatisticsPolicy::SkipAll,
 };
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -125,7 +125,24 @@ fn retype(footer: &ArrowReaderMetadata) -> Result<ArrowReaderMetadata, ParquetEr
     let fields = footer.schema().fields().iter().zip(written.fields());
     let fields = fields.map(|(read, written)| with_int96_in_micros(&with_durations(read, written), &mut leaves));
     let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
-    ArrowReaderMetadata::try_new(footer.metadata().clone(), options().with_schema(schema))
+    ArrowReaderMetadata::try_new(with_total_rows(footer.metadata()), options().with_schema(schema))
+}
+
+/// Some writers leave a file's total of rows at zero, to which the `parquet` crate would cut every batch.
+fn with_total_rows(metadata: &Arc<ParquetMetaData>) -> Arc<ParquetMetaData> {
+    let (file, groups) = (metadata.file_metadata(), metadata.row_groups());
+    if file.num_rows() != 0 {
+        return metadata.clone();
+    }
+    let file = FileMetaData::new(
+        file.version(),
+        groups.iter().map(|group| group.num_rows()).fold(0, i64::saturating_add),
+        file.created_by().map(String::from),
+        file.key_value_metadata().cloned(),
+        file.schema_descr_ptr(),
+        file.column_orders().cloned(),
+    );
+    Arc::new(ParquetMetaData::new(file, groups.to_vec()))
 }
 
 /// Copies `field`, with a timestamp in microseconds for each `INT96` leaf. It takes its own leaves' types from `leaves`.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::compute::can_cast_types;
-use arrow::datatypes::{DataType, Field, Fields, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
 use arrow::error::ArrowError;
 use firstlight_model::Failure;
 use parquet::arrow::arrow_reader::ArrowReaderMetadata;
@@ -56,7 +56,7 @@ pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
 
     let fields = match listing.declared {
         Some(declared) => check_declared(declared, listing, &schemas, &files)?,
-        None => unify(listing, &schemas)?,
+        None => unify(listing, &schemas, &files)?,
     };
     // The previous statistics are in the previous types, so a column that changes type forces a full inspection.
     let was_otherwise = |field: &Field| {
@@ -207,10 +207,10 @@ fn affordable_parts(metadata: &ParquetMetaData, group: usize) -> u64 {
 }
 
 /// The union of the files' columns, in order of first appearance, each widened to a type that holds all its values.
-fn unify(listing: &TableFiles, schemas: &[Fields]) -> Result<Vec<Field>, Failure> {
+fn unify(listing: &TableFiles, schemas: &[Fields], files: &[InspectedFile]) -> Result<Vec<Field>, Failure> {
     let mut fields: Vec<Field> = Vec::new();
     let (mut positions, mut first_spellings) = (HashMap::new(), HashMap::new());
-    let mut previous = None;
+    let (mut previous, mut disputed) = (None, BTreeSet::new());
     for (file, schema) in listing.files.iter().zip(schemas) {
         if previous.replace(schema) == Some(schema) {
             continue;
@@ -233,20 +233,44 @@ fn unify(listing: &TableFiles, schemas: &[Fields]) -> Result<Vec<Field>, Failure
                 fields.push(Field::new(field.name(), DataType::Null, true));
                 fields.len() - 1
             });
-            let so_far = fields[position].data_type();
-            let wide = widen(so_far, field.data_type()).ok_or_else(|| {
-                Failure::Permanent(format!(
-                    "the column {} is {} in {}, but {} in the files before it: choose its type with --schema",
-                    field.name(),
-                    sql_type_name(field.data_type()),
-                    file.path,
-                    sql_type_name(so_far)
-                ))
-            })?;
-            fields[position].set_data_type(wide);
+            match widen(fields[position].data_type(), field.data_type()) {
+                Some(wide) => fields[position].set_data_type(wide),
+                None => _ = disputed.insert(position),
+            }
+        }
+    }
+    for position in disputed {
+        let data_type = type_of_values(fields[position].name(), listing, schemas, files)?;
+        if !data_type.is_null() {
+            fields[position].set_data_type(data_type);
         }
     }
     Ok(fields)
+}
+
+/// A column's type by the files that have a value in it. pandas and DuckDB write a column of nothing but NULLs as
+/// numbers, whatever it was meant to hold.
+fn type_of_values(
+    name: &str,
+    listing: &TableFiles,
+    schemas: &[Fields],
+    files: &[InspectedFile],
+) -> Result<DataType, Failure> {
+    let mut so_far = DataType::Null;
+    for ((file, schema), inspected) in listing.files.iter().zip(schemas).zip(files) {
+        let differs = |(_, field): &(_, &FieldRef)| field.data_type() != &so_far && !is_all_null(inspected, name);
+        let Some((_, field)) = find_field(schema, name).filter(differs) else { continue };
+        so_far = widen(&so_far, field.data_type()).ok_or_else(|| {
+            let advice = if so_far.is_nested() { "leave it out" } else { "choose its type" };
+            Failure::Permanent(format!(
+                "the column {name} is {} in {}, but {} in the files before it: {advice} with --schema",
+                sql_type_name(field.data_type()),
+                file.path,
+                sql_type_name(&so_far)
+            ))
+        })?;
+    }
+    Ok(so_far)
 }
 
 /// Checks that each declared column exists in some file, and that every stored type can be cast to the declared one.
