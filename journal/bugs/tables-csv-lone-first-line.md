@@ -1,10 +1,10 @@
 # Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** tables 3
 - **Found by:** the author of the `tables` report on `96875c7`
-- **Tests:** `tests/sql/test_csv.py::test_the_first_line_of_a_lone_file_is_not_guessed_wrongly`
+- **Tests:** `tests/sql/test_csv.py::test_an_answer_says_what_was_assumed_of_a_first_line_until_the_option_settles_it`, `tests/sql/test_csv.py::test_a_word_above_numbers_is_a_name_unless_the_option_says_otherwise`
 
 **How it showed.** `Ann,Leeds` above `Bob,York` is taken for a header, and so is `Ann,absent` above `Bob,3`. The header
 `Name,10,50` above `Ann,7,1` is taken for a record, and so is `Name,City` under a declared schema of text with other names.
@@ -21,6 +21,10 @@ Any reader gives both the same outcome, so it either misreads one or refuses bot
 form of every ordinary CSV with a header: words above words, or a word above numbers. To refuse it is to demand `--header` for all of those. In the
 last row, the file on the right has the form of every file with no header and a name in its first column. A declared schema
 adds nothing, since its names need not be the header's.
+
+**Fix.** [One rule](../102-one-rule-for-a-header.md) replaces the signs below, and each answer says what was assumed, and which option
+changes it, unless the line has names and no data. That tells of three of the four files above. `Ann,absent` above `Bob,3` has the bytes of
+every ordinary header, so it is one, by the documented rule and with no warning. The rest of this entry is about the signs that are gone.
 
 **Tried.** [Many signs of doubt](tables-csv-header-guessed-per-file.md) lead to a refusal. Since then, so do these:
 

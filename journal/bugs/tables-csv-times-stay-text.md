@@ -13,7 +13,7 @@ type for each. The table shows the column as `VARCHAR`, and a cast in the query 
 
 **Fix.** CSV's inference knows times of day, and dates that start with the year and have slashes or fields of one digit. The
 decoder reads those dates in inferred columns only, so a stream's records keep their fates. Headers, JSON and folders' names are
-judged as before. Dates that end with the year are ambiguous, and stay text.
+judged as before. Dates that end with the year stayed text until [a later fix](tables-text-values-compared-as-text.md).
 
 **Cost.** Such a column changes its type when its table is added again. A column of lengths such as `01:30:00` becomes a `TIME` if
 inference sees none of 24 hours or more, and a later one is then a bad record. `--schema` keeps it as text.

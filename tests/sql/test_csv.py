@@ -8,7 +8,6 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
-from support.bugs import known_bug
 from support.files import (
     assert_right,
     assert_right_or_refused,
@@ -16,6 +15,7 @@ from support.files import (
     is_control,
     last_event,
     refusal,
+    rows_and_warnings,
 )
 
 
@@ -152,9 +152,6 @@ def test_headers_and_delimiters_are_decided_for_the_whole_table(tmp_path, files,
     [
         ({"0.csv": "depot,event\nA,in\n", "1.csv": "C,in\nD,out\n"}, None, "header", "first", 3),
         ({"0.csv": "A,in\nB,out\n", "1.csv": "C,in\nD,out\n"}, None, "header", "none", 4),
-        ({"0.csv": "A,in\nB,out\nC,in\n"}, None, "header", "none", 3),
-        ({SPARK(0): "A,in\nB,out\n"}, None, "header", "none", 2),
-        ({"0.csv": "A,NA\nB,2\n"}, None, "header", "none", 2),
         ({"0.csv": "A,1\nB,2\n", "1.csv": "C,x7\nD,4\n"}, None, "header", "none", 4),
         (
             {"0.csv": "depot,kg,2024\nA,1,2\n", "1.csv": "depot,2025,2026\nB,1,2\n", "2.csv": "depot,7\nC,1\n"},
@@ -164,28 +161,7 @@ def test_headers_and_delimiters_are_decided_for_the_whole_table(tmp_path, files,
             3,
         ),
         ({SPARK(0): "A,x7\nB,2\n", SPARK(1): "C,3\nD,4\n"}, None, "header", "none", 4),
-        ({SPARK(0): "A,in\n", SPARK(1): "A,in\n"}, None, "header", "none", 2),
-        ({"0.csv": "D7,in\nD12,out\n"}, None, "header", "none", 2),
-        ({"0.csv": "05/01/2026,Ann\n06/01/2026,Bob\n"}, None, "header", "none", 2),
-        ({"0.csv": "ann@example.org,Leeds\nb.o.b@example.com,York\n"}, None, "header", "none", 2),
         ({"0.csv": "name,kind,kg\nA,in,1\n", "1.csv": "B,name,\nC,out,\n"}, None, "header", "first", 3),
-        ({"0.csv": "depot,2024\nA,open\nB,shut\n"}, None, "header", "all", 2),
-        ({"0.csv": "depot,2024\nA,1\n"}, None, "header", "all", 1),
-        ({"0.csv": "depot,1,2,3\nA,7,5,9\n"}, None, "header", "all", 1),
-        ({"0.csv": "0,1\n0.5,0.25\n"}, None, "header", "all", 1),
-        ({"0.csv": "depot,2024,2025\nA,1,2\n"}, None, "header", "all", 1),
-        ({"0.csv": "Site,Kind\nA,in\n", "1.csv": "Site,Kind\nB,out\n"}, "t=a TEXT, b TEXT", "header", "all", 2),
-        ({"0.csv": "depot,10,20,50\nA,1,7,3\n"}, None, "header", "all", 1),
-        ({"0.csv": "depot,10,50\nA,1,7\n"}, "t=depot TEXT, small INT, large INT", "header", "all", 1),
-        ({"0.csv": "Name,10,50\nAnn,1,7\n", "1.csv": "Name,10,50\nBob,2,3\n"}, None, "header", "all", 2),
-        ({"0.csv": "Site,Kind\nA,in\n"}, "t=a TEXT, b TEXT", "header", "all", 1),
-        ({"0.csv": "Name,10,20,50\nAnn,1,7,3\n"}, None, "header", "all", 1),
-        ({"0.csv": "Name,0.5,2.5,5.0\nAnn,1.0,7.0,2.0\nBob,,3.0,4.0\n"}, None, "header", "all", 2),
-        ({"0.csv": "Name,10,20,50\nAnn,7,1,3\n", "1.csv": "Name,5,20,50\nBob,3,2,4\n"}, None, "header", "all", 2),
-        ({"0.csv": "Name,10,20,50\nAnn,7,1,3\n"}, "t=who TEXT, s INT, m INT, l INT", "header", "all", 1),
-        ({"0.csv": "Ann,unknown\nBob,3\n"}, None, "header", "none", 2),
-        ({"0.csv": "Ann,#DIV/0!\nBob,3\n"}, None, "header", "none", 2),
-        ({"0.csv": "NA,Ann\n3,Bob\n"}, None, "header", "none", 2),
         ({"0.csv": "1;1,5\n2;2,5\n"}, None, "delimiter", ";", 2),
         ({"0.tsv": 'id\tnote\n1\t"Fragile" goods\n2\t"open\n3\tx\n'}, None, "quoting", "none", 3),
         ({"0.csv": "id,note\n" + "1,x\n" * 50_000 + '2,"5\\" pipe"\n'}, None, "quoting", "backslash", 50_001),
@@ -250,24 +226,63 @@ def test_csv_as_pandas_writes_it(tmp_path, columns):
         pytest.param(pd.DataFrame({"depot": ["A", "B", "A"]}).groupby("depot").size(), id="group_sizes"),
     ],
 )
-def test_the_numbers_that_pandas_gives_as_names_are_not_counted_as_a_record(tmp_path, frame):
+def test_the_numbers_that_pandas_gives_as_names_are_not_counted_as_a_record_in_silence(tmp_path, frame):
     frame.to_csv(tmp_path / "a.csv")
-    assert "--header" in refusal(tmp_path)
+    assert "--header all" in rows_and_warnings(tmp_path, ALL)[1]
     assert_right(tmp_path, "SELECT count(*) FROM t", [(2,)], header="all")
 
 
-@known_bug("tables-csv-lone-first-line")
 @pytest.mark.parametrize(
-    ("text", "schema", "rows"),
+    ("files", "schema", "header", "rows"),
     [
-        pytest.param("Ann,Leeds\nBob,York\n", None, 2, id="record_of_words"),
-        pytest.param("Ann,absent\nBob,3\n", None, 2, id="record_with_a_word_above_numbers"),
-        pytest.param("Name,10,50\nAnn,7,1\n", None, 1, id="header_of_numbers"),
-        pytest.param("Name,City\nAnn,York\n", "t=a TEXT, b TEXT", 1, id="header_with_other_names"),
+        ({"0.csv": "A,in\nB,out\nC,in\n"}, None, "none", 3),
+        ({SPARK(0): "A,in\nB,out\n"}, None, "none", 2),
+        ({"0.csv": "A,NA\nB,2\n"}, None, "none", 2),
+        ({SPARK(0): "A,in\n", SPARK(1): "A,in\n"}, None, "none", 2),
+        ({"0.csv": "D7,in\nD12,out\n"}, None, "none", 2),
+        ({"0.csv": "05/01/2026,Ann\n06/01/2026,Bob\n"}, None, "none", 2),
+        ({"0.csv": "ann@example.org,Leeds\nb.o.b@example.com,York\n"}, None, "none", 2),
+        ({"0.csv": "depot,2024\nA,open\nB,shut\n"}, None, "all", 2),
+        ({"0.csv": "depot,2024\nA,1\n"}, None, "all", 1),
+        ({"0.csv": "depot,1,2,3\nA,7,5,9\n"}, None, "all", 1),
+        ({"0.csv": "0,1\n0.5,0.25\n"}, None, "all", 1),
+        ({"0.csv": "depot,2024,2025\nA,1,2\n"}, None, "all", 1),
+        ({"0.csv": "Site,Kind\nA,in\n", "1.csv": "Site,Kind\nB,out\n"}, "t=a TEXT, b TEXT", "all", 2),
+        ({"0.csv": "depot,10,20,50\nA,1,7,3\n"}, None, "all", 1),
+        ({"0.csv": "depot,10,50\nA,1,7\n"}, "t=depot TEXT, small INT, large INT", "all", 1),
+        ({"0.csv": "Name,10,50\nAnn,1,7\n", "1.csv": "Name,10,50\nBob,2,3\n"}, None, "all", 2),
+        ({"0.csv": "Site,Kind\nA,in\n"}, "t=a TEXT, b TEXT", "all", 1),
+        ({"0.csv": "Name,10,20,50\nAnn,1,7,3\n"}, None, "all", 1),
+        ({"0.csv": "Name,0.5,2.5,5.0\nAnn,1.0,7.0,2.0\nBob,,3.0,4.0\n"}, None, "all", 2),
+        ({"0.csv": "Name,10,20,50\nAnn,7,1,3\n", "1.csv": "Name,5,20,50\nBob,3,2,4\n"}, None, "all", 2),
+        ({"0.csv": "Name,10,20,50\nAnn,7,1,3\n"}, "t=who TEXT, s INT, m INT, l INT", "all", 1),
+        ({"0.csv": "Ann,unknown\nBob,3\n"}, None, "none", 2),
+        ({"0.csv": "Ann,#DIV/0!\nBob,3\n"}, None, "none", 2),
+        ({"0.csv": "NA,Ann\n3,Bob\n"}, None, "none", 2),
+        ({"0.csv": "Ann,Leeds\nBob,York\n"}, None, "none", 2),
+        ({"0.csv": "Name,10,50\nAnn,7,1\n"}, None, "all", 1),
+        ({"0.csv": "Name,City\nAnn,York\n"}, "t=a TEXT, b TEXT", "all", 1),
     ],
 )
-def test_the_first_line_of_a_lone_file_is_not_guessed_wrongly(tmp_path, text, schema, rows):
-    assert_right_or_refused(folder_of(tmp_path, {"a.csv": text}), "SELECT count(*) FROM t", [(rows,)], schema=schema)
+def test_an_answer_says_what_was_assumed_of_a_first_line_until_the_option_settles_it(
+    tmp_path, files, schema, header, rows
+):
+    table, sql = folder_of(tmp_path, files), "SELECT count(*) FROM t"
+    [(counted,)], warning = rows_and_warnings(table, sql, schema=schema)
+    lines = sum(text.count("\n") for text in files.values())
+    told = (
+        "a record. If it is not, give --header all"
+        if counted == lines
+        else "a header. If it is not, give --header none"
+    )
+    assert f"was taken for {told}" in warning
+    assert rows_and_warnings(table, sql, schema=schema, header=header) == ([(rows,)], "")
+
+
+def test_a_word_above_numbers_is_a_name_unless_the_option_says_otherwise(tmp_path):
+    table = folder_of(tmp_path, {"a.csv": "Ann,absent\nBob,3\n"})
+    assert rows_and_warnings(table, "SELECT absent FROM t") == ([(3,)], "")
+    assert_right(table, "SELECT count(*) FROM t", [(2,)], header="none")
 
 
 def test_times_that_differ_in_their_nanoseconds_stay_different(tmp_path):

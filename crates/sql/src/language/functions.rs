@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, plan_err};
 use datafusion::functions::core::expr_fn::{coalesce, greatest};
 use datafusion::functions::expr_fn::{character_length, log10, replace, round};
-use datafusion::functions_nested::expr_fn::array_compact;
+use datafusion::functions_nested::expr_fn::{array_compact, array_length};
 use datafusion::logical_expr::{
     Between, BinaryExpr, Expr, ExprSchemable, Operator, ScalarUDF, TryCast, cast, lit, try_cast, when,
 };
@@ -90,6 +90,13 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::ScalarFunction(ref call) if call.name() == "log" => {
             let logarithms = call.args.iter().map(|argument| log10(cast(argument.clone(), DataType::Float64)));
             logarithms.reduce(|base, value| value / base).unwrap_or(expr)
+        }
+        // DataFusion would count the characters of the list's text.
+        Expr::ScalarFunction(ref call)
+            if let ("character_length", [list]) = (call.name(), &call.args[..])
+                && matches!(type_of(list), DataType::List(_)) =>
+        {
+            cast(array_length(list.clone()), DataType::Int64)
         }
         // DataFusion's are unsigned, and so could not be subtracted from one another.
         Expr::ScalarFunction(ref call)

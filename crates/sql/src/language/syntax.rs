@@ -241,6 +241,15 @@ impl VisitorMut for Normalizer {
                 }
                 _ => Ok(None),
             },
+            // After a subscript, as in `boxes[1].kg`, DataFusion takes a member's name only as a string.
+            Expr::CompoundFieldAccess { access_chain, .. } => {
+                for step in access_chain.iter_mut().skip_while(|step| matches!(step, ast::AccessExpr::Dot(_))) {
+                    if let ast::AccessExpr::Dot(Expr::Identifier(name)) = step {
+                        *step = ast::AccessExpr::Dot(Expr::value(Value::SingleQuotedString(name.value.clone())));
+                    }
+                }
+                Ok(None)
+            }
             Expr::AnyOp { left, compare_op, right, .. } if !matches!(**right, Expr::Subquery(_)) => {
                 macros::any_in_list(left, compare_op, right).map(Some)
             }

@@ -261,16 +261,19 @@ impl Selection {
 /// A new file must not change how the others are read. One stray value in it would have every query compare a column's
 /// numbers or dates as text.
 fn refuse_other_reading(previous: &Table, table: &Table) -> Result<(), Failure> {
-    let decayed = previous.schema().fields().iter().find(|field| {
+    let decayed = previous.schema().fields().iter().enumerate().find(|&(column, field)| {
         let now = find_field(table.schema().fields(), field.name()).map(|(_, now)| now.data_type());
-        !field.data_type().is_string() && !field.data_type().is_null() && now.is_some_and(DataType::is_string)
+        !field.data_type().is_string()
+            && !field.data_type().is_null()
+            && now.is_some_and(DataType::is_string)
+            && !previous.is_all_null(column)
     });
     let (known, layout) = (HashSet::<_>::from_iter(&previous.index.layout.files), &table.index.layout);
     let Some(new_files) = subject(&layout.folder, layout.files.iter().filter(|file| !known.contains(file))) else {
         return Ok(());
     };
     let complaint = match (decayed, text::reread_file(&previous.index, &table.index)) {
-        (Some(field), _) => format!(
+        (Some((_, field)), _) => format!(
             "the column {} would now be text: mend the values, or run `firstlight table add` again, which accepts that, \
              and can name a value that stands for NULL with --null, or set the type with --schema",
             field.name()

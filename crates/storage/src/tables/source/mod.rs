@@ -80,6 +80,12 @@ impl Table {
         self.index.layout.is_outdated
     }
 
+    /// Whether the statistics prove that a column has no value, so that its type is only its writer's guess.
+    fn is_all_null(&self, column: usize) -> bool {
+        let mut blocks = self.index.statistics[column].null_counts.iter().zip(&self.index.layout.blocks);
+        blocks.all(|(nulls, block)| nulls == Some(block.weight))
+    }
+
     /// Fails, naming the file, if any of these blocks is of a file that was already gone when this version was made.
     pub fn refuse_lost(&self, blocks: Range<BlockId>) -> Result<(), Failure> {
         let layout = &self.index.layout;

@@ -41,7 +41,7 @@ fn json_types_are_inferred_and_keys_may_be_missing_or_in_any_order() {
     ];
     fixture.write("a.ndjson", lines.join("\n"));
     let table = fixture.index();
-    assert_eq!(columns(&table), "n DOUBLE, code VARCHAR, at TIMESTAMP, tags VARCHAR, ok BOOLEAN");
+    assert_eq!(columns(&table), "n DOUBLE, code VARCHAR, at TIMESTAMP, tags VARCHAR[], ok BOOLEAN");
     let expected =
         [r#"1.0|12|2026-12-01T10:00:00|[1, {"a": 2}]|NULL"#, "2.5|é\n|NULL|NULL|true", "NULL|NULL|NULL|NULL|NULL"];
     assert_eq!(rows(&table), expected);
@@ -120,7 +120,7 @@ fn a_bad_record_fails_with_its_line_or_is_counted_whichever_columns_are_read() {
         ("a.csv", csv(b"\xff,1"), "UTF-8"),
         ("a.jsonl", json(b"{\"s\": \"x\", \"n\": \"one\"}"), "n is \"one\""),
         ("a.jsonl.zst", json(b"{\"s\": \"x\", \"n\": 1"), "JSON"),
-        ("a.jsonl", json(b"{\"s\": \"x\"} {}"), "JSON"),
+        ("a.jsonl", json(b"{\"s\": \"x\"} 7"), "JSON"),
         ("a.jsonl", json(b"7"), "JSON"),
     ] {
         let mut fixture = Fixture::with_schema("s TEXT, n INT");

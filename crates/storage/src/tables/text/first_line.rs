@@ -121,10 +121,13 @@ pub fn count_titles(lines: &[Fields], has_known_names: impl Fn(&Fields) -> bool,
         let are_remarks = above.iter().all(|it| is_remark(it) && (it.len() != line.len() || it[0].starts_with("sep=")));
         let is_header = || has_known_names(line) || Signs::above(line, &lines[place + 1..], options).0 == Signs::HEADER;
         let is_as_wide_as_next = lines.get(place + 1).is_none_or(|next| next.len() == line.len());
-        (filled(line) > 1 && !is_remark(line) && is_as_wide_as_next && !above.iter().any(Vec::is_empty))
+        filled(line) > 1
+            && !is_remark(line)
+            && is_as_wide_as_next
             && (are_remarks || (above.iter().all(is_title) && is_header()))
     };
-    (1..lines.len().min(TITLES_MAX + 1)).find(starts_table).unwrap_or(0)
+    let readable = lines.iter().take(TITLES_MAX + 1).take_while(|line| !line.is_empty()).count();
+    (1..readable).find(starts_table).unwrap_or(0)
 }
 
 /// Whether the line is a comment, Excel's `sep=;`, or empty.
