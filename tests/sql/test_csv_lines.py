@@ -25,7 +25,8 @@ ROWS = [("A", 9.5), ("B", 1250.75)]
 def test_lines_that_are_no_records_are_left_out(tmp_path, text, told, others):
     rows, warnings = rows_and_warnings(folder_of(tmp_path, others | {"b.csv": text}), ALL)
     assert rows == sorted(ROWS * (1 + len(others)))
-    assert told in warnings and bool(told) == bool(warnings)
+    assert told in warnings
+    assert bool(told) == bool(warnings)
 
 
 @pytest.mark.parametrize(

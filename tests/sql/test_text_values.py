@@ -137,7 +137,8 @@ def test_another_encoding_is_named_and_never_skipped_on_our_advice(tmp_path, enc
     as_json = gzip.compress(json.dumps({"n": 0, "x": name}, ensure_ascii=False).encode(encoding))
     table = folder_of(tmp_path, {f"a.{suffix}": column_of([name]).encode(encoding) if suffix == "csv" else as_json})
     message = refusal(table)
-    assert "--encoding" in message and "--skip-bad-records" not in message
+    assert "--encoding" in message
+    assert "--skip-bad-records" not in message
     assert values_in(table, encoding=encoding) == [name]
 
 
