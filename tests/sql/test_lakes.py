@@ -206,9 +206,9 @@ def test_files_that_iceberg_imported_are_read_by_its_name_mapping(cluster, tmp_p
         assert_current(cluster, lake)
         lake.table.update_schema().rename_column(old, new).commit()
     assert read(cluster, "c = 10")[1] == [{"id": 1, "c": 10, "b": 20, "place": {"z": 1, "y": 2}}]
-    # pyiceberg leaves the name to both columns.
+    # The mapping then gives both of the file's names to one column.
     lake.table.update_schema().rename_column("b", "a").commit()
-    assert "its column a could be either c or a" in cluster.fail("sql", "SELECT * FROM t")
+    assert "two of its columns are a" in cluster.fail("sql", "SELECT * FROM t")
 
 
 @pytest.mark.parametrize("cause", ["a failed commit", "a dropped table"])

@@ -48,6 +48,8 @@ settings = {
     "spark.sql.catalog.ice.type": "hadoop",
     "spark.sql.catalog.ice.cache-enabled": "false",
     "spark.sql.catalog.ice.warehouse": f"file:{folder}",
+    # With this cache, Spark stops applying an equality delete once its column has been widened.
+    "spark.sql.iceberg.executor-cache.enabled": "false",
     "spark.sql.session.timeZone": "UTC",
     "spark.sql.shuffle.partitions": "1",
     "spark.databricks.delta.snapshotPartitions": "1",

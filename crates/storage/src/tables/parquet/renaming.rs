@@ -2,6 +2,7 @@
 //!
 //! Invariant: the leaves keep their order and their types. A column that the log has dropped gets a name that none has.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use parquet::basic::{ConvertedType, Repetition};
@@ -32,21 +33,19 @@ pub fn renamed(footer: &ParquetMetaData, columns: &[LogColumn]) -> Result<Parque
 }
 
 fn members(group: &Type, columns: &[LogColumn]) -> Result<Vec<TypePtr>> {
+    let mut found = HashSet::new();
     let rename = |(place, stored): (usize, &TypePtr)| {
         let info = stored.get_basic_info();
         let is_it = |column: &&LogColumn| match column.id.filter(|_| info.has_id()) {
             Some(id) => id == info.id(),
             None => column.stored_names.iter().any(|name| same_name(name, info.name())),
         };
-        match Vec::from_iter(columns.iter().filter(is_it))[..] {
-            [column] => with_type(stored, &column.name, &column.log_type),
-            [one, other, ..] => Err(ParquetError::General(format!(
-                "by the table's log, its column {} could be either {} or {}",
-                info.name(),
-                one.name,
-                other.name
-            ))),
-            [] => rebuilt(stored, &format!("\0{place}"), children(stored).to_vec()),
+        match columns.iter().find(is_it) {
+            Some(column) if found.insert(&column.name) => with_type(stored, &column.name, &column.log_type),
+            Some(LogColumn { name, .. }) => {
+                Err(ParquetError::General(format!("by the table's log, two of its columns are {name}")))
+            }
+            None => rebuilt(stored, &format!("\0{place}"), children(stored).to_vec()),
         }
     };
     children(group).iter().enumerate().map(rename).collect()
