@@ -98,6 +98,11 @@ def test_a_value_with_two_meanings_fails_only_the_queries_that_read_it(tmp_path,
     assert values_in(table, option) == right
 
 
+@pytest.mark.parametrize("text", ["kg;n\n9,5;1.200\n", 'kg,n\n9.5,"1,200"\n'])
+def test_a_column_that_shows_no_decimal_mark_takes_that_of_the_others(tmp_path, text):
+    assert rows_and_warnings(folder_of(tmp_path, {"a.csv": text}), ALL) == ([(9.5, 1200)], "")
+
+
 def test_declared_types_take_the_options_too(tmp_path):
     table = folder_of(tmp_path, {"a.csv": "kg;day;n\n1.200;01022026;1.200\n9,5;30122026;NA\n"})
     schema = "t=kg DECIMAL(8,1), day DATE, n INT"

@@ -41,7 +41,7 @@ pub enum TableCommand {
         #[arg(long)]
         skip_bad_records: bool,
         #[command(flatten)]
-        text: TextFlags,
+        text: Box<TextFlags>,
         /// The share of the rows to keep as a sample, from which estimates start [default: 1/9, or less if large]
         #[arg(long, value_name = "1/N|off")]
         sample: Option<SampleShare>,
@@ -107,7 +107,7 @@ impl TableCommand {
                 following,
                 reset,
             } => {
-                let definition = definition(&path, schema, skip_bad_records, text)?;
+                let definition = definition(&path, schema, skip_bad_records, *text)?;
                 let sampling = SampleOptions { sample, sample_seed, sample_by };
                 let following =
                     FollowOptions { follow_removals: following.follow_removals, check_every: following.check_every };

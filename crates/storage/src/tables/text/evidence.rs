@@ -219,7 +219,8 @@ impl Evidence {
         Notation { dates: shown.dates.narrowed_by(given.dates), numbers }
     }
 
-    fn shown_notation(&self) -> Notation {
+    /// What the values alone leave open.
+    pub fn shown_notation(&self) -> Notation {
         let mut notation = self.notation;
         match &self.nested {
             Some(Nested::List(items)) => notation &= items.shown_notation(),

@@ -82,20 +82,34 @@ fn infer_columns(
         let names = files.iter_mut().flat_map(|file| &mut file.dialect.columns);
         names.for_each(|name| *name = inferred.spelling(name).to_owned());
     }
-    let earlier = earlier_notations(listing);
+    let (columns, earlier) = (inferred.unified(), earlier_notations(listing));
+    let usual = Notation { numbers: usual_decimal_mark(&columns, files, given), ..given };
     let (mut fields, mut notations) = (Vec::new(), HashMap::new());
-    for (name, evidence) in inferred.unified() {
-        let mut notation = evidence.notation(earlier.get(&folded(&name)).copied().unwrap_or_default(), given);
+    for (name, evidence) in columns {
+        let mut notation = evidence.notation(earlier.get(&folded(&name)).copied().unwrap_or_default(), usual);
         if files[0].dialect.csv.is_none() {
             notation.numbers = Conventions::SQL_NUMBERS;
         }
         let field = Field::new(&name, evidence.data_type(notation, given), true);
-        let is_mark_open = field.data_type().is_numeric() && given.numbers == Conventions::ANY;
+        let is_mark_open = field.data_type().is_numeric() && usual.numbers != notation.numbers;
         assumptions.extend(assumption_about(&name, &evidence, is_mark_open.then_some(notation.numbers), files));
         notations.insert(name, if field.data_type().is_string() { Notation::default() } else { notation });
         fields.push(field);
     }
     Ok((fields, notations))
+}
+
+/// The decimal mark of the columns that show none: the one that is given, or else that on which the others agree.
+fn usual_decimal_mark(columns: &[(String, Evidence)], files: &[TextFile], given: Notation) -> Conventions {
+    let mut shown = Conventions::ANY;
+    for (_, evidence) in columns.iter().filter(|(_, it)| it.data_type(given, given).is_numeric()) {
+        shown &= evidence.shown_notation().numbers;
+    }
+    // Between commas, `"1,2"` may be a list, which says nothing of other columns.
+    let splits_at_commas = || files[0].dialect.csv.is_some_and(|csv| csv.delimiter == b',');
+    let is_settled =
+        shown == Conventions::DECIMAL_POINT || (shown == Conventions::DECIMAL_COMMA && !splits_at_commas());
+    if is_settled && given.numbers == Conventions::ANY { shown } else { given.numbers }
 }
 
 /// The notations, by folded name, in which the files that have not changed were read. They count as evidence, so that a
@@ -115,7 +129,7 @@ fn earlier_dialect<'a>(listing: &TableFiles<'a>, entry: &FileEntry) -> Option<&'
     Some(listing.previous?.index.layout.dialects.of(listing.unchanged(entry)?.file))
 }
 
-/// Says so if a column is text by accident, or if its `decimal_mark`, which no option gave, is unusual for its files.
+/// Says so if a column is text by accident, or if its `decimal_mark`, which nothing else confirms, is unusual for its files.
 fn assumption_about(
     name: &str,
     evidence: &Evidence,
