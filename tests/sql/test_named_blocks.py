@@ -18,7 +18,7 @@ BLOCK_ROWS = 500
 def cluster(firstlight, tmp_path_factory) -> Iterator[Cluster]:
     """Nodes with a cache of columns. Their timeouts are long, so that a busy machine moves no work among them."""
     folder = tmp_path_factory.mktemp("named")
-    with running_cluster(firstlight, folder, nodes=1, threads=2, memory="2GiB", timeout_scale=20) as cluster:
+    with running_cluster(firstlight, folder, nodes=3, threads=2, memory="2GiB", timeout_scale=20) as cluster:
         yield cluster
 
 

@@ -6,13 +6,15 @@
 
 pub mod access;
 pub mod api;
+mod block_set;
 mod cut;
 mod failure;
 mod following;
 mod ids;
 mod label;
+mod memo;
 mod mix;
-mod order;
+mod numbering;
 mod placement;
 mod plan;
 mod programs;
@@ -25,12 +27,15 @@ pub mod stream;
 pub mod vital;
 mod windows;
 
+pub use block_set::BlockSet;
 pub use cut::Cut;
 pub use failure::{Failure, abridge};
 pub use following::{Freshness, SourceCheck};
 pub use ids::{BlockId, EXTREME_LEVEL, JobId, Level, MapId, NodeId, Partition};
 pub use label::{ChunkId, Label, Overlap, Span};
+pub use memo::Memo;
 pub use mix::mix;
+pub use numbering::Numbering;
 pub use placement::Placement;
 pub use plan::{
     Fraction, Options, OutputFormat, PinnedTable, Plan, PlannerFlags, ScannedBranch, SegmentId, SqlEdition,

@@ -69,7 +69,7 @@ impl Registry {
             weight: blocks.clone().map(|block| table.weight(block)).sum(),
             scan: Scan::new(options.seed.unwrap_or_default(), maps, blocks)
                 .placed_on(placement)
-                .numbered_from(table.first_number()),
+                .numbered_by(table.numbering()),
             reducers: options.reducers.unwrap_or(wanted.min(*threads)).max(1),
             stage_graph,
             planner: Default::default(),

@@ -25,7 +25,7 @@ pub fn skipped_in_whole_tables(plan: &Plan, tables: &Tables, is_exact: bool) -> 
     let mut needed = BTreeMap::<String, (ScanPath, BTreeSet<BlockId>)>::new();
     for path in scans_in(&query.plan).into_iter().filter(|path| path.table.definition().skip_bad_records) {
         let blocks = path.needed_blocks();
-        needed.entry(path.name.clone()).or_insert((path, BTreeSet::new())).1.extend(blocks);
+        needed.entry(path.name.clone()).or_insert((path, BTreeSet::new())).1.extend(blocks.iter());
     }
     for (name, own_blocks) in scanned_tables(plan, tables) {
         let Some((_, blocks)) = needed.get_mut(name) else { continue };
@@ -34,7 +34,7 @@ pub fn skipped_in_whole_tables(plan: &Plan, tables: &Tables, is_exact: bool) -> 
     }
     let mut skipped = 0;
     for (path, blocks) in needed.into_values() {
-        let may_read = is_exact || path.weight_of(blocks.iter().copied()) <= ESTIMATE_BYTES_MAX;
+        let may_read = is_exact || path.table.weight_of(&blocks.iter().copied().collect()) <= ESTIMATE_BYTES_MAX;
         for block in blocks {
             budget::check()?;
             skipped += match path.table.known_bad_records(block) {

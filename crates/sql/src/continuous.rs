@@ -50,7 +50,7 @@ pub fn table_of_a_window(stream: &Schema) -> firstlight_compute::Result<Arc<Tabl
 pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, windowing: Windowing) -> Result<Plan> {
     let split = split_of(&query.plan)?;
     let broadcast = broadcast_paths(&query.plan, Some(&split.path))?;
-    if let Some(large) = broadcast.iter().find(|path| path.rows_in(path.needed_blocks()) > MAX_ROWS) {
+    if let Some(large) = broadcast.iter().find(|path| path.rows_in(&path.needed_blocks()) > MAX_ROWS) {
         return Err(Error::refusal(format!("Windows can be joined only to small tables, and {} is not", large.name)));
     }
     let mut plan = sizing::base_plan(request, query, tables, None, &broadcast);
@@ -89,7 +89,7 @@ pub(super) fn joined_rows(query: &Query) -> Result<Vec<JoinedRows>> {
     for path in broadcast_paths(&query.plan, Some(&split_of(&query.plan)?.path))? {
         let nothing = || JoinedRows { table: path.table.clone(), blocks: BTreeSet::new(), columns: BTreeSet::new() };
         let joined = by_version.entry(path.table.pin(&path.name).version.0).or_insert_with(nothing);
-        joined.blocks.extend(path.needed_blocks());
+        joined.blocks.extend(path.needed_blocks().iter());
         joined.columns.extend(&path.columns);
     }
     Ok(by_version.into_values().collect())

@@ -14,6 +14,9 @@ pub struct PlannerFlags {
     /// What the query's text meant when it was submitted.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub edition: SqlEdition,
+    /// Whether the scan may list blocks that their statistics rule out, so that mappers should look before they read.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub mappers_prune: bool,
 }
 
 /// A meaning of SQL. A stored query is always planned in its own edition, so that an upgrade changes neither its answers

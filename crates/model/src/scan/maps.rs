@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use super::Scan;
 use crate::placement::{SLOTS, SlotTable};
-use crate::{BlockId, MapId, Placement, mix};
+use crate::{BlockId, MapId, Numbering, Placement, mix};
 
 /// With fewer, the work of a node that dies or straggles would fall on too few others.
 const MAPS_FOR_A_NODE: u32 = 8;
@@ -71,10 +71,9 @@ impl Scan {
         Scan { placement: placement.limited_to(self.maps), layout: LazyLayout::default(), ..self }
     }
 
-    /// The same scan, with the table's blocks placed as if they were numbered from `first_number`. A table that loses
-    /// its oldest files numbers the rest as before, and so they keep their nodes.
-    pub fn numbered_from(self, first_number: i64) -> Scan {
-        Scan { first_number, layout: LazyLayout::default(), ..self }
+    /// The same scan, with the table's blocks placed by these numbers, and not by their ids.
+    pub fn numbered_by(self, numbering: &Numbering) -> Scan {
+        Scan { numbering: numbering.clone(), layout: LazyLayout::default(), ..self }
     }
 
     /// The seat of the node that the blocks of `map` are placed on. `None` for a map of the sample, or if the scan has
@@ -86,7 +85,7 @@ impl Scan {
     /// The map of a needed block.
     pub(super) fn map_of(&self, block: BlockId) -> MapId {
         let layout = self.layout();
-        let (node, index) = layout.slots.locate(self.first_number + i64::from(block));
+        let (node, index) = layout.slots.locate(self.numbering.number_of(block));
         layout.map_at(node, index)
     }
 
@@ -95,27 +94,27 @@ impl Scan {
         let layout = self.layout();
         let node = layout.node_of(map);
         let (place, width) = (i64::from(map - layout.maps[node].start), layout.maps[node].len() as i64);
-        self.needed().flat_map(move |blocks| {
-            let indexes = self.indexes_of(node, &blocks);
+        self.stretches().flat_map(move |(blocks, offset)| {
+            let indexes = self.indexes_of(node, &blocks, offset);
             let stripes = indexes.start.div_euclid(width)..=(indexes.end - 1).div_euclid(width);
             stripes
                 .map(move |stripe| stripe * width + (place - rotation(stripe, width)).rem_euclid(width))
                 .filter(move |index| indexes.contains(index))
-                .map(move |index| (layout.slots.number_of(node, index) - self.first_number) as BlockId)
+                .map(move |index| (layout.slots.number_of(node, index) - offset) as BlockId)
         })
     }
 
     /// How many needed blocks each of the table's own maps has.
     pub(super) fn own_map_lengths(&self) -> Vec<u32> {
         let (layout, mut lengths) = (self.layout(), vec![0; self.maps as usize]);
-        for blocks in self.needed() {
+        for (blocks, offset) in self.stretches() {
             if blocks.len() <= lengths.len() {
                 blocks.for_each(|block| lengths[self.map_of(block) as usize] += 1);
                 continue;
             }
             for (node, maps) in layout.maps.iter().enumerate() {
                 // A whole stripe gives one block to each of the node's maps, so only the ragged ends are walked.
-                let (Range { start, end }, width) = (self.indexes_of(node, &blocks), maps.len() as i64);
+                let (Range { start, end }, width) = (self.indexes_of(node, &blocks, offset), maps.len() as i64);
                 let first_whole = (start + (-start).rem_euclid(width)).min(end);
                 let stripes = (end - first_whole) / width;
                 maps.clone().for_each(|map| lengths[map as usize] += stripes as u32);
@@ -127,17 +126,25 @@ impl Scan {
         lengths
     }
 
+    /// The needed blocks, as stretches with consecutive numbers, each with what is added to its ids to give those.
+    fn stretches(&self) -> impl Iterator<Item = (Range<BlockId>, i64)> + '_ {
+        self.needed().flat_map(|blocks| self.numbering.split(blocks))
+    }
+
     /// The indexes of those of `blocks` that are placed on `node`.
-    fn indexes_of(&self, node: usize, blocks: &Range<BlockId>) -> Range<i64> {
-        let index = |block: BlockId| self.layout().slots.first_index_from(node, self.first_number + i64::from(block));
+    fn indexes_of(&self, node: usize, blocks: &Range<BlockId>, offset: i64) -> Range<i64> {
+        let index = |block: BlockId| self.layout().slots.first_index_from(node, offset + i64::from(block));
         index(blocks.start)..index(blocks.end)
     }
 
     fn layout(&self) -> &Layout {
         self.layout.0.get_or_init(|| {
             // A table that ends within the first lap of the ring has no use for the later slots.
-            let end = self.first_number + self.needed.last().map_or(0, |last| i64::from(last.blocks.end));
-            let slots = if self.first_number < 0 { SLOTS } else { end.min(SLOTS.into()) as u32 };
+            let slots_for = |(blocks, offset): (Range<BlockId>, i64)| match offset + i64::from(blocks.start) {
+                ..0 => SLOTS,
+                _ => (offset + i64::from(blocks.end)).min(SLOTS.into()) as u32,
+            };
+            let slots = self.stretches().map(slots_for).max().unwrap_or(0);
             Arc::new(Layout { slots: self.placement.table(slots), maps: divide_maps(self.maps, &self.placement) })
         })
     }
@@ -170,7 +177,8 @@ mod tests {
             let placement = placement(nodes);
             let usual = Scan::new(1, Scan::maps_for(&placement, blocks), 0..blocks).placed_on(&placement);
             for maps in [nodes, nodes + 1, 777, 6000] {
-                let scan = Scan::new(2, maps, (0..blocks / 3).filter(|it| it % 500 > 20)).placed_on(&placement);
+                let scan = Scan::new(2, maps, crate::BlockSet::from_iter((0..blocks / 3).filter(|it| it % 500 > 20)))
+                    .placed_on(&placement);
                 assert_eq!(scan.end().prefixes().len(), maps as usize);
                 for block in scan.needed().flatten() {
                     assert_eq!(scan.seat_of(scan.map_of(block)), usual.seat_of(usual.map_of(block)));
@@ -195,7 +203,7 @@ mod tests {
     fn a_block_keeps_its_map_when_blocks_before_it_come_and_go() {
         let before = Scan::new(1, 7, 0..100).placed_on(&placement(3));
         for dropped in [-30, -1, 5, 14, 33] {
-            let after = Scan::new(2, 7, 0..150).placed_on(&placement(3)).numbered_from(dropped);
+            let after = Scan::new(2, 7, 0..150).placed_on(&placement(3)).numbered_by(&Numbering::from(dropped));
             assert!((33..100).all(|block| before.map_of(block) == after.map_of((i64::from(block) - dropped) as u32)));
         }
     }

@@ -15,7 +15,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{Chunk, Needed, Scan};
-use crate::{BlockId, ChunkId, Cut, Level, MapId};
+use crate::{BlockId, BlockSet, ChunkId, Cut, Level, MapId};
 
 /// A lane has at most about this many rows, which take a node some milliseconds. With fewer, compiling the query on one
 /// more node would cost more than that node saves.
@@ -33,14 +33,14 @@ pub struct SampleLevel {
     pub blocks: Range<BlockId>,
     /// The rows in them.
     pub rows: u64,
-    /// Those of the blocks that the query must read, in rising order.
-    pub needed: Vec<BlockId>,
+    /// Those of the blocks that the query must read.
+    pub needed: BlockSet,
 }
 
 impl SampleLevel {
     /// A level of which every block is needed.
     pub fn whole(blocks: Range<BlockId>, rows: u64) -> SampleLevel {
-        SampleLevel { needed: blocks.clone().collect(), blocks, rows }
+        SampleLevel { needed: blocks.clone().into(), blocks, rows }
     }
 
     /// How many lanes the level has. It is a power of two, and does not depend on the query.
@@ -96,7 +96,7 @@ impl Scan {
                 ranks: ranks.clone(),
                 maps: maps.clone(),
                 first_block: level.blocks.start,
-                needed: Needed::ranges(level.needed.iter().copied()),
+                needed: Needed::ranges(level.needed.ranges()),
                 uncovered: 0,
                 rows: level.rows * level.needed.len() as u64 / level.blocks.len().max(1) as u64,
             }
@@ -106,13 +106,13 @@ impl Scan {
 
     /// The same scan, which must start with a sample, with these of the table's own `blocks` at the start of the lowest
     /// level. They have about so many `rows`, and must not be among the needed blocks.
-    pub fn starting_with_uncovered(mut self, blocks: &[BlockId], rows: u64) -> Scan {
+    pub fn starting_with_uncovered(mut self, blocks: &BlockSet, rows: u64) -> Scan {
         let Some((lowest, higher)) = self.levels.split_first_mut() else { return self };
         let count = blocks.len() as u32;
         let wanted_lanes = rows.div_ceil(LANE_ROWS).max(LANES_MIN.into()).min(count.min(LANES_MAX).into()) as u32;
         let more_lanes = wanted_lanes.next_power_of_two().saturating_sub(lowest.maps.len() as u32);
-        let of_sample = lowest.needed.iter().flat_map(|needed| needed.blocks.clone());
-        lowest.needed = Needed::ranges(blocks.iter().copied().chain(of_sample));
+        let of_sample = lowest.needed.iter().map(|needed| needed.blocks.clone());
+        lowest.needed = Needed::ranges(&Vec::from_iter(blocks.ranges().iter().cloned().chain(of_sample)));
         lowest.uncovered = count;
         lowest.ranks.end += count;
         lowest.maps.end += more_lanes;
@@ -191,7 +191,8 @@ mod tests {
     use super::*;
 
     fn scan() -> Scan {
-        let level = |blocks, needed| SampleLevel { blocks, rows: 400_000, needed };
+        let level =
+            |blocks, needed: Vec<BlockId>| SampleLevel { blocks, rows: 400_000, needed: BlockSet::from_iter(needed) };
         let levels = [
             level(100..104, vec![100, 101, 103]),
             level(104..110, vec![]),
@@ -202,10 +203,10 @@ mod tests {
 
     #[test]
     fn uncovered_blocks_are_part_of_the_lowest_level() {
-        let (plain, uncovered) = (scan(), Vec::from_iter((0..9).chain(95..100)));
+        let (plain, uncovered) = (scan(), BlockSet::from_iter([0..9, 95..100]));
         let scan = plain.clone().starting_with_uncovered(&uncovered, 4_000_000);
         let blocks = |scan: &Scan| Vec::from_iter(scan.in_order().map(|chunk| chunk.block));
-        assert_eq!(blocks(&scan), [uncovered, blocks(&plain)].concat());
+        assert_eq!(blocks(&scan), [uncovered.iter().collect(), blocks(&plain)].concat());
         assert_eq!(scan.chunks_in(&scan.end().label()), Vec::from_iter(scan.in_order()));
         assert_eq!([16, 17].map(|rank| scan.levels_before(rank)), [0, 2]);
         assert_eq!(scan.levels()[0].maps.len(), 8);
@@ -239,7 +240,7 @@ mod tests {
         let level = SampleLevel::whole(100..140, 4_000_000);
         assert_eq!(level.lanes(), 8);
         let scan = Scan::new(1, 3, 0..100)
-            .starting_with_sample(&[SampleLevel { needed: vec![105, 113, 122], ..level.clone() }]);
+            .starting_with_sample(&[SampleLevel { needed: BlockSet::from_iter([105, 113, 122]), ..level.clone() }]);
         for chunk in scan.sample_chunks() {
             assert!(level.blocks_in(chunk.id.map - 3).any(|block| block == chunk.block));
         }

@@ -26,7 +26,9 @@ use arrow::error::ArrowError;
 use bytes::Bytes;
 use chrono::Utc;
 use firstlight_compute::{ArrowRows, Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, Result, budget};
-use firstlight_model::{BlockId, Chunk, EXTREME_LEVEL, Failure, JobId, Level, Options, Plan, Scan, StageGraph, Work};
+use firstlight_model::{
+    BlockId, BlockSet, Chunk, EXTREME_LEVEL, Failure, JobId, Level, Options, Plan, Scan, StageGraph, Work,
+};
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::tables::{
     Census, Sample, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen, Table, Tally, Thresholds,
@@ -66,7 +68,7 @@ pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, screen: 
     }
     let placement = members.placement();
     let maps = Scan::maps_for(&placement, table.block_count());
-    let scan = Scan::new(seed, maps, blocks).placed_on(&placement).numbered_from(table.first_number());
+    let scan = Scan::new(seed, maps, BlockSet::from_iter(blocks)).placed_on(&placement).numbered_by(table.numbering());
     let source_weight: u64 = sources_of(&table, &scan).into_iter().map(|block| table.weight(block)).sum();
     let threads: u32 = members.iter().map(|member| member.threads).sum();
     let source_bytes = table.summary(name).bytes as f64 * source_weight as f64 / table.total_weight() as f64;

@@ -42,13 +42,13 @@ impl SizeLimits {
     /// Whether one node can run a window function over the rows that are read of this table.
     pub(crate) fn holds_in_a_window(self, path: &ScanPath) -> bool {
         let affordable = WINDOW_BYTES / (WINDOW_ROW_COPIES * row_bytes(path) + WINDOW_ROW_BYTES);
-        path.rows_in(path.needed_blocks()) <= self.0.unwrap_or(affordable)
+        path.rows_in(&path.needed_blocks()) <= self.0.unwrap_or(affordable)
     }
 
     /// Whether a single-stage plan can broadcast this table. Only blocks that survive pruning count, and rows that are
     /// aggregated as they are read take no memory.
     pub(crate) fn holds_in_one_stage(self, path: &ScanPath) -> bool {
-        let rows = path.rows_in(path.needed_blocks());
+        let rows = path.rows_in(&path.needed_blocks());
         let mut barriers = path.operators.iter().filter(|it| it.plan.inputs().len() > 1 || !it.is_row_wise());
         let is_held = !barriers.next().is_some_and(Operator::is_aggregate);
         rows <= self.rows_in_stages() && !(is_held && rows * row_bytes(path) > SMALL_BYTES)

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use datafusion::common::DFSchemaRef;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{Aggregate, LogicalPlan};
-use firstlight_model::BlockId;
+use firstlight_model::BlockSet;
 
 use crate::error::Result;
 use crate::operators::lineage::Lineage;
@@ -113,7 +113,7 @@ impl PlanSplit {
     }
 
     /// The blocks that the job must read.
-    pub(crate) fn needed_blocks(&self) -> Result<Vec<BlockId>> {
+    pub(crate) fn needed_blocks(&self) -> Result<BlockSet> {
         let mut needed = self.path.needed_blocks();
         // Any rows satisfy `SELECT * FROM t LIMIT 10`, so a preview of a huge table reads only its first blocks.
         if let Some(Operator { plan: limit @ LogicalPlan::Limit(_), .. }) = self.on_coordinator.first()
@@ -121,11 +121,12 @@ impl PlanSplit {
             && self.path.is_weighed_in_rows()
         {
             let mut missing = RowLimit::of(limit)?.end() as u64;
-            needed.retain(|&block| {
+            let first = needed.iter().take_while(|&block| {
                 let wanted = missing > 0;
                 missing = missing.saturating_sub(self.path.table.weight(block));
                 wanted
             });
+            needed = first.collect();
         }
         Ok(needed)
     }

@@ -13,7 +13,7 @@ use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator as BinaryOperator};
 use firstlight_compute::aggregate::Function;
-use firstlight_model::{BlockId, Scan};
+use firstlight_model::{BlockId, BlockSet, Scan};
 
 use super::size_limits::SizeLimits;
 use super::split::{PlanSplit, broadcast_paths};
@@ -70,7 +70,7 @@ impl UnionScan {
         for mut path in ScanPath::all_in(union) {
             if mappable_operators(&path, limits)? == path.operators.len() {
                 path.operators.extend_from_slice(above);
-                branches.push((path.rows_in(needed_blocks(&path)?), path));
+                branches.push((path.rows_in(&needed_blocks(&path)?), path));
             }
         }
         let grouping = PlanSplit::through_unions(largest.clone())?.grouping;
@@ -126,14 +126,14 @@ impl UnionScan {
     /// What a block adds to a cut's coverage. It is never zero.
     pub(crate) fn weight(&self, block: BlockId) -> u64 {
         let (branch, block) = self.locate(block);
-        self.paths[0].in_own_unit(&self.paths[branch], [block]).max(1)
+        self.paths[0].in_own_unit(&self.paths[branch], self.paths[branch].table.weight(block)).max(1)
     }
 
-    /// The blocks that survive pruning, in rising order.
-    pub(crate) fn needed_blocks(&self) -> Result<Vec<BlockId>> {
-        let mut needed = Vec::new();
+    /// The blocks that survive pruning.
+    pub(crate) fn needed_blocks(&self) -> Result<BlockSet> {
+        let mut needed = BlockSet::default();
         for (path, first) in self.paths.iter().zip(&self.first_blocks) {
-            needed.extend(needed_blocks(path)?.into_iter().map(|block| first + block));
+            needed = needed.union(&needed_blocks(path)?.numbered_from(*first));
         }
         Ok(needed)
     }
@@ -155,7 +155,7 @@ fn is_percentile(call: &Expr) -> bool {
     matches!(function_of(&call), Ok((Function::Percentile { .. }, _)))
 }
 
-fn needed_blocks(path: &ScanPath) -> Result<Vec<BlockId>> {
+fn needed_blocks(path: &ScanPath) -> Result<BlockSet> {
     Ok(PlanSplit::through_unions(path.clone())?.path.needed_blocks())
 }
 

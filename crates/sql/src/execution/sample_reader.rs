@@ -33,7 +33,7 @@ impl SampleReader {
         let mut pruned = Vec::from_iter((0..path.table.block_count()).filter(|&block| scan.weight(block) == 0));
         if !pruned.is_empty() {
             let needed = path.needed_blocks();
-            pruned.retain(|block| needed.binary_search(block).is_err());
+            pruned.retain(|&block| !needed.contains(block));
         }
         Ok(Some(SampleReader { scan_filter: ScanFilter::new(&over_sample(path, &scan.sample), live)?, scan, pruned }))
     }

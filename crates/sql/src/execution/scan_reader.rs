@@ -10,16 +10,19 @@ use firstlight_compute::aggregate::{Observe, READ_WHOLE};
 use firstlight_model::{BlockId, Chunk, Plan};
 use firstlight_storage::tables::Table;
 
-use super::sample_reader::SampleReader;
+use super::sample_reader::{SampleReader, over_sample};
+use super::sampled_scan::sample_of;
 use super::scan_filter::{BlockFilter, ScanFilter};
 use crate::error::Result;
-use crate::operators::{ScanPath, Sink};
+use crate::operators::{Pruner, ScanPath, Sink};
 
 pub(crate) struct ScanReader {
     table: Arc<Table>,
     scan_filter: ScanFilter,
     /// Present if the scan starts with the table's kept sample.
     sample: Option<SampleReader>,
+    /// For the table's own blocks and for the sample's, if the plan has left some of the pruning to mappers.
+    pruners: [Option<Pruner>; 2],
     /// Chunks of a lower rank than this are read with the sample.
     sample_len: u32,
     /// Chunks of a lower rank than this also record their own block's contribution, for the estimator's variances.
@@ -30,7 +33,10 @@ impl ScanReader {
     /// Applies the filter directly above the scan of `path`, and leaves [`ScanFilter::operators_after`] to the caller.
     /// `live` marks the columns that those read.
     pub(crate) fn new(path: &ScanPath, plan: &Plan, live: &[bool]) -> Result<ScanReader> {
+        let of_sample = sample_of(&path.table, &plan.scan).map(|sample| over_sample(path, sample));
+        let pruner = |path: Option<&ScanPath>| path.filter(|_| plan.planner.mappers_prune).map(Pruner::new);
         Ok(ScanReader {
+            pruners: [Some(path), of_sample.as_ref()].map(pruner),
             table: path.table.clone(),
             scan_filter: ScanFilter::new(path, live)?,
             sample: SampleReader::new(path, &plan.scan, live)?,
@@ -45,14 +51,19 @@ impl ScanReader {
             Some((sample, sample_block)) => sample.columns_of(sample_block),
             None => self.scan_filter.for_block(block).columns,
         };
-        match &self.sample {
+        let fetch = match &self.sample {
             Some(sample) => sample.fetch(block, columns),
             None => self.table.fetch(block, &columns),
-        }
+        };
+        // A job must prefetch all its chunks or none.
+        fetch.map(|fetch| if self.is_ruled_out(block) { Box::pin(std::future::ready(Ok(()))) } else { fetch })
     }
 
     /// Sends `sink` the rows of a block that pass the scan filter. Returns how many malformed records were skipped.
     pub(crate) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<u64> {
+        if self.is_ruled_out(block) {
+            return Ok(0);
+        }
         if let Some((sample, block)) = self.in_sample(block) {
             return sample.read(block, sink).map(|()| 0);
         }
@@ -90,6 +101,12 @@ impl ScanReader {
     /// The scan filter for rows that come from no block.
     pub(super) fn full_filter(&self) -> &BlockFilter {
         &self.scan_filter.full
+    }
+
+    fn is_ruled_out(&self, block: BlockId) -> bool {
+        let [own, of_sample] = &self.pruners;
+        let (pruner, block) = self.in_sample(block).map_or((own, block), |(_, block)| (of_sample, block));
+        pruner.as_ref().is_some_and(|pruner| pruner.rules_out(block))
     }
 
     fn in_sample(&self, block: BlockId) -> Option<(&SampleReader, BlockId)> {

@@ -20,7 +20,7 @@ pub(super) fn into_input(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> 
 }
 
 pub(super) fn largest_into_input(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    let rows = |plan: &LogicalPlan| ScanPath::all_in(plan).iter().map(|it| it.rows_in(it.needed_blocks())).max();
+    let rows = |plan: &LogicalPlan| ScanPath::all_in(plan).iter().map(|it| it.rows_in(&it.needed_blocks())).max();
     with_input(plan, |all| all.iter().filter(|it| is_total(it)).min_by_key(|it| Reverse(rows(it))).cloned())
 }
 

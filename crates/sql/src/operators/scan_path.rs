@@ -1,24 +1,16 @@
-//! The path from one table scan up to the root of a plan, and the pruning of that scan's blocks by min/max statistics.
-//!
-//! Invariant: a block is pruned only if its statistics prove that none of its rows can reach the answer.
+//! The path from one table scan up to the root of a plan.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray};
-use arrow::datatypes::DataType;
-use datafusion::common::pruning::PruningStatistics;
-use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{Column, DFSchemaRef, ScalarValue};
+use datafusion::common::{Column, DFSchemaRef};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use datafusion::physical_optimizer::pruning::PruningPredicateBuilder;
-use firstlight_model::BlockId;
+use firstlight_model::{BlockId, BlockSet};
 use firstlight_storage::tables::{ColumnStatistics, Table};
 
 use super::lineage::{Lineage, Origin};
-use super::{Expression, Operator};
-use crate::semantics::{CatalogTable, unguarded};
+use super::{Operator, Pruner};
+use crate::semantics::CatalogTable;
 
 /// A guess at the row width of text files, whose row counts are unknown until they are read.
 const BYTES_IN_A_TEXT_ROW: u64 = 100;
@@ -83,42 +75,27 @@ impl ScanPath {
         conditions
     }
 
-    /// The blocks that survive pruning by [`ScanPath::conditions`], in table order.
-    pub(crate) fn needed_blocks(&self) -> Vec<BlockId> {
-        let mut needed: Vec<BlockId> = (0..self.table.block_count()).collect();
-        // A condition that cannot be evaluated on statistics prunes nothing.
-        for possible in self
-            .conditions()
-            .iter()
-            .filter(|condition| keeps_order(condition))
-            .filter_map(|condition| self.may_match(condition).ok())
-        {
-            needed.retain(|&block| possible[block as usize]);
-        }
-        needed
-    }
-
-    /// For each block, whether its statistics allow a row that meets `condition`.
-    fn may_match(&self, condition: &Expr) -> datafusion::common::Result<Vec<bool>> {
-        let builder = PruningPredicateBuilder::new().with_file_schema(self.schema.inner().clone());
-        builder.try_build(Expression::physical(&unguarded(condition.clone())?, &self.schema)?)?.prune(self)
-    }
-
-    pub(crate) fn weight_of(&self, blocks: impl IntoIterator<Item = BlockId>) -> u64 {
-        blocks.into_iter().map(|block| self.table.weight(block)).sum()
+    /// The blocks that survive pruning by [`ScanPath::conditions`].
+    pub(crate) fn needed_blocks(&self) -> BlockSet {
+        Pruner::new(self).needed_blocks()
     }
 
     /// The number of rows in `blocks`: exact for Parquet, and estimated from bytes for text.
-    pub(crate) fn rows_in(&self, blocks: impl IntoIterator<Item = BlockId>) -> u64 {
-        self.rows_weighing(self.weight_of(blocks))
+    pub(crate) fn rows_in(&self, blocks: &BlockSet) -> u64 {
+        self.rows_weighing(self.table.weight_of(blocks))
     }
 
-    /// The weight of some `blocks` of the table of `other`, as if that had this table's format.
-    pub(crate) fn in_own_unit(&self, other: &ScanPath, blocks: impl IntoIterator<Item = BlockId>) -> u64 {
+    /// The same for one block.
+    pub(crate) fn rows_in_block(&self, block: BlockId) -> u64 {
+        self.rows_weighing(self.table.weight(block))
+    }
+
+    /// A `weight` of the table of `other`, as if that had this table's format.
+    pub(crate) fn in_own_unit(&self, other: &ScanPath, weight: u64) -> u64 {
         match (self.is_weighed_in_rows(), other.is_weighed_in_rows()) {
-            (true, _) => other.rows_in(blocks),
-            (false, true) => other.weight_of(blocks) * BYTES_IN_A_TEXT_ROW,
-            (false, false) => other.weight_of(blocks),
+            (true, _) => other.rows_weighing(weight),
+            (false, true) => weight * BYTES_IN_A_TEXT_ROW,
+            (false, false) => weight,
         }
     }
 
@@ -137,40 +114,5 @@ impl ScanPath {
     pub(super) fn statistics(&self, column: &Column) -> Option<&ColumnStatistics> {
         let place = self.schema.index_of_column_by_name(None, &column.name)?;
         Some(self.table.statistics(self.columns[place]))
-    }
-}
-
-/// Whether each cast in `condition` keeps the order of values, so that a block's bounds still bound them after it.
-fn keeps_order(condition: &Expr) -> bool {
-    let breaks_order = |part: &Expr| match part {
-        Expr::Cast(cast) => Ok(cast.field.data_type() == &DataType::Boolean),
-        _ => Ok(matches!(part, Expr::TryCast(_))),
-    };
-    matches!(condition.exists(breaks_order), Ok(false))
-}
-
-impl PruningStatistics for ScanPath {
-    fn min_values(&self, column: &Column) -> Option<ArrayRef> {
-        Some(self.statistics(column)?.min.clone())
-    }
-
-    fn max_values(&self, column: &Column) -> Option<ArrayRef> {
-        Some(self.statistics(column)?.max.clone())
-    }
-
-    fn num_containers(&self) -> usize {
-        self.table.block_count() as usize
-    }
-
-    fn null_counts(&self, column: &Column) -> Option<ArrayRef> {
-        Some(Arc::new(self.statistics(column)?.null_counts.clone()))
-    }
-
-    fn row_counts(&self) -> Option<ArrayRef> {
-        Some(Arc::new(self.table.row_counts().clone()))
-    }
-
-    fn contained(&self, _column: &Column, _values: &HashSet<ScalarValue>) -> Option<BooleanArray> {
-        None
     }
 }

@@ -4,7 +4,7 @@
 
 use std::f64::consts::SQRT_2;
 
-use firstlight_model::{BlockId, Level, Plan, SampleLevel};
+use firstlight_model::{BlockId, BlockSet, Level, Plan, SampleLevel};
 
 use crate::execution::sample_reader::over_sample;
 use crate::execution::sampled_scan::SampledScan;
@@ -20,6 +20,10 @@ const SHARE_FOR_MANY_GROUPS: f64 = 1.0 / 64.0;
 /// So few rows are read in milliseconds. A young stream's table nearly always has more outside its sample than in it.
 const FEW_UNCOVERED_ROWS: u64 = 1 << 20;
 
+/// A plan lists at most so many stretches of each level, and so many of the blocks that the sample does not cover.
+const LEVEL_RANGES_MAX: usize = 256;
+const UNCOVERED_RANGES_MAX: usize = 8192;
+
 /// The largest share of the table's rows that is worth reading from the sample, for a query that will aggregate about so
 /// many `rows` into so many `groups`.
 pub(super) fn affordable_share(groups: f64, rows: f64) -> f64 {
@@ -33,7 +37,9 @@ pub(super) struct NeededSample<'a> {
     /// The levels, each with the blocks that statistics do not rule out.
     levels: Vec<SampleLevel>,
     /// The needed blocks of the table that the sample does not cover. They are read first, and never scaled up.
-    uncovered: Vec<BlockId>,
+    uncovered: BlockSet,
+    /// Whether the levels also list some blocks that are not needed.
+    is_coarse: bool,
 }
 
 impl<'a> NeededSample<'a> {
@@ -53,7 +59,7 @@ impl<'a> NeededSample<'a> {
         let sample =
             path.table.sample_with_levels((0..design.levels).take_while(is_affordable).count().max(1) as Level)?;
         let own_blocks = plan.scan.needed().flatten();
-        let uncovered = Vec::from_iter(own_blocks.filter(|&block| !path.table.is_covered_by_sample(block)));
+        let uncovered = BlockSet::from_iter(own_blocks.filter(|&block| !path.table.is_covered_by_sample(block)));
         // A sample by key promises all the rows of each of its keys, and the uncovered blocks may hold more of them.
         if !uncovered.is_empty() && sample.design().key.is_some() {
             return None;
@@ -63,14 +69,17 @@ impl<'a> NeededSample<'a> {
         let scan = SampledScan::new(&path.table, sample, &plan.scan);
         let is_needed =
             |&block: &BlockId| block < sample.block_count() && scan.weight(path.table.block_count() + block) > 0;
-        for block in over_sample(path, sample).needed_blocks().into_iter().filter(is_needed) {
-            levels[usize::from(sample.scan_level_of(block))].needed.push(path.table.block_count() + block);
+        for block in over_sample(path, sample).needed_blocks().iter().filter(is_needed) {
+            let in_scan = path.table.block_count() + block;
+            levels[usize::from(sample.scan_level_of(block))].needed.push(in_scan..in_scan + 1);
             weight += sample.weight(block);
         }
-        let uncovered_weight = path.weight_of(uncovered.iter().copied());
-        let is_quick = uncovered_weight <= weight || path.rows_in(uncovered.iter().copied()) <= FEW_UNCOVERED_ROWS;
-        let is_worthwhile = is_quick && weight + uncovered_weight < plan.weight;
-        is_worthwhile.then_some(NeededSample { path, scan, levels, uncovered })
+        let is_coarse = levels.iter_mut().fold(false, |any, level| level.needed.coarsen(LEVEL_RANGES_MAX) | any);
+        let uncovered_weight = path.table.weight_of(&uncovered);
+        let is_quick = uncovered_weight <= weight || path.rows_in(&uncovered) <= FEW_UNCOVERED_ROWS;
+        let is_worthwhile =
+            is_quick && uncovered.ranges().len() <= UNCOVERED_RANGES_MAX && weight + uncovered_weight < plan.weight;
+        is_worthwhile.then_some(NeededSample { path, scan, levels, uncovered, is_coarse })
     }
 
     /// Whether one of the table's needed blocks is read after the sample. A tiny block may be wholly in the sample, and a
@@ -82,12 +91,13 @@ impl<'a> NeededSample<'a> {
     /// The needed blocks of the lowest level, and the share of the table's rows that it has.
     pub(super) fn lowest_level(&self) -> (Vec<BlockId>, f64) {
         let is_lowest = |block: &BlockId| self.scan.sample.level_of(block - self.path.table.block_count()) == 0;
-        (self.levels[0].needed.iter().copied().filter(is_lowest).collect(), self.scan.sample.design().share_through(0))
+        (self.levels[0].needed.iter().filter(is_lowest).collect(), self.scan.sample.design().share_through(0))
     }
 
     /// Puts the sample at the start of the plan's scan, whose order must otherwise be final.
     pub(super) fn start(&self, mut plan: Plan) -> Plan {
-        let uncovered_rows = self.path.rows_in(self.uncovered.clone());
+        let uncovered_rows = self.path.rows_in(&self.uncovered);
+        plan.planner.mappers_prune |= self.is_coarse;
         plan.scan =
             plan.scan.starting_with_sample(&self.levels).starting_with_uncovered(&self.uncovered, uncovered_rows);
         let blocks = plan.scan.sample_blocks().chain(plan.scan.needed().flatten());

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::budget;
-use firstlight_model::BlockId;
+use firstlight_model::{BlockId, BlockSet};
 
 use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::error::Result;
@@ -52,7 +52,7 @@ impl PlanningSample {
         let Some(split) = PlanSplit::of(&local::evaluate_subqueries(plan.clone())?) else { return Ok(None) };
         let (path, pipeline) = (&split.path, Pipeline::new(split.path.row_wise())?);
         let needed = path.needed_blocks();
-        let is_quick = !needed.is_empty() && needed.iter().all(|&block| path.rows_in([block]) <= MAX_ROWS_SEARCHED);
+        let is_quick = !needed.is_empty() && needed.iter().all(|block| path.rows_in_block(block) <= MAX_ROWS_SEARCHED);
         Ok(is_quick.then_some(PlanningSample { split, pipeline }))
     }
 
@@ -66,7 +66,7 @@ impl PlanningSample {
 /// Counts the broadcast rows that sampling would read: those of scalar subqueries, and of joins below the last
 /// aggregate that reducers run.
 fn broadcast_rows(plan: &LogicalPlan, split: &PlanSplit) -> Result<u64> {
-    let rows = |paths: Vec<ScanPath>| paths.iter().map(|path| path.rows_in(path.needed_blocks())).sum::<u64>();
+    let rows = |paths: Vec<ScanPath>| paths.iter().map(|path| path.rows_in(&path.needed_blocks())).sum::<u64>();
     let later = split.on_reducers.iter().filter(|_| split.regrouping.is_none()).chain(&split.on_coordinator);
     let for_later = later.flat_map(Operator::other_inputs).flat_map(ScanPath::all_in);
     Ok(rows(broadcast_paths(plan, Some(&split.path))?).saturating_sub(rows(for_later.collect())))
@@ -74,12 +74,12 @@ fn broadcast_rows(plan: &LogicalPlan, split: &PlanSplit) -> Result<u64> {
 
 /// The blocks that a job must read. Any matching rows satisfy `SELECT ... WHERE ... LIMIT 10`, so if the first few
 /// blocks have enough, the job reads only those.
-pub(crate) fn needed_blocks(plan: &LogicalPlan, split: &PlanSplit) -> Result<Vec<BlockId>> {
+pub(crate) fn needed_blocks(plan: &LogicalPlan, split: &PlanSplit) -> Result<BlockSet> {
     within_time_limit(|| search_for_limit(plan, split))?.map_or_else(|| split.needed_blocks(), Ok)
 }
 
-fn search_for_limit(plan: &LogicalPlan, split: &PlanSplit) -> Result<Vec<BlockId>> {
-    let mut needed = split.needed_blocks()?;
+fn search_for_limit(plan: &LogicalPlan, split: &PlanSplit) -> Result<BlockSet> {
+    let needed = split.needed_blocks()?;
     let (None, Some(Operator { plan: limit @ LogicalPlan::Limit(_), .. })) =
         (&split.grouping, split.on_coordinator.first())
     else {
@@ -91,9 +91,9 @@ fn search_for_limit(plan: &LogicalPlan, split: &PlanSplit) -> Result<Vec<BlockId
     }
     let Some(planning_sample) = PlanningSample::of(plan)? else { return Ok(needed) };
     // One thread is far slower than the cluster, so it searches at most an eighth of the table.
-    let horizon = (split.path.rows_in(needed.iter().copied()) / 8).min(MAX_ROWS_SEARCHED_WHILE_MATCHING);
-    for (place, &block) in needed.iter().enumerate() {
-        searched += split.path.rows_in([block]);
+    let horizon = (split.path.rows_in(&needed) / 8).min(MAX_ROWS_SEARCHED_WHILE_MATCHING);
+    for block in needed.iter() {
+        searched += split.path.rows_in_block(block);
         // Give up if, at the match rate so far, the limit would not be reached within that many rows.
         if searched > MAX_ROWS_SEARCHED && searched * wanted > found * horizon {
             break;
@@ -103,8 +103,7 @@ fn search_for_limit(plan: &LogicalPlan, split: &PlanSplit) -> Result<Vec<BlockId
             Ok(())
         })?;
         if found >= wanted {
-            needed.truncate(place + 1);
-            break;
+            return Ok(needed.within(0..block + 1).collect());
         }
     }
     Ok(needed)

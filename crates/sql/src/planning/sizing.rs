@@ -6,7 +6,7 @@ use std::cmp::Reverse;
 
 use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::Request;
-use firstlight_model::{BlockId, Plan, PlannerFlags, Scan, SqlEdition, StageGraph, Work};
+use firstlight_model::{BlockId, BlockSet, Plan, PlannerFlags, Scan, SqlEdition, StageGraph, Work};
 
 use super::forecast::{StateForecast, max_groups};
 use super::kept_sample::NeededSample;
@@ -27,19 +27,22 @@ pub(super) const STATE_BYTES_FOR_A_REDUCER: f64 = (4 << 20) as f64;
 /// of each group, and merging those takes several reducers.
 const REDUCERS_FOR_RECURRING_KEYS: u32 = 32;
 
+/// A plan lists at most so many stretches of its table, in about 20 KB. Mappers prune the blocks that lie between more.
+const RANGES_MAX: usize = 2048;
+
 /// Plans a single-stage query.
 pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
     let split = PlanSplit::of(&query.plan);
     let sampled = split.as_ref().map(|split| &split.path);
     let broadcast = broadcast_paths(&query.plan, sampled)?;
-    let broadcast_rows = broadcast.iter().map(|path| path.rows_in(path.needed_blocks())).sum::<u64>();
+    let broadcast_rows = broadcast.iter().map(|path| path.rows_in(&path.needed_blocks())).sum::<u64>();
 
     let (options, mut plan) = (&request.options, base_plan(request, query, tables, sampled, &broadcast));
     let Some(split) = split else { return Ok(plan) };
 
     let needed = sample::needed_blocks(&query.plan, &split)?;
     // A result that is certain to be too large is refused before any work is done.
-    if split.passes_every_row() && !split.is_limited()? && split.path.rows_in(needed.clone()) > MAX_ROWS {
+    if split.passes_every_row() && !split.is_limited()? && split.path.rows_in(&needed) > MAX_ROWS {
         return Err(too_many_rows());
     }
     set_scan(&mut plan, request, &split.path, needed);
@@ -119,8 +122,8 @@ fn observed_ranks(scan: &Scan, forecast: &StateForecast) -> u32 {
 /// The same plan, starting with at most about this `share` of the table's rows from its kept sample, if it has one to use.
 pub(crate) fn starting_with_sample(plan: &Plan, request: &Request, path: &ScanPath, share: f64) -> Option<Plan> {
     let (kept, mut plan) = (NeededSample::of(path, plan, share)?, plan.clone());
-    let own_blocks = Vec::from_iter(plan.scan.needed().flatten().filter(|&block| kept.leaves(block)));
-    set_scan(&mut plan, request, path, own_blocks);
+    let own_blocks = plan.scan.needed().flatten().filter(|&block| kept.leaves(block)).collect();
+    plan.scan = scan_of(&plan, request, path, path.table.block_count(), own_blocks);
     Some(kept.start(plan))
 }
 
@@ -148,7 +151,7 @@ pub(crate) fn base_plan(
         options: options.clone(),
         sampled: sampled.map(pin),
         whole: query.mentioned.iter().filter(is_broadcast).map(pin).collect(),
-        scan: Scan::new(seed, 1, []),
+        scan: Scan::new(seed, 1, 0..0),
         weight: 0,
         reducers: 1,
         stage_graph: StageGraph::default(),
@@ -169,7 +172,7 @@ fn weight_of_other_branches(path: &ScanPath) -> u64 {
 
 /// A join counts for its larger side, as it does in the sampled branch.
 fn weight_of_branch(branch: &LogicalPlan, sampled: &ScanPath) -> u64 {
-    let weight = |path: &ScanPath| sampled.in_own_unit(path, path.needed_blocks());
+    let weight = |path: &ScanPath| sampled.in_own_unit(path, path.table.weight_of(&path.needed_blocks()));
     let paths = ScanPath::all_in(branch);
     let Some(largest) = paths.iter().min_by_key(|path| Reverse(path.table_rows())) else { return 0 };
     let unions = largest.operators.iter().filter(|operator| operator.is_union());
@@ -177,15 +180,17 @@ fn weight_of_branch(branch: &LogicalPlan, sampled: &ScanPath) -> u64 {
 }
 
 /// Assigns the `needed` blocks to maps, in the random order that the plan's seed gives.
-pub(crate) fn set_scan(plan: &mut Plan, request: &Request, path: &ScanPath, needed: Vec<BlockId>) {
-    plan.weight = path.weight_of(needed.iter().copied());
+pub(crate) fn set_scan(plan: &mut Plan, request: &Request, path: &ScanPath, mut needed: BlockSet) {
+    plan.planner.mappers_prune |= needed.coarsen(RANGES_MAX);
+    plan.weight = path.table.weight_of(&needed);
     plan.scan = scan_of(plan, request, path, path.table.block_count(), needed);
 }
 
 /// Like [`set_scan`], for the needed blocks of several branches of a union.
 pub(crate) fn set_union_scan(plan: &mut Plan, request: &Request, union_scan: &UnionScan) -> Result<()> {
-    let (first, needed) = (&union_scan.paths[0], union_scan.needed_blocks()?);
-    plan.weight = needed.iter().map(|&block| union_scan.weight(block)).sum();
+    let (first, mut needed) = (&union_scan.paths[0], union_scan.needed_blocks()?);
+    plan.planner.mappers_prune |= needed.coarsen(RANGES_MAX);
+    plan.weight = needed.iter().map(|block| union_scan.weight(block)).sum();
     plan.scan = scan_of(plan, request, first, union_scan.block_count(), needed);
     let unions = union_scan.divide(first).1.iter().filter(|operator| operator.is_union());
     let whole = unions.flat_map(Operator::other_inputs).chain(&union_scan.rest);
@@ -194,10 +199,10 @@ pub(crate) fn set_union_scan(plan: &mut Plan, request: &Request, union_scan: &Un
 }
 
 /// A scan of the `needed` ones of so many `blocks`, the first of which are those of the table of `path`.
-fn scan_of(plan: &Plan, request: &Request, path: &ScanPath, blocks: BlockId, needed: Vec<BlockId>) -> Scan {
+fn scan_of(plan: &Plan, request: &Request, path: &ScanPath, blocks: BlockId, needed: BlockSet) -> Scan {
     let maps = request.options.maps.unwrap_or(Scan::maps_for(&request.placement, blocks));
     Scan::new(plan.scan.seed(), maps, needed)
         .placed_on(&request.placement)
-        .numbered_from(path.table.first_number())
+        .numbered_by(path.table.numbering())
         .in_order_of_table(blocks)
 }

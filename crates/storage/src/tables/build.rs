@@ -76,7 +76,7 @@ pub fn index(
     let statistics = in_parallel(&fields, |field| gather_statistics(field, format, &files, &inspected_files))?;
     let refresh_info = RefreshInfo {
         schema_ids,
-        first_number: previous.map_or(0, |previous| previous.first_number(&files, &blocks)),
+        numbering: previous.map(|previous| previous.numbering(&files, &blocks)).unwrap_or_default(),
         statistics_rules: parquet::STATISTICS_RULES,
         ..RefreshInfo::default()
     };

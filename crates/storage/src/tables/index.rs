@@ -13,9 +13,9 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
-use firstlight_model::Failure;
 use firstlight_model::api::{CsvQuoting, TableDefinition};
 use firstlight_model::stored::{self, RecordReader};
+use firstlight_model::{Failure, Numbering};
 use serde::{Deserialize, Serialize};
 
 use super::dialect::{CsvSyntax, Dialect, Dialects};
@@ -107,8 +107,9 @@ impl From<PreviousLayout> for Layout {
 pub struct RefreshInfo {
     /// For Parquet, an id for each file's schema. Files with the same id have the same columns.
     pub schema_ids: Vec<u32>,
-    /// See [`Table::first_number`](super::Table::first_number).
-    pub first_number: i64,
+    /// See [`Table::numbering`](super::Table::numbering).
+    #[serde(deserialize_with = "stored::changed::<5, i64, _, _>")]
+    pub numbering: Numbering,
     /// The sorted positions of the files that were already gone when this version was made.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub lost_files: Vec<u32>,

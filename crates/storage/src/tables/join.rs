@@ -1,18 +1,22 @@
 //! Concatenates indexes, so that a table which grows file by file, as a stream's does, is never indexed again.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use bytes::Bytes;
-use firstlight_model::Failure;
 use firstlight_model::api::TableDefinition;
+use firstlight_model::{Failure, Numbering};
 
 use super::build;
 use super::files::{FileEntry, Folder};
 use super::index::{Block, Index, Layout};
 use super::inspection::BlockSizes;
 use super::{ColumnStatistics, Format, Table, seal};
+
+/// Series grow at about one rate. They start this far apart, so that their latest blocks have different numbers.
+const SERIES_SPACING: i64 = 1021;
 
 impl Table {
     /// Indexes one Parquet file that Firstlight itself wrote to the shared store.
@@ -37,6 +41,19 @@ impl Table {
         layout.folder.path = PathBuf::from(&folder);
         layout.definition.path = format!("{folder}/");
         Ok(table)
+    }
+
+    /// Numbers the blocks of a table that was just joined. Each file belongs to a `series`, which grows only at its end,
+    /// and in which its blocks are counted.
+    pub(crate) fn numbered_in_series(mut self, series: impl Fn(&str) -> i64) -> Table {
+        let layout = &mut Arc::get_mut(&mut self.index).expect("the index was joined just now").layout;
+        let mut next_numbers = HashMap::new();
+        layout.refresh_info.numbering = Numbering::of(layout.blocks.chunk_by(|a, b| a.file == b.file).map(|of_file| {
+            let series = series(&layout.files[of_file[0].file as usize].path);
+            let next = next_numbers.entry(series).or_insert(series * SERIES_SPACING);
+            (of_file.len() as u32, Some(std::mem::replace(next, *next + of_file.len() as i64)))
+        }));
+        self
     }
 
     /// This table of Parquet files, less its last column if that is null in every row.

@@ -4,14 +4,13 @@
 //! same blocks and statistics as indexing from scratch. Only the numbering of blocks depends on the previous index, and
 //! which files were read for NaNs, since fewer files share that budget.
 
-use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::ops::Range;
 use std::ptr;
 use std::sync::Arc;
 
 use arrow::datatypes::{FieldRef, Schema};
-use firstlight_model::Failure;
+use firstlight_model::{Failure, Numbering};
 
 use super::column_names::find_field;
 use super::files::FileEntry;
@@ -53,20 +52,13 @@ impl<'a> PreviousIndex<'a> {
         Some(UnchangedFile { file, first_block, blocks: &blocks[first_block..end] })
     }
 
-    /// Chooses the number of the first of the new `blocks` so that as many blocks as possible keep their numbers.
-    pub fn first_number(&self, files: &[FileEntry], blocks: &[Block]) -> i64 {
-        // Each unchanged block votes for the offset that would preserve its number.
-        let mut votes = HashMap::<i64, usize>::new();
-        let mut place = 0;
-        for of_file in blocks.chunk_by(|a, b| a.file == b.file) {
-            if let Some(unchanged) = self.find(&files[of_file[0].file as usize]) {
-                *votes.entry(unchanged.first_block as i64 - place).or_default() += of_file.len();
-            }
-            place += of_file.len() as i64;
-        }
-        // Ties go to the smallest offset, so that the result does not depend on the hash map's order.
-        let offset = votes.into_iter().max_by_key(|&(offset, votes)| (votes, Reverse(offset)));
-        offset.map_or(0, |(offset, _)| self.index.layout.refresh_info.first_number + offset)
+    /// Numbers the `blocks` of a new version, so that those of unchanged files keep their numbers.
+    pub fn numbering(&self, files: &[FileEntry], blocks: &[Block]) -> Numbering {
+        let previous = &self.index.layout.refresh_info.numbering;
+        Numbering::of(blocks.chunk_by(|a, b| a.file == b.file).map(|of_file| {
+            let unchanged = self.find(&files[of_file[0].file as usize]);
+            (of_file.len() as u32, unchanged.map(|file| previous.number_of(file.first_block as u32)))
+        }))
     }
 }
 
@@ -116,6 +108,7 @@ pub fn with_lost_files(mut index: Index, previous: &Index, lost: &[FileEntry]) -
             _ => dialects.push(from.layout.dialects.of(source.file).clone()),
         }
     }
+    index.layout.refresh_info.numbering = former.numbering(&files, &blocks);
     index.layout.files = files;
     index.layout.blocks = blocks;
     index.layout.dialects = dialects.into_iter().collect();

@@ -9,7 +9,7 @@ use arrow::array::UInt64Array;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use firstlight_model::api::{BlockReceipt, Column, TableDefinition, TableSummary};
-use firstlight_model::{BlockId, Failure, TableVersion};
+use firstlight_model::{BlockId, BlockSet, Failure, Numbering, TableVersion};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -117,16 +117,20 @@ impl Table {
         self.index.layout.blocks.len() as u32
     }
 
-    /// The offset that is added to block ids when blocks are assigned to maps. When files are added or removed, a
-    /// refresh chooses it so that most blocks keep their numbers, and so stay on the nodes that have cached them.
-    pub fn first_number(&self) -> i64 {
-        self.index.layout.refresh_info.first_number
+    /// The numbers by which blocks are placed on nodes. A file's blocks keep theirs while other files come and go.
+    pub fn numbering(&self) -> &Numbering {
+        &self.index.layout.refresh_info.numbering
     }
 
     /// The block's size: its rows for Parquet, and its stored bytes for text.
     #[inline]
     pub fn weight(&self, block: BlockId) -> u64 {
         self.index.layout.blocks[block as usize].weight
+    }
+
+    /// The sum of these blocks' weights.
+    pub fn weight_of(&self, blocks: &BlockSet) -> u64 {
+        blocks.iter().map(|block| self.weight(block)).sum()
     }
 
     /// The sum of all the blocks' weights.

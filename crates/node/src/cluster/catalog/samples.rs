@@ -12,7 +12,7 @@ use std::sync::Arc;
 use firstlight_model::api::{SampleOptions, SampleSummary};
 use firstlight_model::stored::{decode, encode};
 use firstlight_model::stream::StreamId;
-use firstlight_model::{BlockId, Failure, JobId, PinnedTable, SampleKey, SegmentId};
+use firstlight_model::{BlockId, BlockSet, Failure, JobId, PinnedTable, SampleKey, SegmentId};
 use firstlight_storage::meta::{Generation, Listing, Put, Snapshot, Version};
 use firstlight_storage::streams::{Stream, StreamTable};
 use firstlight_storage::tables::{Census, SampleCoverage, SampleFile, Segment, Table};
@@ -29,6 +29,9 @@ pub(crate) const SAMPLES: &str = "samples";
 
 /// Where the records of streams' samples are in the metadata store, by the stream's id.
 const STREAM_PREFIX: &str = "stream-samples/";
+
+/// A build reads at most so many stretches of its table, which its plan must list. The next build takes the rest.
+const BUILD_RANGES_MAX: usize = 16 << 10;
 
 /// The folder of the files that a build writes.
 pub(crate) fn sample_folder(build: JobId) -> String {
@@ -162,7 +165,8 @@ impl Catalog {
         let mut segments = self.sound_segments(&sample).await?;
         segments.retain(|segment| *segment.design() == sample.design);
         let coverage = SampleCoverage::of(&files, &segments)?;
-        let blocks = Vec::from_iter(coverage.uncovered());
+        let uncovered = BlockSet::from_iter(coverage.uncovered());
+        let blocks = Vec::from_iter(uncovered.ranges().iter().take(BUILD_RANGES_MAX).cloned().flatten());
         let merged = coverage.to_merge(blocks.iter().map(|&block| files.weight(block)).sum());
         let merged = merged.into_iter().filter(|&place| coverage.segments[place].weight > 0);
         let pin = PinnedTable { sample: merged.map(|place| segments[place].id()).collect(), ..files.pin(&table.name) };

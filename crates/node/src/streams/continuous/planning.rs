@@ -96,7 +96,7 @@ impl ContinuousPlanner {
         plan.reducers = options.reducers.unwrap_or(nodes.clamp(1, REDUCERS_MAX));
         // No table is sampled. The job has one map for each partition of the stream.
         plan.sampled = None;
-        plan.scan = Scan::new(plan.scan.seed(), stream.partitions(), []);
+        plan.scan = Scan::new(plan.scan.seed(), stream.partitions(), 0..0);
         plan.continuous = Some(Continuous {
             name: stream.name().to_owned(),
             stream: stream.id(),

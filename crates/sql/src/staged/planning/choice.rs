@@ -129,7 +129,7 @@ pub(crate) fn is_needed(plan: &LogicalPlan, options: &Options) -> Result<bool> {
     let overloads_coordinator = may_overload_coordinator(&split, options)?;
     let regroups = split.regrouping.as_ref().is_some_and(|node| !node.group_expr.is_empty());
     let small = size_limits.rows_in_stages();
-    if !(overloads_coordinator || regroups) || split.path.rows_in(split.needed_blocks()?) <= small {
+    if !(overloads_coordinator || regroups) || split.path.rows_in(&split.needed_blocks()?) <= small {
         return Ok(false);
     }
     // With no aggregate to shrink them, all of those rows may reach the coordinator.
@@ -217,7 +217,10 @@ fn count_groups(
     then: impl Fn(&Page) -> Result<Page>,
 ) -> Result<u64> {
     let (grouping, blocks) = (Grouping::new(node, false)?, planning_sample.split.needed_blocks()?);
-    let seen_in = |place: usize| then(&page_of(&grouping, |sink| planning_sample.read(blocks[place], sink))?);
+    let seen_in = |place: usize| {
+        let block = blocks.iter().nth(place).expect("a planning sample has blocks");
+        then(&page_of(&grouping, |sink| planning_sample.read(block, sink))?)
+    };
     let (here, there) = (seen_in(blocks.len() / 4)?, seen_in(blocks.len() * 3 / 4)?);
     let again = here.hashes().iter().filter(|hash| there.hashes().binary_search(hash).is_ok()).count();
     // There can be no more groups than if no key recurred in any other block.

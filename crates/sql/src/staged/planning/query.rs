@@ -40,7 +40,7 @@ pub(crate) fn plan_stages(
         }
         // Sampling would retain a huge table's raw rows as shuffle data, which early answers are not worth. Without it,
         // a stage streams through them.
-        if !defers_mapping || paths.iter().map(|path| path.rows_in(path.needed_blocks())).sum::<u64>() <= MAX_ROWS {
+        if !defers_mapping || paths.iter().map(|path| path.rows_in(&path.needed_blocks())).sum::<u64>() <= MAX_ROWS {
             return Ok((physical, Some(path)));
         }
     }

@@ -106,7 +106,7 @@ impl Streams {
         let bytes = snapshot.encoded.clone().unwrap_or_else(|| [SNAPSHOT_MAGIC, &encode(snapshot)].concat().into());
         off_the_runtime(move || {
             parts.push(Arc::new(Table::from_bytes_in(&files, folder)?));
-            Table::join(&parts, Some(bytes))
+            Ok(Table::join(&parts, Some(bytes))?.numbered_in_series(partition_of))
         })
         .await
     }
@@ -280,6 +280,11 @@ impl Stream {
 
 pub(super) fn manifests_prefix(id: StreamId) -> String {
     format!("manifests/{id}/")
+}
+
+/// The partition that wrote a file, whose name starts with its number. [`FIRST_FILE`] has none, and no blocks.
+fn partition_of(file: &str) -> i64 {
+    file.split_once('-').and_then(|(partition, _)| partition.parse().ok()).unwrap_or(0)
 }
 
 fn is_file(part: &str) -> bool {

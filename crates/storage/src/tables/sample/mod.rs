@@ -239,7 +239,7 @@ impl Sample {
         let describe = |level| {
             let (start, end) = (start_of(level), start_of(level + 1));
             let rows = (start..end).map(|block| self.files.weight(block)).sum();
-            SampleLevel { blocks: first_block + start..first_block + end, rows, needed: Vec::new() }
+            SampleLevel { blocks: first_block + start..first_block + end, rows, needed: Default::default() }
         };
         (0..self.design().levels).map(describe).collect()
     }

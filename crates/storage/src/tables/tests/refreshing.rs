@@ -103,10 +103,10 @@ fn blocks_keep_their_numbers_as_a_window_of_files_rolls_on() {
     days[..3].iter().try_for_each(fs::remove_file).unwrap();
     write_day(&fixture, 20);
     let table = refreshed(&fixture, &table);
-    assert_eq!(table.first_number(), 3);
+    assert_eq!(table.numbering().number_of(0), 3);
 
     (1..6).for_each(|day| drop(write_day(&fixture, day)));
-    assert_eq!(refreshed(&fixture, &table).first_number(), -2);
+    assert_eq!(refreshed(&fixture, &table).numbering().number_of(0), -2);
 }
 
 fn added_again(previous: &Table, definition: &TableDefinition) -> Result<Table, Failure> {

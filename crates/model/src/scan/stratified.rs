@@ -13,9 +13,9 @@ use crate::mix;
 
 /// The order for one seed. Either direction costs `O(log len)`, and nothing is ever materialised.
 #[derive(Clone, Copy)]
-pub(crate) struct StratifiedOrder {
-    pub(crate) seed: u64,
-    pub(crate) len: u32,
+pub(super) struct StratifiedOrder {
+    pub(super) seed: u64,
+    pub(super) len: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -26,7 +26,7 @@ struct Stratum {
 
 impl StratifiedOrder {
     /// The position that is picked `rank`-th.
-    pub(crate) fn position(self, mut rank: u32) -> u32 {
+    pub(super) fn position(self, mut rank: u32) -> u32 {
         let mut stratum = Stratum { start: 0, len: self.len };
         while stratum.len > 1 {
             let halves = self.halves(stratum);
@@ -39,14 +39,14 @@ impl StratifiedOrder {
     }
 
     /// When `position` is picked.
-    pub(crate) fn rank(self, position: u32) -> u32 {
+    pub(super) fn rank(self, position: u32) -> u32 {
         self.rank_within(Stratum { start: 0, len: self.len }, (position + self.len - self.rotation()) % self.len)
     }
 
     /// How many of the first `picks` are wanted, given a way to count the wanted positions in any range.
     ///
     /// Only strata that are partly wanted are looked into, so a few long ranges cost `O(log len)` each.
-    pub(crate) fn wanted_among(self, picks: u32, wanted_in: &impl Fn(Range<u32>) -> u32) -> u32 {
+    pub(super) fn wanted_among(self, picks: u32, wanted_in: &impl Fn(Range<u32>) -> u32) -> u32 {
         let rotation = self.rotation();
         let rotated = |Stratum { start, len }| {
             let start = (start + rotation) % self.len;
