@@ -37,4 +37,5 @@ end, and which a merge of indexes does not reorder.
 ## What is left
 
 - A table that is added with other options, or dropped and added, is numbered afresh.
-- A block of a sample takes its lane from its position in its level. Dropping or merging a segment shifts the later ones.
+- A block of a sample takes its lane from its position in its level. Dropping or merging a segment shifts the later ones,
+  and a level that grows past a power of two gets more lanes.

@@ -18,7 +18,15 @@ BLOCK_ROWS = 500
 def cluster(firstlight, tmp_path_factory) -> Iterator[Cluster]:
     """Nodes with a cache of columns. Their timeouts are long, so that a busy machine moves no work among them."""
     folder = tmp_path_factory.mktemp("named")
-    with running_cluster(firstlight, folder, nodes=3, threads=2, memory="2GiB", timeout_scale=20) as cluster:
+    firstlight = firstlight.with_variables(FIRSTLIGHT_TIMEOUT_SCALE="20")
+    with running_cluster(firstlight, folder, nodes=3, threads=2, memory="2GiB") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def one_node(firstlight, tmp_path_factory) -> Iterator[Cluster]:
+    """A level of a sample that grows gets more lanes, which on a larger cluster may go to other nodes."""
+    with running_cluster(firstlight, tmp_path_factory.mktemp("alone"), nodes=1, threads=2, memory="2GiB") as cluster:
         yield cluster
 
 
@@ -80,8 +88,8 @@ def test_only_new_blocks_are_decoded_as_files_come_and_go(cluster, tmp_path):
     check(removed="", e=7)
 
 
-def test_a_sample_keeps_its_cached_blocks_and_masks_when_it_is_extended(cluster, tmp_path):
-    folder = Folder(tmp_path)
+def test_a_sample_keeps_its_cached_blocks_and_masks_when_it_is_extended(one_node, tmp_path):
+    cluster, folder = one_node, Folder(tmp_path)
     for name in "cegikmoq":
         folder.write(name, blocks=7)
 
