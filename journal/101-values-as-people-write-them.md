@@ -18,6 +18,11 @@ that are left give it one meaning. If none is left, the column is mixed, and eac
 | Nested JSON | `arrow-json`; recursion in our column builder | Ours, which can roll back one bad record, and gives leaves the same rules as columns. Each level parses its text again, which the limit of eight levels bounds. |
 | `,,,` | A record, as in DuckDB; left out | Left out, with a warning and `--keep-empty-rows`. I judged padding by spreadsheets far more common than rows of only NULLs, and did not measure that. |
 
+**Variants.** One CSV sample was rewritten in 79 ways, as people and spreadsheets save files. Before, 37 gave the expected result and 16
+another with no warning; after, 48 and 4. Three of those four only add or reorder columns, and the last is serial dates. That run showed `1.200` read
+as 1.2 beside a column of `9,5`, so a column that shows no mark now takes the others'. My first version of that let it override a *mixed* column,
+which turned an old 1.2 into 1200; the test of new files caught it.
+
 **Stored tables.** An index of format 4 has no `Style`. It decodes as it did and keeps its sample's digests, for jobs that pinned it, and is
 marked outdated, so its files are inspected again before the next answer. `predates_csv_options` stays for the same reason: `is_outdated`
 now has other causes, and so no longer says which digest a sample has.

@@ -179,6 +179,11 @@ def test_nested_json_has_lists_and_structs_in_the_table_and_its_sample(cluster, 
     assert list(row.values()) == [120_000, 60_000, "2027-02-01", 150_000, 420_000, "[1]", "{}"]
 
 
+def test_a_member_is_named_in_any_case(tmp_path):
+    table = folder_of(tmp_path, {"a.jsonl": '{"shipTo":{"Geo":{"postCode":"LS1"}},"boxes":[{"netKg":2}]}'})
+    assert_right(table, "SELECT shipTo.geo.postCode, sum(t.boxes[1].netKg) FROM t GROUP BY 1", [("LS1", 2)])
+
+
 def test_json_that_is_nested_very_deeply_is_text_from_there_on(tmp_path):
     table = folder_of(tmp_path, {"a.jsonl": '{"x":' + "[" * 5000 + "]" * 5000 + "}"})
     assert_right(table, f"SELECT length(x{'[1]' * 8}) FROM t", [(2 * (5000 - 8),)])

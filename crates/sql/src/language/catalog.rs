@@ -15,7 +15,7 @@ use firstlight_storage::tables::Table;
 
 use super::{
     aggregates, arithmetic, common_type, early_types, formats, generators, group_by_all, instants, long_decimals,
-    match_count, numeric, plan_limits, times, unknown_names, untyped_text,
+    match_count, members, numeric, plan_limits, times, unknown_names, untyped_text,
 };
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable};
@@ -65,6 +65,7 @@ impl Functions {
             Arc::new(instants::Instants),
             Arc::new(untyped_text::StandIns),
             Arc::new(unknown_names::Locator),
+            Arc::new(members::Members),
         ];
         let planners = [ours, SessionStateDefaults::default_expr_planners()].concat();
         Functions {

@@ -46,6 +46,7 @@ mod long_decimals;
 mod lookalikes;
 mod macros;
 mod match_count;
+mod members;
 mod nanoseconds;
 mod narrowing;
 mod nested;

@@ -208,11 +208,13 @@ impl Evidence {
         }
     }
 
-    /// The column's notation: what its values and its `earlier` notation leave open, narrowed by what is `given`.
-    pub fn notation(&self, earlier: Notation, given: Notation) -> Notation {
+    /// The column's notation: what its values and its `earlier` notation leave open, narrowed by what is `given`. Only if
+    /// both decimal marks are still open does it take the table's `usual_mark`.
+    pub fn notation(&self, earlier: Notation, given: Notation, usual_mark: Conventions) -> Notation {
         let mut shown = self.shown_notation();
         shown &= earlier;
         let numbers = match shown.numbers.narrowed_by(given.numbers) {
+            open if open.has_both_decimal_marks() && usual_mark != Conventions::ANY => usual_mark,
             open if self.has_point && open.has_both_decimal_marks() => Conventions::DECIMAL_POINT,
             numbers => numbers,
         };

@@ -83,15 +83,16 @@ fn infer_columns(
         names.for_each(|name| *name = inferred.spelling(name).to_owned());
     }
     let (columns, earlier) = (inferred.unified(), earlier_notations(listing));
-    let usual = Notation { numbers: usual_decimal_mark(&columns, files, given), ..given };
+    let usual_mark = usual_decimal_mark(&columns, files, given);
     let (mut fields, mut notations) = (Vec::new(), HashMap::new());
     for (name, evidence) in columns {
-        let mut notation = evidence.notation(earlier.get(&folded(&name)).copied().unwrap_or_default(), usual);
+        let mut notation =
+            evidence.notation(earlier.get(&folded(&name)).copied().unwrap_or_default(), given, usual_mark);
         if files[0].dialect.csv.is_none() {
             notation.numbers = Conventions::SQL_NUMBERS;
         }
         let field = Field::new(&name, evidence.data_type(notation, given), true);
-        let is_mark_open = field.data_type().is_numeric() && usual.numbers != notation.numbers;
+        let is_mark_open = field.data_type().is_numeric() && usual_mark != notation.numbers;
         assumptions.extend(assumption_about(&name, &evidence, is_mark_open.then_some(notation.numbers), files));
         notations.insert(name, if field.data_type().is_string() { Notation::default() } else { notation });
         fields.push(field);
