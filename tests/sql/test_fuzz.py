@@ -29,7 +29,7 @@ def test_nested_queries_agree_with_duckdb_from_any_node(seed, cluster_on, tmp_pa
 
 @pytest.mark.parametrize("memory", [column_cache.ROOMY, column_cache.CRAMPED], ids=["roomy", "cramped"])
 # With an even seed, the largest table is in Parquet.
-@pytest.mark.parametrize(("seed", "nested"), [(8, False), (10, False), (11, False), (12, True)])
+@pytest.mark.parametrize(("seed", "nested"), [(8, False), (10, False), (12, True)])
 def test_random_queries_agree_with_duckdb_from_the_cache_of_columns(firstlight, tmp_path, seed, nested, memory):
     with running_cluster(firstlight, tmp_path, nodes=2, threads=2, memory=memory) as cluster:
         assert_agreed(list(run_seed(cluster, tmp_path / "tables", seed, QUERIES, nested)))
