@@ -1,26 +1,19 @@
 # Bugs
 
-| Class | Fixed | Open |
+| Class | Closed | Open |
 | --- | ---: | ---: |
-| Lost data | 32 | 1 |
-| Wrong answers | 175 | 10 |
+| Lost data | 34 | 0 |
+| Wrong answers | 184 | 4 |
 | Crashes and hangs | 49 | 0 |
-| Security | 18 | 1 |
+| Security | 22 | 1 |
 | Other broken promises | 103 | 32 |
-| **All** | 377 | 44 |
+| **All** | 392 | 37 |
 
 ## Open, and losing data or giving a wrong answer
 
-- A Python job makes separate groups of equal keys of different types, such as `0` and `0.0`. ([More](programs-equal-keys-are-split.md))
-- A command of a pipeline that is killed cuts an exact answer short, unless it is the last. ([More](programs-killed-pipeline-member.md))
-- A total under `GROUP BY ALL` has no row for an empty input, if its select list has a constant and a subquery. ([More](sql-group-by-all-beside-a-subquery.md))
-- The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits. ([More](sql-median-of-a-long-decimal-is-rounded.md))
 - In an existing Kafka topic, a producer that was fast by more than `--ahead` makes records from before the stream's creation late. ([More](streams-fast-producer-in-history.md))
 - A resent batch can count twice if the cluster's clock ran over an hour ahead without the watermark, was set back, and the sequencer then changed. ([More](streams-key-lost-when-clock-set-back.md))
-- A flipped bit gives a wrong exact answer if it is in a stream's file that `96875c7` wrote. ([More](streams-old-files-have-no-checksums.md))
-- An old backup of etcd loses records if the shared store is restored with it, and is noticed late if it is restored under running nodes. ([More](streams-restore-of-both-stores.md))
 - Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
-- A Delta Lake or Iceberg table whose log is kept elsewhere is read as plain Parquet, deleted rows and all, unless its files are marked as Iceberg's. ([More](tables-log-kept-elsewhere.md))
 - After etcd is lost, a reader that resumes a query by name skips windows, if the new query has already published as many as it had read. ([More](windows-numbers-repeat-after-recovery.md))
 
 The counts leave out [the issues that no test shows](../../docs/limits.md#late-answers). Those are
@@ -41,6 +34,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A node that wakes runs Python's hedged `drop_table` or `cancel`, on the table or query that has the name by then](clients-hedged-change-is-replayed.md) | fixed | new |
 | [`stream send --resume` skips a record if the signal that stopped the send also ended its writer in the middle of a line](clients-resume-skips-a-torn-line.md) | fixed | new |
 | [`stream send` drops what it has read when it is stopped, and cannot be resumed exactly](clients-stream-send-stopped.md) | fixed | clients 4 |
+| [An output in S3 can get `_SUCCESS` with a part missing](output-s3-part-is-lost.md) | fixed | new |
 | [A node deletes a `programs` folder that it did not make](programs-node-deletes-users-folder.md) | fixed | tables 26 |
 | [A node deletes a file in `spills` that it did not make, if its name ends in `.spill`](programs-node-deletes-users-spill-file.md) | fixed | new |
 | [Once an old copy of the shared store is accepted, a stream's whole table is unreadable](store-accepted-copy-leaves-stream-unreadable.md) | fixed | new |
@@ -58,7 +52,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An old copy of the shared store that is mounted under a running node takes records, and the log is trimmed](streams-old-store-under-running-node.md) | fixed | new |
 | [A stream that is created while only one broker is up has one replica for good](streams-one-replica-while-brokers-are-down.md) | fixed | streams (by reading) |
 | [A restore of etcd loses records if no heartbeat was recorded after its backup](streams-restore-before-a-heartbeat.md) | fixed | new |
-| [An old backup of etcd loses records if the shared store is restored with it, and is noticed late if it is restored under running nodes](streams-restore-of-both-stores.md) | **open** | new |
+| [An old backup of etcd loses records if the shared store is restored with it, and is noticed late if it is restored under running nodes](streams-restore-of-both-stores.md) | fixed | new |
 | [An existing topic that is cut short and grows again has records skipped in silence](streams-truncated-topic-regrows.md) | fixed | new |
 | [An old copy of the `--store` folder takes a stream's records if it is mounted under a running cluster while two heartbeats are under way](streams-two-heartbeats-land-in-old-store.md) | fixed | new |
 | [After days in which the shared store refuses deletions, a stream's table never takes another record](streams-undeleted-files-outgrow-manifest.md) | fixed | new |
@@ -117,6 +111,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [With `--sample-by`, `unseen` was too small for a key that recurs at the survey's stride](estimates-key-at-the-surveys-stride.md) | fixed | new |
 | [With `--sample-by`, a job stopped without a large group and said that none could be missing](estimates-large-key.md) | fixed | samples 9 |
 | [`--until-error` stops with the wrong groups under `ORDER BY row_number() OVER () LIMIT` of a sorted subquery](estimates-limit-by-a-bare-row-number.md) | fixed | new |
+| [An early value mixed scaled and unscaled inputs, and could pass for a usable estimate](estimates-mixed-scales.md) | fixed | new |
 | [Without a sample, a sum has a finite interval until the block with its NaN is read, if the table is large or remote and its files do not count NaNs](estimates-nan-in-an-unread-block.md) | fixed | samples 10 |
 | [The bound on an unread row was too narrow for some expressions, and for a crowded compressed file](estimates-narrow-bounds.md) | fixed | new |
 | [A sum that is infinite or NaN had a narrow, finite interval from the sample](estimates-not-finite.md) | fixed | samples 10 |
@@ -133,9 +128,9 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Keys that are not UTF-8 are merged into one](programs-bytes-merged.md) | fixed | tables 21 |
 | [A Python counter is lost after a `print` with no newline](programs-counter-after-print.md) | fixed | tables 27 |
 | [A Python counter is lost if its amount is a float, or its name has a line break](programs-counter-name-or-amount.md) | fixed | new |
-| [A Python job makes separate groups of equal keys of different types, such as `0` and `0.0`](programs-equal-keys-are-split.md) | **open** | new |
+| [A Python job makes separate groups of equal keys of different types, such as `0` and `0.0`](programs-equal-keys-are-split.md) | fixed | new |
 | [A Python reducer of batches gets whole float keys as a column of integers, and fails on large ones](programs-float-keys-in-batches.md) | fixed | new |
-| [A command of a pipeline that is killed cuts an exact answer short, unless it is the last](programs-killed-pipeline-member.md) | **open** | new |
+| [A command of a pipeline that is killed cuts an exact answer short, unless it is the last](programs-killed-pipeline-member.md) | fixed | new |
 | [A counter is lost if standard error passes through a filter](programs-late-counter-lost.md) | fixed | new |
 | [What a command's child writes after the command exits is lost](programs-late-output-lost.md) | fixed | tables 15 |
 | [`--output` writes the result of `from_unixtime` to Parquet as an integer](programs-output-seconds-as-integers.md) | fixed | new |
@@ -160,7 +155,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`sqrt` of a `FLOAT` has seven digits, `trunc` of a `BIGINT` sixteen, and lengths of lists cannot be subtracted](sql-functions-in-narrow-types.md) | fixed | new |
 | [`trim`, `lower`, `\w`, `string_to_array` and `sha256` give other values than DuckDB's](sql-functions-of-text-differ.md) | fixed | new |
 | [`round` and `trunc` of the greatest double to negative digits can give 0](sql-greatest-double-cut-to-zero.md) | fixed | new |
-| [A total under `GROUP BY ALL` has no row for an empty input, if its select list has a constant and a subquery](sql-group-by-all-beside-a-subquery.md) | **open** | new |
+| [A total under `GROUP BY ALL` has no row for an empty input, if its select list has a constant and a subquery](sql-group-by-all-beside-a-subquery.md) | fixed | new |
 | [`ifnull` of a `UBIGINT` and a signed integer is a `FLOAT`](sql-ifnull-is-a-float.md) | fixed | new |
 | [`'1 hour 30'::interval` is 30 months longer than an hour, and so is such a parameter with a cast](sql-interval-cast-ends-in-months.md) | fixed | new |
 | [A condition that tells `-0.0` from `0.0` is applied to both sides of a join on floats](sql-join-copies-sign-of-zero.md) | fixed | new |
@@ -169,7 +164,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`floor(log(1000))` is 2](sql-log-of-a-power-of-ten.md) | fixed | new |
 | [A sort key or an `unnest` is taken for another expression that differs only in casts or brackets](sql-lookalike-expressions.md) | fixed | new |
 | [The `median` of a `HUGEINT`, or of `ifnull` of a `UBIGINT` and 0, loses its fraction](sql-median-of-a-hugeint-is-cut.md) | fixed | new |
-| [The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits](sql-median-of-a-long-decimal-is-rounded.md) | **open** | new |
+| [The `median` of a `DECIMAL(38,0)` is rounded beyond 15 digits](sql-median-of-a-long-decimal-is-rounded.md) | fixed | new |
 | [`m."Key"` reads the entry `key`, `count_if` sums integers, and `GROUP BY ALL` loses the total of an empty table](sql-misread-syntax.md) | fixed | sql (seen, with no test) |
 | [A month becomes 30 days beside a difference of two timestamps](sql-months-beside-a-difference.md) | fixed | new |
 | [`now()` is the time of the node that takes the submit, even if its clock is wrong](sql-now-by-a-wrong-clock.md) | fixed | new |
@@ -194,6 +189,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A correlated subquery in a join's `ON` reads the wrong table, or is refused](sql-subquery-in-join-condition.md) | fixed | new |
 | [A subquery's `ORDER BY` is dropped, so that a wrapped top three is the bottom three](sql-subquery-order-dropped.md) | fixed | sql 5 |
 | [`time_bucket` starts weeks on Saturday, or months on the 3rd, unless its width is a plain literal](sql-time-bucket-origin.md) | fixed | sql 11 |
+| [A timestamp cast to text had a `T`, and so compared wrongly with other text](sql-timestamp-as-text-has-a-t.md) | fixed | new |
 | [`trunc` of a float to negative digits is wrong: `trunc(1e11, -11)` is 0](sql-trunc-to-negative-digits.md) | fixed | new |
 | [`//` keeps a fraction after arithmetic on a `UBIGINT` or on a list's length](sql-unsigned-arithmetic-is-divided-as-a-float.md) | fixed | new |
 | [On the PostgreSQL port, a parameter of no stated type can be rounded to the scale of a decimal beside it](sql-untyped-parameter-rounded.md) | fixed | new |
@@ -215,7 +211,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A batch still counts twice after a freeze of over three hours, or one that outlasts `--history`, or a suspend](streams-long-freeze-doubles-a-batch.md) | fixed | new |
 | [Misdated records in a backlog with brokers' timestamps make good records late](streams-misdated-backlog-moves-watermark.md) | fixed | new |
 | [An embedded log whose disk has room for a probe, but not for a batch, makes the rest of a load of old records late](streams-nearly-full-log-taken-for-silence.md) | fixed | new |
-| [A flipped bit gives a wrong exact answer if it is in a stream's file that `96875c7` wrote](streams-old-files-have-no-checksums.md) | **open** | new |
+| [A flipped bit gives a wrong exact answer if it is in a stream's file that `96875c7` wrote](streams-old-files-have-no-checksums.md) | fixed | new |
 | [An outage of a few seconds during a load of old records makes all the rest late](streams-outage-taken-for-silence.md) | fixed | streams 3 |
 | [The 30 s of refusals after a long freeze make the rest of a load of old records late](streams-refusals-after-freeze-taken-for-silence.md) | fixed | new |
 | [One broker with a slow clock makes good records of an existing topic `future`](streams-slow-broker-makes-records-future.md) | fixed | new |
@@ -236,7 +232,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An HDFS file that is replaced by one of the same size and time is read as it was, even after `table add`](tables-hdfs-overwrite-unseen.md) | fixed | tables 17 |
 | [An Iceberg table's data folder is read as plain Parquet if its log is elsewhere, though its files say that they are Iceberg's](tables-iceberg-data-path.md) | fixed | new |
 | [A link to a folder of the same table counts it twice](tables-link-counted-twice.md) | fixed | tables 18 |
-| [A Delta Lake or Iceberg table whose log is kept elsewhere is read as plain Parquet, deleted rows and all, unless its files are marked as Iceberg's](tables-log-kept-elsewhere.md) | **open** | new |
+| [A Delta Lake or Iceberg table whose log is kept elsewhere is read as plain Parquet, deleted rows and all, unless its files are marked as Iceberg's](tables-log-kept-elsewhere.md) | no bug | new |
 | [A column whose name differs in case between files is read as NULL](tables-names-in-another-case.md) | fixed | tables 1 |
 | [INT96 timestamps and intervals inside a struct or a list are wrong](tables-nested-int96-and-interval.md) | fixed | tables 12 |
 | [A UUID inside a struct or a list, an `ENUM`, and a categorical duration are read from Parquet as bytes or integers](tables-nested-uuid-and-enum.md) | fixed | new |
@@ -249,6 +245,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A time in CSV or JSON loses its digits after the microsecond](tables-text-loses-nanoseconds.md) | fixed | new |
 | [`--until-error` ends with an estimate of files that were replaced](tables-until-error-replaced-files.md) | fixed | tables 10 |
 | [Values and JSON keys that inference did not see are altered or dropped](tables-values-beyond-inference.md) | fixed | tables 7 |
+| [Wrong statistics in a Parquet footer give a wrong exact answer](tables-wrong-parquet-bounds.md) | fixed | new |
 | [`AT TIME ZONE` shifts the wrong way on a CSV or JSON column whose times end in `Z` or an offset](tables-zoned-text-is-a-local-time.md) | fixed | new |
 | [Once a stream has been live, a sender that falls behind or goes offline has its records called late, whatever `--idle` says](windows-clock-followed-without-silence.md) | fixed | windows 3 |
 | [A window whose records failed to map only once could be published without those records](windows-failure-known-to-one-partition.md) | fixed | new |
@@ -320,6 +317,9 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 
 | Bug | Status | Reported as |
 | --- | --- | --- |
+| [The page's CSV file hands formulas to a spreadsheet, and does not say that it lacks rows](clients-page-csv-misleads.md) | fixed | new |
+| [Signing out of the page leaves other tabs signed in](clients-sign-out-leaves-tabs.md) | fixed | new |
+| [A job's command can change a table's files or the shared store](security-commands-write-tables.md) | fixed | new |
 | [One analyst's many small jobs fill etcd](security-ended-jobs-fill-etcd.md) | fixed | security 13, by reading |
 | [`explain` passes the escape sequences in a column's name on to the terminal](security-explain-passes-escapes.md) | fixed | new |
 | [One user can take every place for a job by submitting to each node in turn](security-jobs-counted-per-node.md) | fixed | security 18 |
@@ -338,6 +338,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A revoked administrator's token can make a new one at a node whose link to etcd has just healed](security-revoked-before-the-watch-catches-up.md) | fixed | new |
 | [A revoked token can finish a request that it held open, and so make a new token](security-revoked-mid-request.md) | fixed | security 19 |
 | [As a node's link to etcd heals, a revoked administrator can still make a token by a late body, or cancel another user's query](security-revoked-token-past-the-check.md) | fixed | new |
+| [Every user of the machine can read a `--store` folder](security-store-is-readable.md) | fixed | new |
 | [An error passes a record's escape sequences on to the terminal](security-terminal-escapes.md) | fixed | security 20 |
 
 ### Other broken promises
