@@ -129,3 +129,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_basis.py::test_the_postgres_notice_names_undecided_groups` no longer asks for a distinct count, nor demands the notice that it "is not an estimate": [that port now returns no value so far](estimates-mixed-scales.md). Second reader, by reading and running: stricter. Its other assertion is unchanged, and `test_the_postgres_port_returns_no_value_so_far` demands the exact values instead.
 - `tests/sql/test_values.py` and `tests/sql/test_subqueries.py`: the tests of [long decimals](sql-median-of-a-long-decimal-is-rounded.md) and [`GROUP BY ALL`](sql-group-by-all-beside-a-subquery.md) lose their marks and gain cases, and that of set operations no longer replaces a `T` before it compares. The fuzzer's grammar gains two forms. Second reader, by reading and running: stricter; every old case is still there.
 - `crates/sql/src/tests/unknowns.rs::whatever_is_not_scaled_up_is_marked_as_so_far` demanded that `count(*) / approx_distinct(id)` be shown as a value so far, but [it mixes scales](estimates-mixed-scales.md). `mixed.rs` now demands that it is withheld, and a ratio of two values so far takes its place. It awaits a second reader.
+- `tests/external/test_topic_history.py::test_a_fast_producer_makes_no_record_of_a_topics_history_late`, the case `old` of `tests/faults/test_stream_clocks.py::test_a_batch_counts_once_if_its_node_restarts_after_the_clusters_clock_was_set_back`, and the case `3` of `tests/faults/test_stream_recovery.py::test_a_reader_that_resumes_by_name_skips_no_window_of_a_recovered_stream` only lose their marks. `tests/streams/test_streams.py::test_a_log_that_has_lost_what_was_not_read_stops_the_stream` also demands [the warning on both tables](streams-halted-table-looks-whole.md). Second reader, by reading and running them: stricter; no limit, timing or workload changed.
+- `tests/faults/test_handover.py::test_a_bit_that_flips_after_the_upgrade_in_a_file_that_96875c7_wrote_is_never_shown` replaces a test that flipped the same bit before the upgrade. Second reader, by reading and running it: the old test was wrong, since [nothing stored can show that damage](streams-old-files-have-no-checksums.md). The new one is stricter about later damage. It demands an error that names the file, where any error or the right sum passed; then every row once the bit is back; and all that after a kill during the migration too.
+- `tests/faults/test_restores.py::test_a_restore_of_etcd_together_with_the_shared_store_loses_no_record` loses its mark, and its setup moves to a function. `crates/storage/src/tables/seal.rs::no_flipped_bit_gives_another_value_or_other_statistics` shares its loop with a new test. A test of `crates/node/src/cluster/rollback.rs` names the encoding without a header, which it always wrote. `tests/support/cluster.py` no longer asks whether the build has `--sample`. Second reader, by reading, and running the first: as strict; the steps and assertions are the same.
+- `crates/protocol/src/coordinator/failures.rs::an_outage_of_a_store_is_retried_for_as_long_as_it_lasts_and_a_full_store_is_not` is given typed failures, and no longer two messages to classify. Second reader, by reading and running it: as strict about retries. The classification of both cases has moved to the tests of `crates/storage/src/objects/refusal.rs`.

@@ -1,6 +1,6 @@
 # In an existing Kafka topic, a producer that was fast by more than `--ahead` makes records from before the stream's creation late
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** not recorded
@@ -22,6 +22,7 @@ and 300 groups in each:
 | A week, 3 million records | first after 1.2 s, and 3,319 of 10,080 within 102 s | no window and no error within seven minutes |
 
 A week is Kafka's default retention, so that fix stalls an ordinary query whose producers' clocks are all right, and it was undone. Why
-the query stalls was not found. The fix can be taken once a query copes with that many open windows. Another, not built, is to read the
-history's timestamps once beforehand, and hold the watermark to the least that is still to come. Until then, give the stream an
-`--ahead` that covers the fastest producer. The late records are counted, and are in the stream's table.
+the query stalls was not found. The fix can be taken once a query copes with that many open windows.
+
+**Fix.** The sequencer now reads the history's timestamps first, and holds the watermark to the least that is still to come.
+[The design, and its cost](../107-what-a-stream-must-remember.md).

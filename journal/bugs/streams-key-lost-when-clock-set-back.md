@@ -1,6 +1,6 @@
 # A resent batch can count twice if the cluster's clock ran over an hour ahead without the watermark, was set back, and the sequencer then changed
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 2
 - **Reported as:** new
 - **Found by:** the tester who attacked [that fix](clients-resumed-after-clock-set-back.md)
@@ -16,7 +16,7 @@ the same clock, so the batch seems young.
 **Tried.** The bound is now lowered only to the clock itself, and not to 65 minutes before it. That mends the case above. It also
 holds after a takeover, if the stored watermark or heartbeat is still ahead, as the watermark of a live stream is.
 
-The bound is not stored. So a successor does not search if the watermark never went ahead, as in a load of old records, and the
+The bound was not stored. So a successor did not search if the watermark never went ahead, as in a load of old records, and the
 heartbeat has since been replaced. The case `old` shows that. Taking the bound from the clocks of the remembered decisions was
 considered and not built: a successor could then leave out a batch whose sender has been told that it counts.
 
@@ -28,3 +28,7 @@ may fall behind and answer 503.
 With about 20 minutes of decisions in each of four partitions, on two cores, the stream then kept up with 200 batches a second. Of 600 a second it took
 about 265, with replies of up to 4.4 s and exact counts, where the build before took them all. Each new key reads every page, and only 256 are
 cached, so a full hour of decisions should be slower still.
+
+**Fix.** The bound is stored in the head, by the same write as the decision that expires the keys. A successor therefore searches exactly
+when its predecessor would have. A sequencer withholds its verdict by that same bound, so no sender is told that a batch counts which a
+successor could leave out. The watermark no longer raises the bound at a takeover.

@@ -10,9 +10,10 @@ import json
 import math
 import re
 import time
+import warnings
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from decimal import Decimal
 from functools import cache
 from typing import Any, NamedTuple, Protocol, runtime_checkable
@@ -28,6 +29,8 @@ BATCH_LINES_MAX = 100_000
 
 #: A stream remembers a key for an hour. The rest is room for the last try, and for clocks that differ.
 KEY_LIFETIME_S = 50 * 60
+
+UNKNOWN_KEYS_MAX = 20
 
 #: From here on, a float no longer tells one integer from the next.
 EXACT_FLOAT_MAX = 2.0**53
@@ -55,6 +58,8 @@ class Sent:
 
     accepted: int
     rejected: list[Rejection]
+    #: Up to 20 of the records' keys that are not among the stream's columns. They are kept in `_unknown_keys`.
+    unknown_keys: list[str] = field(default_factory=list)
 
 
 class _Progress(NamedTuple):
@@ -74,6 +79,7 @@ class _Sender:
         self._key = resumed[1] if resumed else key
         self.progress = _Progress(*map(int, resumed.groups()[1:])) if resumed else _Progress()
         self.rejected: list[Rejection] = []
+        self.unknown_keys: list[str] = []
         self._has_expired = False
 
     def store(self, number: int, first: int, lines: list[bytes], is_whole: bool = True) -> None:
@@ -107,6 +113,7 @@ class _Sender:
             self._has_expired = True
             raise
         self.rejected += [Rejection(stored + each["line"] - 1, each["why"]) for each in reply["rejected"]]
+        self.unknown_keys = sorted({*self.unknown_keys, *reply.get("unknown_keys", [])})[:UNKNOWN_KEYS_MAX]
         self.progress = _Progress(stored + len(lines), accepted + reply["accepted"])
 
     @property
@@ -141,7 +148,10 @@ def send(nodes: Nodes, stream: str, records: Iterable[Record] | Frame, key: str)
             first += len(lines)
         if first < sender.progress.stored or sender.progress.in_flight:
             raise FirstlightError("these are fewer records than the call that gave this key had already sent")
-        return Sent(sender.progress.accepted, sender.rejected)
+        sent = Sent(sender.progress.accepted, sender.rejected, sender.unknown_keys)
+        for warning in _warnings_of(sent):
+            warnings.warn(f"{stream}: {warning}", stacklevel=3)
+        return sent
     except BaseException as error:
         if any(sender.progress):
             if isinstance(error, FirstlightError):
@@ -151,6 +161,16 @@ def send(nodes: Nodes, stream: str, records: Iterable[Record] | Frame, key: str)
         with suppress(AttributeError):
             error.resume_key = sender.resume_key  # type: ignore[attr-defined]
         raise
+
+
+def _warnings_of(sent: Sent) -> Iterator[str]:
+    if sent.unknown_keys:
+        yield (
+            f"records have keys that are not among its columns: {', '.join(map(repr, sent.unknown_keys))}. "
+            "They are kept in the column _unknown_keys, which SELECT * leaves out"
+        )
+    if sent.rejected and not sent.accepted:
+        yield f"every record was rejected, the first because {sent.rejected[0].why}"
 
 
 def _each_of(records: Iterable[Record] | Frame) -> Iterable[Record]:

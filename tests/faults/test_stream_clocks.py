@@ -15,7 +15,6 @@ import pytest
 from faults.chaos.rigs import FAKETIME
 from support import streams
 from support.api import Api, RefusedError
-from support.bugs import known_bug
 from support.kafka import running_kafka
 from support.live_stream import (
     eventually,
@@ -203,11 +202,9 @@ def test_a_send_that_is_resumed_after_the_clusters_clock_was_set_back_counts_onc
         assert answer(api, "SELECT id FROM scans ORDER BY id") == [{"id": number} for number in range(5)]
 
 
-@pytest.mark.parametrize(
-    "is_live", [True, pytest.param(False, marks=known_bug("streams-key-lost-when-clock-set-back"))], ids=["live", "old"]
-)
+@pytest.mark.parametrize("is_live", [True, False], ids=["live", "old"])
 def test_a_batch_counts_once_if_its_node_restarts_after_the_clusters_clock_was_set_back(tmp_path, is_live):
-    """Only live records take the watermark ahead with the clock, and so show the next sequencer where that has been."""
+    """Only live records take the watermark ahead with the clock, so that cannot show where the clock has been."""
     variables, set_offset = settable_clock(tmp_path / "clock")
     with Nodes(tmp_path) as nodes:
         api = nodes.start("a", variables)

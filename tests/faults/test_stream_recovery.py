@@ -12,7 +12,6 @@ import pytest
 from support import streams
 from support.api import RefusedError
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.etcd import Etcd, running_etcd
 from support.kafka import running_kafka
@@ -152,7 +151,7 @@ def test_a_large_stream_is_recovered_with_the_files_that_its_indexes_name(tmp_pa
     shutil.rmtree(tmp_path)
 
 
-@pytest.mark.parametrize("new_windows", [0, pytest.param(3, marks=known_bug("windows-numbers-repeat-after-recovery"))])
+@pytest.mark.parametrize("new_windows", [0, 3])
 def test_a_reader_that_resumes_by_name_skips_no_window_of_a_recovered_stream(tmp_path, new_windows):
     """A reader has had two windows of `busy` when the metadata is lost. It resumes once the new one has had some."""
     with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
@@ -173,3 +172,26 @@ def test_a_reader_that_resumes_by_name_skips_no_window_of_a_recovered_stream(tmp
             cluster.api.open("GET", "/v1/jobs/busy/events?after=2"),
         ):
             pass
+
+
+def test_window_numbers_skip_at_each_recovery_and_at_no_other_time(tmp_path):
+    with running_cluster(Firstlight(), tmp_path, nodes=1, **SMALL) as cluster:
+
+        def numbers_of_a_new_job() -> list[int]:
+            job = cluster.api.submit(PER_SECOND, name="Busy", since="start")
+            published, _ = windows(cluster.api, job, 600, seconds=120)
+            cluster.api.cancel(job)
+            return [window["seq"] for window in published]
+
+        create(cluster.api, "1s", partitions=1, idle="1s")
+        deliver(cluster.api, [scan(second, 1e9 + second) for second in range(600)], "all")
+        assert numbers_of_a_new_job() == list(range(1, 601))
+        kill(cluster.nodes[0].pid)
+        cluster.up()
+        assert numbers_of_a_new_job() == list(range(601, 1201))
+        for first in (2001, 4001):
+            cluster.down()
+            folder = start_anew(cluster)
+            for start in (first, first + 600):
+                cluster.run("stream", "recover", "scans", folder.name)
+                assert numbers_of_a_new_job() == list(range(start, start + 600))

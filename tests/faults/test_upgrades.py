@@ -11,12 +11,13 @@ from pathlib import Path
 
 import pytest
 
-from faults.stopped_cluster import FIRST_S, LOGGED, ROWS, TOTALS, send, unpacked
+from faults.stopped_cluster import FIRST_S, LOGGED, ROWS, TOTALS, TUMBLE, send, unpacked
 from support.api import Api, RefusedError
 from support.etcd import running_etcd
 from support.machines import Nodes
 from support.processes import wait_until
-from support.scans import answer, tabled, windows
+from support.scans import answer, deliver, tabled, windows
+from support.streams import scan
 
 COMMITS = ["0d75ffb4"]
 
@@ -109,6 +110,21 @@ def test_a_stopped_cluster_opens_whole(tmp_path, commit, is_killed):
             check(api, told)
         log = (tmp_path / "a.log").read_text()
         assert not [line for line in log.splitlines() if "cannot decode" in line or "damaged" in line]
+
+
+def test_a_stream_whose_files_and_log_lack_the_column_of_unknown_keys_gains_it(tmp_path):
+    with unpacked("0d75ffb4", tmp_path) as (nodes, _):
+        api, later = nodes.start("a"), range(LOGGED, 130)
+        for number in later:
+            deliver(api, [scan(number, FIRST_S + number) | {"bay": number}], str(number))
+        wait_until(lambda: tabled(api) == later.stop + 1, "the records are in the table")
+        found = answer(api, "SELECT _unknown_keys AS kept FROM scans ORDER BY id")
+        assert [row["kept"] for row in found] == [None] * LOGGED + [f'{{"bay":{number}}}' for number in later]
+        assert answer(api, "SELECT count(*) AS n FROM scans WHERE _unknown_keys IS NULL") == [{"n": LOGGED}]
+
+        job = api.submit(f"SELECT count(_unknown_keys) AS n FROM {TUMBLE}", since="start")
+        published, error = windows(api, job, 10, 120)
+        assert (error, [window["rows"][0]["n"] for window in published]) == (None, [0] * 8 + [5, 10])
 
 
 @pytest.mark.parametrize("stored", [[3], [100, 100]], ids=["older", "later"])

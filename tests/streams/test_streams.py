@@ -14,6 +14,7 @@ from faults.chaos.rigs import FAKETIME
 from support import streams
 from support.api import Api, RefusedError
 from support.cluster import STORES, Cluster, running_cluster
+from support.events import final
 from support.processes import freeze, kill, wait_until
 from support.streams import (
     Sent,
@@ -183,3 +184,7 @@ def test_a_log_that_has_lost_what_was_not_read_stops_the_stream(firstlight, tmp_
         assert "lost offset 0" in wait_until(lambda: status(cluster, "scans")["warnings"], "it has stopped")[0]
         with pytest.raises(RefusedError, match="lost offset 0"):
             post(cluster.api, "scans", [scan(0, time.time())])
+        for table in ("scans", "scans_rejected"):
+            (warning,) = final(cluster.sql(f"SELECT count(*) FROM {table}"))["warnings"]
+            assert "may be incomplete" in warning
+            assert "lost offset 0" in warning

@@ -18,6 +18,7 @@ from support.live_stream import (
 )
 from support.machines import away
 from support.processes import wait_until
+from support.streams import watermark_s
 
 
 @pytest.mark.parametrize("offline", [0, 10], ids=["control", "offline"])
@@ -147,3 +148,19 @@ def test_a_misdated_first_batch_that_a_pause_follows_makes_no_backfill_late(tmp_
             send(cluster, record(start + second))
         assert timings(cluster, 11) == {"on_time": 11}
         wait_until(lambda: cluster.api.json("GET", "/v1/streams/s")["watermark"], "the backfill starts the watermark")
+
+
+@pytest.mark.parametrize("partitions", [1, 4])
+def test_a_pause_in_a_load_of_old_records_makes_none_late_and_a_live_record_ends_the_load(tmp_path, partitions):
+    """The records are further apart than the lateness, so only silence takes the watermark to the last of them."""
+    with stream(tmp_path, partitions=partitions) as cluster:
+        job, start = cluster.api.submit("SELECT count(*) AS n FROM TUMBLE(s, ts, INTERVAL '10 seconds')"), 1e9
+        send(cluster, *(record(start + 60 * minute) for minute in range(30)))
+        wait_until(lambda: watermark_s(cluster.api, "s") >= start + 60 * 29 - 2, "the stream has gone idle")
+        restart_every_node(cluster)
+        assert not eventually(lambda: watermark_s(cluster.api, "s") > start + 60 * 29, 8)
+        send(cluster, *(record(start + 60 * minute) for minute in range(29, 60)))
+        send(cluster, record(time.time()))
+        assert timings(cluster, 62) == {"on_time": 62}
+        assert eventually(lambda: len(windows(cluster, job)) == 61, 60)
+        assert [it["rows"][0]["n"] for it in windows(cluster, job)] == [1] * 29 + [2] + [1] * 31

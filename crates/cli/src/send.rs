@@ -18,6 +18,7 @@ use std::{fmt, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use firstlight_client::{BatchKey, Client, Error};
+use firstlight_model::stream::UnknownKeys;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use serde::de::IgnoredAny;
 use tokio::sync::Notify;
@@ -104,7 +105,7 @@ pub async fn send(client: &Client, stream: &str, start: Position) -> Result<Exit
         filled.has_grown.notify_one();
     });
 
-    let (mut accepted, mut rejected) = (0, 0);
+    let (mut accepted, mut rejected, mut unknown_keys) = (0, 0, UnknownKeys::default());
     let mut lines_max = BATCH_LINES_MAX;
     while let Some((lines, body)) = backlog.next_batch(lines_max, &signals).await? {
         let (bytes, before) = (body.len(), backlog.state.lock().position.stored_lines);
@@ -115,6 +116,9 @@ pub async fn send(client: &Client, stream: &str, start: Position) -> Result<Exit
                 backlog.confirm(lines, bytes);
                 for (rejection, _) in reply.rejected.iter().zip(rejected..SHOWN_REJECTIONS) {
                     output::note(format!("line {} was rejected: {}", before + rejection.line, rejection.why));
+                }
+                if unknown_keys.merge(&reply.unknown_keys) {
+                    output::note(format!("warning: {stream}: {}", unknown_keys.warning()));
                 }
                 accepted += reply.accepted;
                 rejected += reply.rejected.len() as u64;
@@ -135,7 +139,14 @@ pub async fn send(client: &Client, stream: &str, start: Position) -> Result<Exit
     backlog.state.lock().is_all_stored = !signals.is_interrupted();
     let others = (rejected > 0).then(|| format!(" {stream}_rejected has the other {}.", counted(rejected, "line")));
     output::print([format!("Stored {} in {stream}.{}", counted(accepted, "record"), others.unwrap_or_default())])?;
-    Ok(if signals.is_interrupted() { INTERRUPTED.into() } else { ExitCode::SUCCESS })
+    if signals.is_interrupted() {
+        return Ok(INTERRUPTED.into());
+    }
+    ensure!(
+        accepted > 0 || rejected == 0,
+        "every line was rejected: `SELECT why FROM {stream}_rejected` has the causes"
+    );
+    Ok(ExitCode::SUCCESS)
 }
 
 impl Backlog {

@@ -41,7 +41,8 @@ pub enum StreamCommand {
         /// How far ahead of its arrival a record may be dated, and not be marked `future` [default: 1m]
         #[arg(long, value_name = "SPAN", value_parser = parse_duration)]
         ahead: Option<Duration>,
-        /// How long the whole stream must be silent before the watermark moves on to the present [default: 5s]
+        /// How long the whole stream must be silent before the watermark moves on to the present [default: 5s, and
+        /// after old records as much longer as they were old]
         #[arg(long, value_name = "SPAN", value_parser = parse_duration)]
         idle: Option<Duration>,
         /// How far back a new query can start [default: 7days]
@@ -93,7 +94,6 @@ impl StreamCommand {
         let printed = match self {
             StreamCommand::Create { name, remote, schema, time, lateness, partitions, topic, ahead, idle, history } => {
                 let ahead = ahead.unwrap_or_else(StreamDefinition::default_ahead);
-                let idle = idle.unwrap_or_else(StreamDefinition::default_idle);
                 let history = history.unwrap_or_else(StreamDefinition::default_history);
                 let definition = StreamDefinition { schema, time, lateness, partitions, topic, ahead, idle, history };
                 let stream = remote.client()?.create_stream(&name, &definition).await?;
@@ -126,7 +126,10 @@ impl StreamCommand {
 }
 
 fn warn(stream: &StreamStatus) {
-    stream.warnings.iter().for_each(|warning| output::note(format!("warning: {}: {warning}", stream.name)));
+    let unknown_keys = (!stream.unknown_keys.is_empty()).then(|| stream.unknown_keys.warning());
+    for warning in stream.warnings.iter().chain(&unknown_keys) {
+        output::note(format!("warning: {}: {warning}", stream.name));
+    }
 }
 
 fn row(StreamStatus { name, records, partitions, watermark, .. }: &StreamStatus) -> Vec<Cell> {

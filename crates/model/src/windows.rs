@@ -112,6 +112,9 @@ pub struct Continuous {
     /// How many windows were published by earlier jobs under this job's name. Readers see its own numbered on from
     /// there, so that a name and a `seq` never stand for two windows.
     pub windows_before: u64,
+    /// The numbers up to this one belong to a cluster from which the stream was recovered. Zero if there was none.
+    #[serde(deserialize_with = "crate::stored::since::<5, _, _>")]
+    pub recovered_at: u64,
 }
 
 /// How far a continuous job is to read, and what that will complete.

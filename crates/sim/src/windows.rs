@@ -105,6 +105,7 @@ impl Log {
             windowing: self.stream.windowing,
             start,
             windows_before: 0,
+            recovered_at: 0,
         }
     }
 

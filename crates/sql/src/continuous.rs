@@ -20,6 +20,7 @@ use firstlight_compute::{Coverage, MapOutput, Page, Pages, Program, ProgramAnswe
 use firstlight_model::{BlockId, Chunk, Failure, Pane, Plan, Windowing};
 use firstlight_storage::tables::Table;
 
+use crate::across_windows;
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::split::{PlanSplit, broadcast_paths, can_be_sampled};
 use crate::error::{Error, Result};
@@ -34,7 +35,7 @@ use crate::planning::{sample, sizing};
 /// Marks a column that identifies a row of an open window, and so will not change.
 pub const KEY_COLUMN: &str = "key";
 
-const BOUNDS: [&str; 2] = ["window_start", "window_end"];
+pub(super) const BOUNDS: [&str; 2] = ["window_start", "window_end"];
 
 /// Builds the empty table that a continuous query is planned against, as [`WINDOWED`], from the stream's schema.
 pub fn table_of_a_window(stream: &Schema) -> firstlight_compute::Result<Arc<Table>> {
@@ -49,6 +50,7 @@ pub fn table_of_a_window(stream: &Schema) -> firstlight_compute::Result<Arc<Tabl
 /// that a replay gives the same windows.
 pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, windowing: Windowing) -> Result<Plan> {
     let split = split_of(&query.plan)?;
+    across_windows::refuse(&query.plan)?;
     let broadcast = broadcast_paths(&query.plan, Some(&split.path))?;
     if let Some(large) = broadcast.iter().find(|path| path.rows_in(path.needed_blocks()) > MAX_ROWS) {
         return Err(Error::refusal(format!("Windows can be joined only to small tables, and {} is not", large.name)));

@@ -41,6 +41,7 @@
 //! | `bad_records` | The count of the records that were skipped in tables that are read whole |
 //! | `explain` | A plan, described for people |
 
+mod across_windows;
 mod analysis;
 mod bad_records;
 mod continuous;

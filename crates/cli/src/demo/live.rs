@@ -32,7 +32,7 @@ pub async fn start(client: &Client) -> Result<()> {
         partitions: Some(1),
         topic: None,
         ahead: StreamDefinition::default_ahead(),
-        idle: StreamDefinition::default_idle(),
+        idle: None,
         history: StreamDefinition::default_history(),
     };
     client.create_stream(STREAM, &definition).await?;

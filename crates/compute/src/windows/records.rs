@@ -30,16 +30,17 @@ impl OnTimeRecords {
         if from.on_time == to.on_time {
             return Ok(Vec::new());
         }
-        // The stream's last column says whether a record was on time. It is read only if some of this chunk's were not.
-        let timing = (to.on_time - from.on_time < to.rows() - from.rows()).then(|| stream.schema().fields().len() - 1);
+        // The timings are read only if some of this chunk's records were not on time.
+        let timing = (to.on_time - from.on_time < to.rows() - from.rows()).then(|| stream.timing_column());
         let wanted = [columns, &[stream.time_column()]].concat();
         let mut read: Vec<usize> = wanted.iter().copied().chain(timing).collect();
         read.sort_unstable();
         read.dedup();
-        let places: Vec<usize> = wanted.iter().map(|column| read.partition_point(|other| other < column)).collect();
+        let place_of = |column: &usize| read.partition_point(|other| other < column);
+        let places: Vec<usize> = wanted.iter().map(place_of).collect();
         let on_time = StringArray::new_scalar(Timing::NAMES[Timing::OnTime as usize]);
-        let select = |batch: RecordBatch| match timing {
-            Some(_) => filter_record_batch(&batch.project(&places)?, &eq(batch.column(read.len() - 1), &on_time)?),
+        let select = |batch: RecordBatch| match timing.as_ref().map(place_of) {
+            Some(place) => filter_record_batch(&batch.project(&places)?, &eq(batch.column(place), &on_time)?),
             None => batch.project(&places),
         };
         stream.read(map, &decision, &read)?.into_iter().map(select).collect::<Result<_, _>>().map_err(failure)

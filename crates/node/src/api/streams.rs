@@ -14,7 +14,7 @@ use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
 use crate::cluster::rollback::RollbackDetector;
 use crate::metrics::Metrics;
-use crate::streams::continuous::refuse_name_in_use;
+use crate::streams::continuous::{refuse_name_in_use, skip_window_numbers};
 use crate::streams::ingest::{Appended, BatchLimits, Ingest};
 use crate::streams::status::{columns_of, status_of};
 
@@ -49,7 +49,14 @@ impl StreamsApi {
             |_| Failure::Permanent(format!("{id:?} is no stream's id: give the name of its folder in streams/"));
         let id = StreamId(u64::from_str_radix(id, 16).map_err(no_id)?);
         self.refuse_names_in_use(name).await?;
-        let stream = self.streams.recover(&name.to_lowercase(), id, || self.refuse_names_in_use(name)).await?;
+        let prepare = || async {
+            self.refuse_names_in_use(name).await?;
+            for (query, reserved) in self.streams.reserved_window_numbers(id).await? {
+                skip_window_numbers(&self.records, &query, reserved).await?;
+            }
+            Ok(())
+        };
+        let stream = self.streams.recover(&name.to_lowercase(), id, prepare).await?;
         self.rollback_detector.mark().await?;
         status_of(&self.membership, &stream).await
     }

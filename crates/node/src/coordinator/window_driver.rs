@@ -79,6 +79,8 @@ pub(super) struct WindowDriver {
     pinned_at: Mutex<Instant>,
     /// Set once this coordinator's epoch start is stored.
     epoch_start_saved: OnceCell<()>,
+    /// The first window number that this coordinator has not reserved.
+    reserved_until: Mutex<u64>,
 }
 
 /// The outcome of emitting one cut's windows.
@@ -115,6 +117,7 @@ impl WindowDriver {
             late_records: LateRecords::new(&runner.records, job),
             pinned_at: Instant::now().into(),
             epoch_start_saved: OnceCell::new(),
+            reserved_until: Mutex::new(0),
         }))
     }
 
@@ -172,6 +175,7 @@ impl WindowDriver {
         if emitted.saved > 0 {
             let save = || window_store::save_epoch_start(store, job, EpochStart { seq: first_seq, epoch });
             self.epoch_start_saved.get_or_try_init(|| self.retry_for_ever(save)).await?;
+            self.reserve_numbers(self.continuous.windows_before + first_seq - 1 + emitted.saved).await?;
             // A backup of the metadata store that lacks the decisions behind these windows could give them other rows.
             self.retry_for_ever(|| self.rollback_detector.mark()).await?;
         }
@@ -210,6 +214,16 @@ impl WindowDriver {
         let provisional = self.provisional(&commit.cut, first_seq - 1 + emitted.saved, windows).await;
         // A provisional event is best effort: failing to build one must not hold back the closed windows.
         Ok(WindowCutOutcome { emitted, provisional: provisional.ok() })
+    }
+
+    /// Makes sure that a recovery of the stream would not give the numbers up to `last` to other windows of this name.
+    async fn reserve_numbers(&self, last: u64) -> Result<(), Failure> {
+        if let Some(name) = self.job.plan.options.name.as_ref().filter(|_| last >= *self.reserved_until.lock()) {
+            let reserve = || self.streams.reserve_window_numbers(self.continuous.stream, name, last);
+            let limit = self.retry_for_ever(reserve).await?;
+            *self.reserved_until.lock() = limit;
+        }
+        Ok(())
     }
 
     /// Opens the stream and watches its partitions, on first use.

@@ -147,7 +147,7 @@ impl ProgramLoader {
             Work::Sql(sql) => {
                 let may_wait = !tables.is_empty();
                 tables.values_mut().for_each(|table| *table = joined::reading_copy(&self.store, &job.plan, table));
-                tables.insert(WINDOWED.to_owned(), sql::table_of_a_window(stream.schema())?);
+                tables.insert(WINDOWED.to_owned(), sql::table_of_a_window(stream.schema_for(sql))?);
                 let (sql, plan) = (sql.clone(), job.plan.clone());
                 let load = move || {
                     let program = sql::load_per_window(&sql, &plan, &tables, windowing)?;

@@ -213,7 +213,8 @@ impl Planner {
         let windows = OptionFuture::from(windows).await.transpose()?;
         if let Some(windows) = &windows {
             self.continuous.refuse_live_tables(&latest.tables).await?;
-            latest.tables.insert(sql::WINDOWED.to_owned(), sql::table_of_a_window(windows.stream.schema())?);
+            let windowed = sql::table_of_a_window(windows.stream.schema_for(&request.sql))?;
+            latest.tables.insert(sql::WINDOWED.to_owned(), windowed);
         }
 
         let may_wait = latest.tables.values().any(|table| table.is_remote());

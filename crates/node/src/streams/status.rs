@@ -5,7 +5,7 @@ use std::time::Duration;
 use chrono::DateTime;
 use firstlight_model::Failure;
 use firstlight_model::api::Column;
-use firstlight_model::stream::{PartitionStatus, Position, RecordCounts, StreamStatus};
+use firstlight_model::stream::{PartitionStatus, Position, RecordCounts, StreamStatus, UnknownKeys};
 use firstlight_storage::streams::Stream;
 use firstlight_storage::tables::sql_type_name;
 use futures::future::join_all;
@@ -25,7 +25,7 @@ pub(crate) async fn status_of(membership: &Membership, stream: &Stream) -> Resul
     let members = membership.members();
     let total = |tally: RecordCounts| tally.rows() + tally.rejected;
 
-    let mut partitions = Vec::new();
+    let (mut partitions, mut unknown_keys) = (Vec::new(), UnknownKeys::default());
     for ((head, in_table), end) in heads.into_iter().zip(in_table).zip(ends) {
         let position = head.as_ref().map_or(Position::start(0), |head| head.position);
         partitions.push(PartitionStatus {
@@ -38,7 +38,10 @@ pub(crate) async fn status_of(membership: &Membership, stream: &Stream) -> Resul
                 .map(|(first, end)| end.saturating_sub(first.max(position.offset))),
             watermark: DateTime::from_timestamp_micros(position.watermark),
         });
-        warnings.extend(head.and_then(|head| head.halted).filter(|why| !warnings.contains(why)));
+        if let Some(head) = head {
+            unknown_keys.merge(&head.unknown_keys);
+            warnings.extend(head.halted.filter(|why| !warnings.contains(why)));
+        }
     }
     Ok(StreamStatus {
         id: stream.id().to_string(),
@@ -46,6 +49,7 @@ pub(crate) async fn status_of(membership: &Membership, stream: &Stream) -> Resul
         definition: stream.definition().clone(),
         columns: columns_of(stream),
         warnings,
+        unknown_keys,
         records: partitions.iter().fold(RecordCounts::default(), |sum, partition| sum + partition.records),
         watermark: partitions.iter().map(|partition| partition.watermark).min().flatten(),
         partitions,

@@ -45,6 +45,7 @@ pub(super) fn continuous_spec() -> JobSpec {
         windowing: Windowing::new(1_000_000, 1_000_000).expect("these windows tumble"),
         start: TargetFrontier { end: Cut::start(1), first_open: 0, is_behind: false },
         windows_before: 0,
+        recovered_at: 0,
     };
     JobSpec { continuous: Some(continuous), ..batch_spec() }
 }

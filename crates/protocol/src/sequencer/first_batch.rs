@@ -96,7 +96,7 @@ impl Sequencer {
         let (Some(_), Some((least, greatest))) = (self.unchecked_since, chunk.span()) else { return };
         let is_behind = |median: Micros, time: Micros| median < time.saturating_sub(self.rules.lateness);
         let earliest = chunk.medians.iter().copied().min().unwrap_or(least);
-        let arrived = chunk.arrived.filter(|_| !self.rules.is_external).unwrap_or(clock);
+        let arrived = self.arrival_of(chunk, clock);
         // A loaded file has windows to close. A batch of one moment has none, so nothing is lost by doubting it.
         let is_load = is_behind(least, greatest) && is_behind(earliest, arrived - HEARTBEAT_PERIOD);
         self.is_corroborated = self.has_begun() || chunk.medians.len() > 1 || is_load;

@@ -31,8 +31,12 @@ impl Front {
 
     /// Takes a front that nothing has used yet back to `time`, or to what its own latest messages agree on.
     pub fn hold_to(&mut self, time: Micros) {
-        let agreed = self.votes.iter().copied().min().filter(|_| self.votes.len() >= VOTES_MIN);
-        self.time = self.time.min(time.max(agreed.unwrap_or(MIN_TIME)));
+        self.time = self.time.min(time.max(self.agreed().unwrap_or(MIN_TIME)));
+    }
+
+    /// The time that the latest messages have all reached, if there are enough of them.
+    pub fn agreed(&self) -> Option<Micros> {
+        self.votes.iter().copied().min().filter(|_| self.votes.len() >= VOTES_MIN)
     }
 
     /// Follows one chunk's records, which came after a `pause` that event time may have shared.

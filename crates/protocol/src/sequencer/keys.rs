@@ -35,9 +35,13 @@ pub struct Keys {
 }
 
 impl Keys {
-    /// No keys yet, for a log that had been read up to what arrived at `read_until`.
-    pub fn after(read_until: Micros) -> Keys {
-        Keys { expired_before: read_until.saturating_sub(KEY_RETENTION), ..Keys::default() }
+    /// No keys yet. Those that were decided before `expired_before` may not be recalled.
+    pub fn new(expired_before: Micros) -> Keys {
+        Keys { expired_before, ..Keys::default() }
+    }
+
+    pub fn expired_before(&self) -> Micros {
+        self.expired_before
     }
 
     /// Whether the batch has been so long on its way to the log that it could repeat one whose key has expired.

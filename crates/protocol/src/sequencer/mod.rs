@@ -13,6 +13,9 @@
 //! up to that end. Any record past that end, even one whose append was under way, was acknowledged after the clock was
 //! read. An unreachable log gives no end, and a backlogged one is not read to its end, so neither is mistaken for idle.
 //!
+//! Old records come later than that by their nature. So that a pause does not make the rest of a load late, the default
+//! wait for the clock grows with the age of the stream's [`LastRecord`].
+//!
 //! **Time in which a partition could not hear is not silence**, of that partition or of the stream: a sender may have
 //! been waiting for it. Nor is time in which a batch was arriving or being refused, as a [`BatchId::NOTICE`] shows.
 //!
@@ -26,12 +29,13 @@ mod keys;
 mod tests;
 
 use firstlight_model::stream::{
-    APPEND_DELAY_MAX, Admission, BatchId, Decision, EventTimes, Head, MIN_TIME, Micros, PAGE_DECISIONS, Position, Rules,
+    APPEND_DELAY_MAX, Admission, BatchId, Decision, EventTimes, Head, LastRecord, MIN_TIME, Micros, PAGE_DECISIONS,
+    Position, Rules, TopicHistory, UnknownKeys,
 };
 
 pub use self::first_batch::NextStep;
 use self::front::Front;
-use self::keys::Keys;
+use self::keys::{KEY_RETENTION, Keys};
 
 /// How long a partition is silent before it is probed, and the least time between probes.
 const PROBE_PERIOD: Micros = 500_000;
@@ -96,8 +100,9 @@ pub struct Sequencer {
 
 impl Sequencer {
     /// Carries on from a stored `head`, given the decisions before its page, from its `keys_from` on.
-    pub fn resume<'a>(rules: Rules, head: Head, earlier: impl Iterator<Item = &'a Decision>) -> Sequencer {
-        let mut keys = Keys::after(head.caught_up.max(front_of(&head, rules)));
+    pub fn resume<'a>(rules: Rules, mut head: Head, earlier: impl Iterator<Item = &'a Decision>) -> Sequencer {
+        let read_until = head.caught_up.max(front_of(&head, rules));
+        let mut keys = Keys::new(*head.keys_expired_before.get_or_insert(read_until.saturating_sub(KEY_RETENTION)));
         earlier.for_each(|decision| keys.recall(decision, head.keys_from));
         head.page.iter().for_each(|decision| keys.recall(decision, head.keys_from));
         // A front that has moved no watermark is not stored, so it begins again at the least time on record.
@@ -130,6 +135,29 @@ impl Sequencer {
         &self.head
     }
 
+    /// Whether the log is an existing topic whose [`TopicHistory`] has yet to be surveyed to its end. Chunks may be
+    /// decided meanwhile, but their timestamps move no watermark.
+    pub fn needs_survey(&self) -> bool {
+        let is_surveyed = self.head.topic_history.as_ref().is_some_and(TopicHistory::is_surveyed);
+        self.rules.is_external && self.head.caught_up == MIN_TIME && !is_surveyed
+    }
+
+    /// The survey has begun or gone on. The caller must store the head.
+    pub fn on_surveyed(&mut self, history: TopicHistory) {
+        self.head.topic_history = Some(history);
+    }
+
+    /// Moves the start of a partition that has decided nothing on to `offset`.
+    pub fn start_at(&mut self, offset: u64) {
+        assert_eq!(self.head.position.seq, 0, "each decision starts where the last ended");
+        self.head.position.offset = offset;
+    }
+
+    /// The open chunk's records have these keys, which are no columns.
+    pub fn note_unknown_keys(&mut self, keys: &UnknownKeys) {
+        self.head.unknown_keys.merge(keys);
+    }
+
     /// The time at which the message at `offset` may be taken to have arrived, if its broker's timestamp is earlier. It
     /// came after the last probe whose end it is past, so this is about now, unless it is in a backlog.
     pub fn presumed_arrival(&self, offset: u64) -> Micros {
@@ -140,7 +168,7 @@ impl Sequencer {
     /// If the batch could repeat one whose key has expired, the time since which the stored decisions before
     /// [`Head::keys_from`] must be searched for that key. What is found goes to [`Sequencer::on_key_found`].
     pub fn must_search_since(&self, batch: BatchId, arrival: Micros) -> Option<Micros> {
-        self.keys.is_overdue(batch, arrival).then_some(arrival.saturating_sub(keys::KEY_RETENTION))
+        self.keys.is_overdue(batch, arrival).then_some(arrival.saturating_sub(KEY_RETENTION))
     }
 
     /// A search has found the `first` batch with the key of one that is about to be admitted.
@@ -155,7 +183,7 @@ impl Sequencer {
             return Admission::First;
         }
         // No successor that reads this batch again can have aged its keys by a later time than this.
-        let reached = self.latest_arrival.max(self.head.caught_up).max(front_of(&self.head, self.rules));
+        let reached = self.latest_arrival.max(self.keys.expired_before().saturating_add(KEY_RETENTION));
         self.may_have_overdue |= reached.saturating_sub(arrival) > APPEND_DELAY_MAX;
         self.latest_arrival = self.latest_arrival.max(arrival);
         let admission = self.keys.insert(batch, arrival);
@@ -214,6 +242,9 @@ impl Sequencer {
         let reached = |head: &Head| Some(least_on_record(head)).filter(|&least| least > MIN_TIME);
         let have_all_shown = others.iter().all(|head| reached(head).is_some() || last_at_work(head) >= since);
         let least_reached = others.iter().filter_map(reached).min();
+        // Another partition's survey may outlast this one's whole history, all of whose windows would then open at once.
+        let is_surveying = |head: &Head| head.topic_history.as_ref().is_some_and(|history| !history.is_surveyed());
+        let vouched = vouched.or(self.front.agreed().filter(|_| others.iter().any(is_surveying)));
         if vouched.is_some() || (have_all_shown && (least_reached.is_some() || self.is_corroborated)) {
             // The chunk that has just been read may contradict the front too.
             self.weigh_first_batches(chunk, clock);
@@ -232,15 +263,18 @@ impl Sequencer {
         // A probe takes effect only once the log has been read up to the end that it confirmed.
         let probe = self.confirmed.take_if(|&mut (_, end)| offset >= end).map(|(probe, _)| probe);
         self.has_doubts = probe.is_none() && (self.has_doubts || chunk.doubted.is_some());
-        if !chunk.times.is_empty() {
+        if let Some((&last, &median)) = chunk.times.last().zip(chunk.medians.last()) {
+            self.head.last_record = Some(LastRecord { arrived: self.arrival_of(chunk, clock), time: last.max(median) });
             self.weigh_first_batches(chunk, clock);
             self.front.follow(chunk, self.rules.lateness, clock.saturating_sub(self.active).clamp(0, SENDER_PAUSE));
         }
         if offset > from.offset || probe.is_some() {
             self.note_activity(&to, clock);
         }
-        let mut bound = chunk.arrived.unwrap_or(MIN_TIME);
+        let still_to_come = self.head.topic_history.as_ref().map_or(Micros::MAX, |history| history.least_from(offset));
+        let mut bound = chunk.arrived.unwrap_or(MIN_TIME).min(still_to_come);
         if let Some(probe) = probe {
+            self.head.topic_history = None;
             self.head.caught_up = probe.asked;
             self.keys.note_drained(probe.asked);
             // Records that have come since the probe show that the partition was not idle.
@@ -262,6 +296,7 @@ impl Sequencer {
         let decision = Decision { from, to, times: chunk.whole_span(), clock, duplicates, conflicts, keys };
         self.record(decision.clone());
         self.head.keys_from = self.keys.first_seq().unwrap_or(to.seq);
+        self.head.keys_expired_before = Some(self.keys.expired_before());
         Some(decision)
     }
 
@@ -280,7 +315,8 @@ impl Sequencer {
         let heard = others.iter().map(|head| head.heard).fold(self.head.heard, Micros::max);
         // The stream is known to have been silent only until the partition that is furthest behind last caught up.
         let silent_until = others.iter().map(|head| head.caught_up).fold(clock, Micros::min);
-        let is_quiet = silent_until.saturating_sub(heard) >= idle && clock.saturating_sub(silent_until) <= OUTAGE_MIN;
+        let silence = silent_until.saturating_sub(heard);
+        let is_quiet = silence >= idle && clock.saturating_sub(silent_until) <= OUTAGE_MIN;
 
         let pause = idle.min(SENDER_PAUSE);
         let is_live = heard.saturating_sub(front) <= lateness.saturating_add(HEARTBEAT_PERIOD);
@@ -290,9 +326,23 @@ impl Sequencer {
             // A producer of old records may fill one partition after another.
             (false, true) => clock.saturating_sub(self.active) >= idle,
         };
-        let reached = if is_quiet { clock } else { may_follow.then_some(front.min(clock))? };
+        let reached =
+            if is_quiet { self.reached_after(silence, front, others) } else { may_follow.then_some(front)? };
+        let reached = reached.min(clock);
         let is_useful = reached.saturating_sub(lateness) > self.head.position.watermark;
         is_useful.then_some(Probe { asked: clock, reached: Some(reached) })
+    }
+
+    /// The event time that a stream with this `front` is taken to have reached, after a `silence` of at least `idle`.
+    ///
+    /// A sender of old records may only have paused. So by default the stream stays at its last record, until it has been
+    /// silent for as much longer as that record came too late.
+    fn reached_after(&self, silence: Micros, front: Micros, others: &[Head]) -> Micros {
+        let last = others.iter().chain([&self.head]).filter_map(|head| head.last_record).max();
+        let Some(last) = last.filter(|_| self.rules.waits_for_old_records) else { return Micros::MAX };
+        let reached = front.max(last.time);
+        let too_late_by = last.arrived.saturating_sub(reached).saturating_sub(self.rules.lateness);
+        if silence - self.rules.idle < too_late_by { reached } else { Micros::MAX }
     }
 
     /// A probe that only confirms the log's end, and makes no idle advance. One is due for each heartbeat. If the log
@@ -335,6 +385,11 @@ impl Sequencer {
         if was_out || after != before || self.has_notice || !self.duplicates.is_empty() {
             self.head.heard = clock;
         }
+    }
+
+    /// When a chunk's records are taken to have arrived. An existing topic's timestamps are not trusted for that.
+    fn arrival_of(&self, chunk: &EventTimes, clock: Micros) -> Micros {
+        chunk.arrived.filter(|_| !self.rules.is_external).unwrap_or(clock)
     }
 
     fn checked_front(&self) -> Micros {

@@ -10,7 +10,13 @@ use super::*;
 const SECOND: Micros = 1_000_000;
 const HOUR: Micros = 3600 * SECOND;
 const START: Micros = 1000 * HOUR;
-const RULES: Rules = Rules { lateness: 2 * SECOND, ahead: 60 * SECOND, idle: 5 * SECOND, is_external: false };
+const RULES: Rules = Rules {
+    lateness: 2 * SECOND,
+    ahead: 60 * SECOND,
+    idle: 5 * SECOND,
+    waits_for_old_records: false,
+    is_external: false,
+};
 const ME: NodeId = NodeId { seat: 0, incarnation: 0 };
 
 #[derive(Clone)]
@@ -517,4 +523,40 @@ fn a_lone_first_batch_waits_for_a_second_or_for_the_stream_to_go_idle() {
         let loaded = after_a_minute(patient, partitions, &[(0, &[HOUR, 2 * HOUR, 3 * HOUR])], false);
         assert_eq!(loaded.watermark, 2 * HOUR - RULES.lateness);
     }
+}
+
+#[test]
+fn by_default_a_pause_makes_no_old_record_late_and_a_live_stream_still_moves_on() {
+    for (partitions, is_external) in [(1, false), (4, false), (1, true), (4, true)] {
+        for is_taken_over in [false, true] {
+            let rules = Rules { is_external, waits_for_old_records: true, ..RULES };
+            let run = |batches: &[(i64, &[Micros])]| after_a_minute(rules, partitions, batches, is_taken_over);
+            let case = format!("{partitions} {is_external} {is_taken_over}");
+            let first_half: (i64, &[Micros]) = (0, &[HOUR, START, 2 * HOUR, 3 * HOUR]);
+
+            let Position { counts, watermark, .. } = run(&[first_half, (40, &[3 * HOUR, 4 * HOUR, 5 * HOUR])]);
+            assert_eq!((counts.on_time, watermark), (7, 5 * HOUR - RULES.lateness), "{case}");
+            let present = START + 50 * SECOND;
+            assert!(run(&[first_half, (40, &[START + 40 * SECOND])]).watermark > present, "{case}");
+            assert!(run(&[(0, &[START, START, HOUR])]).watermark > present, "{case}");
+            assert!(run(&[(0, &[START - 30 * SECOND])]).watermark > present, "{case}");
+            assert!(run(&[(0, &[START - 90 * SECOND])]).watermark < START - 90 * SECOND, "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_successor_searches_for_a_key_that_expired_while_the_clock_was_ahead() {
+    let mut world = World::new(0);
+    world.take_over();
+    for now in [START, START + 2 * HOUR, START + 10 * SECOND] {
+        world.now = now;
+        world.send(HOUR);
+        world.run_healthy(SECOND / 5);
+    }
+    world.lives.clear();
+    world.take_over();
+    world.appending.push(Batch { arrival: world.now, ..world.log[0].clone() });
+    world.run_healthy(SECOND);
+    assert_eq!((world.head.position.offset, world.replay().len()), (4, 3));
 }

@@ -130,8 +130,17 @@ pub(super) async fn events(
     let job = find_to_read(&jobs, &caller, &id).await?;
     // Under a name, window numbers continue from one job to the next, while each job counts its own from one. A reader
     // that resumes by name may have left off among the windows of an earlier job.
-    let before = job.plan().continuous.as_ref().map_or(0, |continuous| continuous.windows_before);
+    let (before, recovered_at) =
+        job.plan().continuous.as_ref().map_or((0, 0), |it| (it.windows_before, it.recovered_at));
     let is_by_name = job.plan().options.name.as_ref().is_some_and(|name| name.eq_ignore_ascii_case(&id));
+    if is_by_name && (1..recovered_at).contains(&parameters.after) {
+        let why = format!(
+            "since its stream was recovered, {id} has had only the windows after {recovered_at}. Window {} was the lost \
+             cluster's. Follow the query from its start",
+            parameters.after
+        );
+        return Err(Refused::new(StatusCode::CONFLICT, why));
+    }
     if is_by_name && (1..before).contains(&parameters.after) {
         let why = format!(
             "windows {} to {before} of {id} were published by earlier jobs of that name. Follow those by their ids, \

@@ -30,7 +30,7 @@ const MAX_ADDED_TERMS: usize = 5_000;
 /// tries again.
 pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<LogicalPlan> {
     let (mut uses, mut first_terms, mut is_numbered) = (0, None, false);
-    scopes::add_probes(&mut statement);
+    scopes::add_probes(&mut statement, catalog);
     loop {
         let outcome = SqlToRel::new(catalog).sql_statement_to_plan(statement.clone());
         if outcome.as_ref().is_err_and(|error| scopes::resolve_probe(&mut statement, error)) {

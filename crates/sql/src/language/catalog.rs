@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_storage::tables::Table;
 
+use super::hidden_columns::is_hidden;
 use super::{
     aggregates, arithmetic, common_type, early_types, formats, generators, group_by_all, instants, long_decimals,
     match_count, numeric, plan_limits, times, unknown_names, untyped_text,
@@ -102,6 +103,11 @@ impl Catalog {
         let columns =
             self.sources.values().flat_map(|source| source.schema.fields().iter().zip(source.table.schema().fields()));
         columns.map(|(planned, stored)| (planned.name().clone(), stored.name().clone()))
+    }
+
+    /// Whether any of the tables has a column that `*` leaves out.
+    pub(super) fn has_hidden_column(&self) -> bool {
+        self.sources.values().flat_map(|source| source.table.schema().fields().last()).any(|last| is_hidden(last))
     }
 
     /// Refuses a query that has the word `ID`, if a table has `id` before `ID`. Names have no case, so it would read `id`.

@@ -37,6 +37,7 @@ mod generators;
 mod group_by;
 mod group_by_all;
 mod hashes;
+mod hidden_columns;
 mod instants;
 mod intervals;
 mod kernel;
@@ -94,6 +95,7 @@ use self::catalog::Catalog;
 pub use self::catalog::Tables;
 pub use self::costly_calls::costly_calls;
 use self::optimizer::OPTIMIZER;
+pub(super) use self::ordering::calls_of;
 pub(super) use self::parameters::parameter_types;
 pub use self::plan_limits::{check_inlining, type_limiter};
 pub(super) use self::syntax::{Syntax, parse_query};
@@ -175,6 +177,7 @@ impl Query {
             spellings.entry(name).or_insert(spelled);
         }
 
+        hidden_columns::exclude_from_stars(&mut statement, tables);
         let plan = if edition == SqlEdition::First {
             aliases::plan(statement, &catalog)?
         } else {

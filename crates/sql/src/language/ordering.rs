@@ -222,7 +222,8 @@ fn can_order_a_window(data_type: &DataType) -> bool {
     !data_type.is_nested() && !matches!(data_type, DataType::Interval(_))
 }
 
-fn calls_of(window: &Window) -> impl Iterator<Item = &WindowFunction> {
+/// The window functions that a node computes.
+pub(crate) fn calls_of(window: &Window) -> impl Iterator<Item = &WindowFunction> {
     fn call_in(expr: &Expr) -> Option<&WindowFunction> {
         match expr {
             Expr::Alias(alias) => call_in(&alias.expr),

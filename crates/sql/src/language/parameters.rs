@@ -13,13 +13,14 @@ use firstlight_compute::budget::check_or_unwind;
 use firstlight_storage::tables::sql_type_name;
 
 use super::catalog::Catalog;
-use super::{Syntax, Tables, aliases, arithmetic};
+use super::{Syntax, Tables, aliases, arithmetic, hidden_columns};
 use crate::error::Result;
 use crate::semantics::CONFIG;
 
 /// The SQL types of the parameters whose types can be inferred from their context, by name.
 pub(crate) fn parameter_types(sql: &str, tables: &Tables) -> Result<HashMap<String, String>> {
-    let Syntax { statement, mentioned, .. } = Syntax::parse(sql)?;
+    let Syntax { mut statement, mentioned, .. } = Syntax::parse(sql)?;
+    hidden_columns::exclude_from_stars(&mut statement, tables);
     let plan = aliases::plan(statement, &Catalog::new(&mentioned, tables)?)?;
     // `None` where two places disagree. Such a parameter is bound as text, which each place reads in its own way.
     let mut types: HashMap<String, Option<DataType>> = HashMap::new();

@@ -11,6 +11,7 @@ use datafusion::sql::sqlparser::ast::{
     VisitorMut,
 };
 
+use super::catalog::Catalog;
 use super::walk::walk_mut;
 use super::{shadowing, using};
 
@@ -18,12 +19,14 @@ use super::{shadowing, using};
 const PROBE: &str = "PROBE";
 
 /// Gives a probe to each `SELECT` that needs one.
-pub(super) fn add_probes(statement: &mut Statement) {
+pub(super) fn add_probes(statement: &mut Statement, catalog: &Catalog) {
     let (mut probes, mut named, mut merges_columns) = (0.., 0, false);
     for_each_select(statement, |select, _| merges_columns |= using::merges_columns(select));
+    // DataFusion cannot exclude a hidden column from a `*` over two tables that both have it.
+    let splits_stars = merges_columns || catalog.has_hidden_column();
     for_each_select(statement, |select, mut order| {
         shadowing::name_distinct_keys(select, order.as_deref_mut());
-        if merges_columns && using::has_star_over_join(select) || shadowing::may_apply(select, order.as_deref()) {
+        if splits_stars && using::has_star_over_join(select) || shadowing::may_apply(select, order.as_deref()) {
             let probe = format!("{PROBE}{}", probes.next().unwrap_or_default());
             select.from.iter_mut().for_each(|tables| name_subqueries(tables, "SUBQUERY", &mut named));
             select.projection.insert(0, SelectItem::UnnamedExpr(Expr::Identifier(Ident::with_quote('"', probe))));

@@ -190,14 +190,7 @@ pub(super) fn expand_stars(select: &mut Select, columns: &[Column]) {
     let quoted = |name: &str| ObjectName::from(Ident::with_quote('"', name));
     let expand = |item| {
         let SelectItem::Wildcard(mut star) = item else { return vec![item] };
-        let mut excluded = match star.opt_exclude.take() {
-            Some(ExcludeSelectItem::Single(name)) => vec![name],
-            Some(ExcludeSelectItem::Multiple(names)) => names,
-            None => Vec::new(),
-        };
-        if let Some(except) = star.opt_except.take() {
-            excluded.extend([except.first_element].into_iter().chain(except.additional_elements).map(ObjectName::from));
-        }
+        let excluded = take_excluded(&mut star);
         let names = |name: &ObjectName, column: &Column| name.0.len() == 1 && macros::last_part(name) == column.name;
         let is_excluded = |column: &Column| excluded.iter().any(|name| names(name, column));
         // A name that is qualified, or that no table has, is left in for the planner to report.
@@ -219,6 +212,19 @@ pub(super) fn expand_stars(select: &mut Select, columns: &[Column]) {
         stars.collect()
     };
     select.projection = std::mem::take(&mut select.projection).into_iter().flat_map(expand).collect();
+}
+
+/// Removes the `EXCLUDE` and `EXCEPT` of a `*`, and returns the columns that they name.
+pub(super) fn take_excluded(star: &mut WildcardAdditionalOptions) -> Vec<ObjectName> {
+    let mut excluded = match star.opt_exclude.take() {
+        Some(ExcludeSelectItem::Single(name)) => vec![name],
+        Some(ExcludeSelectItem::Multiple(names)) => names,
+        None => Vec::new(),
+    };
+    if let Some(except) = star.opt_except.take() {
+        excluded.extend([except.first_element].into_iter().chain(except.additional_elements).map(ObjectName::from));
+    }
+    excluded
 }
 
 /// A `USING` or `NATURAL` join, with the names of the tables on each side.

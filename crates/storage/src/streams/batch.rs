@@ -2,19 +2,23 @@
 //! durable together or not at all. The lines are parsed once, by the node that receives them.
 //!
 //! ```text
-//! version (1 byte) | key (16) | body digest (8) | arrival (8) | rejected lines (postcard) | rows (Arrow IPC, LZ4)
+//! version (1 byte) | key (16) | body digest (8) | arrival (8) | rejected lines, unknown keys (postcard)
+//!                  | rows (Arrow IPC, LZ4)
 //! ```
 //!
 //! One more byte follows the rows if the sender waits for the sequencer's verdict. Earlier builds ignore it.
 
-use arrow::array::RecordBatch;
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, new_null_array};
+use arrow::datatypes::{DataType, Schema};
 use arrow::error::ArrowError;
 use arrow::ipc::CompressionType;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use bytes::{Buf, BufMut, Bytes};
 use firstlight_model::Failure;
-use firstlight_model::stream::{BatchId, Ingested, Micros, Rejection};
+use firstlight_model::stream::{BatchId, Ingested, Micros, Rejection, UnknownKeys};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::log::MESSAGE_BYTES_MAX;
@@ -22,7 +26,10 @@ use super::{Message, Stream, sparse};
 use crate::ipc::decompressed_bytes;
 use crate::tables::JsonColumns;
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
+
+/// A batch of this version has neither the names of unknown keys, nor their column.
+const VERSION_WITHOUT_UNKNOWN_KEYS: u8 = 2;
 
 /// The last byte of a batch that has its sender's key. Any other batch ends with a zero, as all Arrow streams do.
 const AWAITS_VERDICT: u8 = 1;
@@ -48,6 +55,7 @@ pub struct Batch {
 pub(super) struct LoggedBatch {
     pub(super) arrival: Micros,
     pub(super) rejected: Vec<(Rejection, String)>,
+    pub(super) unknown_keys: UnknownKeys,
     /// They are [`sparse`] if they would otherwise take far more than a batch may.
     pub(super) rows: RecordBatch,
 }
@@ -88,11 +96,12 @@ impl Stream {
         message.put_u128_le(key);
         message.put_u64_le(xxh3_64(lines));
         message.put_i64_le(arrival);
-        let message = postcard::to_extend(&rejected, message).expect("plain data always serialises");
+        let unknown_keys = columns.unknown_keys().clone();
+        let message = postcard::to_extend(&(&rejected, &unknown_keys), message).expect("plain data always serialises");
         let write = || {
             let options = IpcWriteOptions::default().try_with_compression(Some(CompressionType::LZ4_FRAME))?;
-            let mut writer = StreamWriter::try_new_with_options(message, &self.declared, options)?;
-            writer.write(&RecordBatch::try_new(self.declared.clone(), columns.finish()?)?)?;
+            let mut writer = StreamWriter::try_new_with_options(message, &self.logged, options)?;
+            writer.write(&RecordBatch::try_new(self.logged.clone(), columns.finish()?)?)?;
             writer.into_inner()
         };
         let mut message = write().map_err(|error| Failure::Permanent(format!("cannot log the batch: {error}")))?;
@@ -100,7 +109,8 @@ impl Stream {
         if message.len() > MESSAGE_BYTES_MAX {
             return Err(too_large());
         }
-        let reply = Ingested { accepted, rejected: rejected.into_iter().map(|(rejection, _)| rejection).collect() };
+        let rejected = rejected.into_iter().map(|(rejection, _)| rejection).collect();
+        let reply = Ingested { accepted, rejected, unknown_keys };
         // A retry has the same key, so it goes to the same partition, whose sequencer drops it as a duplicate.
         Ok(Batch { partition: (key % u128::from(self.partitions())) as u32, message: message.into(), reply })
     }
@@ -132,21 +142,33 @@ impl Message<'_> {
 }
 
 impl LoggedBatch {
-    pub(super) fn read(mut message: &[u8], time_column: usize) -> Result<LoggedBatch, ArrowError> {
+    pub(super) fn read(mut message: &[u8], stream: &Stream) -> Result<LoggedBatch, ArrowError> {
         let unknown = || ArrowError::ParseError("it is no batch that this release wrote".to_owned());
-        let (Ok(VERSION), Ok(_key), Ok(_body), Ok(arrival)) =
+        let (Ok(version), Ok(_key), Ok(_body), Ok(arrival)) =
             (message.try_get_u8(), message.try_get_u128_le(), message.try_get_u64_le(), message.try_get_i64_le())
         else {
             return Err(unknown());
         };
         let (rejected, rest) = postcard::take_from_bytes(message).map_err(|_| unknown())?;
+        let (unknown_keys, rest) = match version {
+            VERSION => postcard::take_from_bytes(rest).map_err(|_| unknown())?,
+            VERSION_WITHOUT_UNKNOWN_KEYS => (UnknownKeys::default(), rest),
+            _ => return Err(unknown()),
+        };
         let read = |columns| StreamReader::try_new(rest, columns)?.next().ok_or_else(unknown)?;
         // Earlier builds logged batches of any decoded size.
-        let rows = if decompressed_bytes(rest).ok_or_else(unknown)? > 2 * FIXED_BYTES_MAX {
-            sparse::collect(&StreamReader::try_new(rest, None)?.schema(), time_column, |it| read(Some(vec![it])))?
+        let mut rows = if decompressed_bytes(rest).ok_or_else(unknown)? > 2 * FIXED_BYTES_MAX {
+            sparse::collect(&StreamReader::try_new(rest, None)?.schema(), stream.time_column(), |it| {
+                read(Some(vec![it]))
+            })?
         } else {
             read(None)?
         };
-        Ok(LoggedBatch { arrival, rejected, rows })
+        if version == VERSION_WITHOUT_UNKNOWN_KEYS {
+            let fields = [&rows.schema_ref().fields()[..], &stream.logged.fields()[stream.declared.fields().len()..]];
+            let columns = [rows.columns(), &[new_null_array(&DataType::Utf8, rows.num_rows())]].concat();
+            rows = RecordBatch::try_new(Arc::new(Schema::new(fields.concat())), columns)?;
+        }
+        Ok(LoggedBatch { arrival, rejected, unknown_keys, rows })
     }
 }

@@ -12,7 +12,9 @@ use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit, TimestampMicrosecondType};
 use arrow::error::ArrowError;
 use firstlight_model::Failure;
-use firstlight_model::stream::{Arrival, Decision, EventTimes, MIN_TIME, Micros, Position, TIMING_COLUMN, Timing};
+use firstlight_model::stream::{
+    Arrival, Decision, EventTimes, MIN_TIME, Micros, Position, TIMING_COLUMN, Timing, UnknownKeys,
+};
 
 use super::batch::LoggedBatch;
 use super::log::Stamp;
@@ -37,13 +39,15 @@ pub(super) static REJECTED: LazyLock<SchemaRef> = LazyLock::new(|| {
 
 /// The decoded contents of a chunk.
 pub struct ChunkRows {
-    /// The records, in the stream's schema, with `_timing` dictionary-encoded. A batch may be [`sparse`].
+    /// The records, in the stream's whole schema, with `_timing` dictionary-encoded. A batch may be [`sparse`].
     batches: Vec<RecordBatch>,
     pub(super) rejected: RecordBatch,
     /// The memory that the rows take.
     pub bytes: usize,
     /// Whether the chunk reached its size limit, which is a sign of a backlog.
     pub is_full: bool,
+    /// The records' keys that are no columns.
+    pub unknown_keys: UnknownKeys,
 }
 
 impl ChunkRows {
@@ -92,6 +96,7 @@ pub struct ChunkBuilder<'a> {
     /// For each message with rows, its arrival time, its row count and its presumed arrival.
     messages: Vec<(Arrival, usize, Micros)>,
     rejected: Vec<Rejected>,
+    unknown_keys: UnknownKeys,
     batched_rows: usize,
     rows: usize,
     bytes: usize,
@@ -111,6 +116,7 @@ impl ChunkBuilder<'_> {
             batches: Vec::new(),
             messages: Vec::new(),
             rejected: Vec::new(),
+            unknown_keys: UnknownKeys::default(),
             batched_rows: 0,
             rows: 0,
             bytes: 0,
@@ -225,10 +231,11 @@ impl ChunkBuilder<'_> {
         if payload.is_empty() {
             return Ok(());
         }
-        let LoggedBatch { arrival, rejected, rows } = LoggedBatch::read(payload, self.stream.time_column())?;
-        if sparse::expanded_schema(&rows) != *self.stream.declared {
+        let LoggedBatch { arrival, rejected, unknown_keys, rows } = LoggedBatch::read(payload, self.stream)?;
+        if sparse::expanded_schema(&rows) != *self.stream.logged {
             return Err(ArrowError::SchemaError("its columns are not the stream's".to_owned()));
         }
+        self.unknown_keys.merge(&unknown_keys);
         for (rejection, record) in rejected {
             self.bytes += record.len() + rejection.why.len();
             self.rejected.push(Rejected { arrival, offset, line: rejection.line, record, why: rejection.why });
@@ -254,11 +261,12 @@ impl ChunkBuilder<'_> {
     }
 
     fn end_batch(&mut self) -> Result<(), ArrowError> {
-        let declared = &self.stream.declared;
+        let logged = &self.stream.logged;
         if self.records.rows() > 0 {
-            self.batches.push(RecordBatch::try_new(declared.clone(), self.records.finish()?)?);
+            self.unknown_keys.merge(self.records.unknown_keys());
+            self.batches.push(RecordBatch::try_new(logged.clone(), self.records.finish()?)?);
         } else if !self.small.is_empty() {
-            self.batches.push(concat_batches(declared, &std::mem::take(&mut self.small))?);
+            self.batches.push(concat_batches(logged, &std::mem::take(&mut self.small))?);
         }
         self.batched_rows = self.rows;
         Ok(())
@@ -304,9 +312,10 @@ impl ChunkBuilder<'_> {
             }
             let timings: ArrayRef = Arc::new(Int32DictionaryArray::try_new(timings.into(), names.clone())?);
             let timing = Arc::new(Field::new(TIMING_COLUMN, timings.data_type().clone(), true));
-            let schema = Schema::new(Vec::from_iter(batch.schema_ref().fields().iter().cloned().chain([timing])));
-            let batch = RecordBatch::try_new(Arc::new(schema), [batch.columns(), &[timings]].concat())?;
-            batches.push(batch);
+            let (mut fields, mut columns) = (batch.schema_ref().fields().to_vec(), batch.columns().to_vec());
+            fields.insert(self.stream.timing_column(), timing);
+            columns.insert(self.stream.timing_column(), timings);
+            batches.push(RecordBatch::try_new(Arc::new(Schema::new(fields)), columns)?);
         }
 
         position.counts.rejected += self.rejected.len() as u64;
@@ -320,6 +329,7 @@ impl ChunkBuilder<'_> {
         ];
         let rejected = RecordBatch::try_new(REJECTED.clone(), columns)?;
         let bytes = batches.iter().chain([&rejected]).map(RecordBatch::get_array_memory_size).sum();
-        Ok((ChunkRows { batches, rejected, bytes, is_full: self.is_full() }, on_time))
+        let unknown_keys = self.unknown_keys.clone();
+        Ok((ChunkRows { batches, rejected, bytes, is_full: self.is_full(), unknown_keys }, on_time))
     }
 }

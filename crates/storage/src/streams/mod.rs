@@ -8,6 +8,7 @@
 //! store      streams/ID/decisions/...    earlier decisions, by the page
 //!            streams/ID/{table,rejected}/...
 //!            streams/ID/checkpoints/...  copies of the heads and the manifests        (`recovery`)
+//!            streams/ID/window-numbers/  the numbers that named queries may have used (`window_numbers`)
 //! ```
 //!
 //! **A decided chunk yields the same rows in the same order wherever and whenever it is read.** They come from memory
@@ -37,6 +38,7 @@ mod stream;
 mod table;
 #[cfg(test)]
 mod tests;
+mod window_numbers;
 
 use std::collections::HashMap;
 use std::sync::Arc;

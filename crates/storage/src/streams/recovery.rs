@@ -36,13 +36,13 @@ impl Checkpoint {
 
 impl Streams {
     /// Takes over the stream whose folder, `streams/ID`, has been moved here from a cluster that lost its metadata
-    /// store. A repeat changes nothing, and nor does a failure: it writes no tombstone, so no purge follows.
-    /// `check_name` is as for [`Streams::create`].
+    /// store. A repeat changes nothing, and a failure loses nothing: it writes no tombstone, so no purge follows.
+    /// `prepare` runs while the name is reserved, before any query can find the stream.
     pub async fn recover<Check: Future<Output = Result<(), Failure>>>(
         &self,
         name: &str,
         id: StreamId,
-        check_name: impl Fn() -> Check,
+        prepare: impl Fn() -> Check,
     ) -> Result<Arc<Stream>, Failure> {
         let (meta, store) = (&self.stores.meta, &self.stores.store);
         loop {
@@ -54,7 +54,7 @@ impl Streams {
             let stream = Stream::open(entry.clone(), self.stores.clone(), self.logs()?)?;
             // The reservation comes before the check, since a purge revokes it before it deletes anything.
             let Some(reservation) = self.reserve(name).await? else { continue };
-            check_name().await?;
+            prepare().await?;
             if meta.get(&format!("{DROPPED_PREFIX}{id}")).await?.is_some() {
                 return Err(dropped(name));
             }

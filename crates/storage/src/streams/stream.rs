@@ -1,13 +1,17 @@
 //! One stream's definition, and the reading of its chunks from memory, the table or the log.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef, TimeUnit};
 use firstlight_model::Failure;
-use firstlight_model::stream::{Decision, Rules, StreamDefinition, StreamId, TIMING_COLUMN};
+use firstlight_model::stream::{
+    Decision, HIDDEN_COLUMN, Rules, StreamDefinition, StreamId, TIMING_COLUMN, UNKNOWN_KEYS_COLUMN,
+    may_read_unknown_keys,
+};
 use tokio::sync::watch;
 
 use super::admissions::Admissions;
@@ -55,7 +59,10 @@ pub struct Stream {
     pub(super) stores: Arc<Stores>,
     /// The declared columns, without `_timing`.
     pub(super) declared: SchemaRef,
+    /// The columns of a batch in the log: the declared ones, and then that of the unknown keys.
+    pub(super) logged: SchemaRef,
     schema: SchemaRef,
+    whole_schema: SchemaRef,
     time_column: usize,
     log_store: Logs,
     logs: Vec<Arc<dyn Log>>,
@@ -78,12 +85,20 @@ impl Stream {
                 matches!(declared.field(column).data_type(), DataType::Timestamp(TimeUnit::Microsecond, _))
             })
             .ok_or_else(|| Failure::Permanent(format!("--time must name a TIMESTAMP column, and {time} is none")))?;
+        let mut unknown_keys = UNKNOWN_KEYS_COLUMN.to_owned();
+        while position(&unknown_keys).is_some() {
+            unknown_keys.push('_');
+        }
+        let hidden = HashMap::from([(HIDDEN_COLUMN.to_owned(), String::new())]);
+        let unknown_keys = Arc::new(Field::new(unknown_keys, DataType::Utf8, true).with_metadata(hidden));
         let timing = Arc::new(Field::new(TIMING_COLUMN, DataType::Utf8, true));
-        let schema = Schema::new(Vec::from_iter(declared.fields().iter().cloned().chain([timing])));
+        let declared_and = |more: &[FieldRef]| Arc::new(Schema::new([&declared.fields()[..], more].concat()));
         let partitions = 0..entry.partitions;
         Ok(Stream {
+            whole_schema: declared_and(&[timing.clone(), unknown_keys.clone()]),
+            schema: declared_and(&[timing]),
+            logged: declared_and(&[unknown_keys]),
             declared: Arc::new(declared),
-            schema: Arc::new(schema),
             time_column,
             log_store: logs.clone(),
             logs: partitions.clone().map(|partition| logs.backend().partition(&entry.topic(), partition)).collect(),
@@ -169,9 +184,25 @@ impl Stream {
         &self.schema
     }
 
+    /// [`Stream::schema`], and then the hidden [`UNKNOWN_KEYS_COLUMN`]. These are the columns of a chunk, and of new files.
+    pub fn whole_schema(&self) -> &SchemaRef {
+        &self.whole_schema
+    }
+
+    /// The columns that the query `sql` is planned over. It gets the hidden one only if it names it, so that other
+    /// queries' plans and the table's sample do not depend on that column.
+    pub fn schema_for(&self, sql: &str) -> &SchemaRef {
+        if may_read_unknown_keys(sql) { &self.whole_schema } else { &self.schema }
+    }
+
     /// The column of event times: timestamps in microseconds, none of them null.
     pub fn time_column(&self) -> usize {
         self.time_column
+    }
+
+    /// The position of [`TIMING_COLUMN`].
+    pub fn timing_column(&self) -> usize {
+        self.declared.fields().len()
     }
 
     /// One partition of the stream's log.

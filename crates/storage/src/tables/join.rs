@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::api::TableDefinition;
@@ -56,6 +56,11 @@ impl Table {
     /// `snapshot` is an encoded description from which the parts can be loaded again. If it is given, it serves as the
     /// table's serialised form, which saves encoding the whole index.
     pub fn join(parts: &[Arc<Table>], snapshot: Option<Bytes>) -> Result<Table, Failure> {
+        Table::join_as(parts[0].schema(), parts, snapshot)
+    }
+
+    /// Like [`Table::join`], but a part may have more columns than `schema`, or lack its last ones, which read as null.
+    pub fn join_as(schema: &SchemaRef, parts: &[Arc<Table>], snapshot: Option<Bytes>) -> Result<Table, Failure> {
         let first = &parts[0].index;
         let (mut files, mut blocks) = (Vec::new(), Vec::new());
         let holds_all = |root: &&Path| parts.iter().all(|part| part.index.layout.folder.path.starts_with(root));
@@ -68,8 +73,11 @@ impl Table {
                 |file: &FileEntry| FileEntry { path: below_root.join(&file.path).display().to_string(), ..*file };
             files.extend(its_files.iter().map(moved));
         }
-        let statistics = first.schema.fields().iter().enumerate().map(|(column, field)| {
-            let of_parts = Vec::from_iter(parts.iter().map(|part| part.statistics(column).clone()));
+        let statistics = schema.fields().iter().enumerate().map(|(column, field)| {
+            let unknown = |part: &Table| ColumnStatistics::unknown(field.data_type(), part.block_count() as usize);
+            let of_part =
+                |part: &Arc<Table>| part.index.statistics.get(column).cloned().unwrap_or_else(|| unknown(part));
+            let of_parts = Vec::from_iter(parts.iter().map(of_part));
             ColumnStatistics::concat(field.data_type(), &of_parts)
                 .map_err(|error| Failure::Permanent(format!("cannot index the column {}: {error}", field.name())))
         });
@@ -87,7 +95,7 @@ impl Table {
             is_outdated: false,
             predates_csv_options: false,
         };
-        let index = Index { layout, schema: first.schema.clone(), statistics };
+        let index = Index { layout, schema: schema.clone(), statistics };
         let encoded = snapshot.map_or_else(|| index.encode().map(Bytes::from), Ok)?;
         Ok(Table::new(index, encoded))
     }

@@ -70,7 +70,8 @@ impl Catalog {
                 }
             }
         }
-        Ok(plan.freshness.values().flat_map(|freshness| freshness.warnings.clone()).collect())
+        let halts = self.halt_warnings(plan).await?;
+        Ok(plan.freshness.values().flat_map(|freshness| freshness.warnings.clone()).chain(halts).collect())
     }
 
     /// The version of an added table that a job which is submitted now is to read.

@@ -25,6 +25,7 @@ mod sample_record;
 mod samples;
 mod single_flight;
 mod source_record;
+mod stream_extras;
 
 use std::collections::HashSet;
 use std::sync::Arc;

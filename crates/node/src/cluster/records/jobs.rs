@@ -56,6 +56,9 @@ pub(crate) struct NameRecord {
     pub(crate) since: DateTime<Utc>,
     /// How many windows earlier jobs published under the name.
     pub(crate) windows_before: u64,
+    /// See [`firstlight_model::Continuous::recovered_at`].
+    #[serde(deserialize_with = "firstlight_model::stored::since::<5, _, _>")]
+    pub(crate) recovered_at: u64,
     /// The job that had the name before, and answers to it until `job` has a plan. It is stored after the record.
     #[serde(skip)]
     pub(crate) previous: Option<JobId>,

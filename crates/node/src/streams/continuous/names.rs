@@ -59,6 +59,20 @@ pub(crate) async fn refuse_name_in_use(records: &JobRecords, name: &str) -> Resu
     Ok(())
 }
 
+/// Makes the next job of this name number its windows on from `reserved`, since a lost cluster may have used the numbers
+/// before that. A job that already runs under the name, over another stream, keeps its own.
+pub(crate) async fn skip_window_numbers(records: &JobRecords, name: &str, reserved: u64) -> Result<(), Failure> {
+    loop {
+        let stored = records.name(name).await?;
+        let unused = NameRecord { job: None, since: Utc::now(), windows_before: 0, recovered_at: 0, previous: None };
+        let (version, record) = stored.map_or((None, unused), |stored| (Some(stored.version), stored.value));
+        let skipped = NameRecord { windows_before: reserved, recovered_at: reserved, ..record };
+        if record.windows_before >= reserved || records.replace_name(name, version, &skipped).await? {
+            return Ok(());
+        }
+    }
+}
+
 impl ContinuousPlanner {
     /// Claims the name that `plan` asks for, if any, and records in the plan how many windows were published under it
     /// before. If the same user already runs the same work under that name, returns that job instead.
@@ -122,10 +136,11 @@ impl ContinuousPlanner {
         }
         // This fails if the job's id has a tombstone, and so can never have a plan.
         records.plan_and_request(job).await?;
+        let recovered_at = stored.as_ref().map_or(0, |stored| stored.value.recovered_at);
         if let Some(continuous) = &mut plan.continuous {
-            continuous.windows_before = windows_before;
+            (continuous.windows_before, continuous.recovered_at) = (windows_before, recovered_at);
         }
-        let holder = NameRecord { job: Some(job), since: Utc::now(), windows_before, previous };
+        let holder = NameRecord { job: Some(job), since: Utc::now(), windows_before, recovered_at, previous };
         let is_claimed = records.replace_name(&name, stored.as_ref().map(|stored| stored.version), &holder).await?;
         if is_claimed && stored.is_none() {
             records.quota.note(plan, RecordQuota::NAME_BYTES);

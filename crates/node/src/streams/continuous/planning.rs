@@ -103,6 +103,7 @@ impl ContinuousPlanner {
             windowing,
             start,
             windows_before: 0,
+            recovered_at: 0,
         });
         Ok(plan)
     }

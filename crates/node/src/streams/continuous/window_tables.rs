@@ -12,6 +12,7 @@ use arrow::datatypes::Schema;
 use bytes::Bytes;
 use firstlight_compute::windows::TableFile;
 use firstlight_model::api::{Event, JobSummary};
+use firstlight_model::stream::may_read_unknown_keys;
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::Published;
 use firstlight_sql::{Request, Tables};
@@ -34,13 +35,16 @@ const LAYOUT: u32 = 2;
 
 impl ContinuousPlanner {
     /// Adds to `tables` the windows published so far by each continuous job in `names`. An ordinary table of the same
-    /// name takes precedence.
+    /// name takes precedence. Streams' tables gain their hidden column, if the query names it.
     pub(crate) async fn add_tables(
         &self,
         request: &Request,
         names: &[String],
         tables: &mut Tables,
     ) -> Result<(), Failure> {
+        if may_read_unknown_keys(&request.sql) {
+            self.catalog.add_unknown_keys(tables).await?;
+        }
         for name in names.iter().filter(|name| !tables.contains_key(*name)).cloned().collect::<Vec<_>>() {
             if let Some(job) = job_behind(&self.records, &name).await?
                 && let Some(table) = self.table_of(job, request).await?

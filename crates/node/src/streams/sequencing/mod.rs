@@ -10,6 +10,7 @@ mod garbage;
 mod partition;
 mod sequencer;
 mod standby;
+mod survey;
 mod table_writer;
 
 use std::collections::HashMap;

@@ -17,6 +17,7 @@ use futures::{StreamExt, TryStreamExt};
 use tokio::sync::oneshot::{self, error::TryRecvError};
 
 use super::partition::OwnedPartition;
+use super::survey::Survey;
 
 /// How long a chunk gathers records, unless it is full first.
 const CHUNK_PERIOD: Duration = Duration::from_millis(200);
@@ -42,6 +43,7 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         sequencer,
         version,
         reader,
+        survey: None,
         open_chunk: None,
         probing: None,
         confirmed_end: 0,
@@ -56,6 +58,7 @@ pub(super) fn run(owned: &OwnedPartition) -> Result<(), Failure> {
         return Err(driver.halt(why));
     }
     loop {
+        driver.survey_if_needed()?;
         driver.decide_one()?;
         driver.probe_if_due()?;
     }
@@ -169,6 +172,8 @@ struct SequencerDriver<'a> {
     sequencer: Sequencer,
     version: Version,
     reader: Box<dyn Reader>,
+    /// A survey of an existing topic that has stalled.
+    survey: Option<Survey>,
     /// A chunk that has been kept open, and the offset up to which it has been read.
     open_chunk: Option<(ChunkBuilder<'a>, u64)>,
     /// A request for the log's end offset that has not been answered yet.
@@ -180,6 +185,50 @@ struct SequencerDriver<'a> {
 }
 
 impl SequencerDriver<'_> {
+    /// Surveys an existing topic's history, until that is done or stalls.
+    fn survey_if_needed(&mut self) -> Result<(), Failure> {
+        let (owned, stalled) = (self.owned, self.survey.take());
+        if !self.sequencer.needs_survey() {
+            return Ok(());
+        }
+        let mut survey = stalled.map_or_else(|| Survey::resume(owned, self.sequencer.head()), Ok)?;
+        loop {
+            survey.step(owned)?;
+            if self.sequencer.head().topic_history.as_ref() != Some(&survey.history) {
+                self.sequencer.on_surveyed(survey.history.clone());
+                self.store(None)?;
+            }
+            if survey.history.is_surveyed() || survey.is_stalled() {
+                break;
+            }
+        }
+        let history_end = self.survey.insert(survey).history.end;
+        self.skip_expired(history_end)
+    }
+
+    /// A topic's oldest records may expire during a long survey. A partition that has read nothing then starts at the
+    /// first that is left, as if the stream had been created now. Nothing after `history_end` is ever skipped.
+    fn skip_expired(&mut self, history_end: u64) -> Result<(), Failure> {
+        let owned @ OwnedPartition { stream, partition, .. } = self.owned;
+        let Position { seq, offset, .. } = self.sequencer.head().position;
+        if seq > 0 || offset >= history_end {
+            return Ok(());
+        }
+        let first = owned.wait(stream.log(*partition).bounds())?.0.min(history_end);
+        if first > offset {
+            tracing::warn!(
+                stream = stream.name(),
+                partition,
+                offset,
+                first,
+                "the topic's oldest records expired unread"
+            );
+            self.sequencer.start_at(first);
+            self.reader = stream.log(*partition).reader(first)?;
+        }
+        Ok(())
+    }
+
     /// Reads the log for one chunk period, and stores the resulting decision or heartbeat, if there is one.
     fn decide_one(&mut self) -> Result<(), Failure> {
         let owned @ OwnedPartition { node, stream, partition, .. } = self.owned;
@@ -252,15 +301,18 @@ impl SequencerDriver<'_> {
         if !is_alone && sequencer.is_beginning(&times) {
             sequencer.check_beginning(&times, &other_heads(owned)?, clock);
         }
-        let Some(decision) = sequencer.decide(offset, classified, &times, clock) else {
-            // There is no new chunk, but a heartbeat may be due, which shows the standby that this node is working.
-            return if sequencer.head().caught_up == caught_up { Ok(()) } else { self.store(None) };
-        };
+        sequencer.note_unknown_keys(&rows.unknown_keys);
+        let decision = sequencer.decide(offset, classified, &times, clock);
+        if decision.is_none() && sequencer.head().caught_up == caught_up {
+            return Ok(());
+        }
         // Check the topic after reading, not before. Then no decision includes records from a recreated topic, and no
         // watermark passes a record that went to a newly added partition before this read.
         if stream.definition().topic.is_some() {
             self.check_topic()?;
         }
+        // With no new chunk, there is still a heartbeat to store, which shows the standby that this node is working.
+        let Some(decision) = decision else { return self.store(None) };
         let is_backlogged = rows.is_full;
         self.store(Some(rows))?;
         owned.reader_backoff.on_progress();

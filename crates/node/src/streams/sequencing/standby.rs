@@ -40,7 +40,7 @@ impl Sequencing {
 /// Whether the head has not advanced for `timeout`, although this node can reach the log.
 async fn is_stalled(stream: &Stream, partition: u32, timeout: Duration) -> Result<bool, Failure> {
     // Compare positions rather than versions: a sequencer in a crash loop rewrites the head at every restart.
-    let progress = |head: &Head| (head.position, head.caught_up);
+    let progress = |head: &Head| (head.position, head.caught_up, head.topic_history.as_ref().map(|it| it.surveyed));
     let before = stream.head(partition).await;
     tokio::time::sleep(timeout).await;
     let before = before?.map(|(head, _)| progress(&head));

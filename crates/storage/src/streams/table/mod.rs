@@ -70,7 +70,7 @@ pub struct TableSnapshot {
     kind: StreamTable,
     /// The parts that are indexes.
     indexes: Vec<String>,
-    /// The parts that are files, and one index of them all.
+    /// The parts that are files, and one index of them all, which has this version's columns.
     files: Vec<String>,
     index_of_files: Bytes,
     /// The bytes that the snapshot was decoded from. Their digest is the table's version, whatever their format.
@@ -105,8 +105,9 @@ impl Streams {
         let folder = self.stores.folder_of(&snapshot.kind.key(snapshot.stream, FIRST_FILE));
         let bytes = snapshot.encoded.clone().unwrap_or_else(|| [SNAPSHOT_MAGIC, &encode(snapshot)].concat().into());
         off_the_runtime(move || {
-            parts.push(Arc::new(Table::from_bytes_in(&files, folder)?));
-            Table::join(&parts, Some(bytes))
+            let files = Arc::new(Table::from_bytes_in(&files, folder)?);
+            parts.push(files.clone());
+            Table::join_as(files.schema(), &parts, Some(bytes))
         })
         .await
     }
@@ -140,13 +141,23 @@ impl Stores {
 impl Stream {
     /// A snapshot of one of the stream's tables, as it is now.
     pub async fn table_snapshot(&self, kind: StreamTable) -> Result<TableSnapshot, Failure> {
+        let schema = if kind == StreamTable::Records { self.schema() } else { self.schema_of(kind) };
+        self.snapshot_as(schema.clone(), kind).await
+    }
+
+    /// A snapshot of the stream's records as they are now, with the hidden column of their unknown keys.
+    pub async fn snapshot_with_unknown_keys(&self) -> Result<TableSnapshot, Failure> {
+        self.snapshot_as(self.whole_schema().clone(), StreamTable::Records).await
+    }
+
+    async fn snapshot_as(&self, schema: SchemaRef, kind: StreamTable) -> Result<TableSnapshot, Failure> {
         let manifests = self.manifests().await?;
         let parts = manifests.iter().flat_map(|manifest| &manifest.parts[kind as usize]);
         let names = parts.filter(|part| !part.is_gap()).map(|part| part.name.clone());
         let (files, indexes): (Vec<_>, _) =
             [FIRST_FILE.to_owned()].into_iter().chain(names).partition(|name| is_file(name));
         let parts = self.stores.parts(files.iter().map(|name| kind.key(self.id(), name)).collect()).await?;
-        let index_of_files = off_the_runtime(move || Table::join(&parts, None)).await?.to_bytes();
+        let index_of_files = off_the_runtime(move || Table::join_as(&schema, &parts, None)).await?.to_bytes();
         Ok(TableSnapshot { stream: self.id(), kind, indexes, files, index_of_files, encoded: None })
     }
 
@@ -252,9 +263,13 @@ impl Stream {
             // The file may have been merged and deleted while this thread was paused. A retry reads the new manifest,
             // so the failure is transient.
             let passing = Failure::into_retryable;
-            let table =
+            let mut table =
                 crate::objects::wait_on(runtime, self.stores.part(StreamTable::Records.key(self.id(), &part.name)))
                     .map_err(passing)?;
+            // A part that an earlier release wrote lacks the last column.
+            if columns.contains(&table.schema().fields().len()) {
+                table = Arc::new(Table::join_as(self.whole_schema(), &[table], None)?);
+            }
             for (block, rows) in overlapping(0..table.block_count(), rows, |&block| table.weight(block)) {
                 let read = || table.read(block, columns).map(|block| block.batches).map_err(passing);
                 let batches = cache.block((&table, block, columns), read)?;
@@ -266,9 +281,10 @@ impl Stream {
         Ok(Some(found))
     }
 
+    /// The columns of the files that are written for a table.
     fn schema_of(&self, kind: StreamTable) -> &SchemaRef {
         match kind {
-            StreamTable::Records => self.schema(),
+            StreamTable::Records => self.whole_schema(),
             StreamTable::Rejected => &REJECTED,
         }
     }

@@ -294,22 +294,21 @@ impl TableWriter {
         let old = &self.manifest.parts[kind as usize][range.clone()];
         let keys = old.iter().map(|part| kind.key(stream.id(), &part.name)).collect();
         let tables = stream.stores.runtime.block_on(stream.stores.parts(keys))?;
+        let table = Table::join_as(stream.schema_of(kind), &tables, None)?;
         let new = if let Merge::Files(_) = merge {
             let _room =
                 stream.stores.runtime.block_on(stream.stores.files.reserve(old.iter().map(|it| it.bytes).sum()));
             let mut buffer = ParquetBuffer::new(stream.schema_of(kind))?;
             let columns = Vec::from_iter(0..stream.schema_of(kind).fields().len());
-            for table in &tables {
-                for block in 0..table.block_count() {
-                    table.batches(block, &columns)?.try_for_each(|batch| buffer.write(&batch?))?;
-                }
+            for block in 0..table.block_count() {
+                table.batches(block, &columns)?.try_for_each(|batch| buffer.write(&batch?))?;
             }
             let part = merged(old, self.next_name("parquet"), self.full_bytes());
             assert_eq!(buffer.rows, part.rows, "a merged file holds all the rows of its parts");
             TablePart { bytes: self.store_file(kind, &part.name, buffer)?, ..part }
         } else {
             let part = merged(old, self.next_name("index"), self.full_bytes());
-            let (key, index) = (kind.key(stream.id(), &part.name), Table::join(&tables, None)?.to_bytes());
+            let (key, index) = (kind.key(stream.id(), &part.name), table.to_bytes());
             stream.stores.runtime.block_on(stream.stores.store.put(&key, index))?;
             part
         };

@@ -87,7 +87,7 @@ impl Decoder for TextDecoder {
                     is_misquoted = error != CsvError::NotUtf8;
                     Err(error.why().to_owned())
                 }
-                None => push_json(record.bytes, names, &mut self.columns, rows, self.other_keys),
+                None => push_json(record.bytes, names, &mut self.columns, rows, self.other_keys).map(drop),
             };
             match pushed {
                 Ok(()) => {
@@ -149,14 +149,25 @@ fn push_csv<'a>(
 
 /// Parses a JSON object into row `row` of `columns`, or says why it is bad. If a key is repeated, its last value wins.
 /// A key that matches a column only in another case yields to one that matches exactly.
+///
+/// Returns whether some member may have gone into no column.
 pub fn push_json(
     record: &[u8],
     names: &[String],
     columns: &mut [Option<ColumnBuilder>],
     row: usize,
     other_keys: OtherKeys,
-) -> Result<(), String> {
-    let mut object = JsonRow { names, columns, row, other_keys, likely: 0, has_inexact_key: false, why_bad: None };
+) -> Result<bool, String> {
+    let mut object = JsonRow {
+        names,
+        columns,
+        row,
+        other_keys,
+        likely: 0,
+        has_inexact_key: false,
+        has_left_out: false,
+        why_bad: None,
+    };
     let is_plain = |record| flat_json::for_each_member(record, |key, text| object.take(key, text)).is_some();
     // The fast path may give up midway. The full parser then starts again.
     if !str::from_utf8(record).is_ok_and(is_plain) {
@@ -164,7 +175,7 @@ pub fn push_json(
         (object.has_inexact_key, object.why_bad) = (false, None);
         for_each_member(record, |key, value| object.take(key, value.as_ref().map(|value| value.text.as_ref())))?;
     }
-    object.why_bad.map_or(Ok(()), Err)
+    object.why_bad.map_or(Ok(object.has_left_out), Err)
 }
 
 /// The row that a JSON object is being parsed into.
@@ -176,6 +187,7 @@ struct JsonRow<'a> {
     /// The position of the next key's column, if the keys are in the order of the columns, as they mostly are.
     likely: usize,
     has_inexact_key: bool,
+    has_left_out: bool,
     why_bad: Option<String>,
 }
 
@@ -194,6 +206,7 @@ impl JsonRow<'_> {
             if !is_exact || (self.has_inexact_key && self.other_keys == OtherKeys::Bad) {
                 return self.leave_out(key, text);
             }
+            self.has_left_out = true;
             column.resize(self.row);
         }
         if !column.push(text) {
@@ -202,6 +215,7 @@ impl JsonRow<'_> {
     }
 
     fn leave_out(&mut self, key: &str, text: Option<&str>) {
+        self.has_left_out = true;
         if self.other_keys == OtherKeys::Bad && text.is_some() && self.why_bad.is_none() {
             let shown: String = key.chars().take(SHOWN_CHARACTERS).collect();
             self.why_bad = Some(format!("its key {shown:?} is not among the columns that were inferred"));

@@ -25,7 +25,7 @@ pub fn for_each_member(record: &[u8], visit: impl FnMut(&str, Option<JsonValue>)
 
 /// A JSON string, borrowed from the record unless it has escapes.
 #[derive(Deserialize)]
-struct JsonText<'a>(#[serde(borrow)] Cow<'a, str>);
+pub(super) struct JsonText<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 struct ObjectMembers<Visit>(Visit);
 

@@ -1,48 +1,76 @@
 //! Parses JSON records that arrive one at a time, as a stream's do, by the same rules as a table's files.
 
-use arrow::array::ArrayRef;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, StringBuilder};
 use arrow::datatypes::Schema;
 use arrow::error::ArrowError;
+use firstlight_model::stream::UnknownKeys;
 
 use super::column::ColumnBuilder;
 use super::decode::{OtherKeys, SHOWN_CHARACTERS, push_json};
+use super::unknown_members::unknown_members;
 
-/// Accumulates JSON records into columns.
+/// Accumulates JSON records into columns. One more column, the last, keeps the members that the others do not take.
 pub struct JsonColumns {
     names: Vec<String>,
     columns: Vec<Option<ColumnBuilder>>,
     /// The column that no record may leave null.
     required: usize,
     rows: usize,
+    unknown_members: StringBuilder,
+    unknown_keys: UnknownKeys,
 }
 
 impl JsonColumns {
     pub fn new(schema: &Schema, required: usize) -> JsonColumns {
         let names = schema.fields().iter().map(|field| field.name().clone()).collect();
         let columns = schema.fields().iter().map(|field| Some(ColumnBuilder::new(field.data_type()))).collect();
-        JsonColumns { names, columns, required, rows: 0 }
+        JsonColumns {
+            names,
+            columns,
+            required,
+            rows: 0,
+            unknown_members: StringBuilder::new(),
+            unknown_keys: UnknownKeys::default(),
+        }
     }
 
     pub fn rows(&self) -> usize {
         self.rows
     }
 
+    /// The keys of all the members that have gone into the last column.
+    pub fn unknown_keys(&self) -> &UnknownKeys {
+        &self.unknown_keys
+    }
+
     /// Adds a row, or says why the record is bad.
     pub fn push(&mut self, record: &[u8]) -> Result<(), String> {
-        let pushed = push_json(record, &self.names, &mut self.columns, self.rows, OtherKeys::Ignored).and_then(|()| {
-            let is_given = self.columns[self.required].as_ref().is_some_and(|column| column.is_valid(self.rows));
-            if is_given { Ok(()) } else { Err(format!("it has no {:.SHOWN_CHARACTERS$}", self.names[self.required])) }
-        });
+        let pushed =
+            push_json(record, &self.names, &mut self.columns, self.rows, OtherKeys::Ignored).and_then(|has_left_out| {
+                let is_given = self.columns[self.required].as_ref().is_some_and(|column| column.is_valid(self.rows));
+                if is_given {
+                    Ok(has_left_out)
+                } else {
+                    Err(format!("it has no {:.SHOWN_CHARACTERS$}", self.names[self.required]))
+                }
+            });
         self.rows += usize::from(pushed.is_ok());
         // Roll back a bad record's values, and fill a good one's missing keys with nulls.
         let rows = self.rows;
         self.columns.iter_mut().flatten().filter(|column| column.len() != rows).for_each(|column| column.resize(rows));
-        pushed
+        let unknown = pushed?.then(|| unknown_members(record, &self.names, &mut self.unknown_keys));
+        // The record has been parsed once, so this cannot fail. If it did, keeping all of the record would lose nothing.
+        let whole = |_| Some(String::from_utf8_lossy(record).into_owned());
+        self.unknown_members.append_option(unknown.and_then(|members| members.unwrap_or_else(whole)));
+        Ok(())
     }
 
     /// Returns the columns, and leaves the builder empty.
     pub fn finish(&mut self) -> Result<Vec<ArrayRef>, ArrowError> {
         self.rows = 0;
-        self.columns.iter_mut().flatten().map(ColumnBuilder::finish).collect()
+        let unknown_members: ArrayRef = Arc::new(self.unknown_members.finish());
+        self.columns.iter_mut().flatten().map(ColumnBuilder::finish).chain([Ok(unknown_members)]).collect()
     }
 }

@@ -23,6 +23,7 @@ mod records;
 mod split;
 mod syntax;
 mod time_forms;
+mod unknown_members;
 
 pub use self::column::parse_integer;
 pub use self::decode::open;

@@ -6,16 +6,21 @@
 //! **No `on_time` record is behind the watermark at which its chunk starts.** So a window is complete once every
 //! partition has a decision whose watermark has reached its end.
 
+mod topic_history;
+mod unknown_keys;
+
 use std::fmt;
 use std::ops::Add;
 use std::time::Duration;
 
 use chrono::{DateTime, Utc};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
+pub use self::topic_history::TopicHistory;
+pub use self::unknown_keys::{HIDDEN_COLUMN, UNKNOWN_KEYS_COLUMN, UnknownKeys, may_read_unknown_keys};
 use crate::api::Column;
-use crate::{NodeId, mix};
+use crate::{NodeId, mix, stored};
 
 /// A moment, in microseconds since 1970 in UTC.
 pub type Micros = i64;
@@ -73,10 +78,11 @@ pub struct StreamDefinition {
     #[serde(with = "humantime_serde", default = "StreamDefinition::default_ahead")]
     #[schema(value_type = String)]
     pub ahead: Duration,
-    /// How long the whole stream must be silent before the watermark moves on to the present.
-    #[serde(with = "humantime_serde", default = "StreamDefinition::default_idle")]
-    #[schema(value_type = String)]
-    pub idle: Duration,
+    /// How long the whole stream must be silent before the watermark moves on to the present. By default, that is 5 s
+    /// plus the time by which its last records came too late for the lateness.
+    #[serde(default, serialize_with = "humantime_serde::serialize", deserialize_with = "deserialize_idle")]
+    #[schema(value_type = Option<String>)]
+    pub idle: Option<Duration>,
     /// How far back a new query can start. The table keeps its records for ever.
     #[serde(with = "humantime_serde", default = "StreamDefinition::default_history")]
     #[schema(value_type = String)]
@@ -89,15 +95,28 @@ impl StreamDefinition {
         Duration::from_secs(60)
     }
 
-    /// The default of [`StreamDefinition::idle`].
-    pub fn default_idle() -> Duration {
-        Duration::from_secs(5)
-    }
-
     /// The default of [`StreamDefinition::history`].
     pub fn default_history() -> Duration {
         Duration::from_secs(7 * 24 * 3600)
     }
+}
+
+/// The default of [`StreamDefinition::idle`] for records that come in time.
+const LIVE_IDLE: Duration = Duration::from_secs(5);
+
+/// Format 4 stored the default as if the user had chosen [`LIVE_IDLE`].
+fn deserialize_idle<'de, D: Deserializer<'de>>(field: D) -> Result<Option<Duration>, D::Error> {
+    #[derive(Deserialize)]
+    struct Required(#[serde(with = "humantime_serde")] Duration);
+    #[derive(Deserialize)]
+    struct Optional(#[serde(with = "humantime_serde")] Option<Duration>);
+
+    impl From<Required> for Optional {
+        fn from(Required(idle): Required) -> Optional {
+            Optional((idle != LIVE_IDLE).then_some(idle))
+        }
+    }
+    stored::changed::<5, Required, _, Optional>(field).map(|idle| idle.0)
 }
 
 /// A span of time, in the unit of [`Micros`].
@@ -261,6 +280,8 @@ pub struct Rules {
     pub lateness: Micros,
     pub ahead: Micros,
     pub idle: Micros,
+    /// Whether `idle` is the default, which is longer after old records.
+    pub waits_for_old_records: bool,
     /// Whether the log is an existing topic, whose producers choose the partitions and record no times of arrival.
     pub is_external: bool,
 }
@@ -269,7 +290,13 @@ impl From<&StreamDefinition> for Rules {
     fn from(definition: &StreamDefinition) -> Rules {
         let StreamDefinition { lateness, ahead, idle, .. } = *definition;
         let is_external = definition.topic.is_some();
-        Rules { lateness: micros(lateness), ahead: micros(ahead), idle: micros(idle), is_external }
+        Rules {
+            lateness: micros(lateness),
+            ahead: micros(ahead),
+            idle: micros(idle.unwrap_or(LIVE_IDLE)),
+            waits_for_old_records: idle.is_none(),
+            is_external,
+        }
     }
 }
 
@@ -351,6 +378,27 @@ pub struct Head {
     pub caught_up: Micros,
     /// Why no more can ever be decided.
     pub halted: Option<String>,
+    /// Keys that were decided before this time may have been forgotten. The clock cannot tell, since it may be set back.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub keys_expired_before: Option<Micros>,
+    /// The last record that was on time.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub last_record: Option<LastRecord>,
+    /// What an existing topic held at first, until all of that has been decided.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub topic_history: Option<TopicHistory>,
+    /// The keys that records have had, and that are no columns.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub unknown_keys: UnknownKeys,
+}
+
+/// When a partition's last record came, and how old it was. The one that came later is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct LastRecord {
+    /// Its arrival, or in an existing topic the time of its reading.
+    pub arrived: Micros,
+    /// Its event time, or its batch's median if that is later.
+    pub time: Micros,
 }
 
 /// Page `n` holds this many decisions, from `n * PAGE_DECISIONS` on.
@@ -360,7 +408,19 @@ impl Head {
     /// The head of a partition that has no decisions, and whose log starts at `offset`.
     pub fn start(sequencer: NodeId, offset: u64) -> Head {
         let position = Position::start(offset);
-        Head { sequencer, position, page: Vec::new(), keys_from: 0, heard: MIN_TIME, caught_up: MIN_TIME, halted: None }
+        Head {
+            sequencer,
+            position,
+            page: Vec::new(),
+            keys_from: 0,
+            heard: MIN_TIME,
+            caught_up: MIN_TIME,
+            halted: None,
+            keys_expired_before: None,
+            last_record: None,
+            topic_history: None,
+            unknown_keys: UnknownKeys::default(),
+        }
     }
 }
 
@@ -371,6 +431,9 @@ pub struct Ingested {
     pub accepted: u64,
     /// The others, which are kept in `NAME_rejected`.
     pub rejected: Vec<Rejection>,
+    /// Up to 20 of the records' keys that are no columns. They are kept in the column `_unknown_keys`.
+    #[serde(default, skip_serializing_if = "UnknownKeys::is_empty")]
+    pub unknown_keys: UnknownKeys,
 }
 
 /// A line that could not be parsed.
@@ -395,6 +458,9 @@ pub struct StreamStatus {
     pub columns: Vec<Column>,
     /// How its log could lose records, and what has gone wrong.
     pub warnings: Vec<String>,
+    /// Up to 20 of the keys that its records have had, and that are no columns.
+    #[serde(default)]
+    pub unknown_keys: UnknownKeys,
     /// The records that have been decided.
     pub records: RecordCounts,
     /// The least of its partitions' watermarks, once all have one.
