@@ -1,7 +1,7 @@
 //! Retries of operations that are safe to repeat. `backon` runs the loop; this module holds the policies.
 //!
-//! Only a [retryable](Failure::is_retryable) failure is retried here. A deadline is checked between attempts and never cancels one, so the
-//! caller always gets the outcome of the last attempt.
+//! Only a [retryable](Failure::is_retryable) failure is retried here. A deadline is checked between attempts and
+//! never cancels one, so the caller always gets the outcome of the last attempt.
 
 use std::time::Duration;
 

@@ -26,7 +26,9 @@ use arrow::error::ArrowError;
 use bytes::Bytes;
 use chrono::Utc;
 use firstlight_compute::{ArrowRows, Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, Result, budget};
-use firstlight_model::{BlockId, Chunk, EXTREME_LEVEL, Failure, JobId, Level, Options, Plan, Scan, StageGraph, Work};
+use firstlight_model::{
+    BlockId, Chunk, EXTREME_LEVEL, Failure, JobId, Level, Options, Plan, Scan, StageGraph, Work, stored,
+};
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::tables::{
     Census, Sample, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen, Table, Tally, Thresholds,
@@ -106,7 +108,7 @@ pub(crate) fn sources_of(table: &Table, scan: &Scan) -> Vec<BlockId> {
 pub(crate) async fn files_of(store: &SharedStore, build: JobId) -> Result<Option<(Vec<SampleFile>, Census)>> {
     match store.get(&list_key(build)).await {
         Err(Failure::Damaged(_)) => Ok(None),
-        list => Ok(list?.and_then(|list| decode(&list).ok())),
+        list => Ok(list?.and_then(|list| stored::decode(&list).ok())),
     }
 }
 
@@ -316,7 +318,7 @@ impl Program for SampleBuild {
         // Every reducer has the census of the whole build.
         let census = partitions.first().map(|(_, census, _)| census.clone()).unwrap_or_default();
         let files = Vec::from_iter(partitions.into_iter().flat_map(|(_, _, files)| files));
-        let list = encode(&(&files, census));
+        let list = stored::encode(&(&files, census));
         budget::block_on_uncharged(&self.runtime, async { self.store.put(&list_key(self.job), list).await })?;
         let count = Arc::new(UInt64Array::from_value(files.len() as u64, 1));
         let answer = RecordBatch::try_new(answer_schema(), vec![count]).map_err(uncopyable)?;

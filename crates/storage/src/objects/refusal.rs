@@ -12,7 +12,10 @@ use object_store::RetryError;
 /// Why a store that is up will go on refusing a request, until somebody mends something.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Refusal {
+    /// The store does not accept the credentials.
     Denied,
+    /// This machine forbids the call, as by a file's mode or a firewall. Another node may be allowed it.
+    DeniedLocally,
     Full,
     NoSuchBucket,
     /// The request is too large, or is not one that the store takes.
@@ -52,7 +55,7 @@ impl Refusal {
 
     fn of_file_system(kind: ErrorKind) -> Option<Refusal> {
         match kind {
-            ErrorKind::PermissionDenied => Some(Refusal::Denied),
+            ErrorKind::PermissionDenied => Some(Refusal::DeniedLocally),
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Some(Refusal::Full),
             ErrorKind::FileTooLarge | ErrorKind::InvalidFilename => Some(Refusal::Unacceptable),
             _ => None,
@@ -112,6 +115,12 @@ mod tests {
         let name_node = |class: &str| HdfsError::RPCError(format!("org.apache.hadoop.{class}"), String::new());
         assert!(!is_outage(name_node("hdfs.protocol.DSQuotaExceededException")));
         assert!(is_outage(name_node("ipc.StandbyException")));
+    }
+
+    #[test]
+    fn a_connection_that_one_machine_forbids_says_nothing_of_the_credentials() {
+        let forbidden = HdfsError::IOError(ErrorKind::PermissionDenied.into());
+        assert_eq!(Refusal::behind(&forbidden), Some(Refusal::DeniedLocally));
     }
 
     #[test]

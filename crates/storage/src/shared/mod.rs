@@ -1,8 +1,8 @@
 //! The shared store: table indexes, results and checkpoints, which every node can read.
 //!
 //! An object appears whole or not at all, is durable before its write returns, and is checked as it is read: damage
-//! gives an error, never other bytes. Every failure but a bad key or location is [`Failure::Transient`], since what is
-//! kept here can be computed again.
+//! gives an error, never other bytes. Every failure but a bad key or location is [retryable](Failure::is_retryable),
+//! since what is kept here can be computed again.
 //!
 //! Keys are paths such as `jobs/0123/result`. A prefix is a whole number of segments, and no key may be a prefix of
 //! another.

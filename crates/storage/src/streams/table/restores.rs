@@ -72,13 +72,17 @@ impl Stream {
             self.note_serial(partition, serial);
             return Ok(());
         }
-        // A purge deletes manifests too.
-        if self.stores.entry_named(self.name()).await?.is_none_or(|entry| entry.id != self.id()) {
+        if self.is_gone().await? {
             return Err(dropped(self.name()));
         }
         let evidence =
             format!("the table of the stream {} is at version {serial}, and had been at {floor}", self.name());
         Err(self.stores.meta.refuse_restored(&evidence))
+    }
+
+    /// Whether the stream has been dropped. Its purge deletes the manifests, which would look like a restore.
+    async fn is_gone(&self) -> Result<bool, Failure> {
+        Ok(self.stores.entry_named(self.name()).await?.is_none_or(|entry| entry.id != self.id()))
     }
 
     /// Describes what is in neither the log nor the table, unless a halt has reported it or the operator has accepted it.
@@ -94,7 +98,7 @@ impl Stream {
             }
         }
         let (store, acceptance) = (&self.stores.store, format!("streams/{}/accept-loss", self.id()));
-        if missing == 0 || store.reader(&acceptance).await?.is_some() {
+        if missing == 0 || store.reader(&acceptance).await?.is_some() || self.is_gone().await? {
             return Ok(None);
         }
         Ok(Some(format!(
