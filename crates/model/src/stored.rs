@@ -78,6 +78,10 @@ impl<'a> RecordReader<'a> {
                 "a stored record is in format {format}, and this release writes format {FORMAT}: run the release that wrote it"
             ))),
             Some([format, rest @ ..]) => Ok(RecordReader { format: *format, rest }),
+            // Postcard reads a padded varint, so the start of a header could pass for a record that has none.
+            _ if !bytes.is_empty() && MAGIC.starts_with(bytes) => {
+                Err(Failure::Transient("a stored record ends within its header; check the store for damage".to_owned()))
+            }
             _ => Ok(RecordReader { format: OLDEST_FORMAT, rest: bytes }),
         }
     }
