@@ -25,4 +25,13 @@ The names travel in the logged batch, and the first 20 are stored in the partiti
 
 ## Cost
 
-COST106
+One node's CPU seconds to take 400,000 records, in 20 batches, and put them in the table. The builds ran in turn three times, on a shared machine, and each
+table's sum was checked. The new build's node and server were only lightly optimised; its parser and storage were fully optimised.
+
+| Records | Before | After |
+| --- | --- | --- |
+| With no unknown key | 0.47, 0.47, 0.47 | 0.54, 0.48, 0.47 |
+| Each with one, a number | 0.51, 0.54, 0.49, and it was lost | 0.99, 0.96, 0.98 |
+
+So a record with an unknown key costs twice as much: about half a core at 200,000 a second. It was not profiled. The likely cause is the second pass,
+which uses the full parser. Having the fast parser give each member's raw text would save that pass.

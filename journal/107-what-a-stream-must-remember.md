@@ -21,7 +21,7 @@ Three things that my first design missed:
 - A first front waits for the other partitions' first records. A small partition would have been read whole, with no watermark, during a large one's survey. Three of its own messages that agree now suffice meanwhile.
 - The first offset is the next that retention deletes, and a long survey gives it time to. A partition that has decided nothing starts at the first offset that is left, but never past the history's end.
 
-COST107
+The first window now waits for one more reading of the history, which parses no record. That wait has not been measured on a large topic.
 
 **What remains.** One timestamp that is far too early, late in the history, holds every window before it open. The survey cannot tell that from all the
 others being fast. And it ends at the first timestamp that is a broker's, so that a topic with `LogAppendTime` is read once. If such a topic was

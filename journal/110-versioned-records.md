@@ -46,6 +46,14 @@ The first guess was that the migration would rewrite the two layouts into one, s
 the table. What is left of them is `records/format_4.rs`, and `take_appended` in four readers. The reader of indexes of encoding 4 stays too:
 a stream's old indexes are named by its checkpoints and snapshots.
 
+## What a second reader found
+
+- Postcard never writes a padded varint, but it does read one. So a record that was cut off within its header could decode as one of format 4. That is now an error.
+- A sample build's list of files outlives a build, and had no header. It has one now.
+- A stream that was dropped and purged while a node started could look like a restore, and stop that start. This was found by reading, and has no test.
+- `table add` still takes a catalog entry that does not decode for none. That is kept, since adding the table again is the way to mend such an entry.
+- A stream with unsealed files that is recovered into a new cluster is never sealed, since a new cluster runs no migration. Upgrade first, and let the migration finish.
+
 ## The fixture
 
 A local file's fingerprint holds its inode and ctime, and a sample's index holds full paths. So an unpacked cluster would call all its tables
