@@ -107,7 +107,7 @@ impl Streams {
         off_the_runtime(move || {
             let files = Arc::new(Table::from_bytes_in(&files, folder)?);
             parts.push(files.clone());
-            Table::join_as(files.schema(), &parts, Some(bytes))
+            Ok(Table::join_as(files.schema(), &parts, Some(bytes))?.numbered_in_series(partition_of))
         })
         .await
     }
@@ -296,6 +296,11 @@ impl Stream {
 
 pub(super) fn manifests_prefix(id: StreamId) -> String {
     format!("manifests/{id}/")
+}
+
+/// The partition that wrote a file, whose name starts with its number. [`FIRST_FILE`] has none, and no blocks.
+fn partition_of(file: &str) -> i64 {
+    file.split_once('-').and_then(|(partition, _)| partition.parse().ok()).unwrap_or(0)
 }
 
 fn is_file(part: &str) -> bool {

@@ -103,10 +103,10 @@ fn blocks_keep_their_numbers_as_a_window_of_files_rolls_on() {
     days[..3].iter().try_for_each(fs::remove_file).unwrap();
     write_day(&fixture, 20);
     let table = refreshed(&fixture, &table);
-    assert_eq!(table.first_number(), 3);
+    assert_eq!(table.numbering().number_of(0), 3);
 
     (1..6).for_each(|day| drop(write_day(&fixture, day)));
-    assert_eq!(refreshed(&fixture, &table).first_number(), -2);
+    assert_eq!(refreshed(&fixture, &table).numbering().number_of(0), -2);
 }
 
 fn added_again(previous: &Table, definition: &TableDefinition) -> Result<Table, Failure> {
@@ -116,7 +116,7 @@ fn added_again(previous: &Table, definition: &TableDefinition) -> Result<Table, 
 #[test]
 fn statistics_from_before_the_present_rules_are_outdated_and_never_reused() {
     let fixture = Fixture::new();
-    write_day(&fixture, 5);
+    let file = write_day(&fixture, 5);
     let mut index = Index::decode(&fixture.index().to_bytes()).unwrap();
     assert!(!index.layout.is_outdated);
     index.layout.refresh_info.statistics_rules = 0;
@@ -124,4 +124,13 @@ fn statistics_from_before_the_present_rules_are_outdated_and_never_reused() {
     let old = Table::from_bytes(&index.encode().unwrap()).unwrap();
     assert!(old.index.layout.is_outdated);
     assert!(!refreshed(&fixture, &old).index.layout.is_outdated);
+
+    let (source, occasion) = (source_of(&fixture.definition).unwrap(), Occasion::Check { follow_removals: false });
+    let checked = || source.snapshot(Some(&old), occasion).unwrap().table;
+    assert_eq!(described(&checked()), described(&fixture.index()));
+
+    fs::remove_file(file).unwrap();
+    let with_lost_file = checked();
+    assert!(!with_lost_file.is_outdated() && with_lost_file.statistics(0).min.is_null(0));
+    assert_eq!(statistics(&with_lost_file, 1), statistics(&old, 1), "the folder still gives the day");
 }
