@@ -69,7 +69,7 @@ fn with_quoted_nans(mut rest: &str) -> String {
 
 /// A JSON string, borrowed from the record unless it has escapes.
 #[derive(Deserialize)]
-struct JsonText<'a>(#[serde(borrow)] Cow<'a, str>);
+pub(super) struct JsonText<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 struct ObjectMembers<Visit>(Visit);
 
