@@ -98,6 +98,11 @@ def test_a_value_with_two_meanings_fails_only_the_queries_that_read_it(tmp_path,
     assert values_in(table, option) == right
 
 
+@pytest.mark.parametrize("text", ["kg;n\n9,5;1.200\n", 'kg,n\n9.5,"1,200"\n'])
+def test_a_column_that_shows_no_decimal_mark_takes_that_of_the_others(tmp_path, text):
+    assert rows_and_warnings(folder_of(tmp_path, {"a.csv": text}), ALL) == ([(9.5, 1200)], "")
+
+
 def test_declared_types_take_the_options_too(tmp_path):
     table = folder_of(tmp_path, {"a.csv": "kg;day;n\n1.200;01022026;1.200\n9,5;30122026;NA\n"})
     schema = "t=kg DECIMAL(8,1), day DATE, n INT"
@@ -172,6 +177,11 @@ def test_nested_json_has_lists_and_structs_in_the_table_and_its_sample(cluster, 
         min(odd), max(none) FROM nested"""
     [row] = cluster.sql(sql)[-1]["rows"]
     assert list(row.values()) == [120_000, 60_000, "2027-02-01", 150_000, 420_000, "[1]", "{}"]
+
+
+def test_a_member_is_named_in_any_case(tmp_path):
+    table = folder_of(tmp_path, {"a.jsonl": '{"shipTo":{"Geo":{"postCode":"LS1"}},"boxes":[{"netKg":2}]}'})
+    assert_right(table, "SELECT shipTo.geo.postCode, sum(t.boxes[1].netKg) FROM t GROUP BY 1", [("LS1", 2)])
 
 
 def test_json_that_is_nested_very_deeply_is_text_from_there_on(tmp_path):

@@ -208,18 +208,21 @@ impl Evidence {
         }
     }
 
-    /// The column's notation: what its values and its `earlier` notation leave open, narrowed by what is `given`.
-    pub fn notation(&self, earlier: Notation, given: Notation) -> Notation {
+    /// The column's notation: what its values and its `earlier` notation leave open, narrowed by what is `given`. Only if
+    /// both decimal marks are still open does it take the table's `usual_mark`.
+    pub fn notation(&self, earlier: Notation, given: Notation, usual_mark: Conventions) -> Notation {
         let mut shown = self.shown_notation();
         shown &= earlier;
         let numbers = match shown.numbers.narrowed_by(given.numbers) {
+            open if open.has_both_decimal_marks() && usual_mark != Conventions::ANY => usual_mark,
             open if self.has_point && open.has_both_decimal_marks() => Conventions::DECIMAL_POINT,
             numbers => numbers,
         };
         Notation { dates: shown.dates.narrowed_by(given.dates), numbers }
     }
 
-    fn shown_notation(&self) -> Notation {
+    /// What the values alone leave open.
+    pub fn shown_notation(&self) -> Notation {
         let mut notation = self.notation;
         match &self.nested {
             Some(Nested::List(items)) => notation &= items.shown_notation(),

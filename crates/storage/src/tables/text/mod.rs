@@ -35,6 +35,7 @@ mod sql_forms;
 mod survey;
 mod syntax;
 mod time_forms;
+mod unknown_members;
 
 pub use self::decode::open;
 pub use self::inferred_columns::InferredColumns;
