@@ -31,3 +31,8 @@ silence still move the watermark, as far as the last record.
 
 That trusts one record. If a load pauses right after a record that is misdated ahead, those before that date are late. Asking three records to agree
 would mend that, but then a lone live record could not end a load, and its own window would not close.
+
+## What it costs
+
+A program that loads old records and then waits for the last window now needs an explicit `idle`. The example notebook and one test of the Python
+client did just that. Two tests of held-up senders needed one too, since the new default would have hidden the faults that they look for.

@@ -346,7 +346,7 @@ def test_a_lost_reply_doubles_neither_a_job_nor_a_record(programs_cluster):
 
 
 def test_windows_are_followed_and_resumed(db):
-    db.create_stream("ticks", "at TIMESTAMP, kg DOUBLE", time="at", lateness="1s", partitions=1)
+    db.create_stream("ticks", "at TIMESTAMP, kg DOUBLE", time="at", lateness="1s", partitions=1, idle="5s")
     start = datetime(2020, 1, 1, tzinfo=UTC)
     db.send("ticks", pd.DataFrame({"at": [start + timedelta(minutes=n // 2) for n in range(8)], "kg": range(8)}))
     query = db.sql("SELECT sum(kg) AS kg FROM TUMBLE(ticks, at, INTERVAL '1 minute')", name="weighed", since="start")

@@ -1,4 +1,7 @@
-"""A load of old records, in order and with no pause of its own, is on time whatever holds its sender up."""
+"""A load of old records, in order and with no pause of its own, is on time whatever holds its sender up.
+
+Each stream is given an `idle`, since by default even true silence would make no old record late.
+"""
 
 import json
 import select
@@ -44,7 +47,7 @@ def test_a_batch_that_is_still_arriving_is_not_silence(tmp_path):
 
     with Nodes(tmp_path) as nodes:
         api = nodes.start("a")
-        create(api, partitions=2)
+        create(api, partitions=2, idle="5s")
         for number in range(5):
             deliver(api, batch(number), str(number))
         with closing(api.connect()) as slow:
@@ -73,7 +76,7 @@ def test_the_refusals_after_a_long_freeze_are_not_silence(tmp_path):
     subprocess.run(["cc", "-shared", "-fPIC", source, "-o", library], check=True)
     with Nodes(tmp_path) as nodes:
         api = nodes.start("a", {"LD_PRELOAD": str(library), "HAS_SLEPT": str(slept)})
-        create(api, partitions=2)
+        create(api, partitions=2, idle="5s")
         for number in range(5):
             deliver(api, batch(number), str(number))
         slept.touch()

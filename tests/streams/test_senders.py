@@ -462,7 +462,8 @@ def test_both_senders_halve_a_batch_with_too_many_lines_for_a_wide_stream(cluste
     db.create_stream("s", "at TIMESTAMP" + "".join(f", c{it} BIGINT" for it in range(900)), time="at", lateness="1h")
     assert len(db.send("s", [{}] * 12_000).rejected) == 12_000
     done = send(cluster, b"{}\n" * 12_000, resume=f"0:12000:{int(time.time())}-{'0' * 32}")
-    assert (done.returncode, b"other 12,000 lines" in done.stdout) == (0, True), done.stderr
+    assert (done.returncode, b"other 12,000 lines" in done.stdout) == (1, True), done.stderr
+    assert b"error: every line was rejected" in done.stderr
 
 
 def test_a_long_run_of_bad_lines_does_not_stop_a_send(cluster, db):
