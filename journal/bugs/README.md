@@ -2,19 +2,16 @@
 
 | Class | Closed | Open |
 | --- | ---: | ---: |
-| Lost data | 34 | 0 |
-| Wrong answers | 184 | 4 |
+| Lost data | 35 | 0 |
+| Wrong answers | 194 | 0 |
 | Crashes and hangs | 49 | 0 |
 | Security | 22 | 1 |
 | Other broken promises | 103 | 32 |
-| **All** | 392 | 37 |
+| **All** | 403 | 33 |
 
 ## Open, and losing data or giving a wrong answer
 
-- In an existing Kafka topic, a producer that was fast by more than `--ahead` makes records from before the stream's creation late. ([More](streams-fast-producer-in-history.md))
-- A resent batch can count twice if the cluster's clock ran over an hour ahead without the watermark, was set back, and the sequencer then changed. ([More](streams-key-lost-when-clock-set-back.md))
-- Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one. ([More](tables-csv-lone-first-line.md))
-- After etcd is lost, a reader that resumes a query by name skips windows, if the new query has already published as many as it had read. ([More](windows-numbers-repeat-after-recovery.md))
+None is known.
 
 The counts leave out [the issues that no test shows](../../docs/limits.md#late-answers). Those are
 late answers, and ways in which one job can harm others. None of them loses records or gives a wrong answer.
@@ -56,6 +53,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An existing topic that is cut short and grows again has records skipped in silence](streams-truncated-topic-regrows.md) | fixed | new |
 | [An old copy of the `--store` folder takes a stream's records if it is mounted under a running cluster while two heartbeats are under way](streams-two-heartbeats-land-in-old-store.md) | fixed | new |
 | [After days in which the shared store refuses deletions, a stream's table never takes another record](streams-undeleted-files-outgrow-manifest.md) | fixed | new |
+| [A record's keys that are not columns are acknowledged and thrown away](streams-unknown-keys-are-dropped.md) | fixed | new |
 | [A large stream is unreadable once its stopped cluster is restored from a backup, or moved](streams-unreadable-after-move.md) | fixed | streams 8 |
 | [An upgrade that changes the stored format abandons every stream](streams-upgrade-abandons-records.md) | fixed | streams (by hand) |
 | [One wrong date cuts `--retention` to about an hour](streams-wrong-date-cuts-retention.md) | fixed | streams 13b |
@@ -102,6 +100,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Python alters periods, missing values and NumPy's times on their way in](clients-python-values-in.md) | fixed | clients 7 |
 | [A send that is resumed after an hour can count one batch twice, if its machine's clock was set back meanwhile](clients-resumed-after-clock-set-back.md) | fixed | new |
 | [A `db.send` that fails midway hides what it stored, so a retry doubles it](clients-send-fails-midway.md) | fixed | clients 3 |
+| [`stream send` succeeds when every line is rejected](clients-send-of-only-rejected-lines-succeeds.md) | fixed | new |
 | [The shell runs other SQL than it was given](clients-shell-rewrites.md) | fixed | clients 16 |
 | [The page replaces a query with the one before it](clients-stale-query.md) | fixed | clients 18 |
 | [A pandas frame has an integer for a timestamp with nanoseconds inside a struct](clients-struct-time-is-an-integer.md) | fixed | new |
@@ -201,18 +200,20 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A stream that is created at a node with a fast clock goes on trusting its topic's producers](streams-created-by-a-wrong-clock.md) | fixed | new |
 | [On an existing topic, a deposed Kafka leader makes records late, or stops the stream for good](streams-deposed-kafka-leader.md) | fixed | streams 7 |
 | [On an existing topic, a deposed Kafka leader is believed if a follower is cut off with it](streams-deposed-leader-with-follower.md) | fixed | new |
-| [In an existing Kafka topic, a producer that was fast by more than `--ahead` makes records from before the stream's creation late](streams-fast-producer-in-history.md) | **open** | new |
+| [In an existing Kafka topic, a producer that was fast by more than `--ahead` makes records from before the stream's creation late](streams-fast-producer-in-history.md) | fixed | new |
 | [A flipped bit in a stream's table, or in a table of windows, gives a wrong exact answer](streams-flipped-bit-in-table.md) | fixed | streams 6 |
 | [A batch counts twice if a node that had a copy of it freezes until the key has expired](streams-frozen-node-doubles-a-batch.md) | fixed | streams (by reading) |
 | [A sender that meets several frozen nodes in a row seems silent, so the rest of its old records are late](streams-frozen-nodes-hold-up-a-sender.md) | fixed | new |
 | [After a machine sleeps, good records are called `future` for up to 10 s](streams-future-after-suspend.md) | fixed | streams 13a |
 | [If no clock answers just as a machine wakes, good records are called `future` for 10 s](streams-future-until-the-next-sync.md) | fixed | new |
-| [A resent batch can count twice if the cluster's clock ran over an hour ahead without the watermark, was set back, and the sequencer then changed](streams-key-lost-when-clock-set-back.md) | **open** | new |
+| [A halted stream's table answers as if it were whole](streams-halted-table-looks-whole.md) | fixed | new |
+| [A resent batch can count twice if the cluster's clock ran over an hour ahead without the watermark, was set back, and the sequencer then changed](streams-key-lost-when-clock-set-back.md) | fixed | new |
 | [A batch still counts twice after a freeze of over three hours, or one that outlasts `--history`, or a suspend](streams-long-freeze-doubles-a-batch.md) | fixed | new |
 | [Misdated records in a backlog with brokers' timestamps make good records late](streams-misdated-backlog-moves-watermark.md) | fixed | new |
 | [An embedded log whose disk has room for a probe, but not for a batch, makes the rest of a load of old records late](streams-nearly-full-log-taken-for-silence.md) | fixed | new |
 | [A flipped bit gives a wrong exact answer if it is in a stream's file that `96875c7` wrote](streams-old-files-have-no-checksums.md) | fixed | new |
 | [An outage of a few seconds during a load of old records makes all the rest late](streams-outage-taken-for-silence.md) | fixed | streams 3 |
+| [A pause of 8 s in a load of old records makes the rest of them late](streams-pause-makes-a-load-late.md) | fixed | new |
 | [The 30 s of refusals after a long freeze make the rest of a load of old records late](streams-refusals-after-freeze-taken-for-silence.md) | fixed | new |
 | [One broker with a slow clock makes good records of an existing topic `future`](streams-slow-broker-makes-records-future.md) | fixed | new |
 | [A batch that takes longer than `--idle` to arrive makes the rest of a load of old records late](streams-slow-upload-taken-for-silence.md) | fixed | new |
@@ -220,9 +221,10 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [An embedded log that can be read but not written makes the rest of a load of old records late](streams-unwritable-log-taken-for-silence.md) | fixed | new |
 | [CSV with CR line endings counts no rows, or hangs `table add`](tables-csv-cr-line-endings.md) | fixed | tables 14 |
 | [Among several CSV files, one's first record is taken for a header, and the rest of that file is hidden](tables-csv-header-guessed-per-file.md) | fixed | tables 3 |
-| [Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one](tables-csv-lone-first-line.md) | **open** | tables 3 |
+| [Without `--header`, the first line of a lone CSV file can still be misjudged, so that a count is off by one](tables-csv-lone-first-line.md) | fixed | tables 3 |
 | [Spark's CSV is mangled, and a stray quote swallows records](tables-csv-text-after-quote.md) | fixed | tables 4 |
 | [A CSV column of times of day, or of dates like `2026/01/02` or `2026-12-31 9:05:00`, is compared as text unless `--schema` types it](tables-csv-times-stay-text.md) | fixed | new |
+| [A title above a CSV header, and a spreadsheet's empty rows, are counted as records](tables-csv-titles-and-empty-rows-are-records.md) | fixed | new |
 | [Under a declared schema, a CSV file's columns are swapped, or one is taken for another](tables-declared-position-against-headers.md) | fixed | new |
 | [A declared schema gives a column another value](tables-declared-schema-changes-values.md) | fixed | tables 20 |
 | [A declared type turns a value into another: a number into a date, or a large float into infinity](tables-declared-type-invents-values.md) | fixed | new |
@@ -243,17 +245,19 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Records that are skipped in a joined or united table are not reported](tables-skipped-records-unreported.md) | fixed | tables 8 |
 | [`WHERE day = 2` misses the folder `day=2` if its files store another day](tables-stored-column-beats-folder.md) | fixed | tables 22 |
 | [A time in CSV or JSON loses its digits after the microsecond](tables-text-loses-nanoseconds.md) | fixed | new |
+| [Dates such as `30/12/2026`, numbers beside an `NA` or with a decimal comma, and nested JSON are silently text](tables-text-values-compared-as-text.md) | fixed | new |
 | [`--until-error` ends with an estimate of files that were replaced](tables-until-error-replaced-files.md) | fixed | tables 10 |
 | [Values and JSON keys that inference did not see are altered or dropped](tables-values-beyond-inference.md) | fixed | tables 7 |
 | [Wrong statistics in a Parquet footer give a wrong exact answer](tables-wrong-parquet-bounds.md) | fixed | new |
 | [`AT TIME ZONE` shifts the wrong way on a CSV or JSON column whose times end in `Z` or an offset](tables-zoned-text-is-a-local-time.md) | fixed | new |
 | [Once a stream has been live, a sender that falls behind or goes offline has its records called late, whatever `--idle` says](windows-clock-followed-without-silence.md) | fixed | windows 3 |
 | [A window whose records failed to map only once could be published without those records](windows-failure-known-to-one-partition.md) | fixed | new |
+| [`lag` or a running sum over `window_start` is accepted in a continuous query, and gives nonsense](windows-lag-sees-one-window.md) | fixed | new |
 | [A backfill is late if its very first batch is mostly dated now, and a pause follows it](windows-lone-misdated-first-batch.md) | fixed | new |
 | [In a stream of one partition, a misdated first batch makes the rest of a backfill late](windows-misdated-first-batch-of-one-partition.md) | fixed | new |
 | [A misdated record among a stream's first batches makes the rest of a backfill late](windows-misdated-first-record.md) | fixed | new |
 | [One misdated record makes the rest of a backfill late](windows-misdated-record-moves-watermark.md) | fixed | windows 3 |
-| [After etcd is lost, a reader that resumes a query by name skips windows, if the new query has already published as many as it had read](windows-numbers-repeat-after-recovery.md) | **open** | new |
+| [After etcd is lost, a reader that resumes a query by name skips windows, if the new query has already published as many as it had read](windows-numbers-repeat-after-recovery.md) | fixed | new |
 | [A restore of etcd that loses under a second can publish a window again with other rows](windows-reissued-after-restore.md) | fixed | streams 14 |
 | [`--since 1h` skips windows if the node that takes the submit has a fast clock](windows-since-by-a-wrong-clock.md) | fixed | new |
 | [Two misdated batches among a stream's first three make the rest of a backfill late](windows-two-misdated-first-batches.md) | fixed | new |
