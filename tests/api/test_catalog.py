@@ -107,6 +107,14 @@ def test_a_build_that_fails_says_why_and_leaves_the_table_usable(cluster, tmp_pa
     assert cluster.api.json("PUT", "/v1/tables/odd", {"path": str(tmp_path)})["sample"]["job"] != failed
 
 
+def test_a_build_that_failed_is_tried_again_unasked(cluster, tmp_path):
+    cluster.run("table", "add", "retried", write_part(tmp_path, 0, column="_row"))
+    cluster.fail("table", "wait", "retried")
+    failed = cluster.api.json("GET", "/v1/tables/retried")["sample"]["job"]
+    wait_until(lambda: cluster.api.json("GET", "/v1/tables/retried")["sample"]["job"] != failed, "another has begun")
+    cluster.run("table", "drop", "retried")
+
+
 def test_a_dropped_table_is_unknown_and_its_files_stay(cluster, tmp_path):
     add(cluster, "gone", write_part(tmp_path, 0))
     cluster.run("table", "drop", "GONE")

@@ -10,9 +10,11 @@ use crate::connect::Remote;
 use crate::output::{self, Cell, Screen, Table, counted, percent};
 
 /// Lists the jobs with the newest last, nearest to the prompt.
-pub async fn list(remote: &Remote) -> Result<()> {
-    let mut jobs = remote.client()?.jobs().await?;
-    jobs.sort_by_key(|job| job.submitted);
+pub async fn list(limit: usize, remote: &Remote) -> Result<()> {
+    let jobs = remote.client()?.jobs(limit).await?;
+    if limit > 0 && jobs.iter().filter(|job| job.state != "running").count() == limit {
+        eprintln!("These are the newest {limit} of the ended jobs. For more, raise --limit.");
+    }
     let names = ["job", "state", "read", "submitted", "user", "coordinator", "query"];
     let table = Table::new(names, jobs.iter().map(row).collect());
     let width = if console::user_attended() { Screen::stdout().room().1 } else { usize::MAX };

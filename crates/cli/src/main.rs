@@ -92,7 +92,13 @@ enum Command {
         format: PrintFormat,
     },
     /// List a cluster's jobs
-    Jobs(Remote),
+    Jobs {
+        /// How many of the newest ended jobs to list, beside all that are running
+        #[arg(long, default_value_t = 1000, value_name = "N")]
+        limit: usize,
+        #[command(flatten)]
+        remote: Remote,
+    },
     /// Show how far a job has got: its maps, its reducers, its spills and its recoveries
     Progress {
         /// The job's id, from `firstlight jobs`
@@ -180,7 +186,7 @@ impl Command {
             Command::Generate(dataset) => return dataset.run(),
             Command::Demo { rows, stay } => return demo::run(rows, stay).await,
             Command::Stream(command) => return command.run().await,
-            Command::Jobs(remote) => jobs::list(&remote).await?,
+            Command::Jobs { limit, remote } => jobs::list(limit, &remote).await?,
             Command::Progress { job, remote } => jobs::progress(&job, &remote).await?,
             Command::Nodes(remote) => nodes::list(&remote).await?,
             Command::Drain { node, remote } => nodes::drain(&node, &remote).await?,

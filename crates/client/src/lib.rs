@@ -135,9 +135,9 @@ impl Client {
         Ok(self.nodes.send(&request, Timeouts::PLANNING, Response::text).await?.1)
     }
 
-    /// The running jobs, and those that ended recently.
-    pub async fn jobs(&self) -> Result<Vec<JobSummary>, Error> {
-        self.fetch(ApiRequest::new(Method::GET, &["jobs"]), Timeouts::BRIEF).await
+    /// The running jobs, and at most `limit` of the newest that have ended.
+    pub async fn jobs(&self, limit: usize) -> Result<Vec<JobSummary>, Error> {
+        self.fetch(ApiRequest::new(Method::GET, &["jobs"]).query(format!("limit={limit}")), Timeouts::BRIEF).await
     }
 
     /// A job's progress, and which nodes run its maps and reducers.

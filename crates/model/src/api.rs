@@ -469,6 +469,17 @@ pub enum BlockReceipt {
     Sampled { sample: u32, first_row: u64, rows: u64 },
 }
 
+/// The parameters of `GET /v1/jobs`. With none, it lists every job.
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct JobPage {
+    /// The most ended jobs to list. They are the latest to have been submitted.
+    pub limit: Option<usize>,
+    /// Only ended jobs that were submitted before this. Without it, every running job is listed too.
+    pub before: Option<DateTime<Utc>>,
+    /// Only jobs whose id, user, name or query has this text, in any case.
+    pub matching: Option<String>,
+}
+
 /// One of the list that `GET /v1/jobs` returns.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct JobSummary {

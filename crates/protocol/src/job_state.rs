@@ -45,7 +45,7 @@ pub struct JobState {
     pub horizon: Option<u32>,
     /// Whether the maps of the table's own blocks have been given out yet.
     pub is_table_placed: bool,
-    /// Transient failures since the last answer.
+    /// The most transient failures of any one map or partition since the last answer.
     pub task_failures: u32,
     /// Coordinators that gave the job up since the last answer.
     pub resigned: Vec<NodeId>,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use firstlight_model::api::{Column, JobSummary, Submission};
+use firstlight_model::api::{Column, JobPage, JobSummary, Submission};
 use firstlight_model::progress::Progress;
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::{Ending, JobState};
@@ -21,10 +21,11 @@ use crate::cluster::records::JobRecords;
 use crate::cluster::wire::{Message, encode};
 use crate::coordinator::Subscription;
 use crate::jobs::event::Delivery;
-use crate::jobs::job::{Job, Jobs, short_summary};
+use crate::jobs::job::{Job, Jobs};
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::{hosting, output, result, sample_build};
 use crate::operations::follow::{Followers, Start};
+use crate::operations::listing;
 use crate::operations::planning::Planner;
 use crate::operations::submit::{Accepted, SubmitError, Submitter};
 use crate::streams::continuous;
@@ -93,25 +94,9 @@ impl JobsApi {
         Ok(plan.map(|plan| self.handle(self.jobs.share(id, Arc::new(plan)))))
     }
 
-    /// Every job, the oldest first.
-    pub async fn list(&self) -> Result<Vec<JobSummary>, Failure> {
-        let members = self.membership.members();
-        // In this order, a job that ends between the two reads is in both lists rather than in neither.
-        let current = self.records.current_jobs().await?;
-        let ended = self.records.ended_jobs().await?;
-        let current = current.iter().filter(|(job, ..)| !ended.contains_key(job));
-        let summaries = current.map(async |(job, plan, state)| {
-            let summary = short_summary(*job, plan, state, &members);
-            if output::is_pending(plan, state).await {
-                JobSummary { state: "running".to_owned(), ..summary }
-            } else {
-                summary
-            }
-        });
-        let mut jobs = futures::future::join_all(Vec::from_iter(summaries)).await;
-        jobs.extend(ended.into_values().map(|ended| ended.value.summary));
-        jobs.sort_by_key(|job| job.submitted);
-        Ok(jobs)
+    /// The jobs of one page, the oldest first.
+    pub async fn list(&self, page: &JobPage) -> Result<Vec<JobSummary>, Failure> {
+        listing::list(&self.records, &self.membership.members(), page).await
     }
 
     /// How many of a user's running jobs this node takes part in.

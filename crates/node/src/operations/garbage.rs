@@ -13,16 +13,17 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use firstlight_model::api::JobSummary;
-use firstlight_model::{Failure, JobId, Plan};
+use firstlight_model::{Failure, JobId};
 use firstlight_storage::objects::{Priority, with_urgency};
 use firstlight_storage::streams::Streams;
 use tokio::time::{Instant, sleep};
 
+use super::archiving::{Archiver, add_pins, run_all};
 use crate::cluster::blobs;
 use crate::cluster::catalog::{self, Catalog, SampledTable};
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
-use crate::cluster::records::{EndedJob, JobRecords, PlanRecord, Stored, TEXTS};
+use crate::cluster::records::{EndedJob, JobRecords, Pins, PlanRecord, Stored, TEXTS};
 use crate::jobs::{hosting, joined, output};
 use crate::metrics::Metrics;
 use crate::streams::continuous;
@@ -35,6 +36,9 @@ const GRACE_MAX: Duration = Duration::from_secs(60 * 60);
 const TOMBSTONE_LIFE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
 const PERIOD_MAX: Duration = Duration::from_secs(10 * 60);
+
+/// An ended job stays in the metadata store for this long, in which most clients have read it for the last time.
+const ARCHIVE_AGE_MAX: Duration = Duration::from_secs(3 * 60);
 
 /// Compaction must be frequent: the states of eighty jobs can fill etcd's usual quota in a quarter of an hour.
 const COMPACTION_PERIOD_MAX: Duration = Duration::from_secs(60);
@@ -55,7 +59,19 @@ impl GarbageCollector {
     /// Runs on every node, but works only on the first member. It does no harm if two believe for a while that they
     /// are first.
     pub(crate) async fn run(self) {
-        tokio::join!(self.compact_periodically(), self.collect_periodically());
+        tokio::join!(self.compact_periodically(), self.archive_periodically(), self.collect_periodically());
+    }
+
+    async fn archive_periodically(&self) {
+        let (mut archiver, age) = (Archiver::default(), ARCHIVE_AGE_MAX.min(self.retention / 4));
+        loop {
+            sleep(age).await;
+            if self.membership.is_first_member()
+                && let Err(failure) = with_urgency(Priority::Background, archiver.archive(&self.records, age)).await
+            {
+                self.report(&failure);
+            }
+        }
     }
 
     async fn compact_periodically(&self) {
@@ -134,21 +150,30 @@ impl Pass<'_> {
                 metrics.jobs_collected.inc_by(records.collect(job, record.version).await?.into());
             }
         }
+        // An archived job goes after its batch, so that no job is listed that cannot be found.
+        let mut kept_batches = HashSet::new();
+        for batch in records.archive_batches().await? {
+            let at = batch.value.last_ended;
+            if self.has_outlived_grace(format!("archived {at}")) && is_older(at, *retention) {
+                records.delete_batch(&batch).await?;
+            } else {
+                kept_batches.insert(at);
+            }
+        }
+        let mut pins = vec![Pins::default()];
         for first_digit in 0..16 {
+            let (mut collections, mut removals) = (Vec::new(), Vec::new());
             for (job, record) in records.plans_starting_with(first_digit).await? {
-                if let PlanRecord::WithoutText { text, .. } = &record.value {
-                    pinned.insert(text.clone());
-                }
+                add_pins(&mut pins[0], &record.value, ended.contains_key(&job));
                 match record.value {
-                    PlanRecord::Planned { plan, .. } | PlanRecord::WithoutText { plan, .. } => {
-                        pinned.extend(pins_of(&plan));
-                        unneeded_copies.remove(&joined::folder_of(&plan));
-                        // A job keeps its sample for as long as the job itself is kept, since its receipt names the
-                        // files. A build has no more need of the segments that it has merged.
-                        if !(plan.work.is_upkeep() && ended.contains_key(&job)) {
-                            let segments = plan.sampled.iter().chain(&plan.whole).flat_map(|table| &table.sample);
-                            needed_builds.extend(segments.map(|segment| segment.build));
+                    PlanRecord::Archived(at) => {
+                        let is_expired = self.has_outlived_grace(format!("archived {at}")) && is_older(at, *retention);
+                        if is_expired && !kept_batches.contains(&at) {
+                            collections.push(records.collect_archived(job, record.version));
                         }
+                    }
+                    PlanRecord::Planned { plan, .. } | PlanRecord::WithoutText { plan, .. } => {
+                        unneeded_copies.remove(&joined::folder_of(&plan));
                         // A plan with no hint is from a submit that died between its two writes. A hint gets the job
                         // run, or cleaned up after.
                         let is_lost = !ended.contains_key(&job) && !hinted.contains_key(&job);
@@ -158,11 +183,21 @@ impl Pass<'_> {
                     }
                     PlanRecord::Tombstone(at) => {
                         if is_older(at, TOMBSTONE_LIFE) && self.has_outlived_grace(format!("tombstone {job}")) {
-                            records.remove_tombstone(job, record.version).await?;
+                            removals.push(records.remove_tombstone(job, record.version));
                         }
                     }
                 }
             }
+            metrics.jobs_collected.inc_by(run_all(collections).await?.into_iter().map(u64::from).sum());
+            run_all(removals).await?;
+        }
+        // Batches are listed after the plans, so the pins of a job that is archived meanwhile are seen in one or the other.
+        for batch in records.archive_batches().await? {
+            pins.push(records.pins_of(&batch.value).await?);
+        }
+        for pins in pins {
+            pinned.extend(pins.blobs);
+            needed_builds.extend(pins.builds);
         }
         for copy in blobs::unneeded(&stored, &pinned) {
             if self.has_outlived_grace(copy.clone()) {
@@ -236,14 +271,4 @@ impl Pass<'_> {
         self.candidates.insert(name, since);
         since.elapsed()
     }
-}
-
-/// The blobs that a plan keeps alive. An ended job pins them too, since its receipt is worked out from them for
-/// whoever watches it.
-fn pins_of(plan: &Plan) -> impl Iterator<Item = String> {
-    let tables = plan.sampled.iter().chain(&plan.whole);
-    let copies =
-        tables.clone().flat_map(|table| &table.sample).map(|segment| catalog::pinned_index_name(segment.index));
-    let indexes = tables.flat_map(|table| table.sample.iter().map(|segment| segment.index).chain([table.version]));
-    indexes.map(catalog::index_name).chain(copies).chain(hosting::files_of(plan))
 }

@@ -9,11 +9,17 @@
 //! | `submit` | stores a plan exactly once and starts its coordinator; cancels a job |
 //! | `follow` | streams a job's events to one client, across changes of coordinator |
 //! | `samples` | starts the jobs that build tables' samples, and attaches what they write |
+//! | `build_retries` | decides when a failed build of a sample is tried again |
+//! | `listing` | lists jobs, a page at a time |
+//! | `archiving` | moves ended jobs from the metadata store to the shared store |
 //! | `garbage` | deletes old jobs, and whatever only they kept alive |
 //! | `monitor` | reports this node's load and metrics |
 
+mod archiving;
+mod build_retries;
 pub(crate) mod follow;
 pub(crate) mod garbage;
+pub(crate) mod listing;
 pub(crate) mod monitor;
 pub(crate) mod planning;
 pub(crate) mod planning_shares;

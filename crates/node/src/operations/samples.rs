@@ -1,5 +1,5 @@
-//! Keeps tables' samples as the catalog wants them: starts builds, attaches their segments, cancels unwanted ones, and
-//! decides when a stream's sample should catch up with its table.
+//! Keeps tables' samples as the catalog wants them: starts builds, attaches their segments, repeats failed ones, cancels
+//! unwanted ones, and decides when a stream's sample should catch up with its table.
 //!
 //! This is a reconciliation loop. It remembers nothing that matters, and each step is idempotent and conditional, so it
 //! does no harm if its node dies at any point, or if two nodes act as the first member for a while.
@@ -17,6 +17,7 @@ use futures::future::OptionFuture;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
+use super::build_retries::BuildRetries;
 use super::submit::Submitter;
 use crate::cluster::catalog::{BuildInput, BuildStatus, Catalog, SampleChange, SampledTable};
 use crate::cluster::membership::Membership;
@@ -46,8 +47,6 @@ const STREAM_PERIOD: Duration = Duration::from_secs(5);
 /// Every query reads those rows in full, and every extension is a job. At 200,000 records a second there is one about
 /// every 15 s, and a trickle, whose rows cost a query nothing, starts a few a day.
 const BACKLOG_ROW_SECONDS_MAX: f64 = 30e6;
-/// How long after a failed build a stream gets another, unless somebody asks for one.
-const STREAM_RETRY_PAUSE: Duration = Duration::from_secs(10 * 60);
 
 /// Runs on every node. Each reports the damage that it has found, and the first member does the rest.
 pub(crate) struct SampleKeeper {
@@ -101,11 +100,16 @@ impl SampleKeeper {
 
     async fn follow_catalog(self: &Arc<Self>) {
         let Ok([mut added, mut of_streams]) = retry_transient(|| self.catalog.watch_samples()).await else { return };
-        let (mut hints, mut queue) = (None, BuildQueue::default());
+        let (mut hints, mut queue, mut retries) = (None, BuildQueue::default(), BuildRetries::default());
         loop {
             let listings = [added.borrow_and_update().clone(), of_streams.borrow_and_update().clone()];
             let tables = Vec::from_iter(listings.iter().flat_map(|listing| SampledTable::all_in(listing)).flatten());
             self.report_damage(&tables).await;
+            for table in retries.take_due(&tables) {
+                if self.membership.is_first_member() {
+                    warn_of(&table.name, self.retry(table).await);
+                }
+            }
             let builds = tables.into_iter().filter_map(|table| Some((table.sample.running_build()?, table)));
             let builds = Vec::from_iter(builds.filter(|_| self.membership.is_first_member()));
             // Only the one node that sees to the builds watches every job's hint, and only while there are any builds.
@@ -133,6 +137,16 @@ impl SampleKeeper {
                 warn_of(&table.name, self.catalog.change_sample(table, &SampleChange::Damaged).await);
             }
         }
+    }
+
+    /// Asks for another build after one that failed. One that somebody cancelled is repeated only for a stream.
+    async fn retry(&self, table: &SampledTable) -> Result<(), Failure> {
+        if let Some(job) = table.sample.latest_build().filter(|_| table.stream.is_none())
+            && self.records.job_state(job).await?.is_some_and(|it| it.value.ending == Some(Ending::Stopped))
+        {
+            return Ok(());
+        }
+        self.catalog.change_sample(table, &SampleChange::Wanted).await
     }
 
     /// Takes the next step of each build, and starts as many as there is room for, smallest first.
@@ -266,7 +280,7 @@ impl SampleKeeper {
             let Some((rows, table)) = warn_of(stream.name(), backlog) else { continue };
             let waited = behind_since.entry(stream.id()).or_insert_with(Instant::now).elapsed();
             let is_due = rows as f64 * waited.as_secs_f64() >= BACKLOG_ROW_SECONDS_MAX
-                && (table.sample.status == BuildStatus::Ready || waited >= STREAM_RETRY_PAUSE);
+                && table.sample.status == BuildStatus::Ready;
             if is_due {
                 warn_of(stream.name(), self.catalog.change_sample(&table, &SampleChange::Wanted).await);
             }

@@ -2,28 +2,42 @@
 //!
 //! A permanent failure ends the job. A transient one excludes its node for a while, and the task is given to another.
 //! A store's outage is retried without that bound.
+//!
+//! The bound is on the tries of one map or partition, and not on the job's failures, which grow with the cluster. So a
+//! job fails only of a fault that follows its work from node to node.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firstlight_model::Failure;
+use firstlight_model::{Failure, MapId, NodeId, Partition};
 
 use super::map_tasks;
 use super::recovery::Recovery;
 use super::writer::StateWriter;
 use crate::health::peers::Peers;
-use crate::{Reason, Remedy, Task, TaskFailure, Time};
+use crate::{JobState, Reason, Remedy, Task, TaskFailure, Time};
 
-/// A batch job fails after this many transient failures with no answer between them. A continuous job retries for ever.
-const TASK_FAILURES_MAX: u32 = 8;
+/// A batch job fails once the same work has failed this often with no answer between. A continuous job retries for ever.
+const TRIES_MAX: u32 = 8;
 
 /// Failures this close together count as one, as when a short outage of a store strikes every node.
-const TASK_FAILURE_SPACING: Duration = Duration::from_secs(1);
+const TRY_SPACING: Duration = Duration::from_secs(1);
 
-/// The job's retry budget. The count itself is in the job state, so that it survives a takeover.
+/// The job's retry budget. The highest count is in the job state, so that it survives a takeover.
 #[derive(Default)]
 pub(super) struct TaskFailures {
-    last_counted: Option<Time>,
+    /// How often each piece of work has failed since the last answer, and when that was last counted.
+    tries: BTreeMap<Work, (u32, Time)>,
+    /// The count of an earlier coordinator, which may have been of any work.
+    inherited_tries: u32,
     has_retried_answer: bool,
+}
+
+/// What stays the same when a task is replaced.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Work {
+    Map(MapId),
+    Partition(Partition),
 }
 
 impl TaskFailures {
@@ -47,18 +61,16 @@ impl TaskFailures {
             if !is_current {
                 continue;
             }
-            let is_outage = matches!(failure, Failure::Outage(_));
-            if !is_outage && self.last_counted.is_none_or(|last| now - last >= TASK_FAILURE_SPACING) {
-                self.last_counted = Some(now);
-                state.task_failures += 1;
+            if !matches!(failure, Failure::Outage(_)) {
+                self.count_try(now, state, node, task);
             }
-            let is_out_of_tries = state.task_failures >= TASK_FAILURES_MAX && state.window_progress.is_none();
+            let is_out_of_tries = state.task_failures >= TRIES_MAX && state.window_progress.is_none();
             match failure {
                 Failure::Permanent(why) => return Err(why),
                 // The node may be alone in not reaching the store, but if it is not, it must soon be trusted again.
                 Failure::Outage(_) => peers.exclude_briefly(now, node, Reason::TaskFailed),
                 Failure::Transient(why) | Failure::Damaged(why) if is_out_of_tries => {
-                    return Err(format!("gave up after {TASK_FAILURES_MAX} tries: {why}"));
+                    return Err(format!("gave up after {TRIES_MAX} tries: {why}"));
                 }
                 Failure::Transient(_) | Failure::Damaged(_) => peers.exclude(now, node, Reason::TaskFailed),
             }
@@ -77,6 +89,25 @@ impl TaskFailures {
         Ok(())
     }
 
+    /// Counts the failure of `task` against all the work of its node, which loses it all.
+    fn count_try(&mut self, now: Time, state: &mut JobState, node: NodeId, task: Task) {
+        if state.task_failures == 0 || self.tries.is_empty() {
+            self.tries.clear();
+            self.inherited_tries = state.task_failures;
+        }
+        let failed = work_on(state, node).filter(|&(of, _)| of == task);
+        let counted = match failed.filter_map(|(_, work)| self.tries.get(&work)).max() {
+            Some(&(tries, at)) if now - at < TRY_SPACING => (tries, at),
+            Some(&(tries, _)) => (tries + 1, now),
+            None => (self.inherited_tries + 1, now),
+        };
+        for (_, work) in work_on(state, node) {
+            let tries = self.tries.entry(work).or_default();
+            *tries = counted.max(*tries);
+        }
+        state.task_failures = state.task_failures.max(counted.0);
+    }
+
     /// Whether an answer that failed may be made again from fresh partial results. That is allowed once: if the next
     /// are no better, the cause is elsewhere.
     pub(super) fn take_answer_retry(&mut self) -> bool {
@@ -84,11 +115,22 @@ impl TaskFailures {
     }
 }
 
+/// The work that `node` has, each piece with its task.
+fn work_on(state: &JobState, node: NodeId) -> impl Iterator<Item = (Task, Work)> {
+    let map_tasks = state.map_tasks.iter().filter(move |task| task.node == node);
+    let maps =
+        map_tasks.flat_map(|task| task.todo.spans().iter().map(|it| (Task::MapTask(task.id), Work::Map(it.map))));
+    let reduce_tasks = state.reduce_tasks.iter().filter(move |task| task.node == node);
+    maps.chain(reduce_tasks.map(|&task| (Task::ReduceTask(task), Work::Partition(task.partition))))
+}
+
 #[cfg(test)]
 mod tests {
+    use firstlight_model::Span;
+
     use super::*;
-    use crate::Report;
     use crate::coordinator::fixtures::{at, batch_spec, node, peers, stored_writer};
+    use crate::{MapPurpose, Report};
 
     #[test]
     fn a_failed_task_is_retried_elsewhere_and_counted_once() {
@@ -105,6 +147,24 @@ mod tests {
         }
         assert_ne!(writer.state().reduce_tasks[1].node, node(1));
         assert_eq!(writer.state().task_failures, 1);
+    }
+
+    #[test]
+    fn a_job_fails_only_when_the_same_work_keeps_failing() {
+        let failures_survived = |map_of: fn(u64) -> MapId| {
+            let (mut writer, mut peers) = (stored_writer(&batch_spec()), peers());
+            let (mut failures, mut recovery) = (TaskFailures::default(), Recovery::new(at(0), false));
+            let survives = |&number: &u64| {
+                let (now, task) = (at(number * 2000), Task::MapTask(writer.state().next_map_task));
+                let todo = vec![Span { map: map_of(number), start: 0, end: 1 }].into();
+                writer.edit().add_map_task(node(1), todo, MapPurpose::Advance { attempt: 0, speculated: false });
+                let task_failures = vec![TaskFailure { task, failure: Failure::Transient("timed out".to_owned()) }];
+                peers.on_report(now, node(1), Report { number, task_failures, ..Report::default() });
+                failures.retry(now, &mut writer, &mut peers, &mut recovery).is_ok()
+            };
+            (1..=100).take_while(survives).count()
+        };
+        assert_eq!([failures_survived(|number| number as MapId), failures_survived(|_| 0)], [100, 7]);
     }
 
     #[test]

@@ -13,7 +13,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use firstlight_model::access::Role;
-use firstlight_model::api::{Event, Explanation, JobSummary, Submission, Submitted};
+use firstlight_model::api::{Event, Explanation, JobPage, JobSummary, Submission, Submitted};
 use firstlight_model::progress::Progress;
 use firstlight_node::api::{JobHandle, JobsApi};
 use futures::StreamExt;
@@ -204,10 +204,23 @@ pub(super) async fn explain(
     Ok(Json(Explanation { text: jobs.explain(&caller.user, parse(&body)?).await? }))
 }
 
-/// Every job, the oldest first.
-#[utoipa::path(get, path = "/v1/jobs", operation_id = "list_jobs", responses((status = OK, body = Vec<JobSummary>)))]
-pub(super) async fn list(State(jobs): State<JobsApi>) -> Result<Json<Vec<JobSummary>>, Refused> {
-    Ok(Json(jobs.list().await?))
+/// Every job, or a page of them, the oldest first.
+#[utoipa::path(
+    get,
+    path = "/v1/jobs",
+    operation_id = "list_jobs",
+    params(
+        ("limit" = Option<usize>, Query, description = "Of the ended jobs, list only so many of the newest."),
+        ("before" = Option<String>, Query, description = "List only ended jobs that were `submitted` before this."),
+        ("matching" = Option<String>, Query, description = "List only jobs whose id, user, name or query has this text.")
+    ),
+    responses((status = OK, body = Vec<JobSummary>))
+)]
+pub(super) async fn list(
+    State(jobs): State<JobsApi>,
+    Query(page): Query<JobPage>,
+) -> Result<Json<Vec<JobSummary>>, Refused> {
+    Ok(Json(jobs.list(&page).await?))
 }
 
 /// How far a job has got, and where it runs.

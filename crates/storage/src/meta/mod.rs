@@ -153,6 +153,19 @@ impl MetaStore {
         with_timeout("list", prefix, self.backend.list(prefix)).await
     }
 
+    /// Like [`Self::list`], for a prefix that may have too many keys for one deadline. Each page has its own.
+    pub async fn list_in_pages(&self, prefix: &str) -> Result<Listing, Failure> {
+        let mut listing = Listing::new();
+        loop {
+            let after = listing.last_key_value().map(|(key, _)| key.as_str());
+            let (page, has_more) = with_timeout("list", prefix, self.backend.list_page(prefix, after)).await?;
+            listing.extend(page);
+            if !has_more {
+                return Ok(listing);
+            }
+        }
+    }
+
     /// How many keys start with `prefix`.
     pub async fn count(&self, prefix: &str) -> Result<usize, Failure> {
         with_timeout("count", prefix, self.backend.count(prefix)).await
@@ -194,6 +207,10 @@ trait MetaBackend: Send + Sync {
     async fn put_if(&self, key: &str, expected: Option<Version>, value: Bytes) -> Result<Put, Failure>;
     async fn delete_if(&self, key: &str, expected: Version) -> Result<bool, Failure>;
     async fn list(&self, prefix: &str) -> Result<Listing, Failure>;
+    /// Some of the first keys after `_after`, and whether there are more. By default the first page is the only one.
+    async fn list_page(&self, prefix: &str, _after: Option<&str>) -> Result<(Listing, bool), Failure> {
+        Ok((self.list(prefix).await?, false))
+    }
     async fn count(&self, prefix: &str) -> Result<usize, Failure> {
         Ok(self.list(prefix).await?.len())
     }

@@ -100,6 +100,10 @@ impl SampleRecord {
         self.job.filter(|_| matches!(self.status, BuildStatus::Building { .. }))
     }
 
+    pub(crate) fn latest_build(&self) -> Option<JobId> {
+        self.job
+    }
+
     /// All the segments, including those that only wait to be merged.
     pub(crate) fn segments(&self) -> impl Iterator<Item = SegmentId> + '_ {
         self.segments.iter().map(|segment| segment.id)

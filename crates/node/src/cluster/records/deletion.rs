@@ -11,13 +11,14 @@ use firstlight_model::{Failure, JobId, Plan, Work};
 use firstlight_storage::meta::{Entry, Put, Version};
 use serde::{Deserialize, Serialize};
 
+use super::archive::archived_job_key;
 use super::format_4;
 use super::jobs::{
     JobRecords, NameRecord, PlanRecord, Stored, by_job, log_prefix, receipt_prefix, result_prefix, rows_prefix,
     sound_inputs_prefix,
 };
 
-/// The record of an ended job. It is small, so that a day's jobs can be listed without reading their states.
+/// The record of an ended job. It is small, so that jobs can be listed without reading their states.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EndedJob {
     pub(crate) at: DateTime<Utc>,
@@ -34,14 +35,15 @@ impl JobRecords {
         Ok(self.get(&format!("ended/{job}")).await?.map(|stored| stored.value))
     }
 
+    /// The ended jobs that are not in the archive.
     pub(crate) async fn ended_jobs(&self) -> Result<BTreeMap<JobId, Stored<EndedJob>>, Failure> {
-        Ok(by_job(&self.meta.list("ended/").await?))
+        Ok(by_job(&self.meta.list_in_pages("ended/").await?))
     }
 
     /// The plans of the jobs whose ids start with this hexadecimal digit, so that no one listing is too large. A plan
     /// that cannot be read is an error, since the indexes that it pins are then unknown.
     pub(crate) async fn plans_starting_with(&self, digit: u8) -> Result<BTreeMap<JobId, Stored<PlanRecord>>, Failure> {
-        let listing = self.meta.list(&format!("plans/{digit:x}")).await?;
+        let listing = self.meta.list_in_pages(&format!("plans/{digit:x}")).await?;
         let read = |(key, entry): (&String, &Entry)| {
             let (value, _) = PlanRecord::decode(&entry.value).ok()?;
             Some((key.rsplit('/').next()?.parse().ok()?, Stored { value, version: entry.version }))
@@ -52,14 +54,12 @@ impl JobRecords {
 
     /// Deletes an ended job, and leaves a tombstone in place of its plan. Says whether this call completed that.
     pub(crate) async fn collect(&self, job: JobId, ended: Version) -> Result<bool, Failure> {
-        let key = format!("plans/{job}");
         // The tombstone comes first: from then on no client finds the job, so none sees it half deleted.
-        if let Some(Stored { value: PlanRecord::Planned { .. } | PlanRecord::WithoutText { .. }, version }) =
-            self.stored_plan(job).await?
+        if let Some(plan) = self.meta.get(&format!("plans/{job}")).await?
+            && !matches!(PlanRecord::decode(&plan.value)?.0, PlanRecord::Tombstone(_))
         {
             let has_ended = self.job_state(job).await?.is_some_and(|job_state| job_state.value.ending.is_some());
-            let tombstone = encode(&PlanRecord::Tombstone(Utc::now()));
-            if !has_ended || self.meta.put_if(&key, Some(version), tombstone).await? == Put::Conflict {
+            if !has_ended || self.store_tombstone(job, Some(plan.version)).await? == Put::Conflict {
                 return Ok(false);
             }
         }
@@ -67,9 +67,20 @@ impl JobRecords {
         self.meta.delete_if(&format!("ended/{job}"), ended).await
     }
 
+    /// Like [`Self::collect`], for an archived job whose plan's key is at version `stub`. Such a job is no longer found
+    /// once its copy has gone, so the tombstone can come last.
+    pub(crate) async fn collect_archived(&self, job: JobId, stub: Version) -> Result<bool, Failure> {
+        self.delete_job_data(job).await?;
+        Ok(self.store_tombstone(job, Some(stub)).await? != Put::Conflict)
+    }
+
+    async fn store_tombstone(&self, job: JobId, previous: Option<Version>) -> Result<Put, Failure> {
+        self.meta.put_if(&format!("plans/{job}"), previous, encode(&PlanRecord::Tombstone(Utc::now()))).await
+    }
+
     /// Whether a tombstone has taken the place of the job's plan.
     pub(crate) async fn is_collected(&self, job: JobId) -> Result<bool, Failure> {
-        Ok(matches!(self.stored_plan(job).await?, Some(Stored { value: PlanRecord::Tombstone(_), .. })))
+        Ok(matches!(self.stored_plan(job).await?, Some(PlanRecord::Tombstone(_))))
     }
 
     /// Frees a job's id. Its data is deleted again first, since a node that was frozen may have written more.
@@ -79,6 +90,7 @@ impl JobRecords {
     }
 
     async fn delete_job_data(&self, job: JobId) -> Result<(), Failure> {
+        self.store.delete(&archived_job_key(job)).await?;
         self.store.delete_prefix(&result_prefix(job)).await?;
         self.store.delete_prefix(&rows_prefix(job)).await?;
         self.store.delete_prefix(&receipt_prefix(job)).await?;
@@ -109,7 +121,7 @@ impl JobRecords {
 
     /// A job's plan. If it has none, this stores a tombstone, so that a submit which is only slow can never store one.
     pub(crate) async fn plan_or_tombstone(&self, job: JobId) -> Result<Option<Plan>, Failure> {
-        match self.meta.put_if(&format!("plans/{job}"), None, encode(&PlanRecord::Tombstone(Utc::now()))).await? {
+        match self.store_tombstone(job, None).await? {
             Put::Written(_) => Ok(None),
             Put::Conflict => self.plan(job).await,
         }

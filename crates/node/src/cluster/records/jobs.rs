@@ -8,7 +8,7 @@ use chrono::{DateTime, Utc};
 use firstlight_model::stored::{RecordReader, decode, encode};
 use firstlight_model::{Failure, JobId, NodeId, Plan, Work};
 use firstlight_protocol::{JobSpec, JobState};
-use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot, Version};
+use firstlight_storage::meta::{Entry, Listing, MetaStore, Put, Snapshot, Version};
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::shared::SharedStore;
 use futures::{StreamExt, TryStreamExt};
@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::archive::CachedLines;
 use super::format_4;
 use super::halts::CRASHES_PREFIX;
 use super::hints::{Hint, RunningCount, referrals_prefix};
@@ -35,7 +36,7 @@ pub(crate) const TEXTS: &str = "queries";
 /// Stands in for a long query's text that is not at hand. No submit can have it, since it is not SQL.
 const MISSING_TEXT: &str = "(the text of this query is missing from the shared store)";
 
-/// A plan is kept for `--retention`, and etcd holds 2 GiB in all, so it must not hold texts of any length.
+/// etcd holds 2 GiB in all, so a plan must not hold texts of any length.
 const INLINE_TEXT_BYTES_MAX: usize = 8 << 10;
 
 /// A digest of a submit. It tells a true repeat from a different request with the same idempotency key.
@@ -80,6 +81,8 @@ pub(crate) enum PlanRecord {
         request: RequestDigest,
         text: String,
     },
+    /// The job is in the [archive](super::archive), in a batch whose last job ended then.
+    Archived(DateTime<Utc>),
 }
 
 impl PlanRecord {
@@ -117,6 +120,7 @@ pub(crate) struct JobRecords {
     /// The jobs whose hints may name this node.
     pub(super) own_jobs: Mutex<BTreeSet<JobId>>,
     pub(super) running: RunningCount,
+    pub(super) cached_lines: CachedLines,
     pub(super) referrals: watch::Receiver<Snapshot>,
     pub(super) crashes: watch::Receiver<Snapshot>,
 }
@@ -139,6 +143,7 @@ impl JobRecords {
             quota,
             own_jobs: Mutex::default(),
             running: RunningCount::default(),
+            cached_lines: CachedLines::default(),
             referrals,
             crashes,
         })
@@ -182,15 +187,34 @@ impl JobRecords {
 
     /// The encoded schema that was stored with a job's plan, if one was.
     pub(crate) async fn answer_schema(&self, job: JobId) -> Result<Option<Bytes>, Failure> {
-        let Some(entry) = self.meta.get(&format!("plans/{job}")).await? else { return Ok(None) };
-        let (_, rest) = PlanRecord::decode(&entry.value)?;
-        Ok((!rest.is_empty()).then(|| Bytes::copy_from_slice(rest)))
+        Ok(self.plan_and_schema(job).await?.map(|(_, schema)| schema).filter(|schema| !schema.is_empty()))
     }
 
-    /// What is stored under a job's id.
-    pub(super) async fn stored_plan(&self, job: JobId) -> Result<Option<Stored<PlanRecord>>, Failure> {
-        let entry = self.meta.get(&format!("plans/{job}")).await?;
-        entry.map(|entry| Ok(Stored { value: PlanRecord::decode(&entry.value)?.0, version: entry.version })).transpose()
+    /// What is stored under a job's id, or has been moved from there to the archive.
+    pub(super) async fn stored_plan(&self, job: JobId) -> Result<Option<PlanRecord>, Failure> {
+        Ok(self.plan_and_schema(job).await?.map(|(record, _)| record))
+    }
+
+    async fn plan_and_schema(&self, job: JobId) -> Result<Option<(PlanRecord, Bytes)>, Failure> {
+        let split = |value: Bytes| PlanRecord::decode(&value).map(|(record, schema)| (record, value.slice_ref(schema)));
+        let Some(entry) = self.meta.get(&format!("plans/{job}")).await? else { return Ok(None) };
+        Ok(Some(match split(entry.value)? {
+            (PlanRecord::Archived(at), _) => match self.archived_job(job).await? {
+                Some(archived) => split(archived.plan)?,
+                None => (PlanRecord::Tombstone(at), Bytes::new()),
+            },
+            stored => stored,
+        }))
+    }
+
+    /// The entry of a job's state, with the value that it had if it has been moved to the archive.
+    async fn job_state_entry(&self, job: JobId) -> Result<Option<Entry>, Failure> {
+        Ok(match self.meta.get(&format!("job_states/{job}")).await? {
+            Some(Entry { value, version }) if value.is_empty() => {
+                self.archived_job(job).await?.map(|archived| Entry { value: archived.job_state, version })
+            }
+            entry => entry,
+        })
     }
 
     /// A job's plan. `None` if it has none, or has been garbage collected.
@@ -209,17 +233,17 @@ impl JobRecords {
     /// A job's plan, with `MISSING_TEXT` for a long query's text. It needs no shared store, so it suits whatever looks
     /// at every job, which one job's text must not hold up.
     pub(crate) async fn plan_without_text(&self, job: JobId) -> Result<Option<Plan>, Failure> {
-        Ok(match self.stored_plan(job).await?.map(|stored| stored.value) {
+        Ok(match self.stored_plan(job).await? {
             Some(PlanRecord::Planned { plan, .. }) => Some(*plan),
             Some(PlanRecord::WithoutText { plan, .. }) => Some(Plan { work: Work::Sql(MISSING_TEXT.into()), ..*plan }),
-            Some(PlanRecord::Tombstone(_)) | None => None,
+            Some(PlanRecord::Tombstone(_) | PlanRecord::Archived(_)) | None => None,
         })
     }
 
     /// What is stored under a job's id, with a long query's text back in its plan. If the text is lost, the job can still
     /// be read, cancelled and collected, though not run.
     async fn plan_record(&self, job: JobId) -> Result<Option<PlanRecord>, Failure> {
-        let record = self.stored_plan(job).await?.map(|stored| stored.value);
+        let record = self.stored_plan(job).await?;
         let Some(PlanRecord::WithoutText { build, mut plan, request, text }) = record else { return Ok(record) };
         // A second read tells damage in the store from damage on the way here.
         let read = || Box::pin(blobs::get(&self.store, &text));
@@ -248,14 +272,16 @@ impl JobRecords {
 
     /// A job's state, read linearizably. `None` until its first coordinator has stored one.
     pub(crate) async fn job_state(&self, job: JobId) -> Result<Option<Stored<JobState>>, Failure> {
-        let Some(entry) = self.meta.get(&format!("job_states/{job}")).await? else { return Ok(None) };
+        let Some(entry) = self.job_state_entry(job).await? else { return Ok(None) };
         Ok(Some(Stored { value: RecordReader::open(&entry.value)?.take()?, version: entry.version }))
     }
 
     /// The encoded last event of an ended job, if it was stored with the job state.
     pub(crate) async fn inline_result(&self, job: JobId) -> Result<Option<Bytes>, Failure> {
-        let stored = self.get::<(JobState, Option<InlineResult>)>(&format!("job_states/{job}")).await?;
-        let Some(InlineResult { event, checksum }) = stored.and_then(|stored| stored.value.1) else { return Ok(None) };
+        let Some(entry) = self.job_state_entry(job).await? else { return Ok(None) };
+        let (_, Some(InlineResult { event, checksum })) = decode::<(JobState, _)>(&entry.value)? else {
+            return Ok(None);
+        };
         let damaged = || Failure::Transient(format!("the result of job {job} is damaged; run the query again"));
         (xxh3_64(&event) == checksum).then_some(Some(event)).ok_or_else(damaged)
     }

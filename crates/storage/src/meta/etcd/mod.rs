@@ -219,6 +219,16 @@ impl MetaBackend for Etcd {
         Ok(self.list_with_revision(prefix).await.map_err(self.failed("list", prefix))?.0)
     }
 
+    async fn list_page(&self, prefix: &str, after: Option<&str>) -> Result<(Listing, bool), Failure> {
+        let mut request = self.range_below(prefix);
+        request["limit"] = PAGE_KEYS.into();
+        if let Some(after) = after {
+            request["key"] = self.stored_key(&format!("{after}\0")).into();
+        }
+        let page = self.read(Priority::Bulk, &request).await.map_err(self.failed("list", prefix))?;
+        Ok((page.kvs.into_iter().map(|stored| self.entry_of(stored)).collect(), page.more))
+    }
+
     async fn count(&self, prefix: &str) -> Result<usize, Failure> {
         let mut request = self.range_below(prefix);
         request["count_only"] = true.into();
