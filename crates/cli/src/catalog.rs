@@ -28,8 +28,8 @@ pub enum TableCommand {
     Add {
         /// What queries will call it
         name: String,
-        /// A file, or a folder that is read at any depth, here or at s3:// or hdfs://. Parquet, CSV or JSON lines;
-        /// plain, gzip or zstd
+        /// A file, a folder that is read at any depth, or a glob in quotes, here or at s3:// or hdfs://. Parquet, CSV or
+        /// JSON lines; plain, gzip or zstd
         path: String,
         #[command(flatten)]
         remote: Remote,

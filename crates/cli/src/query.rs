@@ -59,7 +59,7 @@ pub struct QueryArguments {
 #[command(next_help_heading = "With no cluster")]
 #[command(group = clap::ArgGroup::new("text").args(TextFlags::IDS).multiple(true).requires("table"))]
 pub struct LocalTables {
-    /// A table: a file, or a folder that is read at any depth. Parquet, CSV or JSON lines. May be repeated
+    /// A table: a file, a folder that is read at any depth, or a glob. Parquet, CSV or JSON lines. May be repeated
     #[arg(long, value_name = "NAME=PATH", value_parser = parse_named_value, conflicts_with = "cluster")]
     table: Vec<(String, String)>,
     /// A text table's columns, in place of those that would be inferred. May be repeated

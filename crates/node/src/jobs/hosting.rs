@@ -26,6 +26,7 @@ use firstlight_programs::{Files, Host, Reader, Registry, Setup, WriteRules};
 use firstlight_sql::{Request, Tables};
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::tables::Table;
+use firstlight_storage::tables::root_of;
 use futures::{Stream, StreamExt};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
@@ -190,7 +191,7 @@ impl Hosting {
             logged_bytes: AtomicUsize::new(0),
         });
         let mut write_rules = self.write_rules.clone();
-        write_rules.read_only.extend(catalog.added_tables().await?.into_iter().map(|table| table.path.into()));
+        write_rules.read_only.extend(catalog.added_tables().await?.iter().map(|table| root_of(&table.path).into()));
         let input = Reader::new(table, &program.input)?.scanning(&job.plan.scan);
         Ok((files, Setup { plan: job.plan.clone(), input, host, write_rules }))
     }

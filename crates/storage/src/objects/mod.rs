@@ -185,6 +185,8 @@ impl Address {
         // With no credentials, the library tries the instance metadata service. Only its address shows that.
         if refusal == Some(Refusal::Denied) || format!("{error:?}").contains("169.254.169.254") {
             Failure::Permanent(format!("{message}; check the credentials in each node's environment"))
+        } else if refusal == Some(Refusal::Archived) {
+            Failure::Permanent(format!("{message}; the object is archived: restore it, or move it out of the table"))
         } else if is_misconfigured(&error) {
             Failure::Permanent(format!(
                 "{message}; give AWS_CA_BUNDLE for a private authority, or AWS_ALLOW_HTTP=true for plain text"

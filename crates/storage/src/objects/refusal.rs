@@ -14,6 +14,8 @@ use object_store::RetryError;
 pub(super) enum Refusal {
     /// The store does not accept the credentials.
     Denied,
+    /// The object is in a storage class that must be restored before it is read.
+    Archived,
     /// This machine forbids the call, as by a file's mode or a firewall. Another node may be allowed it.
     DeniedLocally,
     Full,
@@ -63,8 +65,10 @@ impl Refusal {
     }
 
     fn of_s3(status: StatusCode, body: &str) -> Option<Refusal> {
-        let code = body.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>")).map_or("", |it| it.0);
+        let code = s3_code(body);
         match status {
+            _ if code == "InvalidObjectState" => Some(Refusal::Archived),
+            _ if matches!(code, "ExpiredToken" | "InvalidToken") => Some(Refusal::Denied),
             StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Some(Refusal::Denied),
             StatusCode::INSUFFICIENT_STORAGE => Some(Refusal::Full),
             // Servers other than Amazon's put their own names in front of this code.
@@ -89,6 +93,11 @@ impl Refusal {
             _ => None,
         }
     }
+}
+
+/// The code in the body of one of S3's errors.
+pub(super) fn s3_code(body: &str) -> &str {
+    body.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>")).map_or("", |it| it.0)
 }
 
 /// `error` and all that it wraps. An `io::Error`'s own `source` passes over the error that it holds.

@@ -111,7 +111,7 @@ impl AllowedOutputs {
         };
         let target = Path::new(target);
         let is_around = |table: &PathBuf| target.starts_with(table) && target != table;
-        let Some(table) = canonical(Path::new(table)).filter(is_around) else { return false };
+        let Some(table) = canonical(Path::new(crate::tables::root_of(table))).filter(is_around) else { return false };
         let mut places = self.0.iter().filter_map(|place| canonical(place)).filter(|place| target.starts_with(place));
         !places.any(|place| place.starts_with(&table) || place == Path::new("/"))
     }

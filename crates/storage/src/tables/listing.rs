@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use walkdir::WalkDir;
 
 use super::files::{FileEntry, Folder, unlistable};
+use super::globs::Glob;
 use super::inspection::in_parallel;
 use super::names::{is_hidden, natural_order};
 use super::{stamps, transactional};
@@ -24,15 +25,16 @@ const FILE_CLOCK_TICK: Duration = Duration::from_millis(10);
 type Listed = (Folder, Vec<FileEntry>);
 
 impl Folder {
-    /// The files at or below a user's `path` that are not hidden, in natural order.
+    /// The files at or below a user's `path`, which may be a glob, that are not hidden, in natural order.
     pub fn list(path: &str) -> Result<Listed, Failure> {
-        let (folder, mut files) = match Address::parse(path)? {
-            Some(address) => objects::wait(list_in_store(address))?,
+        let (root, glob) = Glob::split(path)?;
+        let (folder, mut files) = match Address::parse(&root)? {
+            Some(address) => objects::wait(list_in_store(address, glob))?,
             None => {
                 let in_parallel = |folder: &Folder, paths: &[PathBuf]| {
                     paths.par_iter().filter_map(|path| folder.entry_if_present(path)).collect()
                 };
-                let listed = list_on_disk(Path::new(path), in_parallel)?;
+                let listed = list_on_disk(Path::new(&root), &glob, in_parallel)?;
                 // A second write in the same clock tick as the first would leave the fingerprint unchanged. Wait out
                 // the tick, so that any write after the first read is detected.
                 std::thread::sleep(FILE_CLOCK_TICK);
@@ -48,9 +50,10 @@ impl Folder {
         let in_turn = |folder: &Folder, paths: &[PathBuf]| {
             paths.iter().filter_map(|path| folder.entry_if_present(path)).collect()
         };
-        let listed = match Address::parse(&path)? {
-            Some(root) => objects::start(async move { files_among(&root, root.list_flat().await?).await }).await,
-            None => objects::blocking(move || list_on_disk(Path::new(&path), in_turn)).await,
+        let (root, glob) = Glob::split(&path)?;
+        let listed = match Address::parse(&root)? {
+            Some(root) => objects::start(async move { files_among(&root, &glob, root.list_flat().await?).await }).await,
+            None => objects::blocking(move || list_on_disk(Path::new(&root), &glob, in_turn)).await,
         };
         listed.map(|(_, files)| files)
     }
@@ -88,10 +91,10 @@ impl Folder {
     }
 }
 
-async fn list_in_store(root: Address) -> Result<Listed, Failure> {
+async fn list_in_store(root: Address, glob: Glob) -> Result<Listed, Failure> {
     let objects = root.list().await?;
     let is_folder = !objects.is_empty();
-    let listed = files_among(&root, objects).await?;
+    let listed = files_among(&root, &glob, objects).await?;
     if is_folder {
         transactional::check_above_in_store(&root).await?;
     }
@@ -99,16 +102,23 @@ async fn list_in_store(root: Address) -> Result<Listed, Failure> {
 }
 
 /// A table's files, given the `objects` below its `root`.
-async fn files_among(root: &Address, objects: Vec<ObjectMeta>) -> Result<Listed, Failure> {
+async fn files_among(root: &Address, glob: &Glob, objects: Vec<ObjectMeta>) -> Result<Listed, Failure> {
     // Nothing below the prefix means that the address names one object, or nothing.
-    let (folder, mut files) =
-        if objects.is_empty() { one_object(root.clone(), false).await? } else { visible_objects(root, &objects)? };
+    let (folder, mut files) = if objects.is_empty() && glob.takes_all() {
+        one_object(root.clone(), false).await?
+    } else {
+        visible_objects(root, glob, &objects)?
+    };
     stamps::add(&folder.address().unwrap_or(root.clone()), &mut files).await?;
     Ok((folder, files))
 }
 
-fn visible_objects(root: &Address, objects: &[ObjectMeta]) -> Result<Listed, Failure> {
+fn visible_objects(root: &Address, glob: &Glob, objects: &[ObjectMeta]) -> Result<Listed, Failure> {
     let url = root.to_string();
+    let is_reached = |object: &&ObjectMeta| {
+        Path::new(up_to_first_hidden_name(root.path_to(object))).parent().is_none_or(|it| glob.enters(it))
+    };
+    let objects = Vec::from_iter(objects.iter().filter(is_reached));
     let paths = || objects.iter().map(|object| root.path_to(object));
     let folders_with = |name| paths().filter_map(move |path| path.strip_suffix(name)).collect::<BTreeSet<_>>();
     // An object store has no atomic rename, so a job's output is visible before it is complete.
@@ -116,7 +126,8 @@ fn visible_objects(root: &Address, objects: &[ObjectMeta]) -> Result<Listed, Fai
         return Err(Failure::Permanent(format!("a job is still writing {url}/{unfinished}: wait for it to finish")));
     }
     paths().try_for_each(|path| transactional::check_path(&url, up_to_first_hidden_name(path)))?;
-    let shown = paths().zip(objects).filter(|(path, _)| !path.split('/').any(is_hidden));
+    let shown =
+        paths().zip(&objects).filter(|(path, _)| !path.split('/').any(is_hidden) && glob.takes(Path::new(path)));
     let files = shown.map(|(path, object)| entry_of_object(path, object)).collect();
     Ok((Folder::at(url), files))
 }
@@ -147,6 +158,7 @@ fn entry_of_object(path: &str, object: &ObjectMeta) -> FileEntry {
 
 fn list_on_disk(
     root: &Path,
+    glob: &Glob,
     entries: impl Fn(&Folder, &[PathBuf]) -> Result<Vec<FileEntry>, Failure>,
 ) -> Result<Listed, Failure> {
     if !root.is_absolute() {
@@ -156,7 +168,7 @@ fn list_on_disk(
         return one_file(root, false);
     }
     let folder = Folder::at(root);
-    let files = entries(&folder, &walk(root)?)?;
+    let files = entries(&folder, &walk(root, glob)?)?;
     Ok((folder, files))
 }
 
@@ -171,8 +183,8 @@ fn one_file(path: &Path, is_managed: bool) -> Result<Listed, Failure> {
     Ok((folder, vec![file]))
 }
 
-/// The paths of the visible files below `root`. Fails on any sign of a transactional table format.
-fn walk(root: &Path) -> Result<Vec<PathBuf>, Failure> {
+/// The paths of the visible files below `root` that `glob` takes. Fails on any sign of a transactional table format.
+fn walk(root: &Path, glob: &Glob) -> Result<Vec<PathBuf>, Failure> {
     // Opening a file is checked too, but even the names in a protected folder are not for a job to list.
     root.canonicalize().and_then(|root| crate::secrets::check(&root)).map_err(|error| unlistable(root, &error))?;
     transactional::check_above(root)?;
@@ -190,9 +202,9 @@ fn walk(root: &Path) -> Result<Vec<PathBuf>, Failure> {
         transactional::check_path(&root.to_string_lossy(), &below.to_string_lossy())?;
         has_links |= found.path_is_symlink();
         match (is_hidden(&found.file_name().to_string_lossy()), found.file_type()) {
-            (true, kind) if kind.is_dir() => walk.skip_current_dir(),
+            (is_hidden, kind) if kind.is_dir() && (is_hidden || !glob.enters(below)) => walk.skip_current_dir(),
             (false, kind) if kind.is_dir() && found.path_is_symlink() => transactional::check_above(found.path())?,
-            (false, kind) if !kind.is_dir() => paths.push(found.into_path()),
+            (false, kind) if !kind.is_dir() && glob.takes(below) => paths.push(found.into_path()),
             _ => {}
         }
     }

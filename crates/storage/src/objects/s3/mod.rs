@@ -4,6 +4,10 @@
 //! of an upload, and a failure repeats only that. A reply is read to its end within its attempt, so one that breaks off
 //! is retried too. No request may therefore ask for a whole large object: see [`super::Address::read_whole`].
 
+mod bucket;
+mod credentials;
+mod odd_keys;
+
 use std::error::Error;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -20,7 +24,10 @@ use object_store::client::{
 use object_store::{Certificate, ClientOptions, RetryConfig};
 use url::{Position, Url};
 
+use self::bucket::Bucket;
+use self::credentials::LastingCredentials;
 use super::clients::{LISTING_BYTES, new_gate};
+use super::refusal::s3_code;
 use super::{is_misconfigured, start, urgency};
 
 /// A transfer may take any time in all, but fails if it makes no progress for this long.
@@ -51,12 +58,16 @@ pub(super) fn open(bucket: &str) -> Result<(AmazonS3, Gate), Box<dyn Error>> {
         }
     }
     // Credentials come from other services than the store, so they are fetched outside its gate.
-    let credentials = builder.clone().build()?.credentials().clone();
+    let credentials = LastingCredentials::around(builder.clone().build()?.credentials().clone());
+    let region = [AmazonS3ConfigKey::Region, AmazonS3ConfigKey::DefaultRegion]
+        .iter()
+        .find_map(|key| builder.get_config_value(key));
+    let bucket = Arc::new(Bucket::new(credentials.clone(), region.unwrap_or("us-east-1".into())));
     let gate = GATE.get_or_init(|| new_gate(servers.len().max(1))).clone();
     let store = builder
         .with_credentials(credentials)
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
-        .with_http_connector(Route { gate: gate.clone(), servers: servers.into() });
+        .with_http_connector(Route { gate: gate.clone(), servers: servers.into(), bucket });
     Ok((store.build()?, gate))
 }
 
@@ -86,6 +97,7 @@ fn builder_from_environment() -> Result<AmazonS3Builder, Box<dyn Error>> {
 struct Route {
     gate: Gate,
     servers: Arc<[Url]>,
+    bucket: Arc<Bucket>,
 }
 
 impl fmt::Debug for Route {
@@ -111,6 +123,20 @@ type Reply = Result<HttpResponse, HttpError>;
 #[async_trait]
 impl HttpService for GatedClient {
     async fn call(&self, request: HttpRequest) -> Reply {
+        let (bucket, region) = (&self.route.bucket, self.route.bucket.region());
+        let reply = self.send(request.clone(), &region).await?;
+        bucket.learn_region(&reply);
+        match bucket.region() {
+            learnt if learnt != region && !reply.status().is_success() => self.send(request, &learnt).await,
+            _ => Ok(reply),
+        }
+    }
+}
+
+impl GatedClient {
+    async fn send(&self, request: HttpRequest, region: &str) -> Reply {
+        let request = self.route.bucket.correct(request, region).await;
+        let request = request.map_err(|error| HttpError::new_boxed(HttpErrorKind::Unknown, error))?;
         let (this, described) = (self.clone(), self.describe(&request));
         // The request gets a task of its own, so that a caller who is slow to poll it keeps no room at the gate.
         let running =
@@ -122,9 +148,7 @@ impl HttpService for GatedClient {
             _ => Err(HttpError::new(HttpErrorKind::Timeout, io::Error::other("the store does not answer"))),
         }
     }
-}
 
-impl GatedClient {
     /// Every request that Firstlight makes is safe to repeat. The one conditional write checks who won afterwards.
     fn describe(&self, request: &HttpRequest) -> Request {
         let sent_bytes = request.body().content_length() as u64;
@@ -137,23 +161,25 @@ impl GatedClient {
             Method::PUT if sent_bytes < BULK_BYTES || self.route.servers.len() > 1 => Repeat::Hedge(WRITE_HEDGE_AFTER),
             _ => Repeat::Retry,
         };
-        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
-        let bytes = if is_listing { LISTING_BYTES } else { sent_bytes + range_bytes(request).unwrap_or(0) };
+        let bytes = if is_listing(request) { LISTING_BYTES } else { sent_bytes + range_bytes(request).unwrap_or(0) };
         Request { urgency, bytes, repeat }
     }
 
     async fn attempt(&self, mut request: HttpRequest, server: usize) -> Outcome<Reply, Reply> {
+        let (is_listing, mut is_passing_trouble) = (is_listing(&request), false);
         let exchange = async {
             if server > 0 {
                 redirect(&mut request, &self.route.servers[server])
                     .map_err(|error| HttpError::new_boxed(HttpErrorKind::InvalidRequest, error))?;
             }
             let (head, body) = self.client.execute(request).await?.into_parts();
-            Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))
+            let body = body.bytes().await?;
+            is_passing_trouble = may_pass(head.status, &body);
+            Ok(HttpResponse::from_parts(head, if is_listing { odd_keys::escape_listing(body) } else { body }.into()))
         };
         let reply: Reply = exchange.await;
         match &reply {
-            Ok(response) if may_pass(response.status()) => Outcome::Failed(reply),
+            Ok(_) if is_passing_trouble => Outcome::Failed(reply),
             Ok(_) => Outcome::Answered(reply),
             Err(error) if error.kind() == HttpErrorKind::InvalidRequest || is_misconfigured(error) => {
                 Outcome::Answered(reply)
@@ -173,8 +199,16 @@ fn redirect(request: &mut HttpRequest, server: &Url) -> Result<(), Box<dyn Error
     Ok(())
 }
 
-/// Whether a status reports a trouble that may pass.
-fn may_pass(status: StatusCode) -> bool {
+fn is_listing(request: &HttpRequest) -> bool {
+    request.uri().query().is_some_and(|query| query.contains("list-type="))
+}
+
+/// Whether a reply reports a trouble that may pass.
+fn may_pass(status: StatusCode, body: &[u8]) -> bool {
+    if status == StatusCode::BAD_REQUEST {
+        let code = s3_code(str::from_utf8(body).unwrap_or_default());
+        return code.contains("Throttl") || matches!(code, "SlowDown" | "RequestLimitExceeded" | "RequestTimeout");
+    }
     status.is_server_error() && status != StatusCode::NOT_IMPLEMENTED
         || matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::REQUEST_TIMEOUT)
 }
