@@ -52,6 +52,9 @@ pub enum TableCommand {
         // Off by default: see `SampleOptions::sample_by` in crates/model/src/sampling.rs.
         #[arg(long, value_name = "COLUMN")]
         sample_by: Option<String>,
+        /// The Delta Lake version, or the Iceberg snapshot, tag or branch, to read in place of the current one
+        #[arg(long, value_name = "VERSION")]
+        snapshot: Option<String>,
         #[command(flatten)]
         following: FollowFlags,
         /// Give the options that are left out their defaults, instead of keeping those that the table has
@@ -104,10 +107,11 @@ impl TableCommand {
                 sample,
                 sample_seed,
                 sample_by,
+                snapshot,
                 following,
                 reset,
             } => {
-                let definition = definition(&path, schema, skip_bad_records, *text)?;
+                let definition = TableDefinition { snapshot, ..definition(&path, schema, skip_bad_records, *text)? };
                 let sampling = SampleOptions { sample, sample_seed, sample_by };
                 let following =
                     FollowOptions { follow_removals: following.follow_removals, check_every: following.check_every };
@@ -183,7 +187,7 @@ pub fn definition(
     text: TextFlags,
 ) -> Result<TableDefinition> {
     let (csv, text) = text.into_options();
-    Ok(TableDefinition { path: absolute(path)?, schema, skip_bad_records, csv, text })
+    Ok(TableDefinition { path: absolute(path)?, schema, skip_bad_records, csv, text, snapshot: None })
 }
 
 fn is_building(table: &TableSummary) -> bool {
