@@ -185,7 +185,13 @@ impl ObjectVersion {
             Ok(reply) => reply,
             Err(error) if address.is_away() => return Err(failure(error)),
             // Report a deleted or truncated object as such, in preference to the store's own error.
-            Err(error) => return self.compare(self.current_metadata().await?.as_ref()).and(Err(failure(error))),
+            Err(error) => {
+                // A refused HEAD has no body, so only the first error can say why.
+                if let Ok(now) = self.current_metadata().await {
+                    self.compare(now.as_ref())?;
+                }
+                return Err(failure(error));
+            }
         };
         self.compare(Some(&reply.meta))?;
         let bytes = reply.bytes().await.map_err(failure);
