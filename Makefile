@@ -19,7 +19,7 @@ DATA_OPTIONS = $(if $(ROWS),--rows $(ROWS)) $(if $(DATA_DIR),--data $(DATA_DIR))
 
 .DEFAULT_GOAL := help
 .NOTPARALLEL:
-.PHONY: help build quick binary build-with-tests demo check test durations lint lint-sources clippy format web
+.PHONY: help build quick binary build-with-tests dist demo check test durations lint lint-sources clippy format web
 .PHONY: test-rust break-rules test-binary test-measured test-lane chaos audit fuzz fuzz-abuse bench
 .PHONY: packages tools rust-tools python-tools web-tools test-tools
 
@@ -39,6 +39,9 @@ binary: $(if $(wildcard $(IS_QUICK)),quick,build)
 # The crates compile one after another, and their tests fill the cores that this leaves idle.
 build-with-tests: rust-tools
 	cargo build --release --locked --workspace --bins --tests --examples --keep-going
+
+dist: build ## Put a stripped binary in dist/, with two wheels: the Python client alone, and with the engine
+	scripts/dist
 
 demo: build ## Generate data, start four nodes, watch the main job, and clean up (STAY=1 keeps the web page up)
 	$(FIRSTLIGHT) demo $(if $(STAY),--stay)

@@ -90,7 +90,7 @@ class Cluster:
             raise FirstlightError("which cluster? Give its URL, or set FIRSTLIGHT_CLUSTER")
         token = token or os.environ.get("FIRSTLIGHT_TOKEN", "")
         if os.path.isfile(manifest := Path(named, "cluster.json")):
-            described = json.loads(manifest.read_text())
+            described = json.loads(manifest.read_bytes())
             named, token = ",".join(node["url"] for node in described["nodes"]), token or described["token"]
             ca = ca or described.get("ca")
         urls = [url.strip().rstrip("/") for url in named.split(",") if url.strip()]

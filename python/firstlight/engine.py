@@ -6,7 +6,9 @@ kernel does even after a SIGKILL, and then deletes its folder.
 
 import json
 import os
+import shutil
 import subprocess
+import sys
 import tempfile
 import weakref
 from contextlib import suppress
@@ -60,7 +62,7 @@ class Engine:
 
 
 def binary() -> Path:
-    """The `firstlight` command that came with this package, or the one in the clone that it is imported from."""
+    """The `firstlight` command of the clone that this is imported from, or else of this package, or on the PATH."""
     from importlib.metadata import PackageNotFoundError, files
 
     built = Path(__file__).resolve().parents[2] / "target" / "release" / "firstlight"
@@ -70,7 +72,12 @@ def binary() -> Path:
         for file in files("firstlight") or ():
             if file.name == "firstlight":
                 return Path(file.locate())
-    raise FirstlightError("there is no engine to start: run `pip install ./python` in the clone, or give an address")
+    if on_path := shutil.which("firstlight"):
+        return Path(on_path)
+    raise FirstlightError(
+        "only the client is installed, so there is no engine to start. Give a cluster's URL, or on Linux get the "
+        "engine with `pip install ./python` in the clone"
+    )
 
 
 def _end(process: "subprocess.Popen[bytes]", stdin: IO[bytes]) -> None:
@@ -87,4 +94,5 @@ def _disown_all() -> None:
         engine.disown()
 
 
-os.register_at_fork(after_in_child=_disown_all)
+if sys.platform != "win32":
+    os.register_at_fork(after_in_child=_disown_all)

@@ -141,7 +141,7 @@ class Reply:
         opened = connection.sock
         opened.settimeout(timeout_s)
         # A node may refuse a body without reading it all. Its reply then says why.
-        with suppress(BrokenPipeError, ConnectionResetError):
+        with suppress(ConnectionError):
             connection.request(request.method, urlsplit(url).path + request.path, request.body, headers)
         self._response = connection.getresponse()
         self.status = self._response.status
@@ -166,6 +166,11 @@ class Reply:
     def cluster_time_s(self) -> int:
         """The cluster's time, in a reply that has it. If a proxy has removed it, this machine's clock stands in."""
         return int(self._response.getheader("Firstlight-Time") or time.time())
+
+    def retry_after_s(self) -> float:
+        """How long a busy node has asked to be left alone. A date there, which only a proxy would send, is ignored."""
+        asked = self._response.getheader("Retry-After", "")
+        return int(asked) if self.status == 429 and asked.isdecimal() else 0
 
     def stream_id(self) -> str | None:
         return self._response.getheader("Firstlight-Stream")
@@ -276,7 +281,7 @@ class Nodes:
         """Sends a request, with hedging and failover, and returns the first successful reply."""
         began = reached_at = time.monotonic()
         tries: dict[_Try, str] = {}
-        last_error, failures = "none replied", 0
+        last_error, failures, asked_s = "none replied", 0, 0.0
         try:
             while time.monotonic() - began < timeouts.total_s:
                 if self.has_ended():
@@ -310,6 +315,7 @@ class Nodes:
                         if reply.status < 500 and reply.status != 429:
                             raise FirstlightError(reply.refusal())
                         last_error, reached_at = f"{url}: {reply.refusal()}", time.monotonic()
+                        asked_s = min(reply.retry_after_s(), max(0, began + timeouts.total_s - reached_at))
                     except (OSError, HTTPException) as error:
                         last_error, reached_at = f"{url}: {error!r}", time.monotonic()
                     except _UnreachableError as error:
@@ -320,7 +326,9 @@ class Nodes:
                     if failures % len(self._queue) == 0:
                         if not tries and time.monotonic() - reached_at > timeouts.unreachable_s:
                             raise _unavailable(last_error)
-                        time.sleep(random.uniform(0.1, 0.3))
+                        # A sender that paused for long would seem silent to its stream.
+                        time.sleep(random.uniform(0.1, 0.3) + (0 if request.is_part_of_send else asked_s))
+                        asked_s = 0
             raise _unavailable(last_error)
         finally:
             for loser in tries:

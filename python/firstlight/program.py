@@ -2,6 +2,7 @@
 
 import base64
 import os
+import posixpath
 import shlex
 import sys
 from collections.abc import Iterable, Sequence
@@ -32,7 +33,10 @@ class Windows:
 
 def absolute(place: Location) -> str:
     """Makes a path absolute, since nodes have their own working folders. A URL is left as it is."""
-    return os.fspath(place) if "://" in os.fspath(place) else os.path.abspath(os.path.expanduser(place))
+    if "://" in (path := os.fspath(place)):
+        return path
+    # On Windows, a path of the nodes' must not gain a drive.
+    return posixpath.normpath(path) if path.startswith("/") else os.path.abspath(os.path.expanduser(path))
 
 
 def submission(
