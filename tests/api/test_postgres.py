@@ -20,7 +20,6 @@ import pytest
 from psycopg import errors
 
 from support import data, endless
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.processes import freeze, kill, wait_until
 
@@ -138,7 +137,7 @@ def test_type_names_mean_what_they_do_in_postgresql(db):
 
 def test_a_setting_that_would_change_answers_is_refused_rather_than_ignored(cluster, db):
     for setting in [
-        *["TIME ZONE 'Asia/Tokyo'", "TIME ZONE -8", "LOCAL timezone TO 'UTC+10'", "SESSION \"TimeZone\" = 'U'"],
+        *["TIME ZONE 'Nowhere'", "TIME ZONE -8", "LOCAL timezone TO 'UTC+10'", "SESSION \"TimeZone\" = 'U'"],
         *["DateStyle = 'SQL, DMY'", "IntervalStyle = iso_8601", "NAMES 'LATIN1'", "standard_conforming_strings = off"],
         *["extra_float_digits = 0", "bytea_output = escape", "transform_null_equals = on", "search_path = other"],
         *["role = ada", "lc_time = 'de_DE'", "TRANSACTION SNAPSHOT '1'"],
@@ -147,7 +146,7 @@ def test_a_setting_that_would_change_answers_is_refused_rather_than_ignored(clus
             db.execute(f"SET {setting}")
     with pytest.raises(errors.UndefinedFunction):
         db.execute("SELECT set_config('TimeZone', 'Asia/Tokyo', false)")
-    for options in ("-c TimeZone=Asia/Tokyo", "--timezone=+09"):
+    for options in ("-c TimeZone=Nowhere", "--timezone=+09"):
         with pytest.raises(psycopg.OperationalError, match="always UTC"):
             connect(cluster, options=options)
 
@@ -285,14 +284,8 @@ def test_tokens_roles_and_tls_hold_as_over_http(cluster):
 def test_the_jdbc_driver_browses_prepares_fetches_and_cancels(cluster):
     url = "jdbc:" + url_of(cluster).replace("admin@", "")
     java = ["java", "-Duser.timezone=Asia/Tokyo", "-cp", ROOT / ".cache/jdbc/postgresql.jar"]
-
-    def run(url: str) -> subprocess.CompletedProcess:
-        command = [*java, ROOT / "tests/api/clients/Jdbc.java", url, endless.SQL]
-        return subprocess.run(command, env=client_environment(cluster), capture_output=True, text=True)
-
-    # The driver asks for the zone of its machine, and the refusal says how to overrule that.
-    assert "connect with options=-cTimeZone=UTC" in run(url).stderr
-    done = run(url + "&options=-cTimeZone=UTC")
+    command = [*java, ROOT / "tests/api/clients/Jdbc.java", url, endless.SQL]
+    done = subprocess.run(command, env=client_environment(cluster), capture_output=True, text=True)
     assert done.stdout.splitlines() == [
         "schemas [information_schema, pg_catalog, public]",
         "tables [kinds, TABLE]",
@@ -307,16 +300,7 @@ def test_the_jdbc_driver_browses_prepares_fetches_and_cancels(cluster):
     wait_until(lambda: not running(cluster), "the job's end")
 
 
-@pytest.mark.parametrize(
-    "value",
-    [
-        pytest.param(
-            "INTERVAL '7 days'",
-            marks=known_bug("clients-jdbc-interval-is-refused", raises=AssertionError, match="array_upper"),
-        ),
-        "7",
-    ],
-)
+@pytest.mark.parametrize("value", ["INTERVAL '7 days'", "7"])
 def test_jdbc_reads_a_value_as_an_object(cluster, value):
     url = "jdbc:" + url_of(cluster).replace("admin@", "") + "&options=-cTimeZone=UTC"
     java = ["java", "-cp", ROOT / ".cache/jdbc/postgresql.jar", ROOT / "tests/api/clients/Objects.java"]

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use chrono::{DateTime, Local, Utc};
+use firstlight_model::Fraction;
 use firstlight_model::access::{Grant, Role, TokenSummary};
 
 use crate::connect::Remote;
@@ -13,6 +14,7 @@ pub enum TokenCommand {
     /// Make a token and print it. The cluster keeps only its digest, so it cannot be shown again
     #[command(after_help = "Examples:
   firstlight token create ana
+  firstlight token create grafana --until-error 2% --intervals
   firstlight token create scanners --role ingest > scanners.token")]
     Create {
         /// The token's user. Nodes share their time fairly among users
@@ -20,6 +22,12 @@ pub enum TokenCommand {
         /// analyst: query. programmer: also run programs. ingest: only append to streams. administrator: anything
         #[arg(long, default_value_t = Role::Analyst)]
         role: Role,
+        /// On the PostgreSQL port, answer with the first estimate that is this tight, such as 2%
+        #[arg(long, value_name = "SHARE")]
+        until_error: Option<Fraction>,
+        /// On the PostgreSQL port, add each aggregate's 95% interval, and the coverage, as further columns
+        #[arg(long)]
+        intervals: bool,
         #[command(flatten)]
         remote: Remote,
     },
@@ -40,14 +48,15 @@ pub enum TokenCommand {
 impl TokenCommand {
     pub async fn run(self) -> Result<()> {
         match self {
-            TokenCommand::Create { user, role, remote } => {
-                let new = remote.client()?.create_token(&Grant { user: user.clone(), role }).await?;
+            TokenCommand::Create { user, role, until_error, intervals, remote } => {
+                let grant = Grant { user: user.clone(), role, until_error, intervals };
+                let new = remote.client()?.create_token(&grant).await?;
                 output::note(format!("Made token {} for {user}, with the {role} role. It is shown only once.", new.id));
                 output::print([new.token])
             }
             TokenCommand::List { remote } => {
                 let rows = remote.client()?.tokens().await?.iter().map(row).collect();
-                output::print(Table::new(["id", "user", "role", "created", "revoked"], rows).lines())
+                output::print(Table::new(["id", "user", "role", "created", "revoked", "estimates"], rows).lines())
             }
             TokenCommand::Revoke { id, remote } => {
                 let token = remote.client()?.revoke_token(&id).await?;
@@ -60,5 +69,11 @@ impl TokenCommand {
 fn row(token: &TokenSummary) -> Vec<Cell> {
     let time = |time: DateTime<Utc>| time.with_timezone(&Local).format("%F %T").to_string();
     let revoked = token.revoked.map_or_else(|| "-".to_owned(), time);
-    [&token.id, &token.user, &token.role.to_string(), &time(token.created), &revoked].map(Cell::text).into()
+    let estimates = match (token.until_error.map(|error| (100.0 * error.fraction()) as f32), token.intervals) {
+        (Some(percent), true) => format!("±{percent}%, with intervals"),
+        (Some(percent), false) => format!("±{percent}%"),
+        (None, true) => "with intervals".to_owned(),
+        (None, false) => "-".to_owned(),
+    };
+    [&token.id, &token.user, &token.role.to_string(), &time(token.created), &revoked, &estimates].map(Cell::text).into()
 }

@@ -7,6 +7,8 @@ use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::{Fraction, stored};
+
 /// What a token's holder may do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
@@ -58,6 +60,16 @@ pub struct Grant {
     pub user: String,
     /// What the token allows.
     pub role: Role,
+    // Off by default: see `Options::until_error`. Turn it on for a dashboard that cannot set anything itself.
+    /// The `firstlight.until_error` with which the token's PostgreSQL sessions start.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub until_error: Option<Fraction>,
+    // Lets a dashboard draw error bands (journal/192-estimates-for-dashboards.md). Off because it adds columns that the
+    // query did not ask for. Turn it on along with `until_error`, for a tool that reads columns by name.
+    /// Whether they start with `firstlight.intervals` on.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub intervals: bool,
 }
 
 /// The reply to `POST /v1/tokens`.
@@ -82,4 +94,11 @@ pub struct TokenSummary {
     pub created: DateTime<Utc>,
     /// When the token was revoked, if it was.
     pub revoked: Option<DateTime<Utc>>,
+    /// The `firstlight.until_error` with which its PostgreSQL sessions start.
+    #[serde(default, deserialize_with = "stored::since::<5, _, _>")]
+    #[schema(value_type = Option<String>)]
+    pub until_error: Option<Fraction>,
+    /// Whether they start with `firstlight.intervals` on.
+    #[serde(default, deserialize_with = "stored::since::<5, _, _>")]
+    pub intervals: bool,
 }

@@ -155,7 +155,7 @@ pub struct Started {
     /// The stream that it reads, if it is continuous.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stream: Option<String>,
-    /// For a continuous query, the columns that identify a row. The others may change while its window is open.
+    /// For a query, the columns that identify a row. The others are computed from aggregates.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub keys: Option<Vec<String>>,
     /// The job's chunks, if a receipt was asked for.

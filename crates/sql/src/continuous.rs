@@ -5,7 +5,7 @@
 //! pane belongs to many windows but is mapped only once, with the bounds of window zero. The keys that hold those
 //! bounds are shifted when a particular window is reduced.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, TimestampMicrosecondArray};
@@ -30,9 +30,6 @@ use crate::operators::limits::MAX_ROWS;
 use crate::operators::lineage::{Lineage, Origin};
 use crate::operators::{ScanPath, local};
 use crate::planning::{sample, sizing};
-
-/// Marks a column that identifies a row of an open window, and so will not change.
-pub const KEY_COLUMN: &str = "key";
 
 const BOUNDS: [&str; 2] = ["window_start", "window_end"];
 
@@ -66,12 +63,7 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, windowing:
 pub(super) fn answer_schema(query: &Query) -> Result<SchemaRef> {
     let analysis = IntervalAnalysis::new(&split_of(&query.plan)?, &query.columns)?;
     let is_aggregated = |name| analysis.no_interval.contains_key(name) || analysis.estimated().any(|it| it == name);
-    let schema = query.answer_schema();
-    let marked = schema.fields().iter().map(|field| {
-        let mark = (!is_aggregated(field.name())).then(|| (KEY_COLUMN.to_owned(), String::new()));
-        Field::clone(field).with_metadata(HashMap::from_iter(mark))
-    });
-    Ok(Arc::new(Schema::new(marked.collect::<Vec<_>>())))
+    Ok(query.mark_keys(query.columns.iter().map(|column| is_aggregated(&column.name)).collect()))
 }
 
 /// The part of a table that a continuous query reads.

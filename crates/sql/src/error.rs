@@ -58,7 +58,8 @@ impl Error {
             message = format!("{message}\n\n{quotation}");
         }
         for help in first.diagnostic().iter().flat_map(|diagnostic| &diagnostic.helps) {
-            message = format!("{message}\nHint: {}", help.message);
+            // DataFusion recommends an aggregate that is refused here.
+            message = format!("{message}\nHint: {}", help.message.replace("like ANY_VALUE(", "like min("));
         }
         Failure::Permanent(message)
     }
@@ -123,7 +124,8 @@ fn cause(error: &DataFusionError) -> String {
             // DataFusion wraps our functions' coercion errors in a list of candidate signatures, which only distracts.
             let ours = message.split_once("coercion failed with: Error during planning: ");
             let ours = ours.and_then(|(_, reason)| reason.split_once(". No function matches"));
-            ours.map_or(&*message, |(reason, _)| reason).trim().to_owned()
+            // It blames a wildcard for any column that a `GROUP BY` lacks.
+            ours.map_or(&*message, |(reason, _)| reason).trim().replace("While expanding wildcard, ", "")
         }
     }
 }

@@ -66,16 +66,18 @@ use datafusion::sql::sqlparser::dialect::Dialect;
 pub use firstlight_compute::Request;
 use firstlight_compute::windows::PaneProgram;
 use firstlight_compute::{Program, Result, ResultSpill};
-use firstlight_model::api::Column;
 use firstlight_model::{Failure, Plan, Windowing, Work};
 use firstlight_storage::tables::Table;
 
 use self::analysis::sample_key::grouped_by_key_first;
 pub use self::bad_records::skipped_in_whole_tables;
-pub use self::continuous::{JoinedRows, KEY_COLUMN, table_of_a_window};
+pub use self::continuous::{JoinedRows, table_of_a_window};
 use self::execution::program;
+pub use self::language::{
+    Description, KEY_COLUMN, Tables, WINDOWED, WindowCall, check_inlining, costly_calls, may_read_the_clock,
+    type_limiter, walk,
+};
 use self::language::{Query, Syntax};
-pub use self::language::{Tables, WINDOWED, WindowCall, check_inlining, costly_calls, type_limiter, walk};
 use self::operators::ScanPath;
 use self::planning::sizing;
 pub use self::receipt::plan_receipt;
@@ -89,30 +91,23 @@ pub fn sources(sql: &str) -> Result<(Vec<String>, Option<WindowCall>)> {
     Ok((syntax.mentioned.into_keys().collect(), syntax.window_call))
 }
 
-/// Whether a query's answer may depend on when it is submitted. Any word that names a function of the clock counts.
-pub fn may_read_the_clock(sql: &str) -> bool {
-    const FUNCTIONS: [&str; 7] =
-        ["now", "today", "current_date", "current_time", "current_timestamp", "localtime", "localtimestamp"];
-    let mut words = sql.split(|character: char| !character.is_ascii_alphabetic() && character != '_');
-    words.any(|word| FUNCTIONS.iter().any(|function| word.eq_ignore_ascii_case(function)))
-}
-
 /// Parses a single query in another SQL dialect, under the same size limits as our own queries.
 pub fn parse(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Query>> {
     language::parse_query(dialect, sql).map_err(|error| error.pointing_into(sql))
 }
 
-/// The names and SQL types of a query's result columns. No block is read.
-pub fn columns(request: &Request, tables: &Tables) -> Result<Vec<Column>> {
-    let query = Query::new(&request.sql, tables, request.submitted);
-    query.map(|query| query.columns).map_err(|error| error.pointing_into(&request.sql))
+/// Describes a query's answer. No block is read.
+pub fn describe(request: &Request, tables: &Tables) -> Result<Description> {
+    Query::new(&request.sql, tables, request.submitted)
+        .and_then(|query| Ok(Description::new(&request.sql, &query.plan, query.columns)?))
+        .map_err(|error| error.pointing_into(&request.sql))
 }
 
 /// The Arrow schema of a planned query's result. Unlike [`load`], this reads no broadcast table and runs no subquery.
 pub fn schema_of_plan(plan: &Plan, tables: &Tables) -> Result<SchemaRef> {
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
     Query::in_edition(plan.planner.edition, sql, tables, plan.submitted)
-        .map(|query| query.answer_schema())
+        .map(|query| query.schema_with_keys())
         .map_err(|error| error.pointing_into(sql))
 }
 
@@ -142,7 +137,7 @@ pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
         let plan = plan_of(request, &query, tables)?;
         let (schema, joined) = match query.window_call {
             Some(_) => (continuous::answer_schema(&query)?, continuous::joined_rows(&query)?),
-            None => (query.answer_schema(), Vec::new()),
+            None => (query.schema_with_keys(), Vec::new()),
         };
         Ok(Planned { plan, answer_schema: Some(schema), joined })
     });

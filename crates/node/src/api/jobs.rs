@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use firstlight_model::api::{Column, JobSummary, Submission};
+use firstlight_model::api::{JobSummary, Submission};
 use firstlight_model::progress::Progress;
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_protocol::{Ending, JobState};
@@ -137,9 +137,9 @@ impl JobsApi {
         self.planner.explain(user, submission).await
     }
 
-    /// The columns of a query's answer, without running it. A continuous query is refused.
-    pub async fn columns(&self, user: &str, sql: String) -> Result<Vec<Column>, Failure> {
-        self.planner.columns(user, sql).await
+    /// Describes a query's answer, without running it. A continuous query is refused.
+    pub async fn describe(&self, user: &str, sql: String) -> Result<firstlight_sql::Description, Failure> {
+        self.planner.describe(user, sql).await
     }
 
     /// The SQL types that the planner infers for a query's parameters, by their names, such as `$1`.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use firstlight_compute::{ArrowRows, Precision, ProgramAnswer};
 use firstlight_model::api::{self, AsOf, Basis, Column, Event, Receipt, Started, Stats, StopReason};
-use firstlight_model::{Failure, PinnedTable, Plan, SourceCheck};
+use firstlight_model::{Failure, PinnedTable, Plan, SourceCheck, Work};
 use firstlight_protocol::{Commit, Ending, JobState};
 use firstlight_sql as sql;
 use firstlight_storage::tables::sql_type_name;
@@ -31,7 +31,7 @@ pub(crate) async fn started_event(
         fields.map(|field| Column { name: field.name().clone(), sql_type: sql_type_name(field.data_type()) }).collect();
     let stream = job.plan.continuous.as_ref().map(|continuous| continuous.name.clone());
     let keys = schema.fields().iter().filter(|field| field.metadata().contains_key(sql::KEY_COLUMN));
-    let keys = (stream.is_some() && !job.plan.work.is_user_code()).then(|| keys.map(|it| it.name().clone()).collect());
+    let keys = matches!(job.plan.work, Work::Sql(_)).then(|| keys.map(|it| it.name().clone()).collect());
     let mut started = Started {
         job: job.id.to_string(),
         coordinator,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use chrono::Utc;
 use firstlight_compute::budget;
-use firstlight_model::api::{Column, RESUBMITS_MAX, Submission};
+use firstlight_model::api::{RESUBMITS_MAX, Submission};
 use firstlight_model::{Code, Failure, JobId, Options, PinnedTable, Plan, mix};
 use firstlight_programs::schema_of_commands;
 use firstlight_sql::{self as sql, JoinedRows, Planned, Request};
@@ -70,10 +70,10 @@ impl Planner {
     }
 
     /// The columns of a batch query's answer. Nothing is run.
-    pub(crate) async fn columns(&self, user: &str, sql: String) -> Result<Vec<Column>, Failure> {
+    pub(crate) async fn describe(&self, user: &str, sql: String) -> Result<sql::Description, Failure> {
         let request = self.request(user, sql, Options::default())?;
-        match self.with_tables(request, |request, latest| sql::columns(request, &latest.tables)).await? {
-            (columns, None) => Ok(columns),
+        match self.with_tables(request, |request, latest| sql::describe(request, &latest.tables)).await? {
+            (description, None) => Ok(description),
             (_, Some(_)) => Err(Failure::Permanent(
                 "Not supported here: a continuous query never ends. Start it with `firstlight sql --name NAME`, \
                  and its windows can be read from the table of that name"

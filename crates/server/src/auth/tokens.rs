@@ -9,9 +9,9 @@
 //! node when its watch delivers the change.
 
 use chrono::Utc;
-use firstlight_model::Failure;
 use firstlight_model::access::{Grant, NewToken, Role, TokenSummary};
 use firstlight_model::stored::{self, encode};
+use firstlight_model::{Failure, Fraction};
 use firstlight_node::digest_of;
 use firstlight_storage::meta::{Listing, MetaStore, Put, Snapshot};
 use serde::{Deserialize, Serialize};
@@ -46,6 +46,9 @@ struct TokenRecord {
 pub(crate) struct Caller {
     pub(crate) user: String,
     pub(crate) role: Role,
+    /// What the token's PostgreSQL sessions start with: see [`Grant`].
+    pub(crate) until_error: Option<Fraction>,
+    pub(crate) intervals: bool,
     /// The key of the token's record, which is watched for a revocation.
     key: String,
     tokens: watch::Receiver<Snapshot>,
@@ -97,7 +100,8 @@ impl Tokens {
     /// already knows it. Safe to repeat.
     pub(crate) async fn open(meta: MetaStore, first: Option<blake3::Hash>) -> Result<Tokens, Failure> {
         if let Some(digest) = first {
-            let grant = Grant { user: FIRST_USER.to_owned(), role: Role::Administrator };
+            let grant =
+                Grant { user: FIRST_USER.to_owned(), role: Role::Administrator, until_error: None, intervals: false };
             store(&meta, digest, grant).await?;
         }
         Ok(Tokens { tokens: meta.watch(PREFIX).await?, meta, lookups: Semaphore::new(LOOKUPS_AT_ONCE) })
@@ -124,6 +128,8 @@ impl Tokens {
         Ok(valid.map(|TokenRecord { summary, .. }| Caller {
             user: summary.user,
             role: summary.role,
+            until_error: summary.until_error,
+            intervals: summary.intervals,
             key,
             tokens: self.tokens.clone(),
         }))
@@ -180,8 +186,10 @@ impl Tokens {
 }
 
 /// Writes a token's record unless one exists, so a restart cannot bring back a revoked first token.
-async fn store(meta: &MetaStore, digest: blake3::Hash, Grant { user, role }: Grant) -> Result<(), Failure> {
-    let summary = TokenSummary { id: id_of(digest), user, role, created: Utc::now(), revoked: None };
+async fn store(meta: &MetaStore, digest: blake3::Hash, grant: Grant) -> Result<(), Failure> {
+    let Grant { user, role, until_error, intervals } = grant;
+    let summary =
+        TokenSummary { id: id_of(digest), user, role, created: Utc::now(), revoked: None, until_error, intervals };
     meta.put_if(&key_of(&summary.id), None, encode(&TokenRecord { digest: digest.into(), summary })).await.map(drop)
 }
 

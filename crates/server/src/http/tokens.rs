@@ -14,7 +14,7 @@ use crate::refusal::{Refused, parse};
 /// Whose token the request carries, and what it allows.
 #[utoipa::path(get, path = "/v1/me", responses((status = OK, body = Grant)))]
 pub(super) async fn holder(Extension(caller): Extension<Caller>) -> Json<Grant> {
-    Json(Grant { user: caller.user, role: caller.role })
+    Json(Grant { user: caller.user, role: caller.role, until_error: caller.until_error, intervals: caller.intervals })
 }
 
 /// Makes a token. It is shown only this once.

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use firstlight_compute::ArrowRows;
 use firstlight_model::api::{self, Event, Submission};
 use firstlight_model::{Failure, Fraction, Options};
@@ -17,10 +18,10 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::error::{COLUMNS_CHANGED, Error, Result, code};
+use super::margins::Margins;
 use super::rows::PendingRows;
 use super::statement::{Bound, BoundValues};
 use super::types::Field;
-use super::values::Value;
 use crate::admission::Quotas;
 
 /// How long to keep trying to follow or cancel a job. An HTTP client would fail over to another node, but a session is
@@ -33,7 +34,7 @@ const READER_BYTES: usize = 2 << 20;
 
 /// The next thing to send to the client.
 pub(super) enum AnswerItem {
-    Row(Vec<Value>),
+    Rows(RecordBatch),
     Notice(String),
 }
 
@@ -58,6 +59,7 @@ pub(super) struct JobAnswer {
     /// Notices that are waiting to be sent. They go before the rows.
     notices: VecDeque<String>,
     rows: PendingRows,
+    margins: Margins,
     /// The stored rows of a large exact answer that have yet to be read.
     more_rows: Option<MoreRows>,
     /// How many rows have been put in `rows` in all. A result that is read again starts over with the same rows in the
@@ -104,6 +106,7 @@ impl JobAnswer {
                 events,
                 notices: VecDeque::new(),
                 rows: PendingRows::default(),
+                margins: Margins::EXACT,
                 more_rows: None,
                 rows_taken: 0,
                 rows_read: 0,
@@ -116,14 +119,14 @@ impl JobAnswer {
         submit.await.map_err(unreadable_answer)?
     }
 
-    /// The next notice or row. `None` once all have been given.
-    pub(super) async fn next(&mut self) -> Result<Option<AnswerItem>> {
+    /// The next notice, or up to `rows_max` rows. `None` once all have been given.
+    pub(super) async fn next(&mut self, rows_max: usize) -> Result<Option<AnswerItem>> {
         loop {
             if let Some(notice) = self.notices.pop_front() {
                 return Ok(Some(AnswerItem::Notice(notice)));
             }
-            if let Some(row) = self.rows.next_row()? {
-                return Ok(Some(AnswerItem::Row(row)));
+            if let Some(rows) = self.rows.next_slice(rows_max)? {
+                return Ok(Some(AnswerItem::Rows(rows)));
             }
             if self.row_count == Some(self.rows_taken) {
                 return Ok(None);
@@ -159,7 +162,7 @@ impl JobAnswer {
 
     /// Queues the result's next rows, except those that the client already got from an earlier read.
     fn take_rows(&mut self, rows: &ArrowRows) -> Result<()> {
-        let batch = rows.decode()?;
+        let batch = self.margins.append_to(rows.decode()?, &self.described)?;
         self.rows_read += batch.num_rows() as u64;
         let new = self.rows_read.saturating_sub(self.rows_taken) as usize;
         self.rows = batch.slice(batch.num_rows() - new, new).into();
@@ -191,7 +194,8 @@ impl JobAnswer {
             Event::Started(started) => {
                 self.table_ages = started.as_of.iter().filter_map(|(name, as_of)| as_of.note(name)).collect();
                 let found = Vec::from_iter(started.columns.into_iter().map(Field::from));
-                return check_columns(&found, &self.described, &self.bound.values);
+                let own = self.described.iter().take_while(|field| field.margin.is_none()).count();
+                return check_columns(&found, &self.described[..own], &self.bound.values);
             }
             Event::Estimate(_) => {
                 self.lost_at = None;
@@ -206,9 +210,10 @@ impl JobAnswer {
             }
             // Most drivers hide notices, so a maximum or a distinct count so far would pass for an estimate. Only the
             // answer shows whether it has any: with a sample of keys, that depends on the data.
-            Event::Stopped(answer) if !answer.so_far.is_empty() => return self.restart_for_exact_answer().await,
+            Event::Stopped(answer) if !answer.so_far.is_empty() => return self.restart(None).await,
             Event::Stopped(answer) => {
                 self.notices.extend(self.row_count.is_none().then(|| about_estimate(&answer)));
+                self.margins = Margins::of_estimate(&answer)?;
                 answer
             }
             Event::Window(_) | Event::Provisional(_) | Event::Status { .. } => return Ok(()),
@@ -225,16 +230,6 @@ impl JobAnswer {
         if self.more_rows.is_none() && self.rows_taken != answer.row_count {
             return Err(unreadable_answer("rows are missing"));
         }
-        Ok(())
-    }
-
-    /// Replaces the job, which has stopped, by one that runs the same query to its end.
-    async fn restart_for_exact_answer(&mut self) -> Result<()> {
-        let (runner, user, bound) = (self.runner.clone(), self.user.clone(), self.bound.clone());
-        let exact = JobAnswer::start(runner, user, bound, None, self.described.clone()).await?;
-        let mut stopped = std::mem::replace(self, exact);
-        // This spares the stopped job a cancel when it is dropped.
-        stopped.row_count = Some(0);
         Ok(())
     }
 
@@ -294,7 +289,7 @@ fn about_estimate(answer: &api::Answer<ArrowRows>) -> String {
         notice += &format!("\n{column} has cells with no interval: {why}");
     }
     notice
-        + "\nHint: RESET firstlight.until_error gives exact answers; `firstlight watch JOB` shows this one's intervals."
+        + "\nHint: SET firstlight.until_error = off gives exact answers; `firstlight watch JOB` shows this one's intervals."
 }
 
 fn unreadable_answer(why: impl std::fmt::Display) -> Error {

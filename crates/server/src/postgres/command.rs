@@ -29,6 +29,11 @@ pub(crate) enum Command {
     Close(Option<String>),
     /// `FETCH` of this many of a cursor's rows, or of all.
     Fetch(String, Option<u64>),
+    /// `DROP VIEW` of a temporary view.
+    DropView {
+        name: String,
+        may_be_missing: bool,
+    },
     /// A command that has no effect on a read-only server, with the command tag to reply with.
     NoOp(&'static str),
 }
@@ -65,6 +70,8 @@ impl Command {
             ["deallocate", .., name] => Command::Deallocate(one_or_all(name)),
             ["close", name] => Command::Close(one_or_all(name)),
             ["fetch", ref how @ .., name] => Command::Fetch(name.to_owned(), rows_to_fetch(how)?),
+            ["drop", "view", name] => Command::DropView { name: name.to_owned(), may_be_missing: false },
+            ["drop", "view", "if", "exists", name] => Command::DropView { name: name.to_owned(), may_be_missing: true },
             ["unlisten", _] => Command::NoOp("UNLISTEN"),
             _ => return Ok(None),
         }))

@@ -13,13 +13,20 @@
 //! | `statement` | splits a client's text into statements, and binds their parameters |
 //! | `command`, `settings`, `supported_settings` | transactions, `SET` and `SHOW` |
 //! | `catalog` | answers queries of `pg_catalog` and `information_schema` |
-//! | `types`, `parameters`, `rows`, `values` | types and values, each way, as text and in binary |
+//! | `margins` | adds intervals and coverage to an answer, as further columns |
+//! | `copy` | reads the options of `COPY ... TO STDOUT` |
+//! | `types`, `interval`, `parameters` | types, and the values that a client sends |
+//! | `cells`, `values`, `rows` | from Arrow's columns to values, to their bytes, and to messages |
 //! | `error` | SQLSTATEs |
 
 mod answer;
 mod catalog;
+mod cells;
 mod command;
+mod copy;
 mod error;
+mod interval;
+mod margins;
 mod parameters;
 mod respelling;
 mod rows;
@@ -121,7 +128,7 @@ impl Server {
         // A session counts as one request in flight for as long as it lasts.
         let _slot = self.backend.runner.quotas.admit_request(&caller.user)?;
         wire.charge_to(self.backend.runner.quotas.sessions.open(&caller.user));
-        let settings = SessionSettings::new(&startup.parameters)?;
+        let settings = SessionSettings::new(&caller, &startup.parameters)?;
 
         let key: CancelKey = (rand::random_range(1..i32::MAX), rand::random());
         let (cancel, cancelled) = watch::channel(());

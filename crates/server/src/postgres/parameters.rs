@@ -8,8 +8,9 @@ use bytes::Buf;
 use chrono::{NaiveDate, NaiveDateTime, TimeDelta};
 
 use super::error::{Error, Result, code};
+use super::interval::{Interval, clock};
 use super::types::{Scalar, Type, WireFormat};
-use super::values::{EPOCH, Interval, NUMERIC_NEGATIVE, clock};
+use super::values::{EPOCH, NUMERIC_NEGATIVE};
 
 const DECIMAL_DIGITS_MAX: usize = 76;
 

@@ -4,15 +4,16 @@ use std::collections::HashSet;
 
 use sqlparser::tokenizer::Token;
 
-use super::command::is_word;
-use super::parameters::digits_of;
+use super::command::{is_word, word_of};
+use super::parameters::{digits_of, literal};
+use super::types::{Scalar, Type, WireFormat};
 
 /// The least size of a `numeric` of any precision. A product of two still has 14 digits before the point.
 const NUMERIC_DIGITS: usize = 38;
 const NUMERIC_SCALE: usize = 12;
 
-/// The engine's name for a type.
-pub(super) enum TypeName {
+/// The engine's spelling of a word.
+pub(super) enum Respelling {
     Fixed(String),
     /// A `numeric`, whose digits follow from the value of the parameter with this index.
     NumericFor(usize),
@@ -24,7 +25,7 @@ pub(super) enum TypeName {
 /// bare `float` would have single precision, and a bare `numeric` three decimal places.
 ///
 /// This must be called for each word in turn. `brackets` records, for each open parenthesis, whether it is a `CAST`'s.
-pub(super) fn type_name(words: &[&Token], index: usize, brackets: &mut Vec<bool>) -> Option<TypeName> {
+pub(super) fn type_name(words: &[&Token], index: usize, brackets: &mut Vec<bool>) -> Option<Respelling> {
     let earlier = match &words[..index] {
         [earlier @ .., schema, Token::Period] if is_word(schema, "pg_catalog") => earlier,
         earlier => earlier,
@@ -43,7 +44,7 @@ pub(super) fn type_name(words: &[&Token], index: usize, brackets: &mut Vec<bool>
         return None;
     }
     if is_word(words[index], "float") {
-        return Some(TypeName::Fixed("FLOAT8".to_owned()));
+        return Some(Respelling::Fixed("FLOAT8".to_owned()));
     }
     ["numeric", "decimal", "dec"].iter().find(|name| is_word(words[index], name))?;
     // Only a single token can be sized here. The engine sizes any other operand by its type.
@@ -55,11 +56,54 @@ pub(super) fn type_name(words: &[&Token], index: usize, brackets: &mut Vec<bool>
     };
     Some(match operand {
         Some(Token::Placeholder(name)) if let Ok(number @ 1..) = name.trim_start_matches('$').parse::<usize>() => {
-            TypeName::NumericFor(number - 1)
+            Respelling::NumericFor(number - 1)
         }
-        Some(Token::Number(text, _) | Token::SingleQuotedString(text)) => TypeName::Fixed(numeric_for(text)),
-        _ => TypeName::AnyNumeric,
+        Some(Token::Number(text, _) | Token::SingleQuotedString(text)) => Respelling::Fixed(numeric_for(text)),
+        _ => Respelling::AnyNumeric,
     })
+}
+
+/// The type that the words around it give to the parameter or the string at `index`: by a cast, or as a count of rows.
+pub(super) fn stated_type(words: &[&Token], index: usize) -> Option<Type> {
+    let named = match (&words[..index], &words[index + 1..]) {
+        (_, [Token::DoubleColon, named @ ..]) => named,
+        ([.., cast, Token::LParen], [next, named @ ..]) if is_word(cast, "cast") && is_word(next, "as") => named,
+        ([.., before], _) if is_word(before, "limit") || is_word(before, "offset") => return Type::named("bigint"),
+        _ => return None,
+    };
+    let mut rest = if let [_schema, Token::Period, named @ ..] = named { named } else { named };
+    // The longest name wins, as in `timestamp(3) with time zone`, and none has more than four words.
+    let (mut name, mut found) = (Vec::new(), None);
+    while let ([word @ Token::Word(_), after @ ..], ..4) = (rest, name.len()) {
+        name.push(word_of(word));
+        rest = match after {
+            [Token::LParen, _, Token::RParen, after @ ..] | [Token::LParen, _, _, _, Token::RParen, after @ ..] => {
+                after
+            }
+            _ => after,
+        };
+        let is_array = rest.first() == Some(&&Token::LBracket);
+        found = Type::named(&name.join(" ")).map(|named| Type { is_array, ..named }).or(found);
+    }
+    found
+}
+
+/// Whether the word at `index` begins the array of an `ANY` or an `ALL`.
+pub(super) fn is_quantified(words: &[&Token], index: usize) -> bool {
+    matches!(words[..index], [.., before, word, Token::LParen]
+        if (is_word(word, "any") || is_word(word, "all")) && !is_word(before, "select"))
+}
+
+/// The engine's spelling of the string at `index`, if PostgreSQL reads it as an array or as bytes: `'{a,b}'`, `'\x00'`.
+pub(super) fn constant(words: &[&Token], index: usize) -> Option<String> {
+    let (Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text)) = words[index] else { return None };
+    let pg_type = match stated_type(words, index) {
+        Some(stated) if stated.is_array || stated.entry.scalar == Scalar::Bytea => stated,
+        None if is_quantified(words, index) && text == "{}" => return Some("[]".to_owned()),
+        None if is_quantified(words, index) => Type { is_array: true, ..Type::TEXT },
+        _ => return None,
+    };
+    literal(Some(text.as_bytes()), pg_type, WireFormat::Text).ok().map(|sql| format!("({sql})"))
 }
 
 /// The type that stands for a `numeric` of any precision. It has all the digits of `constant`, if that is a number or

@@ -10,18 +10,20 @@ use firstlight_model::Fraction;
 
 use super::error::{Error, Result, code};
 use super::supported_settings;
+use crate::auth::Caller;
 
 const UNTIL_ERROR: &str = "firstlight.until_error";
+const INTERVALS: &str = "firstlight.intervals";
+const TIME_ZONE: &str = "timezone";
 const STATEMENT_TIMEOUT: &str = "statement_timeout";
 
 /// The settings that clients are sent as `ParameterStatus` when they connect. These never change.
-const REPORTED: [(&str, &str); 11] = [
+const REPORTED: [(&str, &str); 10] = [
     ("server_version", "16.0"),
     ("server_encoding", "UTF8"),
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO, MDY"),
     ("IntervalStyle", "postgres"),
-    ("TimeZone", "UTC"),
     ("integer_datetimes", "on"),
     ("standard_conforming_strings", "on"),
     ("is_superuser", "off"),
@@ -29,13 +31,18 @@ const REPORTED: [(&str, &str); 11] = [
     ("default_transaction_read_only", "off"),
 ];
 
-const DEFAULTS: [(&str, &str); 11] = [
+const DEFAULTS: [(&str, &str); 15] = [
     // Off by default: see `Options::until_error` in crates/model/src/plan.rs.
     (UNTIL_ERROR, "off"),
+    // Off by default: see `Grant::intervals` in crates/model/src/access.rs.
+    (INTERVALS, "off"),
     (STATEMENT_TIMEOUT, "0"),
+    (TIME_ZONE, "UTC"),
     ("application_name", ""),
+    ("default_table_access_method", "heap"),
     ("default_transaction_isolation", "read committed"),
     ("extra_float_digits", "1"),
+    ("jit", "off"),
     ("max_identifier_length", "63"),
     ("max_index_keys", "32"),
     ("search_path", "public"),
@@ -80,8 +87,8 @@ struct Overrides {
 }
 
 impl SessionSettings {
-    /// The defaults, overridden by the startup message's parameters, whether given directly or in `options`.
-    pub(crate) fn new(asked: &BTreeMap<String, String>) -> Result<SessionSettings> {
+    /// The defaults, overridden by the token's settings, and then by the startup message's parameters or its `options`.
+    pub(crate) fn new(caller: &Caller, asked: &BTreeMap<String, String>) -> Result<SessionSettings> {
         let initial = DEFAULTS.iter().chain(&REPORTED).map(|(name, value)| (name.to_lowercase(), (*value).to_owned()));
         let mut settings = SessionSettings {
             initial: initial.collect(),
@@ -90,6 +97,8 @@ impl SessionSettings {
             savepoints: Vec::new(),
             has_failed: false,
         };
+        settings.initial.extend(caller.until_error.map(|error| (UNTIL_ERROR.to_owned(), error.into())));
+        settings.initial.extend(caller.intervals.then(|| (INTERVALS.to_owned(), "on".to_owned())));
         let options = asked.get("options").into_iter().flat_map(|options| options.split_whitespace());
         let options = options.filter_map(|it| it.trim_start_matches("-c").trim_start_matches("--").split_once('='));
         // Only the last value of each counts, so that `options` can overrule the time zone that JDBC always sends.
@@ -129,10 +138,15 @@ impl SessionSettings {
         let invalid = |why| Error::new(code::INVALID_PARAMETER_VALUE, format!("cannot set {name}: {why}"));
         match name {
             UNTIL_ERROR => drop(fraction(&value).map_err(invalid)?),
+            INTERVALS if supported_settings::switch(&value).is_none() => return Err(invalid("it is on or off".into())),
+            INTERVALS => {}
             STATEMENT_TIMEOUT => drop(duration(&value).map_err(invalid)?),
-            _ if name.starts_with("firstlight.") => return Err(invalid(format!("there is only {UNTIL_ERROR}"))),
+            _ if name.starts_with("firstlight.") => {
+                return Err(invalid(format!("there are only {UNTIL_ERROR} and {INTERVALS}")));
+            }
             _ => asked.map_or(Ok(()), |value| supported_settings::check(name, value))?,
         }
+        let value = if name == TIME_ZONE && supported_settings::is_utc(&value) { "UTC".to_owned() } else { value };
         // The check above lets these be set only to what they already are, so there is nothing to store.
         if REPORTED.iter().any(|(fixed, _)| fixed.eq_ignore_ascii_case(name)) {
             return Ok(None);
@@ -165,6 +179,16 @@ impl SessionSettings {
     /// How tight an estimate must be to serve as the answer, if one may.
     pub(crate) fn until_error(&self) -> Option<Fraction> {
         fraction(self.get(UNTIL_ERROR).ok()?).ok()?
+    }
+
+    /// Whether answers have their intervals and coverage as further columns.
+    pub(crate) fn wants_intervals(&self) -> bool {
+        self.get(INTERVALS).is_ok_and(|value| supported_settings::switch(value) == Some(true))
+    }
+
+    /// The session's time zone. All of UTC's names are given as `UTC`.
+    pub(crate) fn time_zone(&self) -> &str {
+        self.get(TIME_ZONE).unwrap_or("UTC")
     }
 
     /// How long a statement may take, if there is a limit.

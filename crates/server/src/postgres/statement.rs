@@ -13,9 +13,10 @@ use sqlparser::tokenizer::{Location, Token, Tokenizer, Whitespace};
 
 use super::catalog;
 use super::command::{Command, is_word, word_of};
+use super::copy::{self, CopyFormat, CopySource};
 use super::error::{Error, Result, code};
 use super::parameters::quoted;
-use super::respelling::{self, TypeName};
+use super::respelling::{self, Respelling};
 use super::types::Type;
 
 /// The largest query, with its parameters in place: the same limit as over HTTP.
@@ -34,6 +35,8 @@ pub(crate) enum StatementKind {
     Catalog,
     /// `DECLARE` of a cursor with this name, for a statement of this kind.
     Declare(String, Box<StatementKind>),
+    /// `CREATE TEMPORARY VIEW` of this name, for a query.
+    CreateView(String),
     /// A command that concerns only the session.
     Command(Command),
 }
@@ -42,6 +45,8 @@ pub(crate) enum StatementKind {
 #[derive(Debug)]
 pub(crate) struct Statement {
     pub(crate) kind: StatementKind,
+    /// How its rows are written, if it is inside a `COPY`.
+    pub(crate) copy: Option<CopyFormat>,
     /// The statement's text, each fragment with its offset in the client's text, in characters.
     fragments: Vec<(usize, Fragment)>,
 }
@@ -51,7 +56,8 @@ enum Fragment {
     Sql(String),
     Parameter {
         index: usize,
-        is_list: bool,
+        /// The type that the words around it give it.
+        stated: Option<Type>,
     },
     /// The type `numeric`, in a cast of the parameter with this index.
     NumericFor(usize),
@@ -90,6 +96,7 @@ impl BoundValues {
 }
 
 /// A token, where it starts, and how it was written.
+#[derive(Clone)]
 struct Lexeme<'a> {
     token: Token,
     start: usize,
@@ -100,7 +107,7 @@ impl Statement {
     /// The statements in `text`. Empty ones are dropped, unless there is no other: the protocol has a reply for that.
     pub(crate) fn split(text: &str) -> Result<Vec<Statement>> {
         let lexemes = lex(text)?;
-        let parts = lexemes.split(|lexeme| lexeme.token == Token::SemiColon).map(Statement::of);
+        let parts = lexemes.split(|lexeme| lexeme.token == Token::SemiColon).map(Statement::perhaps_copied);
         let statements: Vec<_> = parts.collect::<Result<_>>()?;
         let (mut real, mut empty): (Vec<_>, Vec<_>) =
             statements.into_iter().partition(|it| it.kind != StatementKind::Empty);
@@ -108,10 +115,28 @@ impl Statement {
         Ok(real)
     }
 
+    /// One statement. For a `COPY`, it is the query that is copied.
+    fn perhaps_copied(lexemes: &[Lexeme]) -> Result<Statement> {
+        let (indexes, words) = words_of(lexemes);
+        if !words.first().is_some_and(|first| is_word(first, "copy")) {
+            return Statement::of(lexemes);
+        }
+        let (source, format) = copy::parse(&words)?;
+        let part = |words: Range<usize>| lexemes[indexes[words.start]..=indexes[words.end - 1]].to_vec();
+        let query = Statement::of(&match source {
+            CopySource::Query(query) => part(query),
+            CopySource::Table { name, columns } => {
+                [lex("SELECT ")?, columns.map_or(lex("*")?, part), lex(" FROM ")?, part(name)].concat()
+            }
+        })?;
+        match query.kind {
+            StatementKind::Query | StatementKind::Catalog => Ok(Statement { copy: Some(format), ..query }),
+            _ => Err(Error::new(code::SYNTAX_ERROR, "Syntax error: COPY takes a table or a SELECT")),
+        }
+    }
+
     fn of(lexemes: &[Lexeme]) -> Result<Statement> {
-        let indexes: Vec<usize> =
-            (0..lexemes.len()).filter(|&index| !matches!(lexemes[index].token, Token::Whitespace(_))).collect();
-        let words: Vec<&Token> = indexes.iter().map(|&index| &lexemes[index].token).collect();
+        let (indexes, words) = words_of(lexemes);
         let query = if catalog::is_catalog_query(&words) { StatementKind::Catalog } else { StatementKind::Query };
         // `next` skips the words that the engine must not see, such as `EXPLAIN` or `DECLARE name CURSOR FOR`.
         let (kind, mut next) = match (Command::parse(&words)?, &words[..]) {
@@ -121,6 +146,12 @@ impl Statement {
             (None, [first, name, ..]) if is_word(first, "declare") => {
                 let before = words.iter().take_while(|word| !is_word(word, "for")).count();
                 (StatementKind::Declare(word_of(name), Box::new(query)), before + 1)
+            }
+            (None, [create, temporary, view, name, then, ..])
+                if [(create, "create"), (view, "view"), (then, "as")].iter().all(|(word, it)| is_word(word, it))
+                    && (is_word(temporary, "temporary") || is_word(temporary, "temp")) =>
+            {
+                (StatementKind::CreateView(word_of(name)), 5)
             }
             (None, _) => (query, 0),
         };
@@ -154,17 +185,18 @@ impl Statement {
                 next += 2;
                 continue;
             }
-            // A parameter in `ANY($1)` or `ALL($1)` is an array.
-            let is_list = next >= 2 && ["any", "all"].iter().any(|word| is_word(words[next - 2], word));
-            let mut engine_type = respelling::type_name(&words, next, &mut brackets);
+            let stated = respelling::stated_type(&words, next)
+                .or_else(|| respelling::is_quantified(&words, next).then_some(Type { is_array: true, ..Type::TEXT }));
+            let mut respelled = respelling::type_name(&words, next, &mut brackets)
+                .or_else(|| respelling::constant(&words, next).map(Respelling::Fixed));
             next += 1;
             for lexeme in &lexemes[index..indexes.get(next).copied().unwrap_or(index + 1)] {
-                let fragment = match engine_type.take() {
-                    Some(TypeName::Fixed(name)) => Fragment::Sql(name),
-                    Some(TypeName::NumericFor(parameter)) => Fragment::NumericFor(parameter),
-                    Some(TypeName::AnyNumeric) if is_catalog => Fragment::Sql(respelling::numeric_for("")),
-                    Some(TypeName::AnyNumeric) => Fragment::Sql("BIGNUMERIC".to_owned()),
-                    None => fragment_for(lexeme, is_list)?,
+                let fragment = match respelled.take() {
+                    Some(Respelling::Fixed(name)) => Fragment::Sql(name),
+                    Some(Respelling::NumericFor(parameter)) => Fragment::NumericFor(parameter),
+                    Some(Respelling::AnyNumeric) if is_catalog => Fragment::Sql(respelling::numeric_for("")),
+                    Some(Respelling::AnyNumeric) => Fragment::Sql("BIGNUMERIC".to_owned()),
+                    None => fragment_for(lexeme, stated)?,
                 };
                 // Adjacent text that is copied unchanged joins one fragment, within which offsets map one to one.
                 let is_copy = matches!(&fragment, Fragment::Sql(text) if text == lexeme.text);
@@ -181,19 +213,23 @@ impl Statement {
                 copied_to = None;
             }
         }
-        Ok(Statement { kind, fragments })
+        Ok(Statement { kind, copy: None, fragments })
     }
 
     /// The type of each parameter, for when neither the client nor the planner gives one.
     pub(crate) fn default_types(&self) -> Vec<Type> {
-        let mut types = Vec::new();
+        let mut types: Vec<Option<Type>> = Vec::new();
         for (_, fragment) in &self.fragments {
-            if let Fragment::Parameter { index, is_list } = *fragment {
-                types.resize(types.len().max(index + 1), Type::TEXT);
-                types[index].is_array = is_list;
+            if let Fragment::Parameter { index, stated } = *fragment {
+                types.resize(types.len().max(index + 1), None);
+                types[index] = match (types[index], stated) {
+                    // Each place reads a text in its own way.
+                    (Some(one), Some(other)) if one != other => Some(Type { is_array: one.is_array, ..Type::TEXT }),
+                    (earlier, _) => earlier.or(stated),
+                };
             }
         }
-        types
+        types.into_iter().map(|stated| stated.unwrap_or(Type::TEXT)).collect()
     }
 
     /// Puts the [literals](super::parameters::literal) in place of the parameters. A parameter that has none stays as
@@ -248,6 +284,12 @@ impl Bound {
     }
 }
 
+/// The tokens other than whitespace and comments, and the index of each among the lexemes.
+fn words_of<'a>(lexemes: &'a [Lexeme]) -> (Vec<usize>, Vec<&'a Token>) {
+    let tokens = lexemes.iter().map(|lexeme| &lexeme.token).enumerate();
+    tokens.filter(|(_, token)| !matches!(token, Token::Whitespace(_))).unzip()
+}
+
 /// The names of a statement's `WITH` queries, in lower case, and perhaps some others.
 fn possible_with_names(words: &[&Token]) -> HashSet<String> {
     let may_precede = |word: &Token| *word == Token::Comma || is_word(word, "with") || is_word(word, "recursive");
@@ -255,10 +297,10 @@ fn possible_with_names(words: &[&Token]) -> HashSet<String> {
     named.map(|it| word_of(it[1]).to_lowercase()).collect()
 }
 
-fn fragment_for(lexeme: &Lexeme, is_list: bool) -> Result<Fragment> {
+fn fragment_for(lexeme: &Lexeme, stated: Option<Type>) -> Result<Fragment> {
     Ok(match &lexeme.token {
         Token::Placeholder(name) if let Some(number) = name.strip_prefix('$') => match number.parse::<u16>() {
-            Ok(number @ 1..) => Fragment::Parameter { index: usize::from(number - 1), is_list },
+            Ok(number @ 1..) => Fragment::Parameter { index: usize::from(number - 1), stated },
             _ => {
                 let error = Error::new(code::UNDEFINED_PARAMETER, format!("there is no parameter {name}"));
                 return Err(Error { position: Some(lexeme.start + 1), ..error });

@@ -1,8 +1,10 @@
-//! Which settings a client may ask for, apart from the two that Firstlight acts on.
+//! Which settings a client may ask for, apart from those that Firstlight acts on.
 //!
 //! Invariant: a setting is accepted only if the session then answers as PostgreSQL would with it. Either it already has
-//! that value, or it has no bearing on answers. Any other is refused, because a client that believes it has set a time
-//! zone would misread every day's total.
+//! that value, or it has no bearing on answers. Any other is refused. A time zone is accepted, since JDBC always sends
+//! one, and then each query that it may bear on is refused: a client would misread every day's total.
+
+use arrow::array::timezone::Tz;
 
 use super::error::{Error, Result, code};
 
@@ -43,7 +45,7 @@ pub(crate) fn check(name: &str, value: &str) -> Result<()> {
     let asked = lowered.trim();
     let mut words = asked.split([',', ' ']).map(|word| word.trim_matches('"')).filter(|word| !word.is_empty());
     let (is_met, fixed) = match name {
-        "timezone" => (is_utc(asked), "UTC"),
+        "timezone" => (is_utc(asked) || is_zone_name(value), "UTC, or a name such as Asia/Tokyo"),
         // With SQL_ASCII, PostgreSQL converts nothing either.
         "client_encoding" => (["utf8", "unicode", "sqlascii"].contains(&&*asked.replace(['-', '_', '\''], "")), "UTF8"),
         "datestyle" => (words.all(|word| ["iso", "mdy", "us"].contains(&word)), "ISO, MDY"),
@@ -52,8 +54,8 @@ pub(crate) fn check(name: &str, value: &str) -> Result<()> {
         // Below 1, PostgreSQL rounds the floats that it sends.
         "extra_float_digits" => (["1", "2", "3"].contains(&asked), "above 0"),
         "search_path" => (words.any(|schema| schema == "public"), "public"),
-        "standard_conforming_strings" | "array_nulls" => (["on", "true", "yes", "1"].contains(&asked), "on"),
-        "transform_null_equals" => (["off", "false", "no", "0"].contains(&asked), "off"),
+        "standard_conforming_strings" | "array_nulls" => (switch(asked) == Some(true), "on"),
+        "transform_null_equals" => (switch(asked) == Some(false), "off"),
         // As in PostgreSQL, an application may keep values of its own under names with a dot.
         _ if name.contains('.') || is_harmless(name) => return Ok(()),
         _ => return Err(Error::new(code::FEATURE_NOT_SUPPORTED, format!("the setting {name} is not supported"))),
@@ -61,21 +63,42 @@ pub(crate) fn check(name: &str, value: &str) -> Result<()> {
     if is_met {
         return Ok(());
     }
-    let advice = if name == "timezone" { ZONE_ADVICE } else { "" };
-    let why = format!("cannot set {name} to '{value}': in Firstlight it is always {fixed}{advice}");
+    let why = format!("cannot set {name} to '{value}': in Firstlight it is always {fixed}");
     Err(Error::new(code::FEATURE_NOT_SUPPORTED, why))
 }
 
-const ZONE_ADVICE: &str = ". Convert with AT TIME ZONE. If your driver sends its own zone, as JDBC does, connect with \
-    options=-cTimeZone=UTC";
+/// The refusal of a query that the session's time zone may bear on.
+pub(crate) fn needs_utc(zone: &str) -> Error {
+    let why = format!(
+        "this query computes with the clock or with a timestamptz, which Firstlight does only in UTC, and the \
+         session's time zone is {zone}\nHint: SET TIME ZONE 'UTC', and convert with AT TIME ZONE. If your driver \
+         sends its own zone, as JDBC does, connect with options=-cTimeZone=UTC"
+    );
+    Error::new(code::FEATURE_NOT_SUPPORTED, why)
+}
+
+/// The value of a setting that is on or off.
+pub(crate) fn switch(value: &str) -> Option<bool> {
+    match &*value.to_lowercase() {
+        "on" | "true" | "yes" | "1" => Some(true),
+        "off" | "false" | "no" | "0" => Some(false),
+        _ => None,
+    }
+}
+
+/// Whether the time zone database has this name. An offset is not one, and its sign could be meant either way.
+fn is_zone_name(zone: &str) -> bool {
+    !zone.starts_with(['+', '-']) && zone.parse::<Tz>().is_ok()
+}
 
 fn is_harmless(name: &str) -> bool {
     HARMLESS.iter().any(|&known| name == known || (known.ends_with('_') && name.starts_with(known)))
 }
 
 /// Whether `zone` is one of UTC's names, an offset of zero, or both, as in `Etc/GMT+0`.
-fn is_utc(zone: &str) -> bool {
-    let zone = zone.strip_prefix("etc/").unwrap_or(zone);
+pub(crate) fn is_utc(zone: &str) -> bool {
+    let zone = zone.trim().to_lowercase();
+    let zone = zone.strip_prefix("etc/").unwrap_or(&zone);
     let name = zone.trim_end_matches(['+', '-', '0', ':']);
     UTC.contains(&name) || (name.is_empty() && zone.contains('0'))
 }

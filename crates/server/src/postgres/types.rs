@@ -146,6 +146,31 @@ impl Type {
         Some(Type { is_array: entry.array_oid == oid, ..Type::plain(entry) })
     }
 
+    /// The type that SQL calls `name`, which is in lower case and has no precision.
+    pub(crate) fn named(name: &str) -> Option<Type> {
+        let name = match name {
+            "int" => "int4",
+            "float" => "float8",
+            "decimal" | "dec" => "numeric",
+            other => other,
+        };
+        TYPES.iter().find(|entry| entry.name == name || entry.long_name == name).map(Type::plain)
+    }
+
+    /// The type's `typcategory` in `pg_type`, such as `N` for a number.
+    pub(crate) fn category(self) -> char {
+        use Scalar::*;
+        match self.entry.scalar {
+            _ if self.is_array => 'A',
+            Bool => 'B',
+            Int2 | Int4 | Int8 | Float4 | Float8 | Numeric => 'N',
+            Text => 'S',
+            Date | Time | Timestamp | Timestamptz => 'D',
+            Interval => 'T',
+            Bytea | Json | Uuid => 'U',
+        }
+    }
+
     /// The type's OID in `pg_type`.
     pub(crate) fn oid(self) -> u32 {
         if self.is_array { self.entry.array_oid } else { self.entry.oid }
@@ -183,10 +208,29 @@ impl Type {
 pub(crate) struct Field {
     pub(crate) name: String,
     pub(crate) pg_type: Type,
+    /// What the column holds, if it is not the query's own.
+    pub(crate) margin: Option<Margin>,
+}
+
+/// A column that `firstlight.intervals` adds.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Margin {
+    /// One end of the 95% interval of the query's column with this index.
+    End {
+        column: usize,
+        is_high: bool,
+    },
+    Coverage,
+}
+
+impl Field {
+    pub(crate) fn new(name: impl Into<String>, pg_type: Type) -> Field {
+        Field { name: name.into(), pg_type, margin: None }
+    }
 }
 
 impl From<Column> for Field {
     fn from(column: Column) -> Field {
-        Field { pg_type: Type::of(&column.sql_type), name: column.name }
+        Field::new(column.name, Type::of(&column.sql_type))
     }
 }

@@ -1,4 +1,4 @@
-//! One client's connection, as a sequence of messages. `pgwire` encodes and decodes them.
+//! One client's connection, as a sequence of messages. `pgwire` encodes and decodes all but rows.
 //!
 //! Invariant: each direction buffers at most one large message, and a little more.
 
@@ -38,9 +38,9 @@ pub(super) struct Wire {
     inbox: BytesMut,
     /// The most that the inbox has held since it was last empty. `None` until the client has logged in.
     holding: Option<Holding>,
-    outbox: BytesMut,
+    outbox: io::Cursor<Vec<u8>>,
     decoding: DecodeContext,
-    /// Why a message could not be encoded. The buffer may then end in half a message, so nothing more is sent.
+    /// Why a message could not be encoded. The client would miss it, so nothing more is sent.
     encode_error: Option<String>,
 }
 
@@ -63,7 +63,7 @@ impl Wire {
         };
         let mut decoding = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
         decoding.awaiting_frontend_ssl = false;
-        Ok(Wire { channel, inbox, holding: None, outbox: BytesMut::new(), decoding, encode_error: None })
+        Ok(Wire { channel, inbox, holding: None, outbox: io::Cursor::default(), decoding, encode_error: None })
     }
 
     /// Charges long messages to `holding` from now on, while they arrive.
@@ -122,9 +122,16 @@ impl Wire {
 
     /// Buffers a message until the next flush.
     pub(super) fn put(&mut self, message: impl Message) {
-        if let Err(error) = message.encode(&mut self.outbox) {
-            self.encode_error = Some(error.to_string());
+        let mut encoded = BytesMut::new();
+        match message.encode(&mut encoded) {
+            Ok(()) => self.outbox().extend_from_slice(&encoded),
+            Err(error) => self.encode_error = Some(error.to_string()),
         }
+    }
+
+    /// The buffer itself, for a caller that writes whole messages into it.
+    pub(super) fn outbox(&mut self) -> &mut Vec<u8> {
+        self.outbox.get_mut()
     }
 
     /// Buffers an `ErrorResponse` or a `NoticeResponse`, according to `severity`.
@@ -149,14 +156,18 @@ impl Wire {
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.outbox.len() >= BATCH_BYTES
+        self.outbox.get_ref().len() >= BATCH_BYTES
     }
 
     pub(super) async fn flush(&mut self) -> Result<()> {
         if let Some(encode_error) = &self.encode_error {
             return Err(broken(encode_error));
         }
+        // The cursor keeps its place if this is cancelled, so no byte is sent twice.
         self.channel.write_all_buf(&mut self.outbox).await.map_err(broken)?;
+        self.outbox.set_position(0);
+        self.outbox().clear();
+        self.outbox().shrink_to(4 * BATCH_BYTES);
         self.channel.flush().await.map_err(broken)
     }
 

@@ -14,8 +14,8 @@ use datafusion::sql::sqlparser::tokenizer::Span;
 use firstlight_storage::tables::Table;
 
 use super::{
-    aggregates, arithmetic, common_type, early_types, formats, generators, group_by_all, instants, long_decimals,
-    match_count, numeric, plan_limits, times, unknown_names, untyped_text,
+    aggregates, arithmetic, common_type, early_types, formats, generators, group_by_all, instants, interval_product,
+    long_decimals, match_count, numeric, plan_limits, times, unknown_names, untyped_text,
 };
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable};
@@ -63,6 +63,8 @@ impl Functions {
             Arc::new(arithmetic::Division),
             Arc::new(aggregates::NameCasts),
             Arc::new(instants::Instants),
+            Arc::new(formats::TemplateParsing),
+            Arc::new(interval_product::IntervalProduct),
             Arc::new(untyped_text::StandIns),
             Arc::new(unknown_names::Locator),
         ];

@@ -24,6 +24,7 @@ mod correlation;
 mod costly_calls;
 pub(crate) mod count_distinct;
 mod dependencies;
+mod description;
 mod digest;
 mod division;
 mod early_types;
@@ -38,6 +39,7 @@ mod group_by;
 mod group_by_all;
 mod hashes;
 mod instants;
+mod interval_product;
 mod intervals;
 mod kernel;
 mod lists;
@@ -76,6 +78,7 @@ mod using;
 pub mod walk;
 mod windows;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
@@ -93,6 +96,7 @@ use self::build::Names;
 use self::catalog::Catalog;
 pub use self::catalog::Tables;
 pub use self::costly_calls::costly_calls;
+pub use self::description::{Description, may_read_the_clock};
 use self::optimizer::OPTIMIZER;
 pub(super) use self::parameters::parameter_types;
 pub use self::plan_limits::{check_inlining, type_limiter};
@@ -100,6 +104,9 @@ pub(super) use self::syntax::{Syntax, parse_query};
 pub use self::windows::{WINDOWED, WindowCall};
 use crate::error::{Error, Result};
 use crate::semantics::{CONFIG, distinct_names, floats};
+
+/// Marks a column that says which group a row is, and so will not change as more is read.
+pub const KEY_COLUMN: &str = "key";
 
 /// A column with no alias is named by its text, and each row of an answer's JSON repeats the name.
 const NAME_BYTES_MAX: usize = 1 << 10;
@@ -222,6 +229,21 @@ impl Query {
         let moved = lone_subquery::largest_into_input(self.plan)?;
         let plan = if moved.transformed { moved.data.transform_up(count_distinct::split_in_two)? } else { moved };
         Ok(Query { plan: plan.data, ..self })
+    }
+
+    /// As [`Query::answer_schema`]. The columns that depend on no aggregate have [`KEY_COLUMN`] in their metadata.
+    pub(super) fn schema_with_keys(&self) -> SchemaRef {
+        self.mark_keys(description::aggregated_columns(&self.plan))
+    }
+
+    /// As [`Query::schema_with_keys`], given whether each column is aggregated.
+    pub(super) fn mark_keys(&self, is_aggregated: Vec<bool>) -> SchemaRef {
+        let schema = self.answer_schema();
+        let marked = schema.fields().iter().zip(is_aggregated).map(|(field, is_aggregated)| {
+            let mark = (!is_aggregated).then(|| (KEY_COLUMN.to_owned(), String::new()));
+            Field::clone(field).with_metadata(HashMap::from_iter(mark))
+        });
+        Arc::new(Schema::new(marked.collect::<Vec<_>>()))
     }
 
     /// The answer's columns, with their Arrow types.

@@ -5,16 +5,19 @@
 //! A catalog query is not a job. It is [rewritten](rewrite), and DataFusion runs it on this node, over a few
 //! in-memory [tables] that are built for it.
 
+mod calls;
+mod emptiness;
+mod functions;
 mod rewrite;
+mod snapshot;
+mod subqueries;
 mod tables;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, AsArray, StringArray};
 use arrow::compute::concat_batches;
-use arrow::datatypes::{DataType, Int64Type};
 use arrow::record_batch::RecordBatch;
 use datafusion::catalog::MemorySchemaProvider;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -22,10 +25,9 @@ use datafusion::common::{DataFusionError, exec_err, plan_err};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionStateBuilder, SessionStateDefaults};
-use datafusion::logical_expr::{ColumnarValue, Expr, LogicalPlan, Volatility, WindowFunctionDefinition, create_udf};
+use datafusion::logical_expr::{Expr, LogicalPlan, WindowFunctionDefinition};
 use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
 use datafusion::sql::parser;
-use firstlight_model::api::TableSummary;
 use firstlight_sql as sql;
 use firstlight_storage::tables::sql_type_name;
 use futures::TryStreamExt;
@@ -33,6 +35,7 @@ use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::tokenizer::Token;
 
+pub(crate) use self::snapshot::{CatalogSnapshot, Relation};
 use crate::postgres::command::is_word;
 use crate::postgres::error::{Error, Result, code};
 use crate::postgres::rows::PendingRows;
@@ -60,18 +63,6 @@ const MEMORY_BYTES_MAX: usize = 64 << 20;
 const TIME_MAX: Duration = Duration::from_secs(10);
 const ROWS_MAX: usize = 200_000;
 
-/// All that a query of the catalog can see.
-pub(crate) struct CatalogSnapshot {
-    /// The cluster's tables.
-    pub(crate) tables: Vec<TableSummary>,
-    /// Whose token the session has.
-    pub user: String,
-    /// The session's process id.
-    pub(crate) session: i32,
-    /// The session's settings.
-    pub(crate) settings: BTreeMap<String, String>,
-}
-
 /// Whether a statement names one of the catalog's tables or functions.
 pub(crate) fn is_catalog_query(tokens: &[&Token]) -> bool {
     tokens.iter().enumerate().any(|(index, token)| {
@@ -80,9 +71,9 @@ pub(crate) fn is_catalog_query(tokens: &[&Token]) -> bool {
         let is_qualified = index >= 2 && is_word(tokens[index - 2], "pg_catalog");
         match next {
             Some(Token::Period) if name == "information_schema" => true,
-            Some(Token::LParen) => name.starts_with("pg_") || rewrite::is_function(&name),
+            Some(Token::LParen) => name.starts_with("pg_") || calls::is_function(&name),
             _ if name.starts_with("pg_") => is_qualified || tables::is_known(&name),
-            _ => word.quote_style.is_none() && rewrite::BARE_FUNCTIONS.contains(&&*name),
+            _ => word.quote_style.is_none() && calls::BARE_FUNCTIONS.contains(&&*name),
         }
     })
 }
@@ -126,27 +117,19 @@ async fn run(
     for (name, columns) in wanted {
         context.register_batch(name.as_str(), tables::build(name, columns, snapshot)?)?;
     }
-    let two_integers = vec![DataType::Int64, DataType::Int64];
-    context.register_udf(create_udf(
-        "format_type",
-        two_integers,
-        DataType::Utf8,
-        Volatility::Immutable,
-        Arc::new(format_type),
-    ));
+    functions::own().into_iter().for_each(|function| context.register_udf(function));
 
     let plan = context.state().statement_to_plan(parser::Statement::Statement(Box::new(statement))).await?;
     // The catalog is read-only, and no statement such as `COPY` may reach the node's files.
     SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false).verify_plan(&plan)?;
     sql::check_inlining(&plan)?;
     check_expressions(&plan)?;
+    let plan = subqueries::evaluate_lists(plan, &context).await?;
     // One row past the limit shows that the limit was exceeded.
     let frame = context.execute_logical_plan(plan).await?.limit(0, Some(ROWS_MAX + 1))?;
-    let fields = frame.schema().fields().iter().map(|field| Field {
-        // The rewrite padded repeated names with spaces, to make them distinct.
-        name: field.name().trim_end().to_owned(),
-        pg_type: Type::of(&sql_type_name(field.data_type())),
-    });
+    // The rewrite padded repeated names with spaces, to make them distinct.
+    let fields = frame.schema().fields().iter();
+    let fields = fields.map(|field| Field::new(field.name().trim_end(), Type::of(&sql_type_name(field.data_type()))));
     let fields = fields.collect();
     let planned = frame.schema().inner().clone();
     let (mut stream, mut batches, mut held_bytes) = (frame.execute_stream().await?, Vec::new(), 0);
@@ -183,15 +166,4 @@ fn check_expressions(plan: &LogicalPlan) -> Result<(), DataFusionError> {
         Ok(TreeNodeRecursion::Continue)
     };
     plan.apply_with_subqueries(|node| node.apply_expressions(|expr| expr.apply(&mut check))).map(drop)
-}
-
-/// PostgreSQL's `format_type(oid, modifier)`.
-fn format_type(arguments: &[ColumnarValue]) -> Result<ColumnarValue, DataFusionError> {
-    let arguments = ColumnarValue::values_to_arrays(arguments)?;
-    let [oids, modifiers] = [0, 1].map(|index| arguments[index].as_primitive::<Int64Type>());
-    let names = oids.iter().zip(modifiers).map(|(oid, modifier)| {
-        let plain = Type::with_oid(oid?.try_into().ok()?)?;
-        Some(Type { modifier: modifier.map_or(plain.modifier, |it| it as i32), ..plain }.long_name())
-    });
-    Ok(ColumnarValue::Array(Arc::new(names.collect::<StringArray>()) as ArrayRef))
 }

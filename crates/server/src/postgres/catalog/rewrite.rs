@@ -1,35 +1,24 @@
 //! Rewrites a query of PostgreSQL's catalog into SQL that DataFusion can plan.
-//!
-//! Most of what tools ask is about indexes, triggers, policies and their like, in SQL that only PostgreSQL can plan.
-//! Firstlight has none of those. So a `SELECT` that needs a row of such a table is provably empty, whatever else it
-//! says, and is replaced by a trivial one with the same column names.
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::ControlFlow::{self, Continue};
 
-use firstlight_sql::walk::{visit_expressions, walk_mut};
+use firstlight_sql::walk::walk_mut;
 use sqlparser::ast::{
-    BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident, JoinOperator,
-    Query, Select, SelectItem, SetExpr, Statement, TableFactor, Value, VisitorMut,
+    BinaryOperator, DataType, Expr, FunctionArguments, Ident, Query, Select, SelectItem, SetExpr, Statement,
+    TableFactor, Value, VisitorMut,
 };
 use sqlparser::dialect::PostgreSqlDialect;
-use sqlparser::parser::Parser;
+use sqlparser::parser::{Parser, ParserError};
 
-use super::CatalogSnapshot;
-use super::tables::{self, DATABASE};
+use super::calls::{self, BARE_FUNCTIONS, folded, plain_argument, string_in, type_oid};
+use super::emptiness::{catalog_table, has_no_rows, is_provably_empty};
+use super::snapshot::CatalogSnapshot;
 use crate::postgres::error::{Error, Result, code};
 use crate::postgres::parameters::quoted;
-use crate::postgres::types::TYPES;
 
-/// The functions that SQL calls without parentheses.
-pub(super) const BARE_FUNCTIONS: [&str; 5] =
-    ["current_catalog", "current_role", "current_schema", "current_user", "session_user"];
-
-/// Whether a function whose name does not start with `pg_` is the catalog's.
-pub(super) fn is_function(name: &str) -> bool {
-    ["version", "current_database", "current_schema", "current_schemas", "current_setting", "format_type"]
-        .contains(&name)
-}
+/// The columns that name a function. PostgreSQL also compares them with OIDs, of which zero means none.
+const FUNCTION_COLUMNS: [&str; 4] = ["typinput", "typoutput", "typreceive", "typsend"];
 
 /// The tables that a query needs, each with the columns that it is seen to name.
 pub(super) type ColumnsByTable = BTreeMap<String, BTreeSet<String>>;
@@ -59,27 +48,27 @@ struct Rewriter<'a> {
 impl VisitorMut for Rewriter<'_> {
     type Break = Error;
 
-    /// Replaces a provably empty query with `SELECT NULL AS ... WHERE false`.
+    /// Replaces a provably empty query with a trivial one.
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
-        if is_provably_empty(&query.body) {
-            let mut first = &*query.body;
-            while let SetExpr::SetOperation { left, .. } = first {
-                first = left;
-            }
-            let columns = first.as_select().into_iter().flat_map(|select| &select.projection);
-            let columns = columns.map(|item| format!("NULL AS {}", Ident::with_quote('"', name_of(item))));
-            let none = format!("SELECT {} WHERE false", columns.collect::<Vec<_>>().join(", "));
-            if let Ok(none) = Parser::new(&PostgreSqlDialect {}).try_with_sql(&none).and_then(|mut it| it.parse_query())
-            {
-                *query = *none;
-            }
+        let simpler = match is_provably_empty(&query.body) {
+            true => first_select(&query.body).map(without_rows),
+            false => flat_type_lookup(query),
+        };
+        if let Some(Ok(simpler)) = simpler.map(|sql| parse(&sql, Parser::parse_query)) {
+            *query = *simpler;
         }
         Continue(())
     }
 
     /// Gives columns PostgreSQL's names. DataFusion needs them distinct, so repeats are padded with spaces.
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Error> {
-        let mut taken = HashSet::new();
+        // This is one branch of a union.
+        if has_no_rows(select)
+            && let Ok(trivial) = parse(&without_rows(select), Parser::parse_select)
+        {
+            *select = trivial;
+        }
+        let mut taken = names_also_in_wildcards(select);
         for item in &mut select.projection {
             let mut name = name_of(item);
             let (SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) = item else { continue };
@@ -92,6 +81,9 @@ impl VisitorMut for Rewriter<'_> {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Error> {
+        if let Some(Ok(table)) = function_as_table(factor).map(|sql| parse(&sql, Parser::parse_table_factor)) {
+            *factor = table;
+        }
         if let (Some(table), TableFactor::Table { alias, .. }) = (catalog_table(factor), &*factor) {
             let own = table.rsplit('.').next().unwrap_or_default();
             let alias = alias.as_ref().map_or(own, |alias| &alias.name.value).to_lowercase();
@@ -139,13 +131,22 @@ impl Rewriter<'_> {
             Expr::BinaryOp { left, op: BinaryOperator::PGCustomBinaryOperator(path), right } => {
                 format!("({left}) {} ({right})", path.concat())
             }
+            Expr::BinaryOp { left, op, right }
+                if matches!(&**right, Expr::Value(zero) if zero.to_string() == "0")
+                    && column_name(left).is_some_and(|name| FUNCTION_COLUMNS.contains(&&*name)) =>
+            {
+                format!("{left} {op} '-'")
+            }
             // DataFusion accepts only the backslash as an escape character.
             Expr::Like { negated, expr, pattern, escape_char: Some(escape), .. } => {
                 let escaped = pattern.to_string().replace(escape.to_string().trim_matches('\''), "\\");
                 format!("({expr}) {}LIKE {escaped}", if *negated { "NOT " } else { "" })
             }
             Expr::Cast { expr, data_type: DataType::Regclass, .. } => match string_in(expr) {
-                Some(name) => tables::oid_of(name.rsplit('.').next().unwrap_or(&name).trim_matches('"')).to_string(),
+                Some(name) => calls::relation_oid(self.snapshot, &name)
+                    .or(name.parse().ok())
+                    .ok_or_else(|| Error::new(code::UNDEFINED_TABLE, format!("there is no table named {name}")))?
+                    .to_string(),
                 None => return Ok(Some((**expr).clone())),
             },
             Expr::Cast { expr, data_type: DataType::Custom(name, _), .. } => {
@@ -157,10 +158,15 @@ impl Rewriter<'_> {
                     _ => return Ok(Some((**expr).clone())),
                 }
             }
+            Expr::Cast { expr, data_type: array @ DataType::Array(_), .. }
+                if array.to_string().eq_ignore_ascii_case("oid[]") =>
+            {
+                format!("CAST({expr} AS BIGINT[])")
+            }
             Expr::Identifier(name)
                 if name.quote_style.is_none() && BARE_FUNCTIONS.contains(&&*name.value.to_lowercase()) =>
             {
-                self.call(&name.value.to_lowercase(), &[])?.unwrap_or_default()
+                calls::expand(self.snapshot, &name.value.to_lowercase(), &[])?.unwrap_or_default()
             }
             Expr::Function(call) => {
                 let arguments = match &call.args {
@@ -170,135 +176,97 @@ impl Rewriter<'_> {
                     }
                     _ => Vec::new(),
                 };
-                let Some(sql) = self.call(&call.name.to_string().to_lowercase(), &arguments)? else { return Ok(None) };
+                let Some(sql) = calls::expand(self.snapshot, &call.name.to_string().to_lowercase(), &arguments)? else {
+                    return Ok(None);
+                };
                 sql
             }
             _ => return Ok(None),
         };
-        let parsed = Parser::new(&PostgreSqlDialect {}).try_with_sql(&sql).and_then(|mut parser| parser.parse_expr());
+        let parsed = parse(&sql, Parser::parse_expr);
         parsed.map(Some).map_err(|error| Error::new(code::FEATURE_NOT_SUPPORTED, format!("cannot use {expr}: {error}")))
     }
+}
 
-    /// The SQL that replaces a call of one of PostgreSQL's functions. `None` leaves the call to DataFusion.
-    fn call(&self, name: &str, arguments: &[&Expr]) -> Result<Option<String>> {
-        let CatalogSnapshot { user, session, settings, tables } = self.snapshot;
-        Ok(Some(match (name, arguments) {
-            ("version", _) => quoted(&format!("PostgreSQL 16.0 (Firstlight {})", env!("CARGO_PKG_VERSION"))),
-            ("current_database" | "current_catalog" | "pg_get_userbyid", _) => quoted(DATABASE),
-            ("current_schema", _) => quoted("public"),
-            ("current_schemas", _) => "ARRAY['pg_catalog', 'public']".to_owned(),
-            ("current_user" | "current_role" | "session_user" | "user", _) => quoted(user),
-            ("pg_backend_pid", _) => session.to_string(),
-            ("pg_encoding_to_char" | "pg_client_encoding", _) => quoted("UTF8"),
-            ("pg_is_in_recovery" | "pg_is_other_temp_schema" | "pg_relation_is_publishable", _) => "false".to_owned(),
-            // JDBC derives the name of a temporary schema's TOAST schema this way. There are no such schemas.
-            ("replace", [name, part, _]) if string_in(part).is_some_and(|it| it == "pg_temp_") => format!("({name})"),
-            ("pg_advisory_unlock_all", _) => NO_TEXT.to_owned(),
-            ("pg_my_temp_schema", _) => "0".to_owned(),
-            ("current_setting", [name, missing_ok @ ..]) => {
-                match settings.get(&string_in(name).unwrap_or_default().to_lowercase()) {
-                    Some(value) => quoted(value),
-                    None if missing_ok.is_empty() => {
-                        return Err(Error::new(code::UNDEFINED_OBJECT, format!("there is no setting {name}")));
-                    }
-                    None => NO_TEXT.to_owned(),
-                }
-            }
-            ("to_regtype", [name]) => type_oid(&string_in(name).unwrap_or_default()),
-            (
-                "pg_table_size" | "pg_relation_size" | "pg_total_relation_size",
-                [Expr::CompoundIdentifier(_) | Expr::Identifier(_)],
-            ) => {
-                let sizes =
-                    tables.iter().map(|table| format!(" WHEN {} THEN {}", tables::oid_of(&table.name), table.bytes));
-                format!("CASE {} WHEN 0 THEN 0 {} END", arguments[0], sizes.collect::<String>())
-            }
-            ("pg_size_pretty", [bytes]) => format!("CAST((({bytes}) + 1023) / 1024 AS TEXT) || ' kB'"),
-            // Names match in any case, and tables' names need no quotes.
-            ("quote_ident", [name]) => format!("({name})"),
-            // Every array in the catalog is NULL: there are no options and no grants.
-            ("array_to_string", [Expr::CompoundIdentifier(_) | Expr::BinaryOp { .. }, _]) => NO_TEXT.to_owned(),
-            _ if name.ends_with("_is_visible") || name.ends_with("_privilege") || name == "pg_has_role" => {
-                "true".to_owned()
-            }
-            _ if name.starts_with("pg_get_") || name.ends_with("_description") => NO_TEXT.to_owned(),
-            _ => return Ok(None),
-        }))
+fn parse<T>(sql: &str, part: fn(&mut Parser<'static>) -> Result<T, ParserError>) -> Result<T, ParserError> {
+    part(&mut Parser::new(&PostgreSqlDialect {}).try_with_sql(sql)?)
+}
+
+fn first_select(mut body: &SetExpr) -> Option<&Select> {
+    while let SetExpr::SetOperation { left, .. } = body {
+        body = left;
     }
+    body.as_select()
 }
 
-const NO_TEXT: &str = "CAST(NULL AS TEXT)";
-
-fn type_oid(name: &str) -> String {
-    let found = TYPES.iter().find(|entry| entry.name == name || entry.long_name == name);
-    found.map_or_else(|| "CAST(NULL AS BIGINT)".to_owned(), |entry| entry.oid.to_string())
+/// A `SELECT` with the same column names, and no rows.
+fn without_rows(select: &Select) -> String {
+    let columns = select.projection.iter().map(|item| format!("NULL AS {}", Ident::with_quote('"', name_of(item))));
+    format!("SELECT {} WHERE false", Vec::from_iter(columns).join(", "))
 }
 
-fn plain_argument(argument: &FunctionArg) -> Option<&Expr> {
-    if let FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) = argument { Some(expr) } else { None }
+/// asyncpg looks up array types with a recursive query that follows domains, ranges and composite types, and that
+/// DataFusion cannot plan. There are none of those here, so this flat query has its rows. It expects `"char"`s as bytes.
+fn flat_type_lookup(query: &Query) -> Option<String> {
+    let [tree] = &query.with.as_ref().filter(|with| with.recursive)?.cte_tables[..] else { return None };
+    let wanted =
+        first_select(&tree.query.body).filter(|_| tree.alias.name.value == "typeinfo_tree")?.selection.as_ref()?;
+    Some(format!(
+        "SELECT t.oid, 'pg_catalog' AS ns, t.typname AS name, CAST(t.typtype AS BYTEA) AS kind, NULL AS basetype,
+            t.typelem AS elemtype, CASE WHEN t.typelem > 0 THEN CAST(t.typdelim AS BYTEA) END AS elemdelim,
+            NULL AS range_subtype, NULL AS attrtypoids, NULL AS attrnames, CAST(t.oid <> ti.oid AS INTEGER) AS depth,
+            NULL AS basetype_name, coalesce(format_type(t.typelem, NULL), '-') AS elemtype_name,
+            NULL AS range_subtype_name
+        FROM pg_type AS ti JOIN pg_type AS t ON t.oid IN (ti.oid, ti.typelem) WHERE {wanted} ORDER BY depth DESC"
+    ))
 }
 
-fn string_in(expr: &Expr) -> Option<String> {
-    match expr {
-        Expr::Value(literal) => literal.value.clone().into_string(),
-        Expr::Cast { expr, .. } | Expr::Nested(expr) => string_in(expr),
-        _ => None,
-    }
+/// A table or subquery that stands for a function in `FROM`. As in PostgreSQL, its column is named after its alias.
+fn function_as_table(factor: &TableFactor) -> Option<String> {
+    let TableFactor::Table { name, alias, args: Some(arguments), .. } = factor else { return None };
+    let function = name.0.last()?.as_ident()?;
+    let table = alias.as_ref().map_or(function, |alias| &alias.name);
+    let column = alias.iter().flat_map(|alias| &alias.columns).next().map_or(table, |column| &column.name);
+    let arguments = Vec::from_iter(arguments.args.iter().map(ToString::to_string)).join(", ");
+    Some(match &*folded(function) {
+        "pg_get_keywords" => format!("pg_get_keywords AS {table}"),
+        "generate_series" => format!("(SELECT unnest(short_series({arguments})) AS {column}) AS {table}"),
+        _ => format!("(SELECT {function}({arguments}) AS {column}) AS {table}"),
+    })
+}
+
+/// The names of the columns that a `SELECT` has twice, as in `SELECT c.oid, c.*`.
+fn names_also_in_wildcards(select: &Select) -> HashSet<String> {
+    let is_wildcard = |item: &&SelectItem| matches!(item, SelectItem::Wildcard(_) | SelectItem::QualifiedWildcard(..));
+    let wildcards: HashSet<String> = select.projection.iter().filter(is_wildcard).map(ToString::to_string).collect();
+    let repeated = select.projection.iter().filter(|item| match item {
+        SelectItem::UnnamedExpr(Expr::CompoundIdentifier(path)) => {
+            wildcards.contains("*") || wildcards.contains(&format!("{}.*", path[0]))
+        }
+        SelectItem::UnnamedExpr(Expr::Identifier(_)) => wildcards.contains("*"),
+        _ => false,
+    });
+    repeated.map(name_of).collect()
 }
 
 /// The name that PostgreSQL would give this output column.
 fn name_of(item: &SelectItem) -> String {
-    let folded = |name: &Ident| if name.quote_style.is_some() { name.value.clone() } else { name.value.to_lowercase() };
-    let mut expr = match item {
-        SelectItem::ExprWithAlias { alias, .. } => return folded(alias),
-        SelectItem::UnnamedExpr(expr) => Some(expr),
+    let name = match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(folded(alias)),
+        SelectItem::UnnamedExpr(expr) => column_name(expr),
         _ => None,
     };
-    while let Some(Expr::Cast { expr: inner, .. }) = expr {
-        expr = Some(inner);
+    name.unwrap_or_else(|| "?column?".to_owned())
+}
+
+fn column_name(mut expr: &Expr) -> Option<String> {
+    while let Expr::Cast { expr: inner, .. } = expr {
+        expr = inner;
     }
-    let name = match expr {
-        Some(Expr::Identifier(name)) => Some(name),
-        Some(Expr::CompoundIdentifier(path)) => path.last(),
-        Some(Expr::Function(call)) => call.name.0.last().and_then(|part| part.as_ident()),
-        _ => None,
-    };
-    name.map_or_else(|| "?column?".to_owned(), folded)
-}
-
-fn catalog_table(factor: &TableFactor) -> Option<String> {
-    let TableFactor::Table { name, args: None, .. } = factor else { return None };
-    let name = name.to_string().replace('"', "").to_lowercase();
-    (name.starts_with("pg_") || name.starts_with("information_schema.")).then_some(name)
-}
-
-/// Whether a query must have no rows, because it needs a row of a table that is always empty.
-fn is_provably_empty(body: &SetExpr) -> bool {
-    let select = match body {
-        SetExpr::SetOperation { left, right, .. } => return is_provably_empty(left) && is_provably_empty(right),
-        SetExpr::Select(select) => select,
-        _ => return false,
-    };
-    let is_empty = |factor: &TableFactor| match factor {
-        TableFactor::Derived { subquery, .. } => is_provably_empty(&subquery.body),
-        _ => catalog_table(factor).is_some_and(|name| tables::is_empty(&name)),
-    };
-    let needs_an_empty_table = select.from.iter().any(|from| {
-        from.joins.iter().fold(is_empty(&from.relation), |so_far, join| match join.join_operator {
-            JoinOperator::Left(_) | JoinOperator::LeftOuter(_) => so_far,
-            JoinOperator::Right(_) | JoinOperator::RightOuter(_) => is_empty(&join.relation),
-            JoinOperator::FullOuter(_) => false,
-            _ => so_far || is_empty(&join.relation),
-        })
-    });
-    // Without `GROUP BY`, an aggregate over no rows still gives one row. Tools use aggregates other than these four
-    // only in subqueries.
-    let is_grouped = !matches!(&select.group_by, GroupByExpr::Expressions(keys, _) if keys.is_empty());
-    let counts = visit_expressions(&select.projection, |expr| match expr {
-        Expr::Function(call) if ["count", "min", "max", "sum"].contains(&&*call.name.to_string().to_lowercase()) => {
-            ControlFlow::Break(())
-        }
-        _ => Continue(()),
-    });
-    needs_an_empty_table && (is_grouped || counts.is_continue())
+    Some(folded(match expr {
+        Expr::Identifier(name) => name,
+        Expr::CompoundIdentifier(path) => path.last()?,
+        Expr::Function(call) => call.name.0.last()?.as_ident()?,
+        _ => return None,
+    }))
 }

@@ -9,16 +9,17 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanArray, Int64Array, NullArray, StringArray};
 use arrow::record_batch::RecordBatch;
 use datafusion::common::Result;
-use firstlight_model::api::TableSummary;
 use serde_json::{Value, json};
+use sqlparser::keywords::{RESERVED_FOR_COLUMN_ALIAS, RESERVED_FOR_TABLE_ALIAS};
 
-use super::CatalogSnapshot;
-use crate::postgres::types::{TYPES, Type};
+use super::snapshot::{CatalogSnapshot, Relation};
+use crate::postgres::types::{Scalar, TYPES, Type};
 
 pub(super) const DATABASE: &str = "firstlight";
 
 const PG_CATALOG: i64 = 11;
-const PUBLIC: i64 = 2200;
+const PUBLIC: (i64, &str) = (2200, "public");
+const TEMPORARY: (i64, &str) = (16_000, "pg_temp_1");
 const OWNER: i64 = 10;
 
 /// Tables of things that Firstlight has none of. Whatever else is in `pg_catalog` is taken to be one of them too.
@@ -52,18 +53,22 @@ pub(super) fn is_empty(name: &str) -> bool {
     EMPTY.contains(&name) || default_row(name).is_none()
 }
 
-/// A table's OID, which is a hash of its name. It must not change as other tables come and go, since tools look it up
-/// in one query and use it in the next.
-pub(super) fn oid_of(table: &str) -> i64 {
-    let hash = table.bytes().fold(0, |hash, byte| firstlight_model::mix(hash, byte.into()));
-    (1 << 30 | hash >> 34) as i64
+/// The OID and the name of the schema of the session's views, if it has any.
+pub(super) fn temporary_schema(snapshot: &CatalogSnapshot) -> Option<(i64, &'static str)> {
+    snapshot.relations.iter().any(|relation| relation.is_view).then_some(TEMPORARY)
+}
+
+/// The words that must be quoted to be names.
+pub(super) fn reserved_words() -> BTreeSet<String> {
+    let words = RESERVED_FOR_COLUMN_ALIAS.iter().chain(RESERVED_FOR_TABLE_ALIAS);
+    words.map(|word| format!("{word:?}").to_lowercase()).collect()
 }
 
 fn default_row(name: &str) -> Option<Value> {
     Some(match name {
         "pg_namespace" => json!({"oid": 0, "nspname": "", "nspowner": OWNER, "nspacl": null}),
         "pg_class" => json!({
-            "oid": 0, "relname": "", "relnamespace": PUBLIC, "relkind": "r", "relowner": OWNER, "reltype": 0,
+            "oid": 0, "relname": "", "relnamespace": 0, "relkind": "r", "relowner": OWNER, "reltype": 0,
             "reloftype": 0, "relam": 0, "reltablespace": 0, "reltoastrelid": 0, "relpages": 0, "reltuples": 0,
             "relnatts": 0, "relchecks": 0, "relhasindex": false, "relhasrules": false, "relhastriggers": false,
             "relhassubclass": false, "relrowsecurity": false, "relforcerowsecurity": false, "relispartition": false,
@@ -80,7 +85,7 @@ fn default_row(name: &str) -> Option<Value> {
             "oid": 0, "typname": "", "typnamespace": PG_CATALOG, "typowner": OWNER, "typlen": 0, "typtype": "b",
             "typcategory": "U", "typdelim": ",", "typrelid": 0, "typelem": 0, "typarray": 0, "typinput": "",
             "typbasetype": 0, "typtypmod": -1, "typndims": 0, "typnotnull": false, "typcollation": 0,
-            "typdefault": null,
+            "typdefault": null, "typoutput": "", "typreceive": "", "typsend": "",
         }),
         "pg_database" => json!({
             "oid": 1, "datname": DATABASE, "datdba": OWNER, "encoding": 6, "datcollate": "C", "datctype": "C",
@@ -92,6 +97,8 @@ fn default_row(name: &str) -> Option<Value> {
             "schemaname": "public", "tablename": "", "tableowner": DATABASE, "tablespace": null, "hasindexes": false,
         }),
         "pg_settings" => json!({"name": "", "setting": ""}),
+        "pg_get_keywords" => json!({"word": "", "catcode": "R"}),
+        "pg_stat_user_tables" => json!({"relid": 0, "schemaname": "public", "relname": "", "n_live_tup": 0}),
         // These have no rows, but tools join them to those that do.
         "pg_am" => json!({"oid": 0, "amname": ""}),
         "pg_attrdef" => json!({"oid": 0, "adrelid": 0, "adnum": 0, "adbin": null}),
@@ -113,53 +120,76 @@ fn default_row(name: &str) -> Option<Value> {
 }
 
 fn rows(name: &str, snapshot: &CatalogSnapshot) -> Vec<Value> {
-    let schemas = [(PG_CATALOG, "pg_catalog"), (PUBLIC, "public"), (13_000, "information_schema")];
-    let each_table = |row: fn(&TableSummary) -> Value| snapshot.tables.iter().map(row).collect();
-    let columns = snapshot.tables.iter().flat_map(|table| {
-        table
-            .columns
-            .iter()
-            .zip(1..)
-            .map(|(column, number)| (&table.name, &column.name, number, Type::of(&column.sql_type)))
+    let schemas = [(PG_CATALOG, "pg_catalog"), PUBLIC, (13_000, "information_schema")];
+    let schemas = schemas.into_iter().chain(temporary_schema(snapshot));
+    let schema_of = |relation: &Relation| if relation.is_view { TEMPORARY } else { PUBLIC };
+    let relations = snapshot.relations.iter();
+    let tables = relations.clone().filter(|relation| !relation.is_view);
+    let columns = relations.clone().flat_map(|relation| {
+        relation.fields.iter().zip(1..).map(move |(field, number)| (relation, &field.name, number, field.pg_type))
     });
     match name {
-        "pg_namespace" => schemas.map(|(oid, name)| json!({"oid": oid, "nspname": name})).into(),
-        "information_schema.schemata" => schemas.map(|(_, name)| json!({"schema_name": name})).into(),
+        "pg_namespace" => schemas.map(|(oid, name)| json!({"oid": oid, "nspname": name})).collect(),
+        "information_schema.schemata" => schemas.map(|(_, name)| json!({"schema_name": name})).collect(),
         "pg_database" | "pg_roles" => vec![json!({})],
         "pg_settings" => {
             snapshot.settings.iter().map(|(name, value)| json!({"name": name, "setting": value})).collect()
         }
-        "pg_tables" => each_table(|table| json!({"tablename": table.name})),
-        "information_schema.tables" => each_table(|table| json!({"table_name": table.name})),
-        "pg_class" => each_table(|table| {
-            let rows = table.rows.map_or(-1, |rows| rows as i64);
-            let (name, columns) = (&table.name, table.columns.len());
-            json!({"oid": oid_of(name), "relname": name, "relnatts": columns, "reltuples": rows})
-        }),
-        "pg_attribute" => Vec::from_iter(columns.map(|(table, name, number, pg_type)| {
+        "pg_get_keywords" => reserved_words().iter().map(|word| json!({"word": word})).collect(),
+        "pg_tables" => tables.map(|table| json!({"tablename": table.name})).collect(),
+        "pg_stat_user_tables" => {
+            tables.map(|it| json!({"relid": it.oid(), "relname": it.name, "n_live_tup": it.rows})).collect()
+        }
+        "information_schema.tables" => Vec::from_iter(relations.map(|it| {
+            let kind = if it.is_view { "VIEW" } else { "BASE TABLE" };
+            json!({"table_schema": schema_of(it).1, "table_name": it.name, "table_type": kind})
+        })),
+        "pg_class" => Vec::from_iter(relations.map(|it| {
+            let (kind, persistence) = if it.is_view { ("v", "t") } else { ("r", "p") };
             json!({
-                "attrelid": oid_of(table), "attname": name, "attnum": number, "atttypid": pg_type.oid(),
+                "oid": it.oid(), "relname": it.name, "relnamespace": schema_of(it).0, "relkind": kind,
+                "relpersistence": persistence, "relnatts": it.fields.len(),
+                "reltuples": it.rows.map_or(-1, |rows| rows as i64),
+            })
+        })),
+        "pg_attribute" => Vec::from_iter(columns.map(|(relation, name, number, pg_type)| {
+            json!({
+                "attrelid": relation.oid(), "attname": name, "attnum": number, "atttypid": pg_type.oid(),
                 "atttypmod": pg_type.modifier, "attlen": pg_type.bytes(), "attndims": u8::from(pg_type.is_array),
             })
         })),
-        "information_schema.columns" => Vec::from_iter(columns.map(|(table, name, number, pg_type)| {
+        "information_schema.columns" => Vec::from_iter(columns.map(|(relation, name, number, pg_type)| {
             let (digits, scale) = pg_type.digits_and_scale().unzip();
             json!({
-                "table_name": table, "column_name": name, "ordinal_position": number, "udt_name": pg_type.name(),
+                "table_schema": schema_of(relation).1, "table_name": relation.name, "column_name": name,
+                "ordinal_position": number, "udt_name": pg_type.name(),
                 "data_type": if pg_type.is_array { "ARRAY" } else { pg_type.entry.long_name },
                 "numeric_precision": digits, "numeric_scale": scale, "character_maximum_length": null,
                 "datetime_precision": null,
             })
         })),
-        "pg_type" => Vec::from_iter(TYPES.iter().flat_map(|it| {
-            let (name, input) = (format!("_{}", it.name), "array_in");
-            [
-                json!({"oid": it.oid, "typname": it.name, "typlen": it.bytes, "typarray": it.array_oid}),
-                json!({"oid": it.array_oid, "typname": name, "typlen": -1, "typelem": it.oid, "typinput": input}),
-            ]
-        })),
+        "pg_type" => {
+            TYPES.iter().flat_map(|it| [it.oid, it.array_oid]).filter_map(Type::with_oid).map(type_row).collect()
+        }
         _ => Vec::new(),
     }
+}
+
+/// Drivers tell how a type is encoded by the names of its functions, such as `int4recv` and `date_recv`.
+fn type_row(pg_type: Type) -> Value {
+    use Scalar::*;
+    let Type { entry, is_array, .. } = pg_type;
+    let stem = match entry.scalar {
+        _ if is_array => "array_".to_owned(),
+        Bool | Bytea | Int2 | Int4 | Int8 | Float4 | Float8 | Text => entry.name.to_owned(),
+        Numeric | Json | Uuid | Date | Time | Timestamp | Timestamptz | Interval => format!("{}_", entry.name),
+    };
+    let (item, array) = if is_array { (entry.oid, 0) } else { (0, entry.array_oid) };
+    json!({
+        "oid": pg_type.oid(), "typname": pg_type.name(), "typlen": pg_type.bytes(), "typelem": item, "typarray": array,
+        "typcategory": pg_type.category(), "typinput": format!("{stem}in"), "typoutput": format!("{stem}out"),
+        "typreceive": format!("{stem}recv"), "typsend": format!("{stem}send"),
+    })
 }
 
 /// Builds the table `name`. An unknown table has no rows, and whichever columns the query has `named`.

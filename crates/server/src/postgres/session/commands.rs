@@ -3,10 +3,10 @@
 use super::Session;
 use crate::postgres::command::Command;
 use crate::postgres::error::{Error, Result, code};
+use crate::postgres::rows::PendingRows;
 use crate::postgres::settings::TransactionState;
 use crate::postgres::statement::StatementKind;
 use crate::postgres::types::{Field, Type};
-use crate::postgres::values::Value;
 
 /// The columns of a command's reply. Only `SHOW` has any.
 pub(super) fn fields_of(command: &Command) -> Vec<Field> {
@@ -15,7 +15,7 @@ pub(super) fn fields_of(command: &Command) -> Vec<Field> {
         Command::Show(None) => vec!["name", "setting"],
         _ => Vec::new(),
     };
-    names.into_iter().map(|name| Field { name: name.to_owned(), pg_type: Type::TEXT }).collect()
+    names.into_iter().map(|name| Field::new(name, Type::TEXT)).collect()
 }
 
 impl Session<'_> {
@@ -36,8 +36,8 @@ impl Session<'_> {
     }
 
     /// Executes a command, and returns its command tag and its rows.
-    pub(super) fn run_command(&mut self, command: &Command) -> Result<(&'static str, Vec<Vec<Value>>)> {
-        let (settings, mut rows) = (&mut self.settings, Vec::new());
+    pub(super) fn run_command(&mut self, command: &Command) -> Result<(&'static str, PendingRows)> {
+        let (settings, mut rows) = (&mut self.settings, PendingRows::default());
         let tag = match command {
             Command::NoOp(tag) => tag,
             Command::Fetch(..) => unreachable!("a portal fetches from its cursor itself"),
@@ -64,21 +64,26 @@ impl Session<'_> {
             }
             Command::DiscardAll => {
                 settings.reset_all();
+                self.views = Default::default();
                 self.statements.clear();
                 self.portals.clear();
                 "DISCARD ALL"
             }
             Command::Show(Some(name)) => {
-                rows.push(vec![settings.get(name)?.into()]);
+                rows = PendingRows::of_texts([vec![settings.get(name)?.into()]]);
                 "SHOW"
             }
             Command::Show(None) => {
-                rows.extend(settings.all().into_iter().map(|(name, value)| vec![name.into(), value.into()]));
+                let (names, values) = settings.all().into_iter().unzip();
+                rows = PendingRows::of_texts([names, values]);
                 "SHOW"
             }
             Command::Deallocate(name) => {
                 self.statements.retain(|held, _| name.as_ref().is_some_and(|name| held != name));
                 if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }
+            }
+            Command::DropView { name, may_be_missing } => {
+                self.views.drop_view(name, *may_be_missing).map(|()| "DROP VIEW")?
             }
             Command::Close(name) => {
                 self.portals.retain(|held, _| name.as_ref().is_some_and(|name| held != name));

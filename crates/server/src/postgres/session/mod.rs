@@ -4,6 +4,7 @@
 
 mod commands;
 mod portal;
+mod views;
 
 use std::collections::HashMap;
 
@@ -14,10 +15,12 @@ use pgwire::messages::extendedquery::{
     Bind, BindComplete, CloseComplete, Parse, ParseComplete, TARGET_TYPE_BYTE_STATEMENT as STATEMENT,
 };
 use pgwire::messages::response::{ReadyForQuery, TransactionStatus};
+use pgwire::messages::startup::ParameterStatus;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::portal::Portal;
+use self::views::TemporaryViews;
 use crate::admission::holdings::Holding;
 use crate::admission::places::Places;
 use crate::auth::Caller;
@@ -54,6 +57,9 @@ pub(super) struct Session<'a> {
     /// The session's process id, as `pg_backend_pid()` gives it.
     number: i32,
     settings: SessionSettings,
+    /// The time zone that the client was last told of.
+    reported_zone: String,
+    views: TemporaryViews,
     statements: HashMap<String, Prepared>,
     portals: HashMap<String, Portal>,
     /// The statements' and the portals' part of what all this user's sessions hold.
@@ -84,9 +90,22 @@ impl<'a> Session<'a> {
         settings: SessionSettings,
         cancelled: watch::Receiver<()>,
     ) -> Session<'a> {
-        let (statements, portals) = (HashMap::new(), HashMap::new());
+        let (reported_zone, views, statements, portals) = Default::default();
         let holding = backend.runner.quotas.sessions.open(&caller.user);
-        Session { backend, wire, caller, number, settings, statements, portals, holding, cancelled, deadline: None }
+        Session {
+            backend,
+            wire,
+            caller,
+            number,
+            settings,
+            reported_zone,
+            views,
+            statements,
+            portals,
+            holding,
+            cancelled,
+            deadline: None,
+        }
     }
 
     /// Serves the client until it leaves. An error ends the connection.
@@ -137,6 +156,10 @@ impl<'a> Session<'a> {
                 TransactionStatus::Idle
             }
         };
+        if self.reported_zone != self.settings.time_zone() {
+            self.reported_zone = self.settings.time_zone().to_owned();
+            self.wire.put(ParameterStatus::new("TimeZone".to_owned(), self.reported_zone.clone()));
+        }
         // This only refunds what has been closed.
         _ = self.charge_with(0);
         self.wire.put(ReadyForQuery::new(status));
@@ -192,7 +215,7 @@ impl<'a> Session<'a> {
         for statement in self.split(text).await? {
             self.restart_statement_timeout();
             let mut portal = Portal::new(&statement, &[], Vec::new())?;
-            if !self.fields_of(&mut portal).await?.is_empty() {
+            if !self.fields_of(&mut portal).await?.is_empty() && statement.copy.is_none() {
                 self.put_description(&mut portal).await?;
             }
             self.execute(&mut portal, None).await?;

@@ -3,9 +3,10 @@
 //! Invariant: only executing a portal starts a job, and the portal owns that job. So whatever ends the portal ends the
 //! job: a cancel, an error, or the end of the transaction or of the connection.
 
-use bytes::BytesMut;
 use firstlight_model::api::Submission;
-use pgwire::messages::data::{DataRow, FieldDescription, NoData, RowDescription};
+use firstlight_sql::Description;
+use pgwire::messages::copy::{CopyDone, CopyOutResponse};
+use pgwire::messages::data::{FieldDescription, NoData, RowDescription};
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 use tokio::time::{Instant, sleep_until};
@@ -13,17 +14,18 @@ use tokio::time::{Instant, sleep_until};
 use super::Session;
 use crate::admission::holdings::Holding;
 use crate::postgres::answer::{AnswerItem, JobAnswer, check_columns};
-use crate::postgres::catalog;
 use crate::postgres::command::Command;
+use crate::postgres::copy::CopyFormat;
 use crate::postgres::error::{Error, Result, code};
-use crate::postgres::rows::PendingRows;
+use crate::postgres::rows::{PendingRows, RowWriter};
 use crate::postgres::statement::{Bound, Statement, StatementKind};
 use crate::postgres::types::{Field, Type, WireFormat};
-use crate::postgres::values::{Value, put_value};
 use crate::postgres::wire::{EXEMPT_BYTES, too_much_held};
+use crate::postgres::{catalog, margins, supported_settings};
 
 pub(super) struct Portal {
     kind: StatementKind,
+    copy: Option<CopyFormat>,
     pub(super) bound: Bound,
     /// The client's format codes for the result's columns.
     formats: Vec<i16>,
@@ -45,13 +47,13 @@ impl Session<'_> {
     /// Buffers the portal's `RowDescription`, or `NoData`.
     pub(super) async fn put_description(&mut self, portal: &mut Portal) -> Result<()> {
         let fields = self.fields_of(portal).await?;
-        if fields.is_empty() {
+        if fields.is_empty() || portal.copy.is_some() {
             self.wire.put(NoData::new());
             return Ok(());
         }
         let described =
             WireFormat::each(&portal.formats, fields.len())?.into_iter().zip(fields).map(|(format, field)| {
-                let Field { name, pg_type } = field;
+                let Field { name, pg_type, .. } = field;
                 FieldDescription::new(
                     name.replace('\0', " "),
                     0,
@@ -73,12 +75,12 @@ impl Session<'_> {
             return Ok(fields.clone());
         }
         let fields = match &portal.kind {
-            StatementKind::Empty | StatementKind::Declare(..) => Vec::new(),
+            StatementKind::Empty | StatementKind::Declare(..) | StatementKind::CreateView(_) => Vec::new(),
             StatementKind::Command(Command::Fetch(name, _)) => {
                 self.portals.get(name).and_then(|cursor| cursor.fields.clone()).unwrap_or_default()
             }
             StatementKind::Command(command) => super::commands::fields_of(command),
-            StatementKind::Explain => vec![Field { name: "QUERY PLAN".to_owned(), pg_type: Type::TEXT }],
+            StatementKind::Explain => vec![Field::new("QUERY PLAN", Type::TEXT)],
             StatementKind::Catalog => {
                 // A catalog query is run to learn its columns, and its rows are kept for when the portal is executed.
                 let (fields, rows) = self.query_catalog(&portal.bound).await?;
@@ -86,9 +88,12 @@ impl Session<'_> {
                 fields
             }
             StatementKind::Query => {
-                let columns = self.backend.runner.jobs.columns(&self.caller.user, portal.bound.sql.clone());
-                let columns = self.unless_cancelled(columns).await.map_err(|error| portal.bound.locate(error))?;
-                columns.into_iter().map(Field::from).collect()
+                let Description { columns, is_aggregated, .. } = self.describe_query(&portal.bound).await?;
+                let mut fields = columns.into_iter().map(Field::from).collect();
+                if self.settings.wants_intervals() {
+                    margins::add_fields(&mut fields, &is_aggregated);
+                }
+                fields
             }
         };
         Ok(portal.fields.insert(fields).clone())
@@ -105,6 +110,7 @@ impl Session<'_> {
             StatementKind::Declare(name, kind) => {
                 let mut cursor = Portal {
                     kind: *kind,
+                    copy: None,
                     bound: portal.bound.clone(),
                     formats: Vec::new(),
                     fields: None,
@@ -130,9 +136,19 @@ impl Session<'_> {
             }
             StatementKind::Command(command) => {
                 let (tag, rows) = self.run_command(&command)?;
-                portal.source = Some(RowSource::Ready(rows.into()));
+                portal.source = Some(RowSource::Ready(rows));
                 self.put_rows(portal, None).await?;
                 tag.to_owned()
+            }
+            StatementKind::CreateView(name) => {
+                let columns = self.describe_query(&portal.bound).await?.columns;
+                self.views.create(name, columns.into_iter().map(Field::from).collect())?;
+                "CREATE VIEW".to_owned()
+            }
+            StatementKind::Query | StatementKind::Catalog if portal.copy.is_some() => {
+                let count = self.put_rows(portal, None).await?;
+                self.wire.put(CopyDone::new());
+                format!("COPY {count}")
             }
             StatementKind::Query | StatementKind::Catalog | StatementKind::Explain => {
                 match self.put_rows(portal, rows_max).await? {
@@ -179,31 +195,43 @@ impl Session<'_> {
     /// Sends up to `rows_max` of a portal's next rows, and returns how many there were.
     async fn put_rows(&mut self, portal: &mut Portal, rows_max: Option<u64>) -> Result<u64> {
         let fields = self.fields_of(portal).await?;
-        let types: Vec<Type> = fields.iter().map(|field| field.pg_type).collect();
-        let formats = WireFormat::each(&portal.formats, types.len())?;
+        let mut writer = RowWriter::new(fields.clone(), &portal.formats, portal.copy.clone())?;
+        let mut copy_start = portal.copy.as_ref().map(|copy| {
+            let format = copy.wire_format();
+            CopyOutResponse::new(format as i8, fields.len() as i16, vec![format as i16; fields.len()])
+        });
         let source = match portal.source.take() {
             Some(source) => source,
             None => self.open(portal, fields).await.map_err(|error| portal.bound.locate(error))?,
         };
         let (source, mut count) = (portal.source.insert(source), 0);
-        while Some(count) != rows_max {
+        while let wanted @ 1.. = rows_max.map_or(usize::MAX, |rows_max| (rows_max - count) as usize) {
             let item = match source {
-                RowSource::Ready(rows) => rows.next_row()?.map(AnswerItem::Row),
+                RowSource::Ready(rows) => rows.next_slice(wanted)?.map(AnswerItem::Rows),
                 RowSource::Job(answer) => {
-                    self.unless_cancelled(answer.next()).await.map_err(|it| portal.bound.locate(it))?
+                    self.unless_cancelled(answer.next(wanted)).await.map_err(|it| portal.bound.locate(it))?
                 }
             };
+            // A copy begins only once the job has an answer, so that a job's failure is an ordinary error.
+            if let Some(response) = copy_start.take() {
+                self.wire.put(response);
+                writer.put_header(self.wire.outbox())?;
+            }
             match item {
                 Some(AnswerItem::Notice(notice)) => {
                     self.wire.report("NOTICE", Error::new(code::SUCCESSFUL_COMPLETION, notice))
                 }
-                Some(AnswerItem::Row(values)) => {
-                    self.put_row(&values, &types, &formats).await?;
-                    count += 1;
+                Some(AnswerItem::Rows(rows)) => {
+                    writer.put_rows(self.wire.outbox(), &rows)?;
+                    count += rows.num_rows() as u64;
                 }
                 None => break,
             }
+            if self.wire.is_full() {
+                self.wire.flush().await?;
+            }
         }
+        writer.put_trailer(self.wire.outbox())?;
         Ok(count)
     }
 
@@ -213,6 +241,11 @@ impl Session<'_> {
         let user = &self.caller.user;
         let rows = match portal.kind {
             StatementKind::Query => {
+                if self.settings.time_zone() != "UTC"
+                    && self.describe_query(&portal.bound).await?.may_depend_on_time_zone
+                {
+                    return Err(supported_settings::needs_utc(self.settings.time_zone()));
+                }
                 let (bound, until_error) = (portal.bound.clone(), self.settings.until_error());
                 let answer = JobAnswer::start(runner.clone(), user.clone(), bound, until_error, described);
                 return Ok(RowSource::Job(Box::new(self.unless_cancelled(answer).await?)));
@@ -224,28 +257,34 @@ impl Session<'_> {
             StatementKind::Explain => {
                 let submission = Submission { sql: Some(portal.bound.sql.clone()), ..Submission::default() };
                 let text = self.unless_cancelled(runner.jobs.explain(user, submission)).await?;
-                Vec::from_iter(text.lines().map(|line| vec![line.into()])).into()
+                PendingRows::of_texts([text.lines().map(String::from).collect()])
             }
-            StatementKind::Empty | StatementKind::Declare(..) | StatementKind::Command(_) => PendingRows::default(),
+            _ => PendingRows::default(),
         };
         Ok(RowSource::Ready(rows))
     }
 
-    async fn put_row(&mut self, values: &[Value], types: &[Type], formats: &[WireFormat]) -> Result<()> {
-        let mut row = BytesMut::with_capacity(16 * values.len());
-        for ((value, pg_type), format) in values.iter().zip(types).zip(formats) {
-            put_value(&mut row, value, *pg_type, *format)?;
+    /// Plans a query, to learn about its answer.
+    async fn describe_query(&mut self, bound: &Bound) -> Result<Description> {
+        let (backend, user) = (self.backend, &self.caller.user);
+        if !self.views.is_empty() {
+            let sql = bound.sql.clone();
+            let sources = backend.compute.run_statement(user, &bound.sql, move || firstlight_sql::sources(&sql));
+            if let Ok((tables, _)) = self.unless_cancelled(sources).await? {
+                self.views.check_unread(&tables)?;
+            }
         }
-        self.wire.put(DataRow::new(row, values.len() as i16));
-        if self.wire.is_full() { self.wire.flush().await } else { Ok(()) }
+        let describing = backend.runner.jobs.describe(user, bound.sql.clone());
+        self.unless_cancelled(describing).await.map_err(|error| bound.locate(error))
     }
 
     async fn query_catalog(&mut self, bound: &Bound) -> Result<(Vec<Field>, PendingRows)> {
         let (backend, user, session) = (self.backend, &self.caller.user, self.number);
-        let settings = self.settings.all();
+        let (settings, views) = (self.settings.all(), Vec::from_iter(self.views.relations()));
         let asking = async {
             let tables = backend.catalog.list_tables().await?;
-            let snapshot = catalog::CatalogSnapshot { tables, user: user.clone(), session, settings };
+            let relations = tables.into_iter().map(catalog::Relation::from).chain(views).collect();
+            let snapshot = catalog::CatalogSnapshot { relations, user: user.clone(), session, settings };
             let permit = backend.catalog_permits.enter(user).await;
             let sql = bound.sql.clone();
             // The query blocks, and plans with as deep a stack as any other, so it runs on a compute thread. It takes
@@ -289,6 +328,7 @@ impl Portal {
     pub(super) fn new(statement: &Statement, literals: &[String], formats: Vec<i16>) -> Result<Portal> {
         Ok(Portal {
             kind: statement.kind.clone(),
+            copy: statement.copy.clone(),
             bound: statement.bind(literals)?,
             formats,
             fields: None,

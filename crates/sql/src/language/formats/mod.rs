@@ -6,6 +6,7 @@
 //! report that groups by the result would silently get the wrong groups.
 
 mod items;
+mod parsing;
 mod postgres;
 mod spark;
 mod strftime;
@@ -23,6 +24,7 @@ use datafusion::logical_expr::{
 };
 
 use self::items::Item;
+pub(super) use self::parsing::TemplateParsing;
 
 /// The longest pattern allowed, since its output for every row is not charged to the memory budget.
 const PATTERN_BYTES_MAX: usize = 256;
