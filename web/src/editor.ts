@@ -1,11 +1,13 @@
 // The SQL editor.
+//
+// Invariant: the text is what was typed. Enter takes a completion only if one was chosen, and no bracket closes itself.
 
 import {
   acceptCompletion,
   autocompletion,
-  closeBrackets,
   closeCompletion,
   type CompletionContext,
+  moveCompletionSelection,
 } from "@codemirror/autocomplete";
 import { defaultKeymap, history, historyKeymap } from "@codemirror/commands";
 import { keywordCompletionSource, schemaCompletionSource, SQLDialect } from "@codemirror/lang-sql";
@@ -96,11 +98,13 @@ export function createEditor(host: HTMLElement, doc: string, { catalog, onChange
     typingOver,
     history(),
     bracketMatching(),
-    closeBrackets(),
-    autocompletion({ override: sources, icons: false }),
+    autocompletion({ override: sources, icons: false, selectOnOpen: false, interactionDelay: 0 }),
     // Tab leaves the editor unless it has something to complete, and the page itself takes Ctrl-Enter.
     keymap.of([
-      { key: "Tab", run: acceptCompletion },
+      {
+        key: "Tab",
+        run: (view) => acceptCompletion(view) || (moveCompletionSelection(true)(view) && acceptCompletion(view)),
+      },
       { key: "Mod-Enter", run: (view) => (closeCompletion(view), true) },
       ...defaultKeymap,
       ...historyKeymap,

@@ -1,7 +1,7 @@
 // Numbers as people read them, by the same rules as the command line's.
 //
-// Invariant: no figure claims more than is known. An estimate has no digit finer than its margin, an exact value keeps
-// every digit, and only the whole is ever 100%.
+// Invariant: no figure claims more than is known. An estimate has no digit finer than its margin, no integer or
+// decimal that is exact loses a digit, and only the whole is ever 100%.
 
 /** Digits, with commas between their thousands. They never pass through a float. */
 export const grouped = (digits: string | number) =>
@@ -29,6 +29,32 @@ export function roughly(value: number) {
   const place = Math.min(Math.floor(Math.log10(Math.abs(value))) - 3, 0);
   return inUnits(Math.round(value / 10 ** place), place);
 }
+
+/** How many places a column of floats needs: those that show four digits of its median, or two if that is more. */
+export function placesFor(values: number[]) {
+  const sizes = values
+    .filter((value) => value !== 0)
+    .map(Math.abs)
+    .sort((a, b) => a - b);
+  const most = Math.min(Math.max(3 - Math.floor(Math.log10(sizes[sizes.length >> 1] ?? 1)), 2), 12);
+  let places = 0;
+  while (places < most && sizes.some((size) => Number(size.toFixed(places)) !== size)) places++;
+  return places;
+}
+
+/** A float to so many places, unless it is too small or too large to be read that way. */
+export function toPlaces(value: number, places: number) {
+  const [size, fixed] = [Math.abs(value), value.toFixed(places)];
+  return size < 1e15 && (size >= 10 ** (1 - places) || Number(fixed) === value) ? grouped(fixed) : value.toPrecision(4);
+}
+
+const ORDINAL_ENDINGS: Record<string, string> = { one: "st", two: "nd", few: "rd", other: "th" };
+export const ordinal = (place: number) =>
+  place + ORDINAL_ENDINGS[new Intl.PluralRules("en", { type: "ordinal" }).select(place)]!;
+
+/** A moment in UTC, to the second. Today's date is left out. */
+export const utc = (moment: string) =>
+  `${moment.slice(moment.startsWith(new Date().toISOString().slice(0, 10)) ? 11 : 0, 19).replace("T", " ")} UTC`;
 
 function inUnits(units: number, place: number) {
   if (place < -12 || place > 15) return `${units}e${place}`;

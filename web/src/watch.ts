@@ -26,6 +26,8 @@ export class Watch {
   /** How far a continuous job has read: the stream's on-time records, and the moment up to which it has them all. */
   readonly frontier = signal<{ records: number; watermark: string | null } | null>(null);
   readonly recovery = signal("");
+  /** Where the job is in the queue, if it waits there. The next to start is 1. */
+  readonly place = signal<number | undefined>(undefined);
   readonly error = signal("");
   readonly isStopping = signal(false);
   /** Whether only this page is likely to want the job: it was submitted here, and its link was not copied. */
@@ -78,11 +80,21 @@ export class Watch {
     this.following.abort();
   }
 
-  /** Called when another query replaces this one. A private job is stopped as soon as its id is known. */
+  /** Whether to submit `other` would only start this job a second time, as a double click would. */
+  makesNeedless(other: Submission) {
+    const isLasting = !this.started.value || this.started.value.stream;
+    return this.isRunning && isLasting && JSON.stringify(other) === JSON.stringify(this.asked);
+  }
+
+  /**
+   * Called when another query replaces this one. A private job is stopped as soon as its id is known. A continuous one
+   * goes on, unless it was replaced before anyone saw it.
+   */
   supersede() {
+    const wasSeen = !this.isSuperseded;
     this.isSuperseded = true;
     if (this.isPrivate && !this.started.value) return;
-    if (this.isPrivate && this.isRunning && !this.started.value!.stream) void this.stop();
+    if (this.isPrivate && this.isRunning && !(wasSeen && this.started.value!.stream)) void this.stop();
     this.leave();
   }
 
@@ -114,7 +126,9 @@ export class Watch {
       this.started.value = event;
       if (this.isSuperseded) this.supersede();
     } else if (event.type === "status") {
-      this.recovery.value = event.state === "recovering" ? `Recovering: ${event.message}` : "";
+      const word = { recovering: "Recovering", waiting: "Waiting" }[event.state];
+      [this.recovery.value, this.place.value] = [word ? `${word}: ${event.message}` : "", event.place];
+      if (event.place) this.pace = [];
     } else if (event.type === "window") {
       const windows = [...this.windows.value, event.error === undefined ? event : { ...event, rows: [] }];
       while (isTooMany(windows, WINDOWS_MAX)) windows.shift();

@@ -2,10 +2,10 @@
 //
 // Invariant: a value that can still change is never shown bare. It has a margin, a question mark, or "so far".
 
-import { useRef, useState } from "preact/hooks";
-import type { Column } from "../api/types";
-import { counted, grouped, roughly, withMargin } from "../figures";
-import { isInteger, isNumeric, label, type Line, type Sheet, type Sort } from "./sheet";
+import { useMemo, useRef, useState } from "preact/hooks";
+import type { Column, Value } from "../api/types";
+import { counted, grouped, placesFor, roughly, toPlaces, withMargin } from "../figures";
+import { isInteger, isNumeric, isTime, label, type Line, type Sheet, type Sort } from "./sheet";
 
 const ROW_PX = 30;
 /** The most rows that are in view at once, however tall the window is. */
@@ -23,7 +23,9 @@ interface Props {
   onChoose?(place: number): void;
 }
 
-export function Grid({ sheet: { columns, lines, inexact, soFar, withheld }, sort, onSort, chosen, onChoose }: Props) {
+export function Grid({ sheet, sort, onSort, chosen, onChoose }: Props) {
+  const { columns, lines, inexact, soFar, withheld } = sheet;
+  const writers = useMemo(() => columns.map((column) => writerOf(column, sheet)), [lines]);
   const [scrolledPx, setScrolledPx] = useState(0);
   const box = useRef<HTMLDivElement>(null);
   const count = Math.min(lines.length, ROWS_MAX);
@@ -90,10 +92,11 @@ export function Grid({ sheet: { columns, lines, inexact, soFar, withheld }, sort
                 aria-current={first + offset === chosen}
                 onClick={() => onChoose?.(first + offset)}
               >
-                {columns.map((column) => (
+                {columns.map((column, place) => (
                   <Cell
                     line={line}
                     column={column}
+                    write={writers[place]!}
                     isInexact={inexact.has(column.name)}
                     isSoFar={soFar?.includes(column.name) ?? false}
                     isWithheld={withheld?.includes(column.name) ?? false}
@@ -112,23 +115,35 @@ export function Grid({ sheet: { columns, lines, inexact, soFar, withheld }, sort
   );
 }
 
+/** How a column's values are written where they have no margin. Only an aggregated float loses digits. */
+function writerOf(column: Column, { lines, aggregated }: Sheet): (value: Value) => string {
+  const values = () => lines.map(({ row }) => row[column.name]);
+  if (isTime(column) && values().every((value) => !value || String(value).endsWith("T00:00:00Z")))
+    return (value) => label(value).replace(" 00:00:00", "");
+  // Years, ids and other keys read badly with commas.
+  const isAmount = aggregated?.size ? aggregated.has(column.name) : !/(^|_)id$|year/i.test(column.name);
+  if (!isNumeric(column) || !isAmount) return label;
+  const isRounded = aggregated?.size && !isInteger(column);
+  const places = isRounded ? placesFor(values().filter((value) => typeof value === "number")) : 0;
+  return (value) => (isRounded && typeof value === "number" ? toPlaces(value, places) : grouped(label(value)));
+}
+
 interface CellProps {
   line: Line;
   column: Column;
+  write(value: Value): string;
   isInexact: boolean;
   isSoFar: boolean;
   isWithheld: boolean;
 }
 
-function Cell({ line, column, isInexact, isSoFar, isWithheld }: CellProps) {
+function Cell({ line, column, write, isInexact, isSoFar, isWithheld }: CellProps) {
   const value = line.row[column.name] ?? null;
   const kind = isNumeric(column) ? "number" : "";
-  // Integers are as often years or ids as amounts, and those read badly with commas.
-  const isAmount = kind && !/(^|_)(id|year)$/i.test(column.name);
-  const plain = value !== null && isAmount ? grouped(value as string) : label(value);
+  const plain = write(value);
   if (!isInexact)
     return (
-      <td class={`${kind} ${value === null ? "null" : ""}`} title={plain}>
+      <td class={`${kind} ${value === null ? "null" : ""}`} title={label(value)}>
         {plain}
       </td>
     );

@@ -2,14 +2,16 @@
 
 import { useEffect, useState } from "preact/hooks";
 import { node } from "../api/cluster";
-import { counted, duration, percent } from "../figures";
+import { counted, duration, ordinal, percent, utc } from "../figures";
 import { Empty, Meter } from "../parts";
 import type { Watch } from "../watch";
 import { Execution } from "./Execution";
 import { Result } from "./Result";
 import { Windows } from "./Windows";
 
-export function Job({ watch, showsExecution }: { watch: Watch; showsExecution: boolean }) {
+type Props = { watch: Watch; onRunAgain(): void };
+
+export function Job({ watch, showsExecution, onRunAgain }: Props & { showsExecution: boolean }) {
   const [started, answer, error] = [watch.started.value, watch.answer.value, watch.error.value];
   const failure = error && (
     <div class="failure" role="alert">
@@ -26,9 +28,12 @@ export function Job({ watch, showsExecution }: { watch: Watch; showsExecution: b
   if (!started) return <section class="card">{failure || <Empty title="Starting…" />}</section>;
   const { job, columns, stream } = started;
   const { kind } = headline(watch);
+  const ages = Object.entries(started.as_of ?? {})
+    .map(([table, { time }]) => `${table} as of ${utc(time)}`)
+    .join(" · ");
   return (
     <section class={`card job ${kind}`} aria-label="Answer">
-      <Head watch={watch} job={job} />
+      <Head watch={watch} job={job} onRunAgain={onRunAgain} />
       {watch.recovery.value && watch.isRunning && (
         <p class="notice" role="status">
           {watch.recovery}
@@ -45,6 +50,9 @@ export function Job({ watch, showsExecution }: { watch: Watch; showsExecution: b
         <a href={`#/jobs/${job}/execution`} aria-current={showsExecution}>
           Execution
         </a>
+        <span class="quiet ages" title={ages}>
+          {ages}
+        </span>
         <span class="quiet">
           {watch.owner} · <code>{job}</code>
         </span>
@@ -57,7 +65,7 @@ export function Job({ watch, showsExecution }: { watch: Watch; showsExecution: b
         <Result watch={watch} answer={answer} columns={columns} />
       ) : (
         !error && (
-          <Empty title="Reading the first blocks…">
+          <Empty title={watch.place.value ? "Waiting for its turn…" : "Reading the first blocks…"}>
             A query that has no early answers shows its rows when it ends.
           </Empty>
         )
@@ -96,10 +104,16 @@ function headline(watch: Watch) {
   }
   if (!answer && watch.error.value) return { kind: "failed", word: "Failed", figure: "", detail: "" };
   if (!watch.isRunning) {
-    const how = answer?.reason === "cancelled" && !watch.isStopping.value ? "stopped by a cancel" : "stopped";
+    const bound = typeof watch.asked === "string" ? "the error that was asked for" : `±${watch.asked.until_error}`;
+    const byCancel = answer?.reason === "cancelled" && !watch.isStopping.value ? "stopped by a cancel" : "stopped";
+    const how = answer?.reason === "until_error" ? `stopped within ${bound}` : byCancel;
     return { kind: "estimate", word: "Estimate", figure: read, detail: `${how}: this is not the exact answer` };
   }
-  const left = watch.msLeft;
+  const [left, place] = [watch.msLeft, watch.place.value];
+  if (place) {
+    const detail = `${ordinal(place)} in the queue for an exact answer`;
+    return { kind: "estimate", word: "Estimate", figure: read, detail };
+  }
   return {
     kind: "estimate",
     word: "Estimate",
@@ -108,7 +122,7 @@ function headline(watch: Watch) {
   };
 }
 
-function Head({ watch, job }: { watch: Watch; job: string }) {
+function Head({ watch, job, onRunAgain }: Props & { job: string }) {
   const [, setNow] = useState(0);
   const [link, setLink] = useState<{ url: string; isCopied: boolean } | null>(null);
   const { kind, word, figure, detail } = headline(watch);
@@ -152,6 +166,9 @@ function Head({ watch, job }: { watch: Watch; job: string }) {
           <button onClick={stop} disabled={watch.isStopping.value}>
             {watch.isStopping.value ? "Stopping…" : isContinuous ? "Stop" : "Stop and keep"}
           </button>
+        )}
+        {watch.answer.value?.type === "stopped" && !isContinuous && watch.started.value!.keys && (
+          <button onClick={onRunAgain}>Get the exact answer</button>
         )}
         <button onClick={share}>Share</button>
       </div>

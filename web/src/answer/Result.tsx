@@ -8,7 +8,8 @@ import type { Watch } from "../watch";
 import { Bars, Convergence, lineLike } from "./charts";
 import { download, toCsv } from "./csv";
 import { Grid } from "./Grid";
-import { estimatedIn, nameOf, roles, type Sort, sorted } from "./sheet";
+import { aggregatedIn, estimatedIn, nameOf, roles, type Sort, sorted } from "./sheet";
+import { timeAxisOf, TimeLines } from "./TimeLines";
 
 export function Result({ watch, answer, columns }: { watch: Watch; answer: Answer; columns: Column[] }) {
   const [sort, setSort] = useState<Sort>(null);
@@ -18,17 +19,22 @@ export function Result({ watch, answer, columns }: { watch: Watch; answer: Answe
   const sheet = useMemo(() => {
     const lines = answer.rows.map((row, place) => ({ row, intervals: answer.intervals?.[place] ?? {} }));
     const { so_far: soFar, withheld } = answer;
-    return { columns, lines: sorted(lines, columns, sort), inexact: estimatedIn(answer), soFar, withheld };
+    const aggregated = aggregatedIn(columns, watch.started.value!.keys);
+    return { columns, lines: sorted(lines, columns, sort), aggregated, inexact: estimatedIn(answer), soFar, withheld };
   }, [answer, sort]);
-  const { keys, measures } = useMemo(
-    () => roles(columns, estimatedIn(history.findLast(({ type }) => type !== "final") ?? answer)),
-    [answer],
-  );
+  const { keys, measures } = roles(columns, sheet.aggregated);
 
   if (answer.output)
     return (
       <Empty title={`${counted(answer.row_count, "row")} written`}>
         They are in {answer.output}. {omissions(answer).join(" ")}
+      </Empty>
+    );
+  if (isExact && sheet.lines.length < answer.row_count)
+    return (
+      <Empty title={`${counted(answer.row_count, "row")}, too many to show here`}>
+        The query has finished. Add a LIMIT, or fetch the rows with{" "}
+        <code>firstlight watch {watch.started.value!.job} --format csv</code>. {omissions(answer).join(" ")}
       </Empty>
     );
   if (sheet.lines.length === 0) {
@@ -55,6 +61,8 @@ export function Result({ watch, answer, columns }: { watch: Watch; answer: Answe
   const bounded = measures.findLast(({ name }) => history.some(({ intervals }) => intervals?.[0]?.[name]));
   const measure = (measures.find(({ name }) => name === wanted) ?? bounded ?? measures.at(-1))?.name;
   const drawn = { lines: sheet.lines, chosen, keys, history, isExact };
+  const axis = timeAxisOf(keys, sheet.lines);
+  const choose = (place: number) => setPicked({ row: sheet.lines[place]!.row, place });
 
   function save() {
     const kind = isExact ? "exact" : `estimate-${percent(answer.coverage).replace(/[<%]/g, "")}-percent`;
@@ -72,11 +80,26 @@ export function Result({ watch, answer, columns }: { watch: Watch; answer: Answe
               <Measures measures={measures} chosen={measure} onChoose={setWanted} />
               {!isExact && sheet.lines.some(({ intervals }) => intervals?.[measure]) && (
                 <span class="legend">
-                  <i class="whisker" /> 95% interval <i class="ghost" /> at first
+                  <i class={axis ? "band" : "whisker"} /> 95% interval{" "}
+                  {!axis && (
+                    <>
+                      <i class="ghost" /> at first
+                    </>
+                  )}
                 </span>
               )}
             </figcaption>
-            <Bars {...drawn} measure={measure} />
+            {axis ? (
+              <TimeLines
+                {...drawn}
+                measure={measure}
+                axis={axis}
+                isPicked={!!same}
+                onChoose={(place) => (same && place === chosen ? setPicked(null) : choose(place))}
+              />
+            ) : (
+              <Bars {...drawn} measure={measure} />
+            )}
           </figure>
           <figure>
             <figcaption>
@@ -89,13 +112,7 @@ export function Result({ watch, answer, columns }: { watch: Watch; answer: Answe
           </figure>
         </div>
       )}
-      <Grid
-        sheet={sheet}
-        sort={sort}
-        onSort={setSort}
-        chosen={chosen}
-        onChoose={(place) => setPicked({ row: sheet.lines[place]!.row, place })}
-      />
+      <Grid sheet={sheet} sort={sort} onSort={setSort} chosen={chosen} onChoose={choose} />
       <footer>
         <ul class="notes">
           {notes(answer).map((note) => (
@@ -130,6 +147,10 @@ function omissions({ skipped_records, warnings }: Answer) {
   return [...skipped, ...(warnings ?? []).map((warning) => `Warning: ${warning}`)];
 }
 
+const STOPPING_RULE =
+  "The bound is a share of each value. A rate p is judged against √(p(1−p)) instead, so ±5% allows 0.03 ± 0.009. " +
+  "Groups with under 0.1% of the rows may be looser.";
+
 function notes(answer: Answer) {
   const { type, rows, row_count, no_interval, so_far, withheld } = answer;
   const count =
@@ -143,6 +164,7 @@ function notes(answer: Answer) {
   const partial = rows.length < row_count ? "; only those are sorted and saved" : "";
   return [
     `${count} so far${partial}. ± is a 95% interval: it misses the exact value about one time in twenty.`,
+    ...(answer.reason === "until_error" ? [STOPPING_RULE] : []),
     ...basisNote(answer),
     ...undecidedNote(answer),
     ...reasons,

@@ -3,7 +3,7 @@
 // Invariant: a window that is still open is drawn hollow and marked "so far". A published one never changes.
 
 import * as Plot from "@observablehq/plot";
-import { useMemo, useState } from "preact/hooks";
+import { useEffect, useMemo, useState } from "preact/hooks";
 import type { Column, Stream, TimeWindow } from "../api/types";
 import { usePolled } from "../api/usePolled";
 import { AMOUNTS, Chart } from "../Chart";
@@ -12,14 +12,14 @@ import { Empty, Measures, Stat } from "../parts";
 import type { Watch } from "../watch";
 import { download, freeName, toCsv } from "./csv";
 import { Grid } from "./Grid";
-import { isNumeric, label, nameOf, type Sort, sorted } from "./sheet";
+import { aggregatedIn, isNumeric, label, nameOf, type Sort, sorted } from "./sheet";
 
 const SERIES_MAX = 6;
 
 export function Windows({ watch, stream, columns }: { watch: Watch; stream: string; columns: Column[] }) {
   const [sort, setSort] = useState<Sort>(null);
   const [wanted, setWanted] = useState("");
-  const [start, setStart] = useState("");
+  const [chosen, setChosen] = useState<TimeWindow>();
   const [published, open] = [watch.windows.value, watch.isRunning ? watch.openWindows.value : []];
   const windows = [...published, ...open];
   const failed = published.filter(({ error }) => error);
@@ -29,7 +29,11 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
   const keys = columns.filter(({ name }) => keyNames.includes(name) && !/^window_(start|end)$/.test(name));
   const measures = changing.filter(isNumeric);
   const measure = (measures.find(({ name }) => name === wanted) ?? measures[0])?.name;
-  const shown = windows.find((window) => window.start === start) ?? published.at(-1) ?? open[0];
+  // The window that was chosen stays, in its newest state, after it has become too old for the chart.
+  const newest = windows.find(({ start }) => start === chosen?.start);
+  useEffect(() => newest && setChosen(newest), [newest]);
+  const agedOut = !newest && chosen?.seq ? [chosen] : [];
+  const shown = newest ?? agedOut[0] ?? published.at(-1) ?? open[0];
   const lines = useMemo(
     () =>
       sorted(
@@ -74,9 +78,13 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
             </Series>
           )}
           <div class="toolbar">
-            <select aria-label="Window" value={start} onChange={(event) => setStart(event.currentTarget.value)}>
+            <select
+              aria-label="Window"
+              value={(newest ?? agedOut[0])?.start ?? ""}
+              onChange={({ currentTarget }) => setChosen(windows.find(({ start }) => start === currentTarget.value))}
+            >
               <option value="">The latest window</option>
-              {windows.toReversed().map(({ start, seq, error }) => (
+              {[...agedOut, ...windows].reverse().map(({ start, seq, error }) => (
                 <option key={start} value={start}>
                   {label(start)}
                   {error ? " (failed)" : seq ? "" : " (open)"}
@@ -95,7 +103,11 @@ export function Windows({ watch, stream, columns }: { watch: Watch; stream: stri
           {shown.error ? (
             <Empty title="This window could not be computed">{shown.error}</Empty>
           ) : (
-            <Grid sheet={{ columns, lines, inexact }} sort={sort} onSort={setSort} />
+            <Grid
+              sheet={{ columns, lines, inexact, aggregated: aggregatedIn(columns, keyNames) }}
+              sort={sort}
+              onSort={setSort}
+            />
           )}
           <footer>
             <p class="notes">

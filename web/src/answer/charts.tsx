@@ -12,7 +12,7 @@ const NARROW_BAR_PX = 16;
 const LABEL_CHARACTERS_MAX = 16;
 
 /** A cell as a point to plot. A missing value or bound is NaN, which Plot skips. */
-function point(line: Partial<Line> | undefined, measure: string) {
+export function point(line: Partial<Line> | undefined, measure: string) {
   const [low, high] = line?.intervals?.[measure] ?? [];
   return { value: Number(line?.row?.[measure] ?? NaN), low: Number(low), high: Number(high) };
 }
@@ -29,7 +29,7 @@ export function lineLike(row: Row, keys: Column[], answer: Answer): Partial<Line
   return { row: answer.rows[place], intervals: answer.intervals?.[place] };
 }
 
-interface Props {
+export interface Props {
   lines: Line[];
   chosen: number;
   keys: Column[];
@@ -49,7 +49,7 @@ export function Bars({ lines, chosen, keys, measure, history, isExact }: Props) 
       for (const answer of isExact ? [] : history.slice(0, 8)) {
         if (Number.isNaN(first.low)) first = point(lineLike(line.row, keys, answer), measure);
       }
-      const name = nameOf(line.row, keys).replace(" 00:00:00", "") || measure;
+      const name = nameOf(line.row, keys) || measure;
       return { place: from + offset, name, ...point(line, measure), firstLow: first.low, firstHigh: first.high };
     });
     const longest = Math.min(Math.max(...bars.map(({ name }) => name.length)), LABEL_CHARACTERS_MAX);

@@ -11,6 +11,8 @@ export type Sort = { column: string; isDescending: boolean } | null;
 export interface Sheet {
   columns: Column[];
   lines: Line[];
+  /** The columns that are computed from aggregates. */
+  aggregated?: Set<string>;
   /** The columns whose values are still to change. It is empty for an exact answer. */
   inexact: Set<string>;
   /** Those of them that are not estimates, but only values over the input read so far. */
@@ -20,6 +22,7 @@ export interface Sheet {
 }
 
 export const isInteger = (column: Column) => /^U?(TINY|SMALL|BIG|HUGE)?INT(EGER)?( UNSIGNED)?$/i.test(column.type);
+export const isTime = (column: Column) => /^(DATE|TIMESTAMP( WITH TIME ZONE)?)$/.test(column.type);
 export const isNumeric = (column: Column) => isNumericType(column.type);
 
 export const text = (value: Value | undefined) =>
@@ -45,15 +48,20 @@ export function estimatedIn({ type, intervals, no_interval }: Answer) {
   return type === "final" ? new Set<string>() : names;
 }
 
-/** Splits columns into keys and measures. With no estimate to tell them apart, their types decide. */
-export function roles(columns: Column[], estimated: Set<string>) {
+/** The columns that are computed from aggregates, given the names of the others. A job may not have named those. */
+export const aggregatedIn = (columns: Column[], keys?: string[]) =>
+  new Set(columns.map(({ name }) => name).filter((name) => keys && !keys.includes(name)));
+
+/** Splits columns into keys and measures. With no aggregate to tell them apart, their types decide. */
+export function roles(columns: Column[], aggregated: Set<string>) {
   const numeric = columns.filter(isNumeric);
   const guessed = numeric.length === columns.length && columns.length > 1 ? numeric.slice(1) : numeric;
-  const measures = estimated.size > 0 ? numeric.filter(({ name }) => estimated.has(name)) : guessed;
-  return { measures, keys: columns.filter((column) => !measures.includes(column) && !estimated.has(column.name)) };
+  const measures = aggregated.size > 0 ? numeric.filter(({ name }) => aggregated.has(name)) : guessed;
+  return { measures, keys: columns.filter((column) => !measures.includes(column) && !aggregated.has(column.name)) };
 }
 
-export const nameOf = (row: Row, keys: Column[]) => keys.map(({ name }) => label(row[name])).join(" · ");
+export const nameOf = (row: Row, keys: Column[]) =>
+  keys.map(({ name }) => label(row[name]).replace(/ 00:00:00$/, "")).join(" · ");
 
 /** Sorts rows by one column. NULLs come last in both directions. */
 export function sorted(lines: Line[], columns: Column[], sort: Sort) {

@@ -113,7 +113,7 @@ export async function send<T>(
   for (let tries = 0; ; tries++) {
     const [origin, overdue] = [node.value, new AbortController()];
     const timer = setTimeout(() => overdue.abort(), Math.min(FIRST_TIMEOUT_MS * 1.5 ** tries, LONGEST_TIMEOUT_MS));
-    let trouble = "No node answers";
+    let [trouble, askedMs] = ["No node answers", 0];
     try {
       const signal = AbortSignal.any([wanted, overdue.signal]);
       const response = await fetch(`${origin}/v1/${path}`, { ...request, headers, signal, cache: "no-store" });
@@ -126,6 +126,7 @@ export async function send<T>(
       const { message } = await response.json();
       if (response.status !== 429 && response.status < 502) throw new Refusal(message);
       trouble = message;
+      askedMs = 1000 * Number(response.headers.get("Retry-After"));
     } catch (error) {
       if (error instanceof Refusal || wanted.aborted) throw error;
     } finally {
@@ -134,7 +135,7 @@ export async function send<T>(
     moveOnFrom(origin);
     if (tries >= Math.min(origins.size, 4)) {
       outage.value = trouble;
-      await pause(RETRY_PAUSE_MS);
+      await pause(Math.min(askedMs || RETRY_PAUSE_MS, LONGEST_TIMEOUT_MS));
     }
   }
 }

@@ -11,6 +11,7 @@ import type { JobEvent, Progress, Submission } from "./types";
 const LONGEST_SILENCE_MS = 2_000;
 /** The longest event that is read. A longer one would exhaust the tab's memory. */
 const LINE_CHARACTERS_MAX = 100e6;
+const TOO_LONG = Symbol();
 
 /** A tab that may not hold a connection looks this often for news, and then reads events for this long. */
 const POLL_PERIOD_MS = 2_000;
@@ -25,15 +26,16 @@ export async function* follow(target: Target, signal: AbortSignal): AsyncGenerat
   const key = crypto.getRandomValues(new Uint32Array(4)).join("-");
   let [seq, coverage, hasStarted] = ["job" in target ? target.after : 0, -1, false];
   let polled: Progress | undefined;
+  let omitsLarge = false;
   /** The nodes that have been lost, or turned to as the coordinator, since the last answer. */
   const tried = new Set<string>();
   claimConnection();
   addEventListener("focus", claimConnection, { signal });
-  for (let losses = 0; ; losses++) {
+  connecting: for (let losses = 0; ; losses++) {
     polled = "job" in target && hasStarted ? await awaitTurn(target.job, polled?.seq, signal) : undefined;
     const [path, request] =
       "job" in target
-        ? [`jobs/${encodeURIComponent(target.job)}/events?after=${seq}`, {}]
+        ? [`jobs/${encodeURIComponent(target.job)}/events?after=${seq}&omit_large=${omitsLarge}`, {}]
         : [
             "jobs?follow=true",
             { method: "POST", body: JSON.stringify(target.submission), headers: { "Idempotency-Key": key } },
@@ -46,6 +48,12 @@ export async function* follow(target: Target, signal: AbortSignal): AsyncGenerat
       performance.now() - began > TURN_MS &&
       (!polled || (polled.state === "running" && seq >= (polled.windows ?? 0)));
     for await (const line of lines(response, isTurnOver)) {
+      if (line === TOO_LONG) {
+        if (omitsLarge) throw new Refusal("This answer is too large for a browser. Fetch it with `firstlight watch`.");
+        // An exact answer can be had without its rows.
+        omitsLarge = true;
+        continue connecting;
+      }
       const event = parse(line);
       if (event.type === "started") {
         target = { job: event.job, after: 0 };
@@ -89,7 +97,7 @@ async function awaitTurn(job: string, seq: number | undefined, signal: AbortSign
 }
 
 /** Whole lines, until the connection ends, breaks or falls silent, or until `isTurnOver` between two lines. */
-async function* lines(response: Response, isTurnOver: () => boolean): AsyncGenerator<string> {
+async function* lines(response: Response, isTurnOver: () => boolean): AsyncGenerator<string | typeof TOO_LONG> {
   const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
   const hangUp = () => reader.cancel().catch(() => {});
   try {
@@ -104,7 +112,7 @@ async function* lines(response: Response, isTurnOver: () => boolean): AsyncGener
       yield* pieces.filter((line) => line.trim());
       if (!unfinished.trim() && isTurnOver()) return;
     }
-    throw new Refusal("This answer is too large for a browser. Add a LIMIT, or fetch it with `firstlight watch`.");
+    yield TOO_LONG;
   } finally {
     void hangUp();
   }

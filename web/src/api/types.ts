@@ -50,12 +50,18 @@ export type JobEvent =
   | Answer
   | (TimeWindow & { type: "window"; seq: number })
   | { type: "provisional"; published: number; records: number; watermark: string | null; windows: TimeWindow[] }
-  | { type: "status"; state: string; message: string }
+  | { type: "status"; state: string; message: string; place?: number }
   | { type: "error"; message: string; resubmit?: boolean };
 
 export type Submission = { sql: string; every?: string; until_error?: string };
 export type Holder = { user: string; role: string };
-export type Table = { name: string; columns: Column[]; rows: number | null; bytes: number };
+export type Table = {
+  name: string;
+  columns: Column[];
+  rows: number | null;
+  bytes: number;
+  source?: { as_of: string | null; error: string | null } | null;
+};
 export type Held = { memory_bytes: number; spilled_bytes: number };
 
 export interface Stream {

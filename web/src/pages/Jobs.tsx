@@ -37,7 +37,7 @@ export function JobsPage() {
           onInput={(event) => setFilter(event.currentTarget.value)}
         />
       </div>
-      <section class="card list">
+      <section class="card list jobs">
         {!jobs ? (
           <Empty title={error ? "The jobs cannot be listed" : "Loading…"}>{error}</Empty>
         ) : jobs.length === 0 ? (
@@ -77,6 +77,8 @@ export function JobsPage() {
 function JobRow({ job, user, submitted, state, coverage, name, windows, sql }: JobSummary) {
   const [kind, word] =
     windows === null || state === "failed" ? BADGES[state] : ["continuous", state === "running" ? "Live" : "Ended"];
+  // A job may read on between its last estimate and its stop, so its own coverage is not that of its answer.
+  const read = state === "stopped" ? "stopped early" : `${percent(coverage)} read`;
   return (
     <tr>
       <td>
@@ -88,7 +90,7 @@ function JobRow({ job, user, submitted, state, coverage, name, windows, sql }: J
           {sql}
         </a>
       </td>
-      <td class="number">{windows === null ? `${percent(coverage)} read` : counted(windows, "window")}</td>
+      <td class="number">{windows === null ? read : counted(windows, "window")}</td>
       <td>{user}</td>
       <td class="quiet">{moment.format(new Date(submitted))}</td>
     </tr>

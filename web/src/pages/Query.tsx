@@ -8,9 +8,10 @@ import { isNumeric } from "../answer/sheet";
 import type { Stream, Submission, Table } from "../api/types";
 import { usePolled } from "../api/usePolled";
 import { type Catalog, createEditor } from "../editor";
-import { bytes, compact } from "../figures";
 import { Empty } from "../parts";
 import { Watch } from "../watch";
+import { SaveButton } from "./Saved";
+import { Sidebar } from "./Sidebar";
 
 /** The refresh period: short enough to look like motion. Nodes slow down by themselves if an answer is costly. */
 const REFRESH = "250ms";
@@ -23,6 +24,13 @@ export function watch(asked: string | Submission | null) {
   if (asked && typeof asked === "object") watched.peek()?.supersede();
   else watched.peek()?.leave();
   watched.value = asked === null ? null : new Watch(asked);
+}
+
+function submit(sql: string, untilError = "") {
+  const submission = { sql, every: REFRESH, until_error: untilError || undefined };
+  if (watched.peek()?.makesNeedless(submission)) return;
+  location.hash = "/";
+  watch(submission);
 }
 
 export function QueryPage({ job, showsExecution }: { job?: string; showsExecution: boolean }) {
@@ -41,8 +49,8 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
   function run() {
     const sql = editor.current!.state.doc.toString().trim();
     if (!sql) return editor.current!.focus();
-    location.hash = "/";
-    watch({ sql, every: REFRESH, until_error: untilError || undefined });
+    // Each window of a continuous query is exact, so it has no error to stop at.
+    submit(sql, /\b(tumble|hop)\s*\(/i.test(sql) ? "" : untilError);
   }
 
   useLayoutEffect(() => {
@@ -74,8 +82,13 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
     if (isBehind && startedJob && watched.peek() === current) location.replace(`#/jobs/${startedJob}`);
   }, [job, startedJob]);
   useEffect(() => {
-    if (sql && typeof current?.asked === "string") write(sql);
-  }, [sql]);
+    // A job that is opened brings its SQL along, unless the draft stems from that job already, as after a reload.
+    const opened = typeof current?.asked === "string" ? current.asked : undefined;
+    const shown = opened ?? startedJob;
+    if (!sql || !shown || shown === sessionStorage.getItem("draft-of")) return;
+    if (opened) write(sql);
+    sessionStorage.setItem("draft-of", shown);
+  }, [sql, startedJob]);
 
   function insert(name: string) {
     editor.current!.dispatch(editor.current!.state.replaceSelection(name));
@@ -101,52 +114,22 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
                 <option value={error}>until within ±{error}</option>
               ))}
             </select>
+            <SaveButton sql={() => editor.current!.state.doc.toString()} />
           </div>
         </section>
         {current ? (
-          <Job key={current} watch={current} showsExecution={showsExecution} />
+          <Job key={current} watch={current} showsExecution={showsExecution} onRunAgain={() => submit(sql!)} />
         ) : (
           tables && <Welcome tables={tables} streams={streams} onPick={(sql) => (write(sql), run())} />
         )}
       </main>
-      <aside aria-label="Catalog">
-        {tables && tables.length > 0 && <h2>Tables</h2>}
-        {tables?.map((table) => (
-          <Entry
-            key={table.name}
-            {...table}
-            isOpen={tables.length <= 3 && !table.name.endsWith("_rejected")}
-            size={table.rows === null ? bytes(table.bytes) : `${compact(table.rows)} rows`}
-            onPick={insert}
-          />
-        ))}
-        {streams.length > 0 && <h2>Streams</h2>}
-        {streams.map((stream) => (
-          <Entry key={stream.name} {...stream} isOpen={streams.length <= 1} size="live" onPick={insert} />
-        ))}
-      </aside>
+      <Sidebar
+        tables={tables ?? []}
+        streams={streams}
+        onColumn={insert}
+        onQuery={(sql) => (write(sql), editor.current!.focus())}
+      />
     </div>
-  );
-}
-
-function Entry({
-  name,
-  columns,
-  size,
-  isOpen,
-  onPick,
-}: Catalog[0] & { size: string; isOpen: boolean; onPick(name: string): void }) {
-  return (
-    <details open={useRef(isOpen).current}>
-      <summary>
-        <b>{name}</b> <span class="quiet">{size}</span>
-      </summary>
-      {columns.map((column) => (
-        <button onClick={() => onPick(column.name)}>
-          <span>{column.name}</span> <span class="quiet">{column.type.toLowerCase()}</span>
-        </button>
-      ))}
-    </details>
   );
 }
 

@@ -95,8 +95,9 @@ pub(super) async fn allow_other_origins(request: Request, next: Next) -> Respons
         next.run(request).await
     };
     response.headers_mut().insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, HeaderValue::from_static("*"));
-    response
-        .headers_mut()
-        .insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("firstlight-time, firstlight-stream"));
+    response.headers_mut().insert(
+        header::ACCESS_CONTROL_EXPOSE_HEADERS,
+        HeaderValue::from_static("firstlight-time, firstlight-stream, retry-after"),
+    );
     response
 }
