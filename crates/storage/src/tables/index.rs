@@ -58,7 +58,7 @@ pub struct Layout {
 
 impl Layout {
     /// Whether the index may hold statistics of users' Parquet files that today's rules would drop.
-    fn has_unchecked_statistics(&self) -> bool {
+    pub fn has_unchecked_statistics(&self) -> bool {
         let has_users_files = !self.folder.is_managed() && !self.files.is_empty();
         self.format == Format::Parquet && has_users_files && self.refresh_info.statistics_rules < STATISTICS_RULES
     }
@@ -132,7 +132,7 @@ pub struct Block {
     /// The file's position in [`Layout::files`].
     pub file: u32,
     pub start: u64,
-    /// The length of the range, in rows or bytes.
+    /// The length of the range, in rows or bytes. Rows that a transaction log has deleted do not count.
     pub weight: u64,
 }
 
