@@ -129,3 +129,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_basis.py::test_the_postgres_notice_names_undecided_groups` no longer asks for a distinct count, nor demands the notice that it "is not an estimate": [that port now returns no value so far](estimates-mixed-scales.md). Second reader, by reading and running: stricter. Its other assertion is unchanged, and `test_the_postgres_port_returns_no_value_so_far` demands the exact values instead.
 - `tests/sql/test_values.py` and `tests/sql/test_subqueries.py`: the tests of [long decimals](sql-median-of-a-long-decimal-is-rounded.md) and [`GROUP BY ALL`](sql-group-by-all-beside-a-subquery.md) lose their marks and gain cases, and that of set operations no longer replaces a `T` before it compares. The fuzzer's grammar gains two forms. Second reader, by reading and running: stricter; every old case is still there.
 - `crates/sql/src/tests/unknowns.rs::whatever_is_not_scaled_up_is_marked_as_so_far` demanded that `count(*) / approx_distinct(id)` be shown as a value so far, but [it mixes scales](estimates-mixed-scales.md). `mixed.rs` now demands that it is withheld, and a ratio of two values so far takes its place. It awaits a second reader.
+- `tests/api/test_postgres.py`: `test_a_setting_that_would_change_answers_is_refused_rather_than_ignored` demanded that `Asia/Tokyo` be refused, and the JDBC test that a driver in Tokyo could not connect. [A named zone is now accepted](../191-tools-on-the-postgres-port.md), and each query that it bears on is refused instead. The first test now uses a name that is no zone, and keeps its offsets. The second runs all its steps in Tokyo's zone. `tests/api/test_dashboards.py` demands the refusal of ten queries that depend on the zone. `test_jdbc_reads_a_value_as_an_object` only loses its mark. Awaits a second reader.

@@ -1,6 +1,6 @@
 # JDBC's `getObject` fails on a column of intervals
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** a tester of the clients
@@ -9,3 +9,5 @@
 **How it showed.** `getObject` of `INTERVAL '1 day'` threw "Invalid function 'array_upper'". The difference of two timestamps is an interval too.
 
 **Cause.** The driver looks up in `pg_type` any type that it does not know by heart, and the catalog lacks functions that this query calls.
+
+**Fix.** The catalog has `array_upper`, and a short `generate_series` in `FROM`: see [entry 191](../191-tools-on-the-postgres-port.md).

@@ -161,14 +161,15 @@ function Head({ watch, job, onRunAgain }: Props & { job: string }) {
           {word}
         </strong>
         <span class="coverage">{figure}</span>
-        <span class="quiet grow">{detail}</span>
+        <span class="quiet">{detail}</span>
+        {watch.answer.value?.type === "stopped" && !isContinuous && watch.started.value!.keys && (
+          <button onClick={onRunAgain}>Get the exact answer</button>
+        )}
+        <span class="grow" />
         {watch.isRunning && watch.mayStop && (
           <button onClick={stop} disabled={watch.isStopping.value}>
             {watch.isStopping.value ? "Stopping…" : isContinuous ? "Stop" : "Stop and keep"}
           </button>
-        )}
-        {watch.answer.value?.type === "stopped" && !isContinuous && watch.started.value!.keys && (
-          <button onClick={onRunAgain}>Get the exact answer</button>
         )}
         <button onClick={share}>Share</button>
       </div>

@@ -64,7 +64,7 @@ export function TimeLines({ lines, chosen, keys, measure, isExact, axis, isPicke
         y2: "high",
         z: "series",
         fill: colour,
-        fillOpacity: (it) => 0.18 * emphasis(it),
+        fillOpacity: (it) => (isPicked ? 0.3 * emphasis(it) ** 2 : 0.3 / Math.sqrt(names.length)),
         className: "bands",
       }),
       Plot.lineY(drawn, { ...at, z: "series", stroke: colour, strokeOpacity: emphasis, className: "series" }),

@@ -19,6 +19,8 @@ pub(super) enum Respelling {
     NumericFor(usize),
     /// A `numeric` whose operand is not a constant.
     AnyNumeric,
+    /// The `ANY` or `ALL` before the parameter with this index.
+    Quantifier(usize),
 }
 
 /// The engine's name for the type at `index`, if the same name would be narrower in the engine than in PostgreSQL: a
@@ -92,6 +94,12 @@ pub(super) fn stated_type(words: &[&Token], index: usize) -> Option<Type> {
 pub(super) fn is_quantified(words: &[&Token], index: usize) -> bool {
     matches!(words[..index], [.., before, word, Token::LParen]
         if (is_word(word, "any") || is_word(word, "all")) && !is_word(before, "select"))
+}
+
+/// The index of the parameter, if the word at `index` begins `ANY($1)` or `ALL($1)`.
+pub(super) fn quantified_parameter(words: &[&Token], index: usize) -> Option<usize> {
+    let [_, _, Token::Placeholder(name), Token::RParen, ..] = words[index..] else { return None };
+    name.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1).filter(|_| is_quantified(words, index + 2))
 }
 
 /// The engine's spelling of the string at `index`, if PostgreSQL reads it as an array or as bytes: `'{a,b}'`, `'\x00'`.

@@ -61,6 +61,8 @@ enum Fragment {
     },
     /// The type `numeric`, in a cast of the parameter with this index.
     NumericFor(usize),
+    /// The `ANY` or `ALL` before the parameter with this index.
+    Quantifier(String, usize),
 }
 
 /// A statement with its parameters bound.
@@ -188,11 +190,13 @@ impl Statement {
             let stated = respelling::stated_type(&words, next)
                 .or_else(|| respelling::is_quantified(&words, next).then_some(Type { is_array: true, ..Type::TEXT }));
             let mut respelled = respelling::type_name(&words, next, &mut brackets)
-                .or_else(|| respelling::constant(&words, next).map(Respelling::Fixed));
+                .or_else(|| respelling::constant(&words, next).map(Respelling::Fixed))
+                .or_else(|| respelling::quantified_parameter(&words, next).map(Respelling::Quantifier));
             next += 1;
             for lexeme in &lexemes[index..indexes.get(next).copied().unwrap_or(index + 1)] {
                 let fragment = match respelled.take() {
                     Some(Respelling::Fixed(name)) => Fragment::Sql(name),
+                    Some(Respelling::Quantifier(parameter)) => Fragment::Quantifier(lexeme.text.to_owned(), parameter),
                     Some(Respelling::NumericFor(parameter)) => Fragment::NumericFor(parameter),
                     Some(Respelling::AnyNumeric) if is_catalog => Fragment::Sql(respelling::numeric_for("")),
                     Some(Respelling::AnyNumeric) => Fragment::Sql("BIGNUMERIC".to_owned()),
@@ -240,6 +244,11 @@ impl Statement {
         for (origin, fragment) in &self.fragments {
             let text = match fragment {
                 Fragment::Sql(text) => text,
+                // The planner infers nothing from `x = ANY($1)`, but from `x = ($1)` it infers the type of the items.
+                Fragment::Quantifier(_, index) if literals.get(*index).is_some_and(|it| it.starts_with('$')) => {
+                    continue;
+                }
+                Fragment::Quantifier(word, _) => word,
                 Fragment::NumericFor(index) => {
                     &respelling::numeric_for(literals.get(*index).map_or("", String::as_str))
                 }

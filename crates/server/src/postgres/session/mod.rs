@@ -249,6 +249,7 @@ impl<'a> Session<'a> {
         }
         for (index, pg_type) in parameters.iter_mut().enumerate() {
             let planned = planned.get(&format!("${}", index + 1)).map(|sql_type| Type::of(sql_type));
+            let planned = planned.map(|it| Type { is_array: it.is_array || pg_type.is_array, ..it });
             *pg_type = given(index).or(planned).unwrap_or(*pg_type);
         }
         self.statements.insert(name, Prepared { statement, bytes, parameters, fields: None, portal_fields: None });
