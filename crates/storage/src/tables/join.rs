@@ -1,18 +1,22 @@
 //! Concatenates indexes, so that a table which grows file by file, as a stream's does, is never indexed again.
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
-use firstlight_model::Failure;
 use firstlight_model::api::TableDefinition;
+use firstlight_model::{Failure, Numbering};
 
 use super::build;
 use super::files::{FileEntry, Folder};
 use super::index::{Block, Index, Layout};
 use super::inspection::BlockSizes;
 use super::{ColumnStatistics, Format, Table, seal};
+
+/// Series grow at about one rate. They start this far apart, so that their latest blocks have different numbers.
+const SERIES_SPACING: i64 = 1021;
 
 impl Table {
     /// Indexes one Parquet file that Firstlight itself wrote to the shared store.
@@ -39,6 +43,19 @@ impl Table {
         Ok(table)
     }
 
+    /// Numbers the blocks of a table that was just joined. Each file belongs to a `series`, which grows only at its end,
+    /// and in which its blocks are counted.
+    pub(crate) fn numbered_in_series(mut self, series: impl Fn(&str) -> i64) -> Table {
+        let layout = &mut Arc::get_mut(&mut self.index).expect("the index was joined just now").layout;
+        let mut next_numbers = HashMap::new();
+        layout.refresh_info.numbering = Numbering::of(layout.blocks.chunk_by(|a, b| a.file == b.file).map(|of_file| {
+            let series = series(&layout.files[of_file[0].file as usize].path);
+            let next = next_numbers.entry(series).or_insert(series * SERIES_SPACING);
+            (of_file.len() as u32, Some(std::mem::replace(next, *next + of_file.len() as i64)))
+        }));
+        self
+    }
+
     /// This table of Parquet files, less its last column if that is null in every row.
     pub fn without_last_column_if_null(self) -> Result<Table, Failure> {
         let last = self.schema().fields().len() - 1;
@@ -56,6 +73,11 @@ impl Table {
     /// `snapshot` is an encoded description from which the parts can be loaded again. If it is given, it serves as the
     /// table's serialised form, which saves encoding the whole index.
     pub fn join(parts: &[Arc<Table>], snapshot: Option<Bytes>) -> Result<Table, Failure> {
+        Table::join_as(parts[0].schema(), parts, snapshot)
+    }
+
+    /// Like [`Table::join`], but a part may have more columns than `schema`, or lack its last ones, which read as null.
+    pub fn join_as(schema: &SchemaRef, parts: &[Arc<Table>], snapshot: Option<Bytes>) -> Result<Table, Failure> {
         let first = &parts[0].index;
         let (mut files, mut blocks) = (Vec::new(), Vec::new());
         let holds_all = |root: &&Path| parts.iter().all(|part| part.index.layout.folder.path.starts_with(root));
@@ -70,8 +92,11 @@ impl Table {
             };
             files.extend(its_files.iter().map(moved));
         }
-        let statistics = first.schema.fields().iter().enumerate().map(|(column, field)| {
-            let of_parts = Vec::from_iter(parts.iter().map(|part| part.statistics(column).clone()));
+        let statistics = schema.fields().iter().enumerate().map(|(column, field)| {
+            let unknown = |part: &Table| ColumnStatistics::unknown(field.data_type(), part.block_count() as usize);
+            let of_part =
+                |part: &Arc<Table>| part.index.statistics.get(column).cloned().unwrap_or_else(|| unknown(part));
+            let of_parts = Vec::from_iter(parts.iter().map(of_part));
             ColumnStatistics::concat(field.data_type(), &of_parts)
                 .map_err(|error| Failure::Permanent(format!("cannot index the column {}: {error}", field.name())))
         });
@@ -89,7 +114,7 @@ impl Table {
             is_outdated: false,
             predates_csv_options: false,
         };
-        let index = Index { layout, schema: first.schema.clone(), statistics };
+        let index = Index { layout, schema: schema.clone(), statistics };
         let encoded = snapshot.map_or_else(|| index.encode().map(Bytes::from), Ok)?;
         Ok(Table::new(index, encoded))
     }
