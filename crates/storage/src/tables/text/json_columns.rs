@@ -7,8 +7,9 @@ use arrow::datatypes::Schema;
 use arrow::error::ArrowError;
 use firstlight_model::stream::UnknownKeys;
 
+use super::SHOWN_CHARACTERS;
 use super::column::ColumnBuilder;
-use super::decode::{OtherKeys, SHOWN_CHARACTERS, push_json};
+use super::decode::{OtherKeys, push_json};
 use super::unknown_members::unknown_members;
 
 /// Accumulates JSON records into columns. One more column, the last, keeps the members that the others do not take.
