@@ -29,7 +29,7 @@ use crate::postgres::error::{Error, Result, code};
 use crate::postgres::parameters::{literal, null};
 use crate::postgres::settings::{SessionSettings, TransactionState};
 use crate::postgres::statement::{Statement, StatementKind};
-use crate::postgres::types::{Field, Type, WireFormat};
+use crate::postgres::types::{Field, Scalar, Type, WireFormat};
 use crate::postgres::wire::{EXEMPT_BYTES, Wire, too_much_held};
 
 /// A longer text is tokenized on a compute thread, so as not to stall the network runtime.
@@ -249,6 +249,8 @@ impl<'a> Session<'a> {
         }
         for (index, pg_type) in parameters.iter_mut().enumerate() {
             let planned = planned.get(&format!("${}", index + 1)).map(|sql_type| Type::of(sql_type));
+            // The engine cannot look for a decimal among decimals of another scale, but it can among their texts.
+            let planned = planned.filter(|it| !(pg_type.is_array && it.entry.scalar == Scalar::Numeric));
             let planned = planned.map(|it| Type { is_array: it.is_array || pg_type.is_array, ..it });
             *pg_type = given(index).or(planned).unwrap_or(*pg_type);
         }
