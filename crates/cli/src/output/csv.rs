@@ -8,8 +8,12 @@ use std::io::Write;
 
 use anyhow::Result;
 use firstlight_model::api::Column;
+use rayon::prelude::*;
 
 use super::answer::{JsonValue, ParsedAnswer};
+
+/// An answer of more rows is converted on all cores. For fewer, starting the threads would cost more than it saves.
+const ROWS_AT_A_TIME: usize = 1 << 16;
 
 /// Where the values of one column of the file come from.
 enum Source<'a> {
@@ -25,7 +29,7 @@ pub fn write(answer: &ParsedAnswer, columns: &[Column], out: &mut impl Write) ->
     let intervals = intervals.collect::<Result<Vec<_>>>()?;
     let layout = layout(answer, columns, |name| intervals.iter().any(|row| row.contains_key(name)));
     writeln!(out, "{}", record(layout.iter().map(|(name, _)| JsonValue::Text(name.clone()))))?;
-    for row in 0..answer.event.rows.len() {
+    let line = |row: usize| {
         let mut values = answer.values(row, columns)?;
         let fields = layout.iter().map(|(_, source)| match source {
             Source::Value(place) => std::mem::replace(&mut values[*place], JsonValue::Null),
@@ -35,7 +39,14 @@ pub fn write(answer: &ParsedAnswer, columns: &[Column], out: &mut impl Write) ->
             }
             Source::Constant(number) => JsonValue::Number(number.clone()),
         });
-        writeln!(out, "{}", record(fields))?;
+        anyhow::Ok(record(fields) + "\n")
+    };
+    let count = answer.event.rows.len();
+    for start in (0..count).step_by(ROWS_AT_A_TIME) {
+        let rows = start..count.min(start + ROWS_AT_A_TIME);
+        let lines: Result<String> =
+            if count > ROWS_AT_A_TIME { rows.into_par_iter().map(line).collect() } else { rows.map(line).collect() };
+        out.write_all(lines?.as_bytes())?;
     }
     Ok(())
 }

@@ -8,9 +8,12 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array, OffsetSizeTrait, RecordBatch};
 use arrow::compute::{cast, max, min};
-use arrow::datatypes::{DataType, FieldRef, Fields, Float64Type, Int64Type, Schema, TimeUnit, UInt64Type};
+use arrow::datatypes::{
+    DataType, FieldRef, Fields, Float64Type, Int64Type, Schema, TimeUnit, TimestampMicrosecondType, UInt64Type,
+};
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use chrono::{DateTime, SecondsFormat};
 use firstlight_model::Failure;
 use firstlight_model::api::RowsKind;
 use serde::Serialize;
@@ -226,6 +229,17 @@ pub fn values(column: &ArrayRef) -> Result<Vec<Value>, ArrowError> {
             // The stored numbers are in UTC whatever the zone.
             values(&cast(&cast(column, &DataType::Int64)?, &DataType::Timestamp(*unit, None))?)?
         }
+        // The usual timestamps and texts go without a formatter, which would parse its format again for each value.
+        DataType::Timestamp(TimeUnit::Microsecond, None) => {
+            let text = |micros| match DateTime::from_timestamp_micros(micros) {
+                Some(time) => Ok(time.to_rfc3339_opts(SecondsFormat::AutoSi, true).into()),
+                None => Err(ArrowError::CastError(format!("Failed to convert {micros} to datetime"))),
+            };
+            let times = column.as_primitive::<TimestampMicrosecondType>().iter();
+            times.map(|micros| micros.map_or(Ok(Value::Null), text)).collect::<Result<_, _>>()?
+        }
+        DataType::Utf8 => column.as_string::<i32>().iter().map(Value::from).collect(),
+        DataType::Utf8View => column.as_string_view().iter().map(Value::from).collect(),
         DataType::Date64 => values(&cast(column, &DataType::Date32)?)?,
         DataType::Duration(unit) => {
             let nanos_per_unit = match unit {

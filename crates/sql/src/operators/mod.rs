@@ -9,6 +9,7 @@
 mod batch;
 mod bounds_proof;
 mod broadcast_join;
+mod byte_order;
 mod delegate;
 mod embedded;
 mod exact_window;

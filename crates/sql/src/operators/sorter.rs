@@ -13,6 +13,7 @@ use firstlight_compute::runs::{Purpose, Run, RunStore, RunWriter};
 
 use super::RowBatch;
 use super::batch::{page_of, rows_of};
+use super::byte_order::sorted_indexes;
 use crate::error::Result;
 
 const BUFFER_BYTES: usize = 4 << 20;
@@ -73,9 +74,8 @@ impl Sorter {
         self.buffer_bytes = 0;
         let Some(rows) = RowBatch::concat(&std::mem::take(&mut self.buffer))? else { return Ok(()) };
         let keys = encode(&self.keys, &mut None, &rows)?;
-        let mut order: Vec<u32> = (0..rows.count as u32).collect();
-        order.sort_unstable_by_key(|&row| keys.row(row as usize));
-        self.add_run([Ok(rows.take(&UInt32Array::from(order))?)].into_iter())
+        let order = sorted_indexes(rows.count, |row| keys.row(row).data()).map(|row| row as u32);
+        self.add_run([Ok(rows.take(&UInt32Array::from_iter_values(order))?)].into_iter())
     }
 
     fn add_run(&mut self, sorted: impl Iterator<Item = Result<RowBatch>>) -> Result<()> {
@@ -141,13 +141,13 @@ impl SortedMerge {
         }
         let heads = &self.heads;
         let Some(bound) = heads.iter().map(|head| head.keys.row(head.rows.count - 1)).min() else { return Ok(None) };
-        let mut places = Vec::new();
+        let mut due = Vec::new();
         for (at, head) in heads.iter().enumerate() {
-            let due = (head.taken..head.rows.count).take_while(|&row| head.keys.row(row) <= bound);
-            places.extend(due.map(|row| (at, row)));
+            let rest = (head.taken..head.rows.count).map(|row| ((at, row), head.keys.row(row).data()));
+            due.extend(rest.take_while(|(_, key)| *key <= bound.data()));
         }
-        // Rust's stable sort detects sorted stretches, so this amounts to a k-way merge.
-        places.sort_by_key(|&(at, row)| heads[at].keys.row(row));
+        let order = sorted_indexes(due.len(), |index| due[index].1);
+        let places = Vec::from_iter(order.map(|index| due[index].0));
         let pick = |part: fn(&RowBatch) -> &[ArrayRef]| {
             let of_each =
                 |column: usize| heads.iter().map(|head| &*part(&head.rows)[column]).collect::<Vec<&dyn Array>>();
