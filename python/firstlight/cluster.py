@@ -6,6 +6,7 @@ import secrets
 import uuid
 from collections.abc import Generator, Iterable, Iterator
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from pathlib import Path
 from time import sleep
 from typing import Literal, Self, TypedDict, Unpack
@@ -157,6 +158,8 @@ class Cluster:
         follow_removals: bool | None = None,
         check_every: str | None = None,
         snapshot: int | str | None = None,
+        stream: str | None = None,
+        cut_over: datetime | None = None,
         reset: bool = False,
     ) -> TableSummary:
         """Gives a name to a file, a folder or a data frame, in place of any table that had it.
@@ -178,11 +181,17 @@ class Cluster:
         path, keeps the options that are left out, unless `reset` is true.
 
         A Delta Lake or Iceberg table follows its log, unless `snapshot` names a version, a snapshot, a tag or a branch.
+        With a `stream`, the rows from the event time `cut_over` on are that stream's. A time with no zone is in UTC.
         """
         path = absolute(source) if isinstance(source, str | os.PathLike) else self._store(source, folder)
         csv = {"header": header, "delimiter": delimiter, "quoting": quoting}
         definition = {"path": path, "schema": schema, "skip_bad_records": skip_bad_records, "csv": csv}
         definition["snapshot"] = None if snapshot is None else str(snapshot)
+        if (stream is None) != (cut_over is None):
+            raise ValueError("give both stream and cut_over, or neither")
+        if stream is not None and cut_over is not None:
+            instant = cut_over.replace(tzinfo=cut_over.tzinfo or UTC)
+            definition["continuation"] = {"stream": stream, "cut_over": instant.isoformat()}
         text = {"date_format": date_format, "null_markers": null_markers, "decimal_comma": decimal_comma}
         lines = {"encoding": encoding, "skip_lines": skip_lines, "keep_empty_rows": keep_empty_rows}
         sampling = {"sample": sample, "sample_seed": sample_seed, "sample_by": sample_by}

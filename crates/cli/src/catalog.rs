@@ -1,12 +1,13 @@
 //! `firstlight table`: the tables that a cluster knows by name.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use firstlight_client::Client;
 use firstlight_model::api::{
-    FollowOptions, NewTable, SampleOptions, SampleShare, SampleState, SampleSummary, TableDefinition, TableSummary,
+    Continuation, FollowOptions, NewTable, SampleOptions, SampleShare, SampleState, SampleSummary, TableDefinition,
+    TableSummary,
 };
 
 use crate::connect::Remote;
@@ -56,6 +57,8 @@ pub enum TableCommand {
         #[arg(long, value_name = "VERSION")]
         snapshot: Option<String>,
         #[command(flatten)]
+        continuation: Box<ContinuationFlags>,
+        #[command(flatten)]
         following: FollowFlags,
         /// Give the options that are left out their defaults, instead of keeping those that the table has
         #[arg(long)]
@@ -80,6 +83,23 @@ pub enum TableCommand {
         #[command(flatten)]
         remote: Remote,
     },
+}
+
+/// The stream that continues a table.
+#[derive(clap::Args)]
+pub struct ContinuationFlags {
+    /// Read the table's latest rows from this stream
+    #[arg(long, value_name = "NAME", requires = "cut_over")]
+    stream: Option<String>,
+    /// The event time from which rows are the stream's and not the files', in UTC, such as "2027-01-08 00:00:00"
+    #[arg(long, value_name = "TIME", requires = "stream", value_parser = humantime::parse_rfc3339_weak)]
+    cut_over: Option<SystemTime>,
+}
+
+impl ContinuationFlags {
+    fn into_option(self) -> Option<Continuation> {
+        Some(Continuation { stream: self.stream?, cut_over: self.cut_over?.into(), time: None })
+    }
 }
 
 /// How a table follows its files.
@@ -108,10 +128,15 @@ impl TableCommand {
                 sample_seed,
                 sample_by,
                 snapshot,
+                continuation,
                 following,
                 reset,
             } => {
-                let definition = TableDefinition { snapshot, ..definition(&path, schema, skip_bad_records, *text)? };
+                let definition = TableDefinition {
+                    snapshot,
+                    continuation: continuation.into_option(),
+                    ..definition(&path, schema, skip_bad_records, *text)?
+                };
                 let sampling = SampleOptions { sample, sample_seed, sample_by };
                 let following =
                     FollowOptions { follow_removals: following.follow_removals, check_every: following.check_every };
@@ -187,7 +212,15 @@ pub fn definition(
     text: TextFlags,
 ) -> Result<TableDefinition> {
     let (csv, text) = text.into_options();
-    Ok(TableDefinition { path: absolute(path)?, schema, skip_bad_records, csv, text, snapshot: None })
+    Ok(TableDefinition {
+        path: absolute(path)?,
+        schema,
+        skip_bad_records,
+        csv,
+        text,
+        snapshot: None,
+        continuation: None,
+    })
 }
 
 fn is_building(table: &TableSummary) -> bool {

@@ -6,7 +6,7 @@ use chrono::{DateTime, Utc};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub use crate::following::{AsOf, ErrorCode, FollowOptions, RESUBMITS_MAX, RESUBMITTED, SourceSummary};
+pub use crate::following::{AsOf, Continuation, ErrorCode, FollowOptions, RESUBMITS_MAX, RESUBMITTED, SourceSummary};
 use crate::progress::Load;
 pub use crate::sampling::{SampleOptions, SampleShare, SampleState, SampleSummary};
 pub use crate::text_options::TextOptions;
@@ -528,18 +528,28 @@ pub struct TableDefinition {
     /// The Delta Lake version, or the Iceberg snapshot, tag or branch, to read in place of the current one.
     #[serde(default, deserialize_with = "stored::since::<5, _, _>")]
     pub snapshot: Option<String>,
+    /// The stream that has the table's latest rows.
+    #[serde(default, deserialize_with = "stored::since::<5, _, _>")]
+    pub continuation: Option<Continuation>,
     /// For CSV and JSON, how values and lines are written.
     #[serde(default, deserialize_with = "stored::since::<5, _, _>")]
     pub text: TextOptions,
 }
 
 impl TableDefinition {
+    /// Whether both read any one file in the same way.
+    pub fn reads_like(&self, other: &TableDefinition) -> bool {
+        let reading = |it: &TableDefinition| TableDefinition { snapshot: None, continuation: None, ..it.clone() };
+        reading(self) == reading(other)
+    }
+
     /// The `earlier` definition of the same files, with the options that this one gives.
     pub fn or(self, earlier: TableDefinition) -> TableDefinition {
         TableDefinition {
             path: earlier.path,
             schema: self.schema.or(earlier.schema),
             snapshot: self.snapshot.or(earlier.snapshot),
+            continuation: self.continuation.or(earlier.continuation),
             skip_bad_records: self.skip_bad_records || earlier.skip_bad_records,
             csv: CsvOptions {
                 header: self.csv.header.or(earlier.csv.header),

@@ -45,6 +45,19 @@ impl FollowOptions {
     }
 }
 
+/// The stream that continues a table. Rows from before the cut-over are the files', and the others are the stream's.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Continuation {
+    /// The stream's name.
+    pub stream: String,
+    /// The earliest event time that is read from the stream.
+    pub cut_over: DateTime<Utc>,
+    /// The stream's column of event times, which the cluster fills in.
+    #[serde(default)]
+    #[schema(read_only)]
+    pub time: Option<String>,
+}
+
 /// How a table stands to its source.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SourceSummary {

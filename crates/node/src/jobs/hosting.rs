@@ -118,6 +118,11 @@ impl Hosting {
                 let unknown =
                     || Failure::Permanent(format!("there is no table {name}; `firstlight table add` adds one"));
                 latest = catalog.latest(vec![name.clone()]).await?;
+                if let Some(stream) = latest.tables.keys().find(|other| **other != name) {
+                    return Err(Failure::Permanent(format!(
+                        "only SQL can read {name}, which the stream {stream} continues: add its files under another name"
+                    )));
+                }
                 latest.tables.get(&name).cloned().ok_or_else(unknown)?
             }
         };

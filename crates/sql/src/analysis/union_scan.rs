@@ -1,12 +1,14 @@
 //! One scan over several branches of a `UNION ALL`, so that none of them is read whole before the first estimate.
 //!
 //! The branches' blocks are numbered one branch after another, from left to right. To the scan's order and to the
-//! estimator they are the blocks of one table whose files differ. Such a scan does without the tables' kept samples.
+//! estimator they are the blocks of one table whose files differ. Such a scan may start with the tables'
+//! [kept samples](crate::execution::union_sample).
 //!
 //! Invariant: each row of the union comes either from one block of one scanned branch, or from [`UnionScan::rest`].
 
 use std::cmp::Reverse;
 use std::collections::HashSet;
+use std::ops::Range;
 
 use arrow::datatypes::DataType;
 use datafusion::common::DFSchema;
@@ -27,7 +29,7 @@ const ROWS_PER_WHOLE_ROW: u64 = 32;
 /// They may always have this many beside a large table, since a first estimate from its sample reads as many.
 const WHOLE_ROWS_BESIDE_LARGE: u64 = 500_000;
 /// They may never have more than this, however large that table is.
-const WHOLE_ROWS_MAX: u64 = 4_000_000;
+pub(crate) const WHOLE_ROWS_MAX: u64 = 4_000_000;
 /// Besides those, branches that [are quick to read](is_quick_to_read) may together have this many beside any table.
 const QUICK_WHOLE_ROWS: u64 = 10_000_000;
 
@@ -115,6 +117,11 @@ impl UnionScan {
 
     pub(crate) fn block_count(&self) -> BlockId {
         self.first_blocks[self.paths.len()]
+    }
+
+    /// The numbers of one branch's blocks.
+    pub(crate) fn blocks_of(&self, branch: usize) -> Range<BlockId> {
+        self.first_blocks[branch]..self.first_blocks[branch + 1]
     }
 
     /// The place of a block's branch among the `paths`, and the block's number in that branch's table.

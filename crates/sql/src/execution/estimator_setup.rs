@@ -6,6 +6,7 @@ use firstlight_estimator::{BlockStatistics, Estimator};
 use firstlight_model::{Level, Plan};
 
 use super::sampled_scan::{SampledScan, sample_of};
+use super::union_sample::UnionSample;
 use super::units::LEVELS_FOR_LISTS;
 use crate::analysis::block_statistics::{block_statistics_after, union_statistics};
 use crate::analysis::joined_tables;
@@ -26,9 +27,17 @@ pub(super) fn estimator_for(split: &PlanSplit, plan: &Plan, copies: f64) -> Resu
 
 /// The estimator of a scan of several branches of a union.
 pub(super) fn union_estimator(scan: &UnionScan, plan: &Plan) -> Result<Estimator> {
-    let of_branch = |it: &PlanSplit| block_statistics_after(it, None, joined_tables::most_copies(&it.path)?);
+    let of_branch = |it: &PlanSplit| {
+        let sample = it.path.table.sample().filter(|_| plan.scan.has_sample());
+        block_statistics_after(it, sample, joined_tables::most_copies(&it.path)?)
+    };
     let (statistics, scan) = (union_statistics(scan, of_branch)?, scan.clone());
-    Ok(Estimator::new(plan, move |block| scan.weight(block), statistics).with_whole_rows(true))
+    let Some(sample) = UnionSample::of(&scan, &plan.scan) else {
+        return Ok(Estimator::new(plan, move |block| scan.weight(block), statistics).with_whole_rows(true));
+    };
+    let (shares, end_of_extremes) = (sample.shares(), sample.end_of_extremes());
+    let estimator = Estimator::new(plan, move |block| sample.weight(block), statistics).with_whole_rows(true);
+    Ok(estimator.with_row_sample(plan, shares).with_extreme_rows(end_of_extremes))
 }
 
 /// An estimator that knows these `statistics`, and the levels of the table's sample if the scan starts with it.

@@ -3,6 +3,7 @@
 //! Invariant: a job whose scan starts with the sample leaves the sampled rows out of every block of the table, so each
 //! record is mapped once. In a scan, the sample's blocks are numbered after the table's.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, UInt32Array};
@@ -67,12 +68,13 @@ impl SampleReader {
         self.scan.sample.design().key.as_ref().map(|key| key.column)
     }
 
-    /// Gives `sink` the rows of one of the sample's blocks that pass the scan filter. In a sample of keys, they carry
+    /// Gives `sink` the rows of a part of one of the sample's blocks that pass the scan filter. In a sample of keys, they carry
     /// their sampling units.
-    pub(crate) fn read(&self, sample_block: BlockId, sink: Sink<'_>) -> Result<()> {
+    pub(crate) fn read(&self, sample_block: BlockId, fractions: &Range<f64>, sink: Sink<'_>) -> Result<()> {
         let filter = self.scan_filter.for_block(sample_block);
         let batches = self.scan.sample.read(&self.scan.table, sample_block, &filter.columns, &budget::check)?;
-        let (wanted, mut first_row) = (self.scan.needed_rows(sample_block, &self.pruned), 0);
+        let needed = self.scan.needed_rows(sample_block, &self.pruned);
+        let (wanted, mut first_row) = (self.scan.rows_of_part(sample_block, fractions, needed), 0);
         let units = self.units_by_key(sample_block)?;
         for mut batch in batches {
             let rows = batch.num_rows();

@@ -3,16 +3,18 @@
 //!
 //! Invariant: over all the scan's blocks, each row of the table that passes the scan filter is given exactly once.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use firstlight_compute::Fetch;
 use firstlight_compute::aggregate::{Observe, READ_WHOLE};
-use firstlight_model::{BlockId, Chunk, Plan};
+use firstlight_model::{BlockId, Chunk, Plan, Scan};
 use firstlight_storage::tables::Table;
 
 use super::sample_reader::{SampleReader, over_sample};
 use super::sampled_scan::sample_of;
 use super::scan_filter::{BlockFilter, ScanFilter};
+use super::thinning::WHOLE;
 use crate::error::Result;
 use crate::operators::{Pruner, ScanPath, Sink};
 
@@ -33,13 +35,18 @@ impl ScanReader {
     /// Applies the filter directly above the scan of `path`, and leaves [`ScanFilter::operators_after`] to the caller.
     /// `live` marks the columns that those read.
     pub(crate) fn new(path: &ScanPath, plan: &Plan, live: &[bool]) -> Result<ScanReader> {
-        let of_sample = sample_of(&path.table, &plan.scan).map(|sample| over_sample(path, sample));
+        ScanReader::of_branch(path, plan, &plan.scan, live)
+    }
+
+    /// The same for a branch of a union, whose blocks and levels are those of `scan`.
+    pub(crate) fn of_branch(path: &ScanPath, plan: &Plan, scan: &Scan, live: &[bool]) -> Result<ScanReader> {
+        let of_sample = sample_of(&path.table, scan).map(|sample| over_sample(path, sample));
         let pruner = |path: Option<&ScanPath>| path.filter(|_| plan.planner.mappers_prune).map(Pruner::new);
         Ok(ScanReader {
             pruners: [Some(path), of_sample.as_ref()].map(pruner),
             table: path.table.clone(),
             scan_filter: ScanFilter::new(path, live)?,
-            sample: SampleReader::new(path, &plan.scan, live)?,
+            sample: SampleReader::new(path, scan, live)?,
             sample_len: plan.scan.sample_len(),
             observed_ranks: plan.scan.sample_len() + plan.observed_ranks,
         })
@@ -61,11 +68,16 @@ impl ScanReader {
 
     /// Sends `sink` the rows of a block that pass the scan filter. Returns how many malformed records were skipped.
     pub(crate) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<u64> {
+        self.read_part(block, &WHOLE, sink)
+    }
+
+    /// The same for a [part](super::thinning) of a block. Only the sample's blocks can be divided.
+    pub(crate) fn read_part(&self, block: BlockId, fractions: &Range<f64>, sink: Sink<'_>) -> Result<u64> {
         if self.is_ruled_out(block) {
             return Ok(0);
         }
         if let Some((sample, block)) = self.in_sample(block) {
-            return sample.read(block, sink).map(|()| 0);
+            return sample.read(block, fractions, sink).map(|()| 0);
         }
         let filter = self.scan_filter.for_block(block);
         let mut batches = self.table.dictionary_batches(block, &filter.columns)?;
@@ -90,12 +102,15 @@ impl ScanReader {
 
     /// What a chunk records for the estimator, if anything.
     pub(crate) fn observation(&self, chunk: &Chunk) -> Option<Observe> {
-        match self.in_sample(chunk.block) {
-            Some((sample, block)) => Some(sample.observation(block)),
-            // A block that the sample does not cover is in every estimate, so it counts only for itself.
-            None if chunk.rank < self.sample_len => Some(Observe::Block(READ_WHOLE)),
-            None => (chunk.rank < self.observed_ranks).then_some(Observe::Block(chunk.block)),
-        }
+        let of_sample = self.in_sample(chunk.block).map(|(sample, block)| sample.observation(block));
+        of_sample.or_else(|| self.observation_of_own(chunk))
+    }
+
+    /// The same for a chunk that is known to be of a table's own block.
+    pub(crate) fn observation_of_own(&self, chunk: &Chunk) -> Option<Observe> {
+        // A block that the sample does not cover is in every estimate, so it counts only for itself.
+        let number = if chunk.rank < self.sample_len { READ_WHOLE } else { chunk.block };
+        (chunk.rank < self.observed_ranks).then_some(Observe::Block(number))
     }
 
     /// The scan filter for rows that come from no block.

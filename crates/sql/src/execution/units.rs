@@ -16,6 +16,7 @@ use firstlight_compute::aggregate::{Grouper, Observe, READ_WHOLE, is_replicate_i
 use firstlight_model::{BlockId, Chunk, Level, mix};
 
 use super::scan_reader::ScanReader;
+use super::union_sample::BranchBlock;
 use crate::error::{Error, Result};
 use crate::operators::{Grouping, RowBatch, Sink};
 
@@ -43,13 +44,19 @@ pub(crate) fn needs_replicates(
 
 /// Like [`ScanReader::read`], with each row carrying its unit.
 pub(crate) fn read_with_units(reader: &ScanReader, chunk: &Chunk, sink: Sink<'_>) -> Result<u64> {
-    read_block_with_units(reader, chunk, chunk.block, sink)
+    read_block_with_units(reader, chunk, &BranchBlock::whole((0, chunk.block)), reader.observation(chunk), sink)
 }
 
-/// Like [`read_with_units`], for a scan in which the chunk's `block` has another number than in its table.
-pub(crate) fn read_block_with_units(reader: &ScanReader, chunk: &Chunk, block: BlockId, sink: Sink<'_>) -> Result<u64> {
-    let (observe, mut rows_before) = (reader.observation(chunk), 0);
-    reader.read(block, &mut |rows| {
+/// Like [`read_with_units`], for a scan of a union, in which only the caller knows what a chunk reads and records.
+pub(crate) fn read_block_with_units(
+    reader: &ScanReader,
+    chunk: &Chunk,
+    part: &BranchBlock,
+    observe: Option<Observe>,
+    sink: Sink<'_>,
+) -> Result<u64> {
+    let mut rows_before = 0;
+    reader.read_part(part.block, &part.fractions, &mut |rows| {
         let places = rows_before..rows_before + rows.count as u64;
         rows_before = places.end;
         let units = match observe {

@@ -15,7 +15,9 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     let mut lines = vec![match (&sampled, physical.union_scan()) {
         (_, Some(scan)) => {
             let names = Vec::from_iter(scan.paths.iter().map(|path| path.name.as_str())).join(", ");
-            format!("Sampled: {names}, {} of their {} blocks", plan.scan.len(), scan.block_count())
+            let (first, blocks) = (plan.scan.sample_len(), scan.block_count());
+            let after = if first > 0 { format!(", after {first} for their samples") } else { String::new() };
+            format!("Sampled: {names}, {} of their {blocks} blocks{after}", plan.scan.len() - first)
         }
         (Some(path), None) => format!("Sampled: {}", super::blocks_read(path, &plan.scan)),
         (None, None) => "No table is sampled".to_owned(),

@@ -11,8 +11,10 @@ use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPl
 use datafusion::logical_expr::{AggregateUDF, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
 use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Span;
+use firstlight_model::api::Continuation;
 use firstlight_storage::tables::Table;
 
+use super::continued::ContinuedTable;
 use super::hidden_columns::is_hidden;
 use super::{
     aggregates, arithmetic, common_type, early_types, formats, generators, group_by_all, instants, long_decimals,
@@ -81,6 +83,8 @@ impl Functions {
 /// The tables that one query mentions.
 pub(super) struct Catalog {
     sources: BTreeMap<String, Arc<CatalogTable>>,
+    /// What the names of those stand for that a stream continues.
+    continued: BTreeMap<String, Arc<ContinuedTable>>,
     relation_planners: [Arc<dyn RelationPlanner>; 1],
 }
 
@@ -95,8 +99,26 @@ impl Catalog {
                 ),
             )),
         });
-        let relation_planners = [early_types::around(plan_limits::type_limiter())];
-        Ok(Catalog { sources: sources.collect::<Result<_, _>>()?, relation_planners })
+        let (mut sources, mut continued) = (sources.collect::<Result<BTreeMap<_, _>, _>>()?, BTreeMap::new());
+        for (name, history) in sources.clone() {
+            let Some(continuation @ Continuation { stream, .. }) = &history.table.definition().continuation else {
+                continue;
+            };
+            let gone = || {
+                Error::refusal(format!(
+                    "The stream {stream}, which continues {name}, is gone; create it again, or add {name} with --reset"
+                ))
+            };
+            let live = tables.get(stream).ok_or_else(gone)?;
+            history.table.check_continued_by(live)?;
+            let live = sources.entry(stream.clone()).or_insert_with(|| Arc::new(CatalogTable::new(stream, live)));
+            continued.insert(name, Arc::new(ContinuedTable::new(history.clone(), live.clone(), continuation)?));
+        }
+        Ok(Catalog { sources, continued, relation_planners: [early_types::around(plan_limits::type_limiter())] })
+    }
+
+    pub(super) fn names(&self) -> Vec<String> {
+        self.sources.keys().cloned().collect()
     }
 
     /// Each column's lower-case name in plans, paired with its spelling in the table.
@@ -144,6 +166,9 @@ fn refuse_second_spellings(fields: &[FieldRef], words: &HashSet<String>) -> Resu
 
 impl ContextProvider for Catalog {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+        if let Some(continued) = self.continued.get(name.table()) {
+            return Ok(continued.clone());
+        }
         let source =
             self.sources.get(name.table()).ok_or_else(|| plan_datafusion_err!("There is no table named {name}"))?;
         Ok(source.clone())

@@ -19,6 +19,7 @@ mod catalog;
 mod checks;
 mod clocks;
 mod common_type;
+mod continued;
 mod conversion;
 mod correlation;
 mod costly_calls;
@@ -113,7 +114,7 @@ pub(super) struct Query {
     pub plan: LogicalPlan,
     /// The answer's columns: distinct names, spelled as the query or the table spells them.
     pub columns: Vec<Column>,
-    /// Every table that the text mentions, even if the plan turned out not to need it.
+    /// Every table that the text mentions, and each stream that continues one, even if the plan turned out not to need it.
     pub mentioned: Vec<String>,
     /// The query's `TUMBLE` or `HOP` call, if it is continuous.
     pub window_call: Option<WindowCall>,
@@ -218,7 +219,7 @@ impl Query {
         let columns = distinct_names(names.map(|name| abridge(name, NAME_BYTES_MAX))).into_iter().zip(fields);
         let columns = columns.map(|(name, field)| Column { name, sql_type: sql_type_name(field.data_type()) });
         let (columns, digest) = (columns.collect(), digest::digest(&plan)?);
-        Ok(Query { columns, plan, mentioned: mentioned.into_keys().collect(), window_call, digest })
+        Ok(Query { columns, plan, mentioned: catalog.names(), window_call, digest })
     }
 
     /// The same query with its largest total as its input, if it has several as subqueries and no `FROM`.

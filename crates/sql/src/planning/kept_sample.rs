@@ -21,8 +21,8 @@ const SHARE_FOR_MANY_GROUPS: f64 = 1.0 / 64.0;
 const FEW_UNCOVERED_ROWS: u64 = 1 << 20;
 
 /// A plan lists at most so many stretches of each level, and so many of the blocks that the sample does not cover.
-const LEVEL_RANGES_MAX: usize = 256;
-const UNCOVERED_RANGES_MAX: usize = 8192;
+pub(super) const LEVEL_RANGES_MAX: usize = 256;
+pub(super) const UNCOVERED_RANGES_MAX: usize = 8192;
 
 /// The largest share of the table's rows that is worth reading from the sample, for a query that will aggregate about so
 /// many `rows` into so many `groups`.

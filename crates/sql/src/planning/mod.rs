@@ -7,3 +7,4 @@ mod forecast;
 mod kept_sample;
 pub(crate) mod sample;
 pub(crate) mod sizing;
+mod union_sample;

@@ -11,6 +11,7 @@ use firstlight_model::{BlockId, BlockSet, Plan, PlannerFlags, Scan, SqlEdition, 
 use super::forecast::{StateForecast, max_groups};
 use super::kept_sample::NeededSample;
 use super::sample;
+use super::union_sample::starting_with_samples;
 use crate::analysis::block_statistics::{block_statistics, union_statistics};
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
@@ -108,7 +109,11 @@ pub(crate) fn with_estimates(
 }
 
 /// Like [`with_estimates`], for a scan of several branches of a union.
-pub(crate) fn with_union_estimates(plan: Plan, union_scan: &UnionScan) -> Result<Plan> {
+pub(crate) fn with_union_estimates(plan: Plan, request: &Request, union_scan: &UnionScan) -> Result<Plan> {
+    let rescan = |blocks| scan_of(&plan, request, &union_scan.paths[0], union_scan.block_count(), blocks);
+    if let Some(plan) = starting_with_samples(&plan, union_scan, rescan)? {
+        return Ok(Plan { observed_ranks: observed_ranks(&plan.scan, &StateForecast::DEFAULT), ..plan });
+    }
     let statistics = union_statistics(union_scan, |split| Ok(block_statistics(split)))?;
     let scan = firstlight_estimator::prioritize_scan(plan.scan, |block| union_scan.weight(block), &statistics);
     Ok(Plan { observed_ranks: observed_ranks(&scan, &StateForecast::DEFAULT), scan, ..plan })

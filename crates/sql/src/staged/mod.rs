@@ -61,7 +61,7 @@ fn plan_with(request: &Request, query: &Query, tables: &Tables, choices: Choices
         && !Grouping::new(&aggregate.node, true)?.aggregation.measures().is_empty()
     {
         plan = match several {
-            Some(scan) => sizing::with_union_estimates(plan, scan)?,
+            Some(scan) => sizing::with_union_estimates(plan, request, scan)?,
             None => sizing::with_estimates(plan, request, &aggregate.split()?, None),
         };
     }

@@ -15,6 +15,7 @@ mod batches;
 mod build;
 mod caches;
 mod column_names;
+mod continuation;
 mod conversion;
 mod decoded;
 mod decoder;

@@ -3,7 +3,7 @@
 //! Invariant: an exact answer lacks no file that its table's source had at the time which the job names, unless a warning
 //! names that file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use chrono::Utc;
@@ -42,7 +42,7 @@ impl LatestTables {
 }
 
 impl Catalog {
-    /// The latest versions of those of `names` that exist.
+    /// The latest versions of those of `names` that exist, and of the streams that continue them.
     pub(crate) async fn latest(self: &Arc<Self>, names: Vec<String>) -> Result<LatestTables, Failure> {
         let load = async |name: String| {
             let (pin, freshness) = match Box::pin(self.pin_added(&name)).await? {
@@ -52,7 +52,10 @@ impl Catalog {
             let Some(pin) = pin else { return Ok(None) };
             Ok::<_, Failure>(Some((self.with_sample_if_at_hand(&pin).await?, pin.name, freshness)))
         };
-        let loaded = try_join_all(names.into_iter().filter(|name| is_plain(name)).map(load)).await?;
+        let mut loaded = try_join_all(names.iter().filter(|name| is_plain(name)).cloned().map(load)).await?;
+        let continuations = loaded.iter().flatten().filter_map(|(table, ..)| table.definition().continuation.clone());
+        let streams = BTreeSet::from_iter(continuations.map(|it| it.stream).filter(|name| !names.contains(name)));
+        loaded.extend(try_join_all(streams.into_iter().map(load)).await?);
         let mut latest = LatestTables::default();
         for (table, name, freshness) in loaded.into_iter().flatten() {
             latest.freshness.extend(freshness.map(|freshness| (name.clone(), freshness)));

@@ -5,7 +5,7 @@
 //! | Module | Role |
 //! | --- | --- |
 //! | `names` | which names are valid, and free |
-//! | `adding` | adds and drops tables |
+//! | `adding`, `continuation` | adds and drops tables |
 //! | `lookup` | gives a new job its tables, and says how current they are |
 //! | `following`, `source_record` | compares a table with its source, and publishes new versions |
 //! | `periodic_checks` | has one node do that for every table |
@@ -14,6 +14,7 @@
 
 mod adding;
 mod caches;
+mod continuation;
 mod following;
 mod indexes;
 mod lookup;

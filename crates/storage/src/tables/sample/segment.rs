@@ -175,7 +175,8 @@ impl Table {
     pub(super) fn reading_digest(&self) -> Result<u128, Failure> {
         let layout = &self.index.layout;
         let columns = Vec::from_iter(self.schema().fields().iter().map(|it| (it.name(), it.data_type().to_string())));
-        let TableDefinition { path, schema, skip_bad_records, csv, text, snapshot: _ } = &layout.definition;
+        let TableDefinition { path, schema, skip_bad_records, csv, text, snapshot: _, continuation: _ } =
+            &layout.definition;
         let described = (path, schema, skip_bad_records, &layout.folder.path, layout.format, columns);
         let mut described = postcard::to_stdvec(&described).map_err(unreadable)?;
         // The samples of streams, and of tables that the previous release indexed, must keep their digests.

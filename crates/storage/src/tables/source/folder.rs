@@ -152,7 +152,7 @@ impl Comparison<'_> {
         let unfinished = self.unfinished_files()?;
         let known = self.previous.map_or(&[][..], |previous| &previous.index.layout.refresh_info.compactions);
         let mut selection = self.select(&unfinished, known);
-        let reusable = self.previous.filter(|it| it.definition() == self.definition && !it.is_outdated());
+        let reusable = self.previous.filter(|it| it.definition().reads_like(self.definition) && !it.is_outdated());
         if let Some(unchanged) =
             reusable.filter(|it| self.occasion != Occasion::Add && selection.is_indexed_by(&it.index))
         {

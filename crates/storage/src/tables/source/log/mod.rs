@@ -136,7 +136,7 @@ impl LogSource {
         };
         let previous = previous.filter(|previous| {
             let has_same_columns = previous.index.layout.folder.log_schema.as_ref() == Some(&root.schema);
-            has_same_columns && previous.definition() == &self.definition && !previous.is_outdated()
+            has_same_columns && previous.definition().reads_like(&self.definition) && !previous.is_outdated()
         });
         let entries = root.entries(files, &*deletes, previous)?;
         // A poll is quick whatever the size, but a query that finds a change must wait for the new version.
