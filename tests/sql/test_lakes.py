@@ -2,15 +2,19 @@
 
 import json
 import shutil
+import struct
+import zlib
 from datetime import UTC, date, datetime
 from decimal import Decimal
 from pathlib import Path
 
 import deltalake
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg.catalog.rest import RestCatalog
+from pyroaring import BitMap64
 
 import firstlight
 from support.cluster import running_cluster
@@ -167,12 +171,49 @@ def test_a_damaged_or_lost_deletion_vector_brings_no_row_back(cluster, spark, na
     assert "is gone" in cluster.fail("table", "add", "refused", spark / name)
 
 
+def delete_positions(lake: Delta, positions: set[int]) -> None:
+    """Gives the table's only file a deletion vector, which deltalake reads and does not write."""
+    vector = struct.pack("<I", 1681511377) + BitMap64(positions).serialize()
+    version = len(lake.versions)
+    file = lake.root / f"{version}.bin"
+    file.write_bytes(struct.pack(f">BI{len(vector)}sI", 1, len(vector), vector, zlib.crc32(vector)))
+    last = map(json.loads, (lake.root / f"_delta_log/{version - 1:020}.json").read_text().splitlines())
+    [old] = [action["add"] for action in last if "add" in action]
+    place = {"storageType": "p", "pathOrInlineDv": file.as_uri(), "offset": 1, "sizeInBytes": len(vector)}
+    new = old | {"deletionVector": place | {"cardinality": len(positions)}}
+    commit = [needing("deletionVectors"), {"remove": old}, {"add": new}]
+    folder_of(lake.root, {f"_delta_log/{version:020}.json": "\n".join(map(json.dumps, commit))})
+
+
+def needing(feature: str) -> dict:
+    features = {"readerFeatures": [feature], "writerFeatures": [feature]}
+    return {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7} | features}
+
+
+@pytest.mark.parametrize("sample_by", [None, "id"])
+def test_deletes_from_a_row_group_of_several_cached_blocks(cluster, tmp_path, sample_by):
+    ids = np.arange(600_000)
+    rows = pa.table({"id": ids, "bay": (ids % 5).astype(str), "kg": pa.array(10**9 // (1 + ids % 9973), mask=ids < 9)})
+    lake, deleted = Delta(tmp_path, rows.schema), set()
+    lake.append(rows)
+    cluster.add_table("t", lake.root, sample="1/4", sample_by=sample_by)
+    assert cluster.api.json("GET", "/v1/tables/t")["blocks"] > 2
+    totals = "count(*) AS n, count(kg) AS weighed, sum(id)::BIGINT AS ids, sum(kg)::BIGINT AS kg"
+    sql = f"SELECT bay, {totals} FROM t WHERE bay <> '3' GROUP BY bay ORDER BY bay"
+    for more in ([], [0, 599_999], range(5, 600_000, 7), range(100_000, 470_000), range(600_000)):
+        deleted.update(more)
+        delete_positions(lake, deleted)
+        theirs = pa.table(deltalake.QueryBuilder().register("t", lake.table).execute(sql)).to_pylist()
+        for _ in range(3):
+            assert final(cluster.api.run(sql))["rows"] == theirs
+            assert final(cluster.api.run("SELECT count(*) AS n FROM t"))["rows"] == [{"n": 600_000 - len(deleted)}]
+            cluster.run("table", "wait", "t")
+
+
 def test_a_delta_feature_that_is_not_known_stops_the_tables_queries(cluster, tmp_path):
     lake = with_numbers(Delta, tmp_path, 1)
     cluster.add_table("t", lake.root)
-    features = {"readerFeatures": ["fromTheFuture"], "writerFeatures": ["fromTheFuture"]}
-    protocol = {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7} | features}
-    folder_of(lake.root, {f"_delta_log/{2:020}.json": json.dumps(protocol)})
+    folder_of(lake.root, {f"_delta_log/{2:020}.json": json.dumps(needing("fromTheFuture"))})
     assert "fromTheFuture" in cluster.fail("sql", "SELECT * FROM t")
 
 

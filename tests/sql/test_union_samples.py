@@ -43,7 +43,9 @@ def test_every_row_counts_once(cluster_on, tables, shares):
     for seed, (name, share) in enumerate(zip(tables, [*shares, "off"], strict=True)):
         cluster.add_sampled_table(name, tables[name], share, seed)
     joined = f"SELECT region, sum(id)::BIGINT AS ids FROM {BOTH} JOIN depots ON code = depot GROUP BY region"
-    for sql in (BY_DEPOT, joined):
+    median = f"SELECT depot, median(kg) AS kg FROM {BOTH} GROUP BY depot"
+    totals = " UNION ALL ".join(f"SELECT count(*) AS n FROM {name} WHERE {DRAG} AND kg > 99" for name in ("old", "new"))
+    for sql in (BY_DEPOT, joined, median, totals):
         events = cluster.api.run(sql, every="10ms")
         assert_promises_kept(events, sql.replace(DRAG, "true"), oracle)
         assert first_with_intervals(events)["basis"] == "rows"

@@ -123,8 +123,11 @@ impl Catalog {
 
     /// Each column's lower-case name in plans, paired with its spelling in the table.
     pub(super) fn spellings(&self) -> impl Iterator<Item = (String, String)> {
+        let mut sources = Vec::from_iter(self.sources.values());
+        // The first spelling wins, and a continued table's columns are its history's.
+        sources.sort_by_key(|source| !self.continued.contains_key(&source.name));
         let columns =
-            self.sources.values().flat_map(|source| source.schema.fields().iter().zip(source.table.schema().fields()));
+            sources.into_iter().flat_map(|source| source.schema.fields().iter().zip(source.table.schema().fields()));
         columns.map(|(planned, stored)| (planned.name().clone(), stored.name().clone()))
     }
 
