@@ -343,12 +343,12 @@ def test_a_command_cannot_kill_its_node_on_a_kernel_without_landlock(tmp_path):
 def test_a_command_can_signal_what_it_has_started_on_a_kernel_without_landlock(tmp_path):
     (tmp_path / "children.py").write_text(CHILDREN)
     mappers = [
-        "sleep 60 & kill -9 $!; wait $!; echo child $?",
+        "sleep 60 & kill $!; wait $!; echo child $?",
         "timeout 0.1 sleep 60; echo timeout $?",
         "seq 8 | xargs -P 4 -n 1 true; echo xargs $?",
         f"{sys.executable} {tmp_path / 'children.py'}",
     ]
-    assert said_without_landlock(tmp_path, *mappers) == ["child 137", "timeout 124", "xargs 0", "python -9 -9 3"]
+    assert said_without_landlock(tmp_path, *mappers) == ["child 143", "timeout 124", "xargs 0", "python -9 -9 3"]
 
 
 @known_bug("security-old-kernels-let-commands-kill-nodes", raises=AssertionError, match="reached")
