@@ -27,6 +27,10 @@ which turned an old 1.2 into 1200; the test of new files caught it.
 marked outdated, so its files are inspected again before the next answer. `predates_csv_options` stays for the same reason: `is_outdated`
 now has other causes, and so no longer says which digest a sample has.
 
+**Cost.** User CPU seconds to index 2 million clean rows of four columns and sum them, old and new in turn on a shared machine, with equal answers.
+CSV: 1.11, 1.06 and 1.07 before; 1.27, 1.23 and 1.19 after. JSON: 2.36, 2.36 and 2.20; 2.52, 2.37 and 2.54. The new build was only lightly optimised
+above `storage` and had other changes too, and I did not profile the difference.
+
 **Left to do.**
 
 - Amounts (`$9.50`, `9.5 kg`, `(8.25)`) stay text, with a warning. A spreadsheet's serial dates are numbers, and nothing can tell.
