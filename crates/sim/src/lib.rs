@@ -20,6 +20,7 @@
 //! | `windows` | continuous jobs and their streams, which seeds from [`FIRST_CONTINUOUS_SEED`] on draw |
 //! | `scenario`, `faults` | what goes wrong, and when; seeds from [`FIRST_SAMPLED_SEED`] on also draw a kept sample |
 //! | `checks`, `marks` | one check for each promise, and proof that the rare branches ran |
+//! | `load` | a separate model, of many jobs that compete for a large cluster: `firstlight-sim load 400 2` |
 
 mod checks;
 mod clients;
@@ -27,6 +28,7 @@ mod coordinator_driver;
 mod data;
 mod faults;
 mod health;
+mod load;
 mod marks;
 mod network;
 mod node;
@@ -41,6 +43,7 @@ mod world;
 
 pub use checks::{Check, Violation};
 pub use faults::{FOREVER, Fault, Harm, Moment, Victim};
+pub use load::{Load, Waits};
 pub use marks::Mark;
 pub use outcome::{CallTimes, OpeningCosts, Outcome, SeedReport};
 pub use scenario::{FIRST_CONTINUOUS_SEED, FIRST_SAMPLED_SEED, FIRST_STAGED_SEED, Hazards, Poison, Scenario};

@@ -1,11 +1,14 @@
-//! Runs a range of seeds, or replays one with a trace.
+//! Runs a range of seeds, replays one with a trace, or measures a cluster under load.
 
 use std::process::ExitCode;
 
-use firstlight_sim::{Scenario, SeedReport};
+use firstlight_sim::{Load, Scenario, SeedReport};
 
 fn main() -> ExitCode {
     let argument = std::env::args().nth(1).unwrap_or_default();
+    if argument == "load" {
+        return measure_load();
+    }
     let numbers: Result<Vec<u64>, _> = argument.split("..").map(str::parse).collect();
     let passed = match numbers.as_deref() {
         Ok(&[seed]) => replay(seed),
@@ -28,4 +31,25 @@ fn replay(seed: u64) -> bool {
     let outcome = scenario.trace();
     println!("{:?}", outcome.marks);
     outcome.violation.inspect(|violation| println!("FAILED {violation}")).is_none()
+}
+
+fn measure_load() -> ExitCode {
+    let numbers: Result<Vec<u32>, _> = std::env::args().skip(2).map(|it| it.parse()).collect();
+    let load = match numbers.as_deref() {
+        Ok(&[nodes @ 1..=u32::MAX, times @ 1..=u32::MAX, ref rest @ ..]) if rest.len() <= 3 => {
+            let usual = Load::working_day(nodes, times);
+            Load {
+                seed: rest.first().map_or(usual.seed, |&seed| seed.into()),
+                heavy_jobs: rest.get(1).copied().unwrap_or(usual.heavy_jobs),
+                is_sample_cold: rest.get(2) == Some(&1),
+                ..usual
+            }
+        }
+        _ => {
+            eprintln!("usage: load NODES TIMES_CAPACITY [SEED [HEAVY_JOBS [1, for a cold sample]]]");
+            return ExitCode::from(2);
+        }
+    };
+    print!("{load:?}\n{}", load.run());
+    ExitCode::SUCCESS
 }

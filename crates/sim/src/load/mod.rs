@@ -1,0 +1,16 @@
+//! Many jobs on a large cluster of one-thread nodes of unequal speed, in virtual time.
+//!
+//! The coordinators, the workers and the scheduling policy are the real ones. Nothing fails here, and data has no
+//! contents: this measures waits, and the rest of the simulator checks answers.
+
+mod cluster;
+mod coordinators;
+#[allow(dead_code, reason = "a copy of the node's run queue")]
+mod run_queue;
+mod thread;
+mod waits;
+mod workers;
+mod workload;
+
+pub use self::waits::Waits;
+pub use self::workload::Load;

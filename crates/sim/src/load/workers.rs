@@ -1,0 +1,171 @@
+//! Drives each node's workers, and gives their work to its thread.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use firstlight_model::{JobId, NodeId};
+use firstlight_protocol::{Assignment, ChunkOutcome, ChunkTotals, Delivery, Slice, Time, Worker, WorkerAction};
+
+use super::cluster::Cluster;
+use super::thread::{Priority, Work};
+use super::workload::Question;
+use crate::rng::millis;
+
+/// The time to compile a job's query on one node.
+const LOAD_TIME: Duration = millis(8);
+
+/// A merge of no more than this is a brief task.
+const BRIEF: Duration = millis(10);
+
+pub(super) struct JobOnNode {
+    worker: Worker<()>,
+    question: Question,
+    reducers: u32,
+    is_loaded: bool,
+    cuts: (u64, Time, Time), //OLD
+}
+
+impl Cluster {
+    pub(super) fn on_assignment(&mut self, node: NodeId, id: JobId, assignment: Assignment) {
+        if assignment.ended {
+            self.machine(node).jobs.remove(&id);
+            return self.machine(node).thread.queue.unregister(id);
+        }
+        if self.machine(node).jobs.contains_key(&id) {
+            return self.tell_worker(node, id, |worker, _| worker.on_assignment(assignment));
+        }
+        let Some(job) = self.jobs.get(&id) else { return };
+        let (question, user, reducers) = (job.question, job.user.to_string(), job.spec.reducers);
+        let worker = Worker::new(node, job.spec.clone(), assignment);
+        let (cuts, submitted) = ((0, self.now, self.now), job.submitted); //OLD
+        self.machine(node).jobs.insert(id, JobOnNode { worker, question, reducers, is_loaded: false, cuts });
+        self.machine(node).thread.queue.register(id, super::thread::Tenant::User(user.into()), submitted);
+        self.compute(node, Priority::Answer(id), LOAD_TIME, move |cluster| {
+            cluster.machine(node).jobs.entry(id).and_modify(|job| job.is_loaded = true);
+            cluster.tell_worker(node, id, |_, _| ());
+        });
+    }
+
+    pub(super) fn tell_worker(&mut self, node: NodeId, id: JobId, event: impl FnOnce(&mut Worker<()>, Time)) {
+        let now = self.now;
+        let machine = self.machine(node);
+        let Some(job) = machine.jobs.get_mut(&id) else { return };
+        event(&mut job.worker, now);
+        machine.thread.queue.set_demand(id, job.demand(now));
+        let (question, reducers) = (job.question, job.reducers);
+        for action in job.worker.poll(now) {
+            self.perform_for_worker(node, id, question, reducers, action);
+        }
+        self.dispatch(node);
+    }
+
+    /// Returns how many jobs have a chunk waiting.
+    pub(super) fn tick_workers(&mut self, node: NodeId) -> u32 {
+        let (health, running) = (self.detector.health().clone(), self.machine(node).thread.tick());
+        for id in Vec::from_iter(self.machine(node).jobs.keys().copied()) {
+            self.tell_worker(node, id, |worker, now| worker.on_tick(now, health.clone(), running, 1));
+        }
+        self.machine(node).jobs.values().filter(|job| job.worker.map_priority().is_some()).count() as u32
+    }
+
+    pub(super) fn start_chunk(&mut self, node: NodeId, id: JobId) -> Option<Work> {
+        let (load, machine) = (self.load, self.machine(node));
+        let job = machine.jobs.get_mut(&id)?;
+        let started = job.worker.next_chunk(|_| ())?;
+        machine.thread.queue.set_demand(id, job.demand(job.cuts.2));
+        let takes = load.map_time(job.question, started.chunk);
+        let bytes = if job.question == Question::Heavy { 2 << 20 } else { 16 << 10 };
+        let outcome = ChunkOutcome { totals: ChunkTotals::default(), bytes, repeats: None };
+        Some(Work::chunk(id, takes, move |cluster| {
+            cluster.tell_worker(node, id, |worker, _| worker.on_mapped(started.parcel, Ok(outcome)));
+        }))
+    }
+
+    fn perform_for_worker(
+        &mut self,
+        node: NodeId,
+        id: JobId,
+        question: Question,
+        reducers: u32,
+        action: WorkerAction<()>,
+    ) {
+        match action {
+            WorkerAction::Report { to, report } => self.send(node, to, move |cluster| {
+                cluster.tell_coordinator(id, |coordinator, now| coordinator.on_report(now, node, report));
+            }),
+            WorkerAction::Deliver { slice, .. } => {
+                let (to, takes) = (slice.reduce_task.node, question.slice_time(slice.label.len(), reducers));
+                let priority = priority_of(id, question.slice_time(slice.label.len() - 1, 1));
+                self.compute(node, priority, takes, move |cluster| {
+                    cluster.send(node, to, move |cluster| cluster.receive_slice(node, id, slice, takes));
+                });
+            }
+            WorkerAction::Evaluate { reduce_task, commit, .. } => {
+                let takes = question.evaluation_time(commit.cut.chunk_count(), reducers);
+                let bytes = if question == Question::Heavy { commit.cut.chunk_count() << 21 } else { 0 };
+                self.compute(node, priority_of(id, takes), takes, move |cluster| {
+                    cluster.tell_worker(node, id, |worker, _| {
+                        worker.on_state_size(reduce_task, bytes / u64::from(reducers));
+                        worker.on_evaluated(reduce_task, Ok(((), Bytes::new())));
+                    });
+                });
+            }
+            WorkerAction::PartialResult { to, reduce_task, seq, bytes } => self.send(node, to, move |cluster| {
+                cluster.tell_coordinator(id, |it, now| it.on_partial_result(now, reduce_task, seq, bytes));
+            }),
+            WorkerAction::Checkpoint { reduce_task, .. } => self.after(BRIEF, move |cluster| {
+                cluster.tell_worker(node, id, |worker, _| worker.on_checkpointed(reduce_task, false));
+            }),
+            WorkerAction::Fetch { reduce_task, source, .. } => self.after(BRIEF, move |cluster| {
+                cluster.tell_worker(node, id, |worker, now| worker.on_fetched(now, reduce_task, source, None));
+            }),
+            WorkerAction::Retain(()) | WorkerAction::RunStage { .. } | WorkerAction::Pull { .. } => {}
+        }
+    }
+
+    fn receive_slice(&mut self, from: NodeId, id: JobId, slice: Slice, takes: Duration) {
+        let Slice { parcel, reduce_task, .. } = slice;
+        self.compute(reduce_task.node, Priority::QuickOf(id), takes, move |cluster| {
+            cluster.tell_worker(reduce_task.node, id, |worker, _| _ = worker.on_slice(slice, Ok(())));
+            cluster.send(reduce_task.node, from, move |cluster| {
+                cluster.tell_worker(from, id, |it, now| it.on_delivered(now, parcel, reduce_task, Delivery::Held));
+            });
+        });
+    }
+}
+
+fn priority_of(job: JobId, merge_time: Duration) -> Priority {
+    if merge_time <= BRIEF { Priority::QuickOf(job) } else { Priority::Answer(job) }
+}
+
+//OLD from here
+impl JobOnNode {
+    /// What `worker/driver/chunks.rs` tells the run queue.
+    fn demand(&mut self, now: Time) -> super::thread::Demand {
+        use firstlight_protocol::{AwaitedMapping, MapPriority, REFRESH_MAX};
+        let (worker, assignment) = (&self.worker, self.worker.assignment());
+        if self.cuts.0 != assignment.seq {
+            self.cuts = (assignment.seq, self.cuts.2, now);
+        }
+        let is_due = now - self.cuts.2 > millis(3000);
+        let awaited = if is_due { worker.awaited_mapping() } else { AwaitedMapping::Nothing };
+        let idle = if assignment.usable { MapPriority::Usable } else { MapPriority::Imprecise { round: 0 } };
+        super::thread::Demand {
+            priority: worker.map_priority().unwrap_or(idle),
+            has_chunk: self.is_loaded && worker.map_priority().is_some(),
+            refresh: Some(super::thread::Refresh {
+                deadline: self.cuts.1 + REFRESH_MAX,
+                is_pressing: is_due || now > self.cuts.1 + millis(5000),
+                awaits_running_chunks: awaited != AwaitedMapping::Nothing,
+                awaits_next_chunk: awaited == AwaitedMapping::Next,
+                slowdown: 1,
+            }),
+            may_be_short: !worker.has_large_output() && !matches!(self.question, Question::Estimate { .. }),
+            is_unwatched: false,
+            chunks_mapped: worker.chunks_mapped(),
+            chunks_left: worker
+                .chunks_left()
+                .max(assignment.horizon.map_or(0u64, |_| 80).saturating_sub(worker.chunks_mapped())),
+        }
+    }
+}
