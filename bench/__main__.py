@@ -23,6 +23,7 @@ BENCHMARKS = {
     "layouts": Benchmark("layouts", "the wait, the cost of a sample and the honesty gate, on each of five layouts"),
     "analysts": Benchmark("analysts", "80 analysts who think, ask, stop and rush, beside heavy jobs"),
     "lookups": Benchmark("lookups", "exact lookups of one customer, beside a rush and four heavy jobs"),
+    "saturation": Benchmark("saturation", "arrivals at one, two and four times what the cluster can finish"),
     "tpch": Benchmark("tpch", "TPC-H at scale 10, and again with a node killed in each query"),
     "limits": Benchmark("limits", "memory, backpressure, recovery and combining"),
     "outage": Benchmark("outage", "the wait for a usable estimate while a node dies or freezes"),

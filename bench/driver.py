@@ -4,6 +4,7 @@ The script is fixed beforehand and every latency counts from the query's schedul
 no later query and cannot hide the queue behind it (no coordinated omission).
 """
 
+import math
 import multiprocessing
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -32,6 +33,8 @@ class Ask:
     truth: Truth
     habit: Habit = "waits"
     options: dict = field(default_factory=dict)
+    patience_s: float = math.inf
+    """After this long, the analyst cancels the job at its next event."""
 
 
 @dataclass(frozen=True)
@@ -115,6 +118,8 @@ class Conversation:
             try:
                 self._listen(self.apis[0])
             except RefusedError as refusal:
+                if refusal.status == 429 and self.ask.patience_s < math.inf:
+                    break
                 if refusal.status != 503:
                     print(f"Refused with {refusal.status}: {refusal.body}\n  in {self.ask.truth.query.sql}")
                     break
@@ -132,6 +137,9 @@ class Conversation:
                     continue
                 self.recording.waits_s.append(self._waited_s())
                 self.recording.lines.append(line)
+                if self._waited_s() > self.ask.patience_s and self.cancelled_s is None:
+                    self.cancelled_s = self._waited_s()
+                    api.cancel(parse_event(self.recording.lines[0])["job"])
                 if self.is_satisfied or (event := parse_event(line))["type"] != "estimate":
                     continue
                 self.is_satisfied = self.ask.truth.usable(event)

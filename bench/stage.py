@@ -51,6 +51,7 @@ def common_options(description: str) -> argparse.ArgumentParser:
     add("--layout", choices=LAYOUTS, help="how the scans are stored (default: in_order, or as they are in --data)")
     add("--sample", default="default", metavar="default|off|1/N", help="the scans' sample (default: the build's own)")
     add("--nodes", type=int, default=4, help="how many nodes share this machine (default: 4)")
+    add("--memory", help="of each node (default: its share of the machine's)")
     add("--store", choices=STORES, default="embedded", help="where the metadata is kept (default: embedded)")
     add("--runs", type=int, default=3, help="how often each measurement is made (default: 3)")
     return parser
@@ -72,9 +73,10 @@ def set_stage(options: argparse.Namespace) -> Iterator[Stage]:
     SCRATCH.mkdir(exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="bench-", dir=SCRATCH) as scratch:
         tables = prepare_tables(firstlight, Path(scratch), options, options.layout)
+        size = {"nodes": options.nodes} | ({"memory": options.memory} if options.memory else {})
         with (
             Peer(tables) as peer,
-            running_cluster(firstlight, Path(scratch), options.store, nodes=options.nodes) as cluster,
+            running_cluster(firstlight, Path(scratch), options.store, **size) as cluster,
         ):
             cluster.add_table("depots", tables["depots"].path)
             add_with_sample(cluster, "scans", tables["scans"], options.sample, options.seed)
