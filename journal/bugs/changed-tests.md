@@ -123,3 +123,9 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_returning_nodes.py::test_a_node_of_a_lost_cluster_takes_no_records_of_a_recovered_stream`: it demanded an empty table if the woken node gave no reply, but a node that exits may have logged the batch. Such a batch is now repeated under its key, and the table must always have the record once. An acknowledged batch is not repeated. Second reader: the old test was wrong, since a batch with no reply may be stored or not. The new one is stricter: both cases must now end with the record once, a refusal for good still fails it, and it fails on the build before the fix.
 - `tests/api/test_result.py::test_python_takes_no_cut_result_for_a_whole_one`: its proxy has moved to a function that a second test shares. `tests/faults/failing_stat.c` can now fail folders too, if a test asks for it. No case or assertion changed. Second reader, by reading: as strict; the old cut is the first batch, as before.
 - `tests/sql/test_sample_estimates.py::test_intervals_do_not_widen_when_the_tables_own_blocks_begin`: it needs two estimates after the sample, and both cases once had only one. Its filter was meant to be costly, but on idle cores the job took 70 ms. The filter now reads a column of many values, and 24 runs had 9 to 38 further estimates. No assertion changed. Second reader, by reading: the old test was wrong, and the new one is at least as strict. It still depends on timing, with more margin.
+- The fault and streaming tests that sent a bare `SIGSTOP` now call `freeze` (4bf6d3a4). Second reader, by reading: as strict. Each stops the same processes, and a stop now lasts at least its stated time from when it took hold. `slowed` keeps its bare signals, and so its rhythm.
+- `tests/faults/test_{lost_sample_index,moved_cluster,sample_faults}.py` hold their jobs at a pause point (53963168). Second reader, by reading: as strict. Their costly filters, faults and assertions stay, and the job is now sure to be running when the fault strikes. The tests of estimates in `tests/sql` trade a costly filter for `paced`, with no assertion changed. `assert_usable_from_a_sample` has a third of the seeds to find its estimates in, which is stricter.
+- Measured tests have two cores of their own, not four, except `test_faults.py` and the 80 analysts (03e7e4d2). Second reader, by reading: as strict or stricter. The limits are the same, and the tests that measure memory name their nodes' threads, so fewer cores do not lighten them. The runner puts every test in one lane, and retries none.
+- `known_bug` names its exception (cac88036). Second reader, by reading and running: stricter, but five marks named none, and the default accepted any crash. It now accepts only a failed assertion.
+- The fault runs, the fuzzer and the audit gain cases with the cache of columns on (df4adfb2). Second reader, by reading: the old cases keep their memory, seeds and faults, and each new one fails if the cache was not used.
+- Servers' ports moved below 7,000, and a node may be given one (8c884618, c9f461d4). Second reader, by reading: no test is changed. Browsers refuse fourteen of those ports, which could have failed a test of the page at random, so they are now left out.

@@ -170,7 +170,9 @@ def test_a_program_may_add_a_file_that_it_has_flushed_and_not_closed(cluster, tm
 @pytest.mark.parametrize(
     ("name", "data"), [("b.orc", b"ORC"), ("b.parquet", content("parquet", [1])), ("b.csv", b"n\nmany\n")], ids=range(3)
 )
-def test_a_file_that_cannot_be_taken_in_fails_queries_by_name_until_it_is_moved(cluster, tmp_path, name, data, is_large):
+def test_a_file_that_cannot_be_taken_in_fails_queries_by_name_until_it_is_moved(
+    cluster, tmp_path, name, data, is_large
+):
     if is_large:
         add_large(cluster, tmp_path)
     else:

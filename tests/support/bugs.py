@@ -8,7 +8,7 @@ ENTRIES = Path(__file__).resolve().parents[2] / "journal" / "bugs"
 
 
 def known_bug(
-    entry: str, raises: type[BaseException] = BaseException, match: str | None = None
+    entry: str, raises: type[BaseException] = AssertionError, match: str | None = None
 ) -> pytest.MarkDecorator:
     """A strict expected failure, so that the fix must remove it. `entry` names the bug's file in `journal/bugs`.
 
