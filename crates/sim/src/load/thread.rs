@@ -2,14 +2,14 @@
 
 use std::time::Duration;
 
-pub(super) use super::run_queue::{Demand, Priority, Refresh, RunQueue, Tenant, WorkItem};
+pub(super) use super::run_queue::{Class, Demand, Priority, RunQueue, WorkItem};
 use firstlight_model::{JobId, NodeId};
 
 use super::cluster::{Cluster, Event};
 use crate::rng::millis;
 
-/// A merge yields between pages, about this often.
-const MERGE_STEP: Duration = millis(10);
+/// A long work item makes way for a more urgent one after this long.
+const QUANTUM: Duration = millis(10);
 
 pub(super) struct Thread {
     pub(super) queue: RunQueue<Work>,
@@ -24,13 +24,12 @@ pub(super) struct Work {
     priority: Priority,
     /// On the fastest node.
     left: Duration,
-    is_chunk: bool,
     then: Event,
 }
 
 impl Work {
     pub(super) fn chunk(job: JobId, takes: Duration, then: impl FnOnce(&mut Cluster) + 'static) -> Work {
-        Work { priority: Priority::Of(job), left: takes, is_chunk: true, then: Box::new(then) }
+        Work { priority: Priority::Of(job), left: takes, then: Box::new(then) }
     }
 }
 
@@ -58,7 +57,7 @@ impl Cluster {
         takes: Duration,
         then: impl FnOnce(&mut Cluster) + 'static,
     ) {
-        let work = Work { priority, left: takes, is_chunk: false, then: Box::new(then) };
+        let work = Work { priority, left: takes, then: Box::new(then) };
         self.machine(node).thread.queue.push(priority, work);
         self.dispatch(node);
     }
@@ -69,28 +68,29 @@ impl Cluster {
         if thread.is_busy {
             return;
         }
-        let (work, charged) = match thread.queue.next() {
-            None => return,
-            Some(WorkItem::Quick(work)) => (Some(work), None),
-            Some(WorkItem::Job { job, task, share }) => {
-                (task.or_else(|| self.start_chunk(node, job)), Some((job, share)))
+        let Some(item) = thread.queue.next_item() else { return };
+        // Only the tasks of a job that has ended, or has not begun here, are quick.
+        let (mut work, charged) = match item {
+            WorkItem::Quick(work) => (Work { left: Duration::ZERO, ..work }, None),
+            WorkItem::Job { job, class, task } => {
+                let work = task.or_else(|| self.start_chunk(node, job));
+                (work.expect("a job that offers a chunk has one"), Some((job, class)))
             }
         };
-        let mut work = work.expect("a job that offers a chunk has one");
         let machine = self.machine(node);
-        let quantum = if work.is_chunk { millis(250) } else { MERGE_STEP };
-        let is_wanted = work.priority.job().is_some_and(|job| machine.jobs.contains_key(&job));
-        work.left *= u32::from(is_wanted);
-        let step = work.left.min(quantum * 100 / machine.work_percent);
+        let step = work.left.min(QUANTUM * 100 / machine.work_percent);
         let took = (step + std::mem::take(&mut machine.thread.stolen)) * machine.work_percent / 100;
-        (work.left, work.is_chunk, machine.thread.is_busy) = (work.left - step, false, true);
+        work.left -= step;
+        machine.thread.is_busy = true;
         self.after(took, move |cluster| {
-            if let Some((job, share)) = charged {
-                cluster.machine(node).thread.queue.charge(job, share, took);
+            let queue = &mut cluster.machine(node).thread.queue;
+            if let Some((job, class)) = charged {
+                queue.charge(job, class, took);
+                queue.on_item_ended(job);
             }
             match work.left.is_zero() {
                 true => (work.then)(cluster),
-                false => cluster.machine(node).thread.queue.push(work.priority, work),
+                false => queue.push(work.priority, work),
             }
             cluster.machine(node).thread.is_busy = false;
             cluster.dispatch(node);

@@ -37,9 +37,9 @@ impl Cluster {
         let Some(job) = self.jobs.get(&id) else { return };
         let (question, user, reducers) = (job.question, job.user.to_string(), job.spec.reducers);
         let worker = Worker::new(node, job.spec.clone(), assignment);
-        let (cuts, submitted) = ((0, self.now, self.now), job.submitted); //OLD
+        let (cuts, _) = ((0, self.now, self.now), job.submitted); //OLD
         self.machine(node).jobs.insert(id, JobOnNode { worker, question, reducers, is_loaded: false, cuts });
-        self.machine(node).thread.queue.register(id, super::thread::Tenant::User(user.into()), submitted);
+        self.machine(node).thread.queue.register(id, &user);
         self.compute(node, Priority::Answer(id), LOAD_TIME, move |cluster| {
             cluster.machine(node).jobs.entry(id).and_modify(|job| job.is_loaded = true);
             cluster.tell_worker(node, id, |_, _| ());
@@ -140,32 +140,17 @@ fn priority_of(job: JobId, merge_time: Duration) -> Priority {
 
 //OLD from here
 impl JobOnNode {
-    /// What `worker/driver/chunks.rs` tells the run queue.
+    /// With no admission: every job that is past its opening is finishing.
     fn demand(&mut self, now: Time) -> super::thread::Demand {
-        use firstlight_protocol::{AwaitedMapping, MapPriority, REFRESH_MAX};
+        use super::thread::{Class, Demand};
+        use firstlight_protocol::{AwaitedMapping, MapPriority};
         let (worker, assignment) = (&self.worker, self.worker.assignment());
         if self.cuts.0 != assignment.seq {
             self.cuts = (assignment.seq, self.cuts.2, now);
         }
-        let is_due = now - self.cuts.2 > millis(3000);
-        let awaited = if is_due { worker.awaited_mapping() } else { AwaitedMapping::Nothing };
-        let idle = if assignment.usable { MapPriority::Usable } else { MapPriority::Imprecise { round: 0 } };
-        super::thread::Demand {
-            priority: worker.map_priority().unwrap_or(idle),
-            has_chunk: self.is_loaded && worker.map_priority().is_some(),
-            refresh: Some(super::thread::Refresh {
-                deadline: self.cuts.1 + REFRESH_MAX,
-                is_pressing: is_due || now > self.cuts.1 + millis(5000),
-                awaits_running_chunks: awaited != AwaitedMapping::Nothing,
-                awaits_next_chunk: awaited == AwaitedMapping::Next,
-                slowdown: 1,
-            }),
-            may_be_short: !worker.has_large_output() && !matches!(self.question, Question::Estimate { .. }),
-            is_unwatched: false,
-            chunks_mapped: worker.chunks_mapped(),
-            chunks_left: worker
-                .chunks_left()
-                .max(assignment.horizon.map_or(0u64, |_| 80).saturating_sub(worker.chunks_mapped())),
-        }
+        let awaited = if now - self.cuts.2 > millis(3000) { worker.awaited_mapping() } else { AwaitedMapping::Nothing };
+        let class = if !assignment.usable || self.question == Question::Lookup { Class::Opening } else { Class::Finishing };
+        let chunk = worker.map_priority().filter(|_| self.is_loaded).map(|it| if it == MapPriority::Ahead { Class::Spare } else { class });
+        Demand { chunk, awaited, cut: assignment.seq, ..Demand::of_tasks(class) }
     }
 }

@@ -1,0 +1,81 @@
+//! The classes of work, and which of them has the next thread.
+//!
+//! Classes go in order of priority, except that each has a *floor*: a share of a busy node's time, kept as a token
+//! bucket. Invariant: a class is charged the time that its work really took, so long work items buy it nothing.
+
+use std::time::Duration;
+
+/// Refreshes have this floor instead of their own while one of them is overdue. The promise outranks the cap.
+const OVERDUE_FLOOR: f64 = 0.30;
+
+/// A class saves up its floor for at most this long.
+const SAVINGS_MAX: Duration = Duration::from_millis(100);
+
+/// A class that has had more than its floor waits at most this long to pay that back. So a brief rush of new queries
+/// has the node to itself.
+const DEBT_MAX: Duration = Duration::from_secs(2);
+
+/// A kind of work. The order is that of priority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// Planning, jobs that are opening, and the chunks that a recovery waits for.
+    Opening,
+    /// Continuous queries, whether or not they keep up.
+    Continuous,
+    /// The jobs whose turn it is to finish.
+    Finishing,
+    /// What any job's next answer waits for. Such work may also run in its job's own class.
+    Refresh,
+    /// Builds of samples.
+    Upkeep,
+    /// Jobs that nobody watches, and the tasks of those that are queued.
+    Background,
+    /// Chunks that no answer needs yet.
+    Spare,
+}
+
+impl Class {
+    pub(super) const ALL: [Class; 7] = {
+        use Class::*;
+        [Opening, Continuous, Finishing, Refresh, Upkeep, Background, Spare]
+    };
+
+    /// The share of a busy node that the class gets even while earlier classes have work.
+    pub const fn floor(self) -> f64 {
+        match self {
+            Class::Continuous | Class::Finishing => 0.20,
+            Class::Refresh | Class::Upkeep => 0.15,
+            Class::Background => 0.03,
+            Class::Opening | Class::Spare => 0.0,
+        }
+    }
+
+    /// Whether other work should give up its thread for this class.
+    pub fn is_urgent(self) -> bool {
+        self <= Class::Continuous
+    }
+}
+
+/// The seconds that each class is owed. They are negative if it has had more than its floor.
+#[derive(Default)]
+pub(super) struct Floors([f64; Class::ALL.len()]);
+
+impl Floors {
+    pub(super) fn is_owed(&self, class: Class) -> bool {
+        self.0[class as usize] > 0.0
+    }
+
+    /// The first class with work that is owed time, or else the first with work.
+    pub(super) fn choose(&self, has_work: impl Fn(Class) -> bool) -> Option<Class> {
+        Class::ALL.into_iter().filter(|&class| has_work(class)).min_by_key(|&class| !self.is_owed(class))
+    }
+
+    pub(super) fn charge(&mut self, charged: Class, time: Duration, is_refresh_overdue: bool) {
+        for (class, owed_s) in Class::ALL.into_iter().zip(&mut self.0) {
+            let floor = if class == Class::Refresh && is_refresh_overdue { OVERDUE_FLOOR } else { class.floor() };
+            let balance_s = *owed_s + (floor - f64::from(class == charged)) * time.as_secs_f64();
+            let [debt_max_s, savings_max_s] = [DEBT_MAX, SAVINGS_MAX].map(|it| class.floor() * it.as_secs_f64());
+            *owed_s = balance_s.clamp(-debt_max_s, savings_max_s);
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! What a job wants of a node, and where that and the time that it has had place it within the classes.
+//!
+//! Times here are divided by the node's threads, so they say how long the work would take if it were alone.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::classes::Class;
+use firstlight_protocol::AwaitedMapping;
+
+/// Costs are compared by how often they double this. Jobs of about equal cost then go in order of arrival, which every
+/// node sees alike, and not by the noise in each node's measurements.
+const COST_GRAIN: Duration = Duration::from_millis(20);
+
+/// An answer that has had this much of the refreshes' time goes on only in its job's own class.
+const REFRESH_ALLOWANCE: Duration = Duration::from_secs(2);
+
+/// What a job currently wants of a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Demand {
+    /// The class of the job's tasks.
+    pub class: Class,
+    /// The class of the job's next chunk, if that could start at once.
+    pub chunk: Option<Class>,
+    /// What the job's next answer needs of its mapping. It needs all its tasks but those of [`Priority::Of`].
+    ///
+    /// [`Priority::Of`]: super::Priority::Of
+    pub awaited: AwaitedMapping,
+    /// The number of the job's latest cut.
+    pub cut: u64,
+    /// The thread time that the job's opening should still take here.
+    pub forecast: Duration,
+    /// Whether the job waits for its turn to finish.
+    pub is_queued: bool,
+    /// Whether the job's clients have gone.
+    pub is_unwatched: bool,
+}
+
+impl Demand {
+    /// The demand of a job that has only tasks.
+    pub const fn of_tasks(class: Class) -> Demand {
+        let (awaited, forecast) = (AwaitedMapping::Nothing, Duration::ZERO);
+        Demand { class, chunk: None, awaited, cut: 0, forecast, is_queued: false, is_unwatched: false }
+    }
+}
+
+/// A job's place within one class, lowest first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SortKey {
+    pub(super) cost: u32,
+    turn: Duration,
+    arrival: u64,
+}
+
+/// One job on one node. `E` is a step of a task.
+pub(super) struct JobEntry<E> {
+    pub(super) user: usize,
+    pub(super) demand: Demand,
+    pub(super) brief_tasks: VecDeque<E>,
+    pub(super) answer_tasks: VecDeque<E>,
+    pub(super) other_tasks: VecDeque<E>,
+    /// How many of the job's work items have begun and not ended.
+    pub(super) running_items: u32,
+    /// How many of those have given up their threads to wait for a service.
+    pub(super) waiting_items: u32,
+    /// Where the job is listed: in its own class, and among the refreshes.
+    pub(super) places: [Option<(Class, SortKey)>; 2],
+    /// When the job last had a thread, or began to wait for one.
+    pub(super) waiting_since: Duration,
+    threads: u32,
+    arrival: u64,
+    service: Duration,
+    /// The job's virtual time within a class whose jobs take turns, as in start-time fair queueing.
+    turn: (Class, Duration),
+    /// When this node heard of the job's latest cut, and how much of the refreshes' time the job has had since.
+    cut_at: Duration,
+    refresh_service: Duration,
+}
+
+impl<E> JobEntry<E> {
+    pub(super) fn new(user: usize, threads: u32, arrival: u64, now: Duration) -> Self {
+        JobEntry {
+            user,
+            demand: Demand::of_tasks(Class::Opening),
+            brief_tasks: VecDeque::new(),
+            answer_tasks: VecDeque::new(),
+            other_tasks: VecDeque::new(),
+            running_items: 0,
+            waiting_items: 0,
+            places: [None; 2],
+            waiting_since: now,
+            threads,
+            arrival,
+            service: Duration::ZERO,
+            turn: (Class::Opening, Duration::ZERO),
+            cut_at: now,
+            refresh_service: Duration::ZERO,
+        }
+    }
+
+    pub(super) fn set_demand(&mut self, demand: Demand, now: Duration) {
+        if demand.cut != self.demand.cut {
+            self.cut_at = now;
+            self.refresh_service = Duration::ZERO;
+        }
+        self.demand = demand;
+    }
+
+    pub(super) fn charge(&mut self, class: Class, time: Duration) {
+        self.service += time;
+        if class == Class::Refresh {
+            self.refresh_service += time;
+        } else if class == self.turn.0 {
+            self.turn.1 += time;
+        }
+    }
+
+    /// The time that the job has had, and that its opening should still take.
+    pub(super) fn cost(&self) -> Duration {
+        self.service + self.demand.forecast / self.threads
+    }
+
+    /// The job's virtual time, if that is kept in `class`.
+    pub(super) fn turn_in(&self, class: Class) -> Option<Duration> {
+        (self.turn.0 == class).then_some(self.turn.1)
+    }
+
+    /// Where the job should now be listed. `turns` has each class's virtual time.
+    pub(super) fn find_places(&mut self, turns: &[Duration]) -> [Option<(Class, SortKey)>; 2] {
+        let Demand { class, chunk, awaited, .. } = self.demand;
+        let (may_start, arrival) = (self.may_start_long_items(), self.arrival);
+        let has_answer_tasks = !self.brief_tasks.is_empty() || may_start && !self.answer_tasks.is_empty();
+        let has_other_tasks = may_start && !self.other_tasks.is_empty();
+        let chunk = chunk.filter(|_| may_start);
+
+        let own_class = (has_answer_tasks || has_other_tasks).then_some(class).into_iter().chain(chunk).min();
+        let own = own_class.map(|class| {
+            if class == Class::Opening {
+                return (class, SortKey { cost: doublings(self.cost()), turn: Duration::ZERO, arrival });
+            }
+            // Idleness earns no credit.
+            let turn = self.turn_in(class).unwrap_or_default().max(turns[class as usize]);
+            self.turn = (class, turn);
+            (class, SortKey { cost: 0, turn, arrival })
+        });
+        let is_awaited = has_answer_tasks
+            || has_other_tasks && awaited != AwaitedMapping::Nothing
+            || chunk.is_some() && awaited == AwaitedMapping::Next;
+        let refresh = SortKey { cost: doublings(self.refresh_service), turn: self.cut_at, arrival };
+        [own, (is_awaited && self.refresh_service < REFRESH_ALLOWANCE).then_some((Class::Refresh, refresh))]
+    }
+
+    /// The task to run on a thread of `class`, or `None` for a chunk. Tasks go first, since they turn what has been
+    /// mapped into an answer.
+    pub(super) fn take_task(&mut self, class: Class) -> Option<E> {
+        let is_any_wanted = class != Class::Refresh || self.demand.awaited != AwaitedMapping::Nothing;
+        let for_answer = self.brief_tasks.pop_front().or_else(|| self.answer_tasks.pop_front());
+        for_answer.or_else(|| self.other_tasks.pop_front_if(|_| is_any_wanted))
+    }
+
+    /// Whether a task of the job could start.
+    pub(super) fn has_task(&self) -> bool {
+        let has_long_task = !self.answer_tasks.is_empty() || !self.other_tasks.is_empty();
+        !self.brief_tasks.is_empty() || has_long_task && self.may_start_long_items()
+    }
+
+    /// This bounds the threads and the memory that one job can take during an outage.
+    fn may_start_long_items(&self) -> bool {
+        self.waiting_items < self.threads
+    }
+}
+
+pub(super) fn doublings(cost: Duration) -> u32 {
+    (1 + cost.as_micros() / COST_GRAIN.as_micros()).ilog2()
+}

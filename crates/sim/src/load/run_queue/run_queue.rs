@@ -1,0 +1,268 @@
+//! All the work that waits for one node's compute threads.
+//!
+//! [`Class`] decides between kinds of work. Among jobs that are opening, and among refreshes, the cheapest goes first.
+//! In the other classes jobs take equal turns. The queue's only clock is the time that it has been charged, so it stands
+//! still on an idle node.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use firstlight_model::JobId;
+
+use super::classes::{Class, Floors};
+use super::entry::{Demand, JobEntry, SortKey, doublings};
+
+/// A refresh is overdue once it has waited this long for a thread.
+const REFRESH_WAIT_MAX: Duration = Duration::from_millis(500);
+
+/// A user whose openings have taken half of the node, and this much more, goes behind the other users.
+const USER_BURST: Duration = Duration::from_secs(1);
+
+/// Only a job that costs less than this may run beside a work item that cannot be interrupted.
+const RELIEF_COST_MAX: Duration = Duration::from_millis(250);
+
+/// The time constant of [`RunQueue::queued_refresh_share`].
+const RECENT: Duration = Duration::from_secs(10);
+
+/// Which queue a task joins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// For a task of no job, that takes no longer than a chunk. It goes ahead of every job.
+    Quick,
+    /// For as brief a task that this job's next answer waits for. If it does take longer, it goes on as an `Answer`.
+    QuickOf(JobId),
+    /// For a task that this job's next answer waits for, and that may take seconds. It must yield now and then.
+    Answer(JobId),
+    /// For any other long task of this job, such as a checkpoint or the rest of a preempted chunk.
+    Of(JobId),
+}
+
+impl Priority {
+    /// The job whose task it is, if any.
+    pub fn job(self) -> Option<JobId> {
+        match self {
+            Priority::QuickOf(job) | Priority::Answer(job) | Priority::Of(job) => Some(job),
+            Priority::Quick => None,
+        }
+    }
+}
+
+/// One thing for a thread to run. `E` is a step of a task.
+#[derive(Debug)]
+pub enum WorkItem<E> {
+    /// A step of a task of no job.
+    Quick(E),
+    /// Work that must be [charged](RunQueue::charge), and [ended](RunQueue::on_item_ended).
+    Job {
+        /// The job to charge.
+        job: JobId,
+        /// The class to charge.
+        class: Class,
+        /// A step of one of the job's tasks, or `None` for its next chunk.
+        task: Option<E>,
+    },
+}
+
+/// One node's scheduling policy.
+pub struct RunQueue<E> {
+    threads: u32,
+    quick: VecDeque<E>,
+    jobs: BTreeMap<JobId, JobEntry<E>>,
+    arrivals: u64,
+    /// The jobs that have work in each class, with their users.
+    waiting: [BTreeSet<(SortKey, JobId, usize)>; Class::ALL.len()],
+    /// The virtual time of the job that each class served last.
+    turns: [Duration; Class::ALL.len()],
+    floors: Floors,
+    users: BTreeMap<String, usize>,
+    /// When each user's half of the node will have paid for their openings, as in a leaky bucket.
+    paid_at: Vec<Duration>,
+    now: Duration,
+    queued_refresh_share: f64,
+}
+
+impl<E> RunQueue<E> {
+    /// An empty queue for a node with this many compute threads.
+    pub fn new(threads: u32) -> Self {
+        RunQueue {
+            threads,
+            quick: VecDeque::new(),
+            jobs: BTreeMap::new(),
+            arrivals: 0,
+            waiting: Default::default(),
+            turns: Default::default(),
+            floors: Floors::default(),
+            users: BTreeMap::new(),
+            paid_at: Vec::new(),
+            now: Duration::ZERO,
+            queued_refresh_share: 0.0,
+        }
+    }
+
+    /// Adds a job of `user`'s. Until its demand is set, it is opening and has no chunk.
+    pub fn register(&mut self, job: JobId, user: &str) {
+        let user = *self.users.entry(user.to_owned()).or_insert(self.paid_at.len());
+        self.paid_at.resize(self.users.len(), Duration::ZERO);
+        self.arrivals += 1;
+        self.jobs.entry(job).or_insert_with(|| JobEntry::new(user, self.threads, self.arrivals, self.now));
+    }
+
+    /// Removes a job. Its queued tasks still run, if only to find that they have been cancelled.
+    pub fn unregister(&mut self, job: JobId) {
+        let Some(entry) = self.jobs.remove(&job) else { return };
+        for (class, key) in entry.places.into_iter().flatten() {
+            self.waiting[class as usize].remove(&(key, job, entry.user));
+        }
+        self.quick.extend([entry.brief_tasks, entry.answer_tasks, entry.other_tasks].into_iter().flatten());
+    }
+
+    /// Whether `job` has been added, and not removed.
+    pub fn is_registered(&self, job: JobId) -> bool {
+        self.jobs.contains_key(&job)
+    }
+
+    /// Replaces what `job` wants.
+    pub fn set_demand(&mut self, job: JobId, demand: Demand) {
+        self.update(job, |entry, now| entry.set_demand(demand, now));
+    }
+
+    /// Queues a step of a task. A task of a job that is not registered joins the quick ones.
+    pub fn push(&mut self, priority: Priority, task: E) {
+        let Some(job) = priority.job().filter(|&job| self.is_registered(job)) else {
+            return self.quick.push_back(task);
+        };
+        self.update(job, |entry, _| match priority {
+            Priority::QuickOf(_) => entry.brief_tasks.push_back(task),
+            Priority::Answer(_) => entry.answer_tasks.push_back(task),
+            Priority::Of(_) | Priority::Quick => entry.other_tasks.push_back(task),
+        });
+    }
+
+    /// Counts a work item of `job` that has begun to wait for a service, or has ceased to.
+    pub fn set_waiting(&mut self, job: JobId, is_waiting: bool) {
+        let change = if is_waiting { 1 } else { -1 };
+        self.update(job, |entry, _| entry.waiting_items = entry.waiting_items.saturating_add_signed(change));
+    }
+
+    /// The work for a thread that is free.
+    pub fn next_item(&mut self) -> Option<WorkItem<E>> {
+        self.next_quick().or_else(|| self.next_of(self.next_class()?))
+    }
+
+    /// The next task that belongs to no job.
+    pub fn next_quick(&mut self) -> Option<WorkItem<E>> {
+        self.quick.pop_front().map(WorkItem::Quick)
+    }
+
+    /// The work that a long item should run before it goes on: urgent work whose turn it is, or a refresh's brief task.
+    pub fn next_urgent(&mut self) -> Option<WorkItem<E>> {
+        if !self.quick.is_empty() || self.next_class()?.is_urgent() {
+            return self.next_item();
+        }
+        let mut refreshes = self.jobs_in(Class::Refresh).take_while(|_| self.floors.is_owed(Class::Refresh));
+        let (job, _) = refreshes.find(|(_, entry)| !entry.brief_tasks.is_empty())?;
+        drop(refreshes);
+        self.dispatch(job, Class::Refresh)
+    }
+
+    /// The first task in order of priority, skipping all chunks.
+    pub fn next_task(&mut self) -> Option<WorkItem<E>> {
+        self.next_quick().or_else(|| {
+            let with_task = |class| Some((self.jobs_in(class).find(|(_, entry)| entry.has_task())?.0, class));
+            let (job, class) = Class::ALL.into_iter().filter(|&it| it != Class::Refresh).find_map(with_task)?;
+            self.dispatch(job, class)
+        })
+    }
+
+    /// The work of a cheap job that is opening and has no thread, or a quick task.
+    pub fn next_for_relief(&mut self) -> Option<WorkItem<E>> {
+        self.next_quick().or_else(|| {
+            let is_fit = |entry: &JobEntry<E>| entry.running_items == 0 && entry.cost() < RELIEF_COST_MAX;
+            let (job, _) = self.jobs_in(Class::Opening).find(|(_, entry)| is_fit(entry))?;
+            self.dispatch(job, Class::Opening)
+        })
+    }
+
+    /// Whether a work item of `job`, which is running in `class`, keeps a cheaper job's opening waiting.
+    pub fn is_outranked(&self, job: JobId, class: Class) -> bool {
+        let own_cost = self.jobs.get(&job).filter(|_| class == Class::Opening).map(|it| doublings(it.cost()));
+        let first = self.waiting[Class::Opening as usize].iter().find(|&&(_, other, _)| other != job);
+        first.is_some_and(|(key, ..)| own_cost.is_none_or(|own_cost| key.cost < own_cost))
+    }
+
+    /// Records time that one of a job's work items has taken. A long item should be charged as it goes.
+    pub fn charge(&mut self, job: JobId, class: Class, took: Duration) {
+        let time = took / self.threads;
+        self.now += time;
+        let is_overdue = self.jobs_in(Class::Refresh).any(|(_, it)| self.now - it.waiting_since > REFRESH_WAIT_MAX);
+        self.floors.charge(class, time, is_overdue);
+        let charged = self.update(job, |entry, _| {
+            entry.charge(class, time);
+            (entry.user, entry.demand.is_queued)
+        });
+        let Some((user, is_queued)) = charged else { return };
+        if class == Class::Opening {
+            self.paid_at[user] = (self.paid_at[user].max(self.now - time) + 2 * time).min(self.now + 4 * USER_BURST);
+        }
+        let (sample, weight) = (f64::from(is_queued && class == Class::Refresh), time.div_duration_f64(RECENT));
+        self.queued_refresh_share += (sample - self.queued_refresh_share) * weight.min(1.0);
+    }
+
+    /// One of a job's work items has ended.
+    pub fn on_item_ended(&mut self, job: JobId) {
+        self.jobs.entry(job).and_modify(|entry| entry.running_items = entry.running_items.saturating_sub(1));
+    }
+
+    /// The share of the node's recent work that went to refreshing queued jobs.
+    pub fn queued_refresh_share(&self) -> f64 {
+        self.queued_refresh_share
+    }
+
+    /// How many of the registered jobs nobody is watching.
+    pub fn unwatched_jobs(&self) -> usize {
+        self.jobs.values().filter(|entry| entry.demand.is_unwatched).count()
+    }
+
+    fn jobs_in(&self, class: Class) -> impl Iterator<Item = (JobId, &JobEntry<E>)> {
+        self.waiting[class as usize].iter().map(|&(_, job, _)| (job, &self.jobs[&job]))
+    }
+
+    fn next_class(&self) -> Option<Class> {
+        self.floors.choose(|class| !self.waiting[class as usize].is_empty())
+    }
+
+    fn next_of(&mut self, class: Class) -> Option<WorkItem<E>> {
+        let waiting = &self.waiting[class as usize];
+        let is_within_share = |user: usize| class != Class::Opening || self.paid_at[user] <= self.now + 2 * USER_BURST;
+        let &(_, job, _) = waiting.iter().find(|&&(.., user)| is_within_share(user)).or(waiting.first())?;
+        self.dispatch(job, class)
+    }
+
+    fn dispatch(&mut self, job: JobId, class: Class) -> Option<WorkItem<E>> {
+        if let Some(turn) = self.jobs.get(&job)?.turn_in(class) {
+            self.turns[class as usize] = turn;
+        }
+        self.update(job, |entry, now| {
+            entry.running_items += 1;
+            entry.waiting_since = now;
+            WorkItem::Job { job, class, task: entry.take_task(class) }
+        })
+    }
+
+    /// Changes a job's entry, and moves the job to the places that it then has. `None` if it is not registered.
+    fn update<T>(&mut self, job: JobId, change: impl FnOnce(&mut JobEntry<E>, Duration) -> T) -> Option<T> {
+        let entry = self.jobs.get_mut(&job)?;
+        let outcome = change(entry, self.now);
+        let places = entry.find_places(&self.turns);
+        if let [_, None] = entry.places {
+            entry.waiting_since = self.now;
+        }
+        for (old, new) in std::mem::replace(&mut entry.places, places).into_iter().zip(places) {
+            if old != new {
+                old.inspect(|&(class, key)| _ = self.waiting[class as usize].remove(&(key, job, entry.user)));
+                new.inspect(|&(class, key)| _ = self.waiting[class as usize].insert((key, job, entry.user)));
+            }
+        }
+        Some(outcome)
+    }
+}
