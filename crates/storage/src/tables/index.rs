@@ -13,9 +13,9 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
-use firstlight_model::Failure;
 use firstlight_model::api::{CsvQuoting, TableDefinition};
 use firstlight_model::stored::{self, RecordReader};
+use firstlight_model::{Failure, Numbering};
 use serde::{Deserialize, Serialize};
 
 use super::dialect::{CsvSyntax, Dialect, Dialects};
@@ -58,7 +58,7 @@ pub struct Layout {
 
 impl Layout {
     /// Whether the index may hold statistics of users' Parquet files that today's rules would drop.
-    fn has_unchecked_statistics(&self) -> bool {
+    pub fn has_unchecked_statistics(&self) -> bool {
         let has_users_files = !self.folder.is_managed() && !self.files.is_empty();
         self.format == Format::Parquet && has_users_files && self.refresh_info.statistics_rules < STATISTICS_RULES
     }
@@ -107,8 +107,9 @@ impl From<PreviousLayout> for Layout {
 pub struct RefreshInfo {
     /// For Parquet, an id for each file's schema. Files with the same id have the same columns.
     pub schema_ids: Vec<u32>,
-    /// See [`Table::first_number`](super::Table::first_number).
-    pub first_number: i64,
+    /// See [`Table::numbering`](super::Table::numbering).
+    #[serde(deserialize_with = "stored::changed::<5, i64, _, _>")]
+    pub numbering: Numbering,
     /// The sorted positions of the files that were already gone when this version was made.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub lost_files: Vec<u32>,
@@ -132,7 +133,7 @@ pub struct Block {
     /// The file's position in [`Layout::files`].
     pub file: u32,
     pub start: u64,
-    /// The length of the range, in rows or bytes.
+    /// The length of the range, in rows or bytes. Rows that a transaction log has deleted do not count.
     pub weight: u64,
 }
 
