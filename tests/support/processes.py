@@ -16,7 +16,9 @@ from pathlib import Path
 TIMEOUT_S = 120
 
 # Below the range from which `cluster up` draws, and the kernel's ephemeral one. Ray draws from all above those.
-SERVER_PORTS = range(2_400, 7_000)
+# A node may be given one too, so those that browsers refuse are left out.
+REFUSED_BY_BROWSERS = {3659, 4045, 4190, 5060, 5061, 6000, 6566, *range(6665, 6670), 6679, 6697}
+SERVER_PORTS = [port for port in range(2_400, 7_000) if port not in REFUSED_BY_BROWSERS]
 # A process keeps only its latest ports, so that there are enough for a hundred workers.
 RESERVED_PORTS = 40
 

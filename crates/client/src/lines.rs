@@ -98,7 +98,7 @@ impl Line {
 
     /// A `status` event made by the client itself, rather than by a node.
     pub(crate) fn status(state: &str, message: String) -> Option<Line> {
-        Line::parse(serde_json::to_vec(&Event::<()>::Status { state: state.into(), message }).ok()?).ok()
+        Line::parse(serde_json::to_vec(&Event::<()>::Status { state: state.into(), message, place: None }).ok()?).ok()
     }
 }
 

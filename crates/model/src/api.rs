@@ -68,10 +68,13 @@ pub enum Event<Rows> {
     Provisional(Provisional<Rows>),
     /// A change of status that is not an answer.
     Status {
-        /// `recovering`, or `running` once that is over; or `waiting`, while an exact answer waits for a store.
+        /// `recovering` or `queued`, and `running` once that is over; or `waiting`, while an answer is late.
         state: String,
         /// For people to read.
         message: String,
+        /// A queued job's place in line to finish, where 1 is next.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        place: Option<u32>,
     },
     /// The job failed. It ends the stream.
     Error {
@@ -126,7 +129,7 @@ impl<Rows> Event<Rows> {
                 let windows = windows.collect::<Result<_, E>>()?;
                 Event::Provisional(Provisional { job, published, offsets, records, watermark, windows })
             }
-            Event::Status { state, message } => Event::Status { state, message },
+            Event::Status { state, message, place } => Event::Status { state, message, place },
             Event::Error { message, code, resubmit } => Event::Error { message, code, resubmit },
         })
     }

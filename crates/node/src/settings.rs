@@ -225,9 +225,9 @@ impl Settings {
         Limits { memory_bytes, disk_bytes: self.disk.as_u64(), threads: threads as usize }
     }
 
-    /// Whether an extra thread may merge shuffle data while every compute thread maps a chunk. A small node has no
+    /// Whether extra threads may work while every compute thread is in a long work item. A small node has no
     /// memory to spare for that.
-    pub(crate) fn has_room_for_a_shuffle_thread(&self) -> bool {
+    pub(crate) fn has_room_for_extra_threads(&self) -> bool {
         self.memory >= ByteSize::mib(512)
     }
 

@@ -12,7 +12,7 @@ use firstlight_model::api::Stats;
 use firstlight_model::{Cut, Label, NodeId, Partition};
 use serde::{Deserialize, Serialize};
 
-use crate::{JobSpec, VerdictLog, WindowClose, WindowProgress};
+use crate::{JobSpec, Phase, VerdictLog, WindowClose, WindowProgress};
 
 /// A reducer that has lasted for this many cuts has shown that its partition is not too large for it.
 const LASTING_CUTS: u64 = 8;
@@ -37,10 +37,13 @@ pub struct JobState {
     pub map_tasks: Vec<MapTask>,
     /// The id of the next map task.
     pub next_map_task: MapTaskId,
-    /// Whether the latest estimate is good enough that the job needs no priority over others.
+    /// Whether the latest estimate can be acted on.
     pub usable: bool,
     /// Whether the job's clients have gone, so that it gives way to all others.
     pub is_unwatched: bool,
+    /// Whether the job is opening, queued or finishing.
+    #[serde(deserialize_with = "firstlight_model::stored::since::<5, _, _>")]
+    pub phase: Phase,
     /// During the job's ramp-up, the next answer is to rest on the chunks of a lower rank.
     pub horizon: Option<u32>,
     /// Whether the maps of the table's own blocks have been given out yet.
@@ -80,6 +83,7 @@ impl JobState {
             next_map_task: 0,
             usable: spec.blocking || start.is_some(),
             is_unwatched: false,
+            phase: Phase::default(),
             horizon: None,
             is_table_placed: false,
             task_failures: 0,

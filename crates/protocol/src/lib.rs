@@ -3,7 +3,8 @@
 //! Events and the time go in; actions come out. The node carries the actions out with sockets and disks, and the
 //! simulator with seeded faults. A job has one [`Coordinator`], and a [`Worker`] on each node.
 //! Each partition of a stream has a [`Sequencer`]. Each node has a [`Detector`], whose verdicts all its jobs share;
-//! [`Succession`] finds a job a new coordinator, and [`Failover`] leads a client's stream to it.
+//! [`Succession`] finds a job a new coordinator, and [`Failover`] leads a client's stream to it. Each node's
+//! [`Waitlist`] and [`RunQueue`] decide which jobs go first.
 //!
 //! ```text
 //!                 JobState ── stored first ──► Assignment
@@ -49,6 +50,7 @@ mod follower;
 mod health;
 mod job_state;
 mod message;
+mod scheduling;
 mod sequencer;
 mod spec;
 mod stage_output;
@@ -67,6 +69,10 @@ pub use job_state::{
     ChunkTotals, Commit, Costs, Digest, Ending, JobState, MapPurpose, MapTask, MapTaskId, ParcelId, ReduceTask,
 };
 pub use message::{Assignment, MapTaskReport, Offer, RebuildReport, Report, Slice, Stall, Task, TaskFailure};
+pub use scheduling::{
+    Class, ClusterView, Demand, Need, Phase, Priority, RunQueue, Ticket, Waitlist, WaitlistAction, WaitlistMessage,
+    WorkItem,
+};
 pub use sequencer::{NextStep, Probe, Sequencer};
 pub use spec::{JobSpec, REFRESH_MAX, Time};
 pub use stage_output::{Pull, StageOutputId, StageProgress, StageReport, StageRun, StageSlice};

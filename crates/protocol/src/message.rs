@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::spec::SENDERS_MAX;
 use crate::{
-    ChunkTotals, Commit, Costs, Digest, Health, JobState, MapTask, MapTaskId, ParcelId, ReduceTask, StageReport,
+    ChunkTotals, Commit, Costs, Digest, Health, JobState, MapTask, MapTaskId, ParcelId, Phase, ReduceTask, StageReport,
 };
 
 /// One node's view of a stored job state.
@@ -41,8 +41,10 @@ pub struct Assignment {
     pub horizon: Option<u32>,
     /// The chunks that a continuous job no longer needs.
     pub base: Option<Cut>,
-    /// Whether the job is continuous and has caught up with its stream, so that its chunks are few and cannot wait.
-    pub is_live: bool,
+    /// The job state's phase.
+    pub phase: Phase,
+    /// How many nodes take part in the job.
+    pub width: u32,
     /// Whether the job is over, so that all its state can go.
     pub ended: bool,
 }
@@ -50,6 +52,7 @@ pub struct Assignment {
 impl Assignment {
     pub(crate) fn new(job_state: &JobState, node: NodeId, shuffle_holders: &[NodeId], health: &Health) -> Assignment {
         let is_reduce_task = job_state.reduce_tasks.iter().any(|reduce_task| reduce_task.node == node);
+        let width = shuffle_holders.len() as u32;
         let shuffle_holders = if is_reduce_task { shuffle_holders } else { &[] };
         Assignment {
             revision: job_state.revision,
@@ -66,10 +69,8 @@ impl Assignment {
             has_many_senders: job_state.map_tasks.len() > SENDERS_MAX,
             horizon: job_state.horizon,
             base: job_state.commit.window_close.as_ref().map(|window_close| window_close.base.cut.clone()),
-            is_live: job_state
-                .window_progress
-                .as_ref()
-                .is_some_and(|window_progress| !window_progress.target_frontier.is_behind),
+            phase: job_state.phase,
+            width,
             ended: job_state.ending.is_some(),
         }
     }
@@ -96,6 +97,8 @@ pub struct Report {
     pub task_failures: Vec<TaskFailure>,
     /// How many chunks the worker has mapped in all.
     pub chunks_mapped: u64,
+    /// The processor time that they took, divided by the node's threads.
+    pub chunk_time: Duration,
     /// Whether it has mapped all its chunks below the horizon. Its pace then says nothing of its speed.
     pub is_at_horizon: bool,
     /// Whether its mapping waits for room, which a commit would free.

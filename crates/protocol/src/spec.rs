@@ -42,6 +42,10 @@ pub struct JobSpec {
     pub stops_early: bool,
     /// Whether the job runs a user's code, which may give other output when a chunk is mapped again.
     pub is_program: bool,
+    /// Whether the cluster runs the job for itself, to build a sample.
+    pub is_upkeep: bool,
+    /// Whether the job's estimates can have intervals. Otherwise its first useful answer is the exact one.
+    pub has_intervals: bool,
     /// The stream and its windows, if the job is continuous.
     pub continuous: Option<Continuous>,
 }
@@ -66,6 +70,11 @@ impl JobSpec {
         }
         let rest = label.minus(&first.iter().map(|chunk| chunk.id).collect());
         (first, rest)
+    }
+
+    /// Whether the job must wait for its turn to finish. The others have floors of their own.
+    pub(crate) fn needs_admission(&self) -> bool {
+        self.continuous.is_none() && !self.is_upkeep
     }
 
     /// Whether the job's first chunks are a sample's.
@@ -100,6 +109,8 @@ impl From<&Plan> for JobSpec {
             blocking: plan.options.blocking,
             stops_early: plan.options.until_error.is_some(),
             is_program: matches!(plan.work, Work::Program(_)),
+            is_upkeep: plan.work.is_upkeep(),
+            has_intervals: !plan.options.blocking && (plan.scan.has_sample() || plan.observed_ranks > 0),
             continuous: plan.continuous.clone(),
         }
     }

@@ -5,6 +5,7 @@
 
 use axum::Json;
 use axum::http::StatusCode;
+use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
 use firstlight_model::Failure;
 use firstlight_model::api::Refusal;
@@ -13,15 +14,20 @@ use serde::de::DeserializeOwned;
 
 use crate::auth::Forbidden;
 
+/// A submit that is refused for overload should come back after about one round of the queued jobs' refreshes.
+const OVERLOAD_RETRY_S: u32 = 5;
+
 /// A refusal. Over HTTP, its body is the JSON of [`Refusal`].
 pub(crate) struct Refused {
     pub(crate) status: StatusCode,
     pub(crate) message: String,
+    /// The `Retry-After` of a 429.
+    retry_after_s: u32,
 }
 
 impl Refused {
     pub(crate) fn new(status: StatusCode, message: impl Into<String>) -> Refused {
-        Refused { status, message: message.into() }
+        Refused { status, message: message.into(), retry_after_s: 1 }
     }
 }
 
@@ -42,6 +48,13 @@ impl From<SubmitError> for Refused {
             SubmitError::KeyReused => {
                 Refused::new(StatusCode::CONFLICT, "that Idempotency-Key was used for another request; send a new key")
             }
+            SubmitError::Overloaded => {
+                let message = format!(
+                    "the cluster has as many queued jobs as it can keep refreshed; try again in {OVERLOAD_RETRY_S} s, or \
+                     cancel some of yours"
+                );
+                Refused { retry_after_s: OVERLOAD_RETRY_S, ..Refused::new(StatusCode::TOO_MANY_REQUESTS, message) }
+            }
             SubmitError::Failed(failure) => failure.into(),
         }
     }
@@ -55,7 +68,8 @@ impl From<Forbidden> for Refused {
 
 impl IntoResponse for Refused {
     fn into_response(self) -> Response {
-        (self.status, Json(Refusal { message: self.message })).into_response()
+        let retry_after = (self.status == StatusCode::TOO_MANY_REQUESTS).then_some([(RETRY_AFTER, self.retry_after_s)]);
+        (self.status, retry_after, Json(Refusal { message: self.message })).into_response()
     }
 }
 

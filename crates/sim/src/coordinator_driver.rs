@@ -27,6 +27,8 @@ pub(crate) struct CoordinatorDriver {
     /// The version of the last job state that it read or wrote.
     version: Version,
     poll_at: Time,
+    /// The place that the coordinator was last given. The job is the only one, so no waitlist is needed.
+    place: Option<u32>,
     /// The answer that was made last.
     answer: Option<Rc<Answer>>,
     pub(crate) shown: Option<Rc<Answer>>,
@@ -97,6 +99,7 @@ impl World {
             coordinator,
             version,
             poll_at: Time::MAX,
+            place: None,
             answer: None,
             shown: None,
             followers: BTreeMap::new(),
@@ -135,7 +138,16 @@ impl World {
         let (actions, sleep) = (coordinator.poll(now), coordinator.next_wake(now) - now);
         self.outcome.polls.add(began.elapsed());
         self.poll_after(id, self.true_span(id, sleep));
+        self.give_place(id);
         actions.into_iter().for_each(|action| self.perform_for_coordinator(id, action));
+    }
+
+    fn give_place(&mut self, id: NodeId) {
+        let (place, driver) = (u32::from(self.scenario.queued.contains(&self.now)), self.coordinator_driver(id));
+        let wanted = driver.coordinator.need().and(Some(place));
+        if std::mem::replace(&mut driver.place, wanted) != wanted {
+            self.tell_coordinator(id, |coordinator, _| coordinator.on_place(place));
+        }
     }
 
     fn perform_for_coordinator(&mut self, id: NodeId, action: CoordinatorAction) {
@@ -154,8 +166,10 @@ impl World {
                     world.on_assignment(to, assignment, with_plan);
                 });
             }
-            CoordinatorAction::Collect { to, map_task } => {
-                self.send(id, to, move |world| _ = world.tell_worker(to, |worker, _| worker.on_collect(map_task)));
+            CoordinatorAction::Collect { to, map_task, must_map } => {
+                self.send(id, to, move |world| {
+                    _ = world.tell_worker(to, |worker, _| worker.on_collect(map_task, must_map))
+                });
             }
             CoordinatorAction::Finish { commit, partial_results } => self.finish(id, commit, partial_results),
             CoordinatorAction::EmitWindows { commit, partial_results, first_seq } => {
@@ -168,7 +182,7 @@ impl World {
             CoordinatorAction::FindFrontier { from, .. } => self.find_frontier(id, from),
             CoordinatorAction::Show => self.show(id),
             CoordinatorAction::Record(verdict) => trace!(self, "{id} records {verdict:?}"),
-            CoordinatorAction::Recovering(false) => {}
+            CoordinatorAction::Recovering(false) | CoordinatorAction::Queued(_) => {}
             CoordinatorAction::Recovering(true) => {
                 self.mark(Mark::Recovering);
                 self.reach(|moment| moment == Moment::Recovery);

@@ -3,6 +3,7 @@
 //! Each seed turns on only some kinds of trouble. With all of them always on, the job would seldom get far enough for
 //! the late ones to matter.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use firstlight_model::{BlockId, Partition, Placement, SampleLevel, Scan, StageGraph};
@@ -62,6 +63,8 @@ pub struct Scenario {
     pub usable_percent: u32,
     /// The coverage at which its estimate is all that was asked for.
     pub sufficient_percent: Option<u32>,
+    /// While other jobs have all the turns to finish.
+    pub queued: Range<Time>,
     /// When its clients begin to cancel it.
     pub cancel_at: Option<Time>,
     /// The usual time to map a chunk.
@@ -159,6 +162,7 @@ impl Scenario {
             partition_bytes: 0,
             usable_percent: 5,
             sufficient_percent: None,
+            queued: Range::default(),
             cancel_at: None,
             map_time: millis(100),
             reduce_time: millis(20),
@@ -215,6 +219,7 @@ impl Scenario {
             partition_bytes: if seed.is_multiple_of(7) { 100 << 20 } else { 0 },
             usable_percent: rng.pick(&[0, 10, 50, 100]),
             sufficient_percent: (!blocking && rng.percent(4)).then(|| rng.within(1..=99)),
+            queued: Range::default(),
             cancel_at: rng.percent(6).then(|| rng.up_to(2 * length)),
             map_time,
             reduce_time: millis(rng.pick(&[1, 10, 50, 200])),

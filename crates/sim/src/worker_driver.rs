@@ -46,14 +46,14 @@ type Found = (Label, Digest, Vec<ChunkId>);
 
 impl World {
     pub(crate) fn on_assignment(&mut self, id: NodeId, assignment: Assignment, has_plan: bool) {
-        let (now, spec) = (self.now, self.spec.clone());
+        let (now, spec, threads) = (self.now, self.spec.clone(), self.scenario.threads);
         let process = self.process(id);
         if assignment.ended {
             self.end_work(id);
         } else if process.worker_driver.is_some() {
             self.tell_worker(id, |worker, _| worker.on_assignment(assignment));
         } else if has_plan && now >= process.tombstone_until {
-            let worker = Worker::new(id, spec, assignment);
+            let worker = Worker::new(id, threads, spec, assignment);
             process.worker_driver = Some(WorkerDriver {
                 worker,
                 busy_threads: 0,
@@ -91,7 +91,7 @@ impl World {
         let is_queued = jobs > 1 && self.rng.within(1..=jobs) > 1;
         let own_threads = self.process(id).worker_driver.as_ref().map_or(0, |driver| driver.busy_threads);
         let busy_threads = own_threads + if is_queued { threads } else { 0 };
-        if self.tell_worker(id, |worker, now| worker.on_tick(now, health, busy_threads, threads)).is_some() {
+        if self.tell_worker(id, |worker, now| worker.on_tick(now, health, busy_threads)).is_some() {
             self.on(id, TICK, move |world| world.tick(id));
         }
     }
@@ -118,7 +118,10 @@ impl World {
             self.mark(Mark::PausedForRoom);
             return None;
         }
-        if *busy_threads == self.scenario.threads {
+        // The jobs that keep this one queued leave it no spare time.
+        let is_crowded_out =
+            self.scenario.queued.contains(&self.now) && worker.map_priority() == Some(MapPriority::Ahead);
+        if *busy_threads == self.scenario.threads || is_crowded_out {
             return None;
         }
         let chunk_work = worker.next_chunk(|_| self.heap.run_set(None, Vec::new()))?;
@@ -147,7 +150,12 @@ impl World {
                     digest: data::digest(chunk.id, variant),
                 };
                 let repeats = Some(if world.scenario.has_unique_keys { 0.0 } else { 1.0 });
-                ChunkOutcome { totals, bytes: if world.scenario.has_large_output { 4 << 20 } else { 4 << 10 }, repeats }
+                ChunkOutcome {
+                    totals,
+                    took: world.scenario.map_time,
+                    bytes: if world.scenario.has_large_output { 4 << 20 } else { 4 << 10 },
+                    repeats,
+                }
             });
             world.tell_worker(id, |worker, _| worker.on_mapped(parcel, output));
         });

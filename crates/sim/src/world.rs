@@ -86,8 +86,18 @@ impl World {
         let log = scenario.stream.map(|stream| Log::new(stream, seed, &scan.end()));
         let (stops_early, continuous) = (scenario.sufficient_percent.is_some(), log.as_ref().map(Log::plan));
         let is_program = scenario.is_program;
-        let spec =
-            Arc::new(JobSpec { scan, reducers, stage_graph, every, blocking, stops_early, is_program, continuous });
+        let spec = Arc::new(JobSpec {
+            scan,
+            reducers,
+            stage_graph,
+            every,
+            blocking,
+            stops_early,
+            is_program,
+            is_upkeep: false,
+            has_intervals: !blocking,
+            continuous,
+        });
         let mut rng = Rng::new(!seed);
         World {
             now: Time::ZERO,

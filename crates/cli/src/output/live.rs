@@ -180,7 +180,7 @@ impl View for Live {
                 return self.finish(&answer);
             }
             Kind::Status => {
-                if let Event::<()>::Status { state, message } = serde_json::from_str(line.json())? {
+                if let Event::<()>::Status { state, message, .. } = serde_json::from_str(line.json())? {
                     self.status_note = (state != "running")
                         .then(|| super::escaped(format!("{state}: {}", message.replace('\n', " "))));
                 }

@@ -127,7 +127,7 @@ impl View for WindowsView {
                 self.status_note = None;
             }
             Kind::Status => {
-                if let Event::<()>::Status { state, message } = serde_json::from_str(line.json())? {
+                if let Event::<()>::Status { state, message, .. } = serde_json::from_str(line.json())? {
                     self.status_note = (state != "running")
                         .then(|| super::escaped(format!("{state}: {}", message.replace('\n', " "))));
                 }

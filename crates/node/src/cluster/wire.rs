@@ -9,7 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use firstlight_model::stream::StreamId;
 use firstlight_model::{Failure, JobId, Label, NodeId, Partition, Plan};
-use firstlight_protocol::{Assignment, HealthMessage, MapTaskId, Pull, ReduceTask, Report, Slice, Vitals};
+use firstlight_protocol::{
+    Assignment, HealthMessage, MapTaskId, Pull, ReduceTask, Report, Slice, Vitals, WaitlistMessage,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -18,8 +20,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) enum Message {
     /// A coordinator's tasks for one worker. The plan comes along until the worker is known to have it.
     Assignment(JobId, Box<Assignment>, Option<Arc<Plan>>),
-    /// A coordinator asks a map task to send what it has mapped so far.
-    Collect(JobId, MapTaskId),
+    /// A coordinator asks a map task to send what it has mapped so far, or if it `must_map`, at least one chunk.
+    Collect { job: JobId, map_task: MapTaskId, must_map: bool },
     /// A worker tells its coordinator what it has done and holds.
     Report(JobId, Box<Report>, Vitals),
     /// Tells a job's coordinator or worker that it is cancelled. That is also stored, so this only saves time.
@@ -30,6 +32,8 @@ pub(crate) enum Message {
     HandOver(JobId),
     /// One node's failure detector speaks to another's.
     Health(Vitals, HealthMessage),
+    /// One node's waitlist speaks to another's.
+    Waitlist(WaitlistMessage),
 }
 
 /// The header of a call, which says what is streamed in each direction.

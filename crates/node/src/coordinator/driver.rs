@@ -22,6 +22,7 @@ use super::latency::LatencyTimers;
 use super::registry::{Claim, CoordinatorInput};
 use super::runner::{CoordinatorRunner, ExternalRows, FileCheck, FinishedCut, StoredJobState};
 use super::stop_timer::StopTimer;
+use super::waitlist::TicketHolder;
 use super::window_driver::{WindowCutOutcome, WindowDriver};
 use crate::cluster::health::Watch;
 use crate::cluster::records::{Halt, Stored};
@@ -48,6 +49,8 @@ const LATE_NOTICE_MARGIN: Duration = Duration::from_secs(1);
 /// One coordinator, with the data that its state machine does not hold: answers, store versions and running actions.
 struct CoordinatorDriver {
     runner: Arc<CoordinatorRunner>,
+    /// This is dropped before the claim, so that it cannot withdraw the ticket of a successor on this node.
+    ticket: TicketHolder,
     claim: Claim,
     job: Arc<Job>,
     coordinator: Coordinator,
@@ -149,6 +152,7 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
     let pending_actions = FuturesUnordered::from_iter([file_check.clone().map(ActionOutcome::FilesChecked).boxed()]);
     let mut driver = CoordinatorDriver {
         runner: runner.clone(),
+        ticket: TicketHolder::new(runner.waitlist.clone(), job.clone()),
         claim,
         window_driver: WindowDriver::new(&runner, &job),
         provisional: (0, None),
@@ -183,6 +187,7 @@ async fn drive(runner: Arc<CoordinatorRunner>, claim: Claim, job: Arc<Job>, orig
         let began = runner.clock.now();
         let actions = driver.coordinator.poll(began);
         let pause = if actions.is_empty() { (runner.clock.now() - began) * PAUSE_PER_POLL } else { Duration::ZERO };
+        driver.ticket.set_need(driver.coordinator.need());
         if actions.iter().any(|action| matches!(action, CoordinatorAction::Assign { .. })) {
             driver.watch.set_nodes(driver.coordinator.watched());
         }
@@ -294,6 +299,7 @@ impl CoordinatorDriver {
                 self.coordinator.on_partial_result(self.runner.clock.now(), reduce_task, seq, bytes)
             }
             CoordinatorInput::Polled => self.coordinator.on_polled(self.runner.clock.now()),
+            CoordinatorInput::Place(place) => self.coordinator.on_place(place),
             CoordinatorInput::Cancel => self.cancel(),
             CoordinatorInput::Fail(why) => self.coordinator.fail(why),
         }
@@ -357,8 +363,8 @@ impl CoordinatorDriver {
                 let plan = with_plan.then(|| job.plan.clone());
                 runner.exchange.send(to, encode(&Message::Assignment(job.id, Box::new(assignment), plan)));
             }
-            CoordinatorAction::Collect { to, map_task } => {
-                runner.exchange.send(to, encode(&Message::Collect(job.id, map_task)))
+            CoordinatorAction::Collect { to, map_task, must_map } => {
+                runner.exchange.send(to, encode(&Message::Collect { job: job.id, map_task, must_map }))
             }
             CoordinatorAction::Store(mut job_state) => {
                 // Only the write that ends the job saves an answer.
@@ -423,6 +429,7 @@ impl CoordinatorDriver {
                     self.expect_answer_within(REFRESH_MAX);
                 }
             }
+            CoordinatorAction::Queued(place) => self.claim.publish(JobUpdate::Status(events::queue_event(place))),
             CoordinatorAction::Recovering(recovering) => {
                 runner.metrics.recoveries.inc_by(recovering.into());
                 self.late_notice_at.take_if(|_| recovering);

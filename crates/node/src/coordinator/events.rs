@@ -106,20 +106,34 @@ pub(super) fn last_event(job: &Job, job_state: &JobState, answer: Option<ArrowAn
     })
 }
 
+fn status(state: &str, message: &str) -> EncodedEvent {
+    EncodedEvent::new(Event::Status { state: state.to_owned(), message: message.to_owned(), place: None })
+}
+
+/// The status event for a job's place in the queue. At 0, its turn has come.
+pub(super) fn queue_event(place: u32) -> EncodedEvent {
+    if place == 0 {
+        return status("running", "the job's turn to finish has come");
+    }
+    let message =
+        format!("the cluster is busy, so this job is number {place} in line to finish; it still reads a little");
+    EncodedEvent::new(Event::Status { state: "queued".to_owned(), message, place: Some(place) })
+}
+
 /// The status event for the start or the end of a recovery.
 pub(crate) fn recovery_event(recovering: bool) -> EncodedEvent {
     let (state, message) = match recovering {
         true => ("recovering", "a node failed or fell behind; the last answer stands while its work is redone"),
         false => ("running", "recovered"),
     };
-    EncodedEvent::new(Event::Status { state: state.to_owned(), message: message.to_owned() })
+    status(state, message)
 }
 
 /// The status event for an exact answer that is held back until its tables' files have been checked.
 pub(super) fn unchecked_event() -> EncodedEvent {
     let message =
         "the exact answer is ready, and waits for the store to confirm that the tables' files have not changed";
-    EncodedEvent::new(Event::Status { state: "waiting".to_owned(), message: message.to_owned() })
+    status("waiting", message)
 }
 
 /// The warning on an estimate that ends its job before the tables' files have been checked.
@@ -138,7 +152,7 @@ const ROWS_LOST: &str =
 pub(super) fn late_event() -> EncodedEvent {
     let message = "the next answer is late: it takes long to compute, waits for a store, or cannot be made from the rows \
         so far. The job goes on";
-    EncodedEvent::new(Event::Status { state: "waiting".to_owned(), message: message.to_owned() })
+    status("waiting", message)
 }
 
 /// The empty answer that ends a continuous job, or one that is stopped with no estimate at hand. If clients may have seen

@@ -24,6 +24,7 @@ mod registry;
 mod runner;
 mod stop_timer;
 mod takeover;
+mod waitlist;
 mod window_driver;
 
 pub(crate) use self::events::{recovery_event, started_event};
@@ -33,3 +34,4 @@ pub(crate) use self::registry::{
 };
 pub(crate) use self::runner::CoordinatorRunner;
 pub(crate) use self::takeover::Takeover;
+pub(crate) use self::waitlist::WaitlistDriver;

@@ -32,6 +32,8 @@ pub(crate) enum CoordinatorInput {
     PartialResult(ReduceTask, u64, Bytes),
     /// A client has asked for the job's progress or its result.
     Polled,
+    /// The job's place among those that want to finish.
+    Place(u32),
     Cancel,
     Fail(String),
 }

@@ -20,6 +20,7 @@ use futures::future::{BoxFuture, OptionFuture, Shared};
 use tokio::time::{sleep, timeout};
 
 use super::events::{self, ArrowAnswer};
+use super::waitlist::WaitlistDriver;
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::{ClusterClock, MonotonicClock};
 use crate::cluster::health::HealthMonitor;
@@ -44,6 +45,7 @@ const CANCEL_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// Starts coordinators on this node, and holds the services that carry out their actions.
 pub(crate) struct CoordinatorRunner {
+    pub(crate) waitlist: Arc<WaitlistDriver>,
     pub(crate) membership: Membership,
     pub(crate) health: Arc<HealthMonitor>,
     pub(crate) records: Arc<JobRecords>,

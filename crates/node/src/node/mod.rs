@@ -169,8 +169,8 @@ impl Node {
         let record_quota = RecordQuota::new(settings.kept_records.as_u64(), settings.retention);
         let records = Arc::new(JobRecords::open(meta, store.clone(), membership.id(), record_quota).await?);
         let pool = Pool::start(limits.threads, budget.clone()).context("cannot start the compute threads")?;
-        if settings.has_room_for_a_shuffle_thread() {
-            pool.start_shuffle_thread().context("cannot start the compute threads")?;
+        if settings.has_room_for_extra_threads() {
+            pool.start_extra_threads().context("cannot start the compute threads")?;
         }
 
         // Nothing can fail from here on, so no background task outlives a start that failed.

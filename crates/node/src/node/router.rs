@@ -14,7 +14,7 @@ use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::wire::{ACKNOWLEDGEMENT, Message, PeerRequest, decode, encode};
 use crate::cluster::{clock, store_watch};
-use crate::coordinator::{self, CoordinatorInput, CoordinatorRegistry, Takeover};
+use crate::coordinator::{self, CoordinatorInput, CoordinatorRegistry, Takeover, WaitlistDriver};
 use crate::operations::follow;
 use crate::operations::monitor::Monitor;
 use crate::streams::key_conflicts;
@@ -25,6 +25,7 @@ pub(super) struct Router {
     pub(super) workers: Arc<Workers>,
     pub(super) coordinators: Arc<CoordinatorRegistry>,
     pub(super) takeover: Arc<Takeover>,
+    pub(super) waitlist: Arc<WaitlistDriver>,
     pub(super) monitor: Arc<Monitor>,
     pub(super) streams: Arc<Streams>,
     pub(super) health: Arc<HealthMonitor>,
@@ -83,9 +84,10 @@ impl Router {
         match message {
             Message::Health(vitals, message) => self.health.on_message(from, vitals, message),
             Message::Assignment(job, assignment, plan) => self.workers.on_assignment(job, *assignment, plan),
-            Message::Collect(job, map_task) => {
+            Message::Waitlist(message) => self.waitlist.on_message(from, message),
+            Message::Collect { job, map_task, must_map } => {
                 if let Some(driver) = self.workers.get(job) {
-                    driver.step(|worker, _| worker.on_collect(map_task));
+                    driver.step(|worker, _| worker.on_collect(map_task, must_map));
                 }
             }
             Message::Report(job, report, _) => {

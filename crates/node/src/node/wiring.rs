@@ -25,7 +25,7 @@ use crate::cluster::quarantine::AlarmRecorder;
 use crate::cluster::records::{AnswerQuota, JobRecords};
 use crate::cluster::rollback::RollbackDetector;
 use crate::cluster::store_watch::StoreWatch;
-use crate::coordinator::{self, CoordinatorRegistry, CoordinatorRunner, Takeover};
+use crate::coordinator::{self, CoordinatorRegistry, CoordinatorRunner, Takeover, WaitlistDriver};
 use crate::jobs::job::Jobs;
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::output::Outputs;
@@ -123,6 +123,7 @@ impl Wiring {
             workers: workers.clone(),
             coordinators: self.coordinators.clone(),
             takeover: takeover.clone(),
+            waitlist: runner.waitlist.clone(),
             monitor: monitor.clone(),
             streams: self.streams.clone(),
             health: self.health.clone(),
@@ -130,6 +131,7 @@ impl Wiring {
             lifecycle: self.lifecycle.clone(),
         };
         self.lifecycle.spawn_vital("the router", router.run(incoming));
+        self.lifecycle.spawn_vital("the waitlist's timer", runner.waitlist.clone().run());
         self.lifecycle.spawn_vital("the workers' timer", workers.clone().tick());
         self.lifecycle.spawn_vital("the watch for orphaned jobs", takeover.take_over_orphans());
 
@@ -176,7 +178,16 @@ impl Wiring {
     }
 
     fn coordinator_runner(&self) -> Arc<CoordinatorRunner> {
+        let waitlist = Arc::new(WaitlistDriver {
+            waitlist: Default::default(),
+            coordinators: self.coordinators.clone(),
+            membership: self.membership.clone(),
+            health: self.health.clone(),
+            exchange: self.exchange.clone(),
+            clock: self.clock,
+        });
         Arc::new(CoordinatorRunner {
+            waitlist,
             answer_quota: self.answer_quota.clone(),
             inline_result_bytes: self.inline_result_bytes,
             rollback_detector: self.rollback_detector.clone(),
@@ -247,7 +258,8 @@ impl Wiring {
             cluster_clock: self.cluster_clock.clone(),
             freezes,
             metrics: self.metrics.clone(),
-            parsers: Semaphore::new(threads),
+            parsers: Arc::new(Semaphore::new(threads)),
+            pool: self.pool.clone(),
             notified: Default::default(),
         });
         StreamsApi {
@@ -281,7 +293,7 @@ impl Wiring {
             pool: self.pool.clone(),
             hosting: self.loader.hosting.clone(),
             outputs: self.outputs.clone(),
-            shares: Default::default(),
+            turns: Default::default(),
             // One of the submits is the one that is being planned.
             is_busy: Box::new(move || submits.count() > 1 || coordinators.count() + workers.count() > 0),
         });

@@ -16,7 +16,7 @@ pub(crate) mod follow;
 pub(crate) mod garbage;
 pub(crate) mod monitor;
 pub(crate) mod planning;
-pub(crate) mod planning_shares;
+pub(crate) mod planning_turns;
 pub(crate) mod samples;
 pub(crate) mod submit;
 

@@ -17,7 +17,7 @@ use firstlight_storage::objects;
 use futures::future::OptionFuture;
 use tokio::time::sleep;
 
-use super::planning_shares::PlanningShares;
+use super::planning_turns::PlanningTurns;
 use super::retry_briefly;
 use crate::cluster::catalog::{Catalog, LatestTables, Succession};
 use crate::cluster::membership::Membership;
@@ -54,7 +54,7 @@ pub(crate) struct Planner {
     pub(crate) records: Arc<JobRecords>,
     pub(crate) membership: Membership,
     pub(crate) pool: Pool,
-    pub(crate) shares: PlanningShares,
+    pub(crate) turns: PlanningTurns,
     pub(crate) hosting: Arc<Hosting>,
     pub(crate) outputs: Outputs,
     /// Whether this node has other work than the submit that is being planned. It decides the seed.
@@ -198,9 +198,10 @@ impl Planner {
         let statement = Statement::new(&request.user, &request.sql);
         let account = statement.account(&self.pool, None);
         // Even parsing runs on the pool, and under quarantine: a hostile statement can be slow, or overflow the stack.
-        let turn = self.shares.turn(&self.pool, &request.user, false).await;
+        let turn = self.turns.turn(&self.pool, &request.user, false).await;
+        let priority = turn.priority();
         let parse = || turn.run(|| Ok((sql::sources(&request.sql)?, request)));
-        let parsing = self.pool.run_task(Priority::Quick, account.clone(), parse);
+        let parsing = self.pool.run_task(priority, account.clone(), parse);
         let ((names, window_call), request) = statement.unless_quarantined(&self.records, parsing).await?;
 
         let look_up = || async {
@@ -222,11 +223,12 @@ impl Planner {
         let plan = async |skip_planning_sample| {
             let request = Request { skip_planning_sample, ..request.clone() };
             let latest = latest.clone();
-            let turn = self.shares.turn(&self.pool, &request.user, may_wait).await;
+            let turn = self.turns.turn(&self.pool, &request.user, may_wait).await;
+            let priority = turn.priority();
             let task = move || {
                 turn.run(|| budget::within(PLANNING_TIME_MAX, || planner(&request, &latest)))?.ok_or_else(too_large)?
             };
-            let planning = self.pool.run_reading(Priority::Quick, account.clone(), may_wait, task);
+            let planning = self.pool.run_reading(priority, account.clone(), may_wait, task);
             statement.unless_quarantined(&self.records, planning).await
         };
         // A hedged request: if the planning sample is slow to come, a second attempt that skips it races the first.

@@ -50,6 +50,8 @@ pub(crate) struct Accepted {
 pub enum SubmitError {
     /// The idempotency key names a job that a different request started.
     KeyReused,
+    /// This node can keep no more queued jobs refreshed, and the user has at least their share of them.
+    Overloaded,
     /// The job could not be planned or stored.
     Failed(Failure),
 }
@@ -121,6 +123,12 @@ impl Submitter {
         let _counted = self.under_way.enter();
         let id = key.map_or_else(|| JobId(rand::random()), |key| job_id_for(user, key));
         let request = request_digest(user, &submission);
+        let (stops_early, share) = (submission.options.until_error.is_some(), self.planner.pool.queued_refresh_share());
+        let is_refused = self.runner.waitlist.waitlist.lock().refuses(user, stops_early, share);
+        // A repeat is owed the job that its first attempt started.
+        if is_refused && (key.is_none() || self.records.plan_without_text(id).await?.is_none()) {
+            return Err(SubmitError::Overloaded);
+        }
         let planning = async {
             // Boxed, or the future nests deeper than the compiler allows in a user's Rust program that embeds a node.
             let planned = abandoned.run_until_cancelled(Box::pin(self.planner.plan(id, user, submission)));

@@ -2,7 +2,6 @@
 //! lock, and charges the time to the item's job.
 
 use std::any::Any;
-use std::cell::Cell;
 use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -10,40 +9,31 @@ use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use async_task::{Runnable, Task};
-use chrono::DateTime;
-use firstlight_compute::budget::{self, Budget};
+use firstlight_compute::budget::Budget;
 use firstlight_model::{Failure, JobId, Plan, vital};
-use firstlight_protocol::MapPriority;
+use firstlight_protocol::{Class, Demand, Priority, RunQueue};
 use futures::FutureExt;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::runtime::Handle;
 
-use super::run_queue::{Demand, Priority, RunQueue, Share, Tenant, WorkItem};
-use super::thread_role::{self, DEADLINE, INTERRUPTED, THREAD_ROLE, ThreadRole, is_preempted};
+use super::thread_role::{THREAD_ROLE, ThreadRole, is_preempted};
 use super::usage::{BusyTime, RunnableTime};
+use super::work_item::run_item;
 
-/// Long tasks that belong to no registered job, such as planning, are scheduled in the background as this job.
+/// Long tasks that belong to no registered job, such as a query of the catalog, finish as this job.
 pub(super) const UNREGISTERED: JobId = JobId(u64::MAX);
 
-/// At first they are in the foreground, as this one, since a new query's first estimate may be waiting for them.
+/// At first they are opening, as this one, since a client may be waiting for them.
 pub(super) const UNREGISTERED_AT_FIRST: JobId = JobId(u64::MAX - 1);
 
 /// The stack that a node's threads need, since planning recurses as deeply as the query nests.
 pub const STACK_BYTES: usize = 16 << 20;
 
-thread_local! {
-    /// The job whose background work this thread is running, if any. That should yield to anything more urgent.
-    static IN_BACKGROUND: Cell<Option<JobId>> = const { Cell::new(None) };
-
-    /// The total time that this thread's background work has yielded to other work, for which it is not charged.
-    static YIELDED_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
-}
-
 /// A job's supply of chunks on this node. The pool asks for one only while the job's [`Demand`] says that it has one.
 pub(crate) trait ChunkSource: Send + Sync {
     /// Runs the next chunk on the calling thread, unless another thread has taken the last. If the thread was given
-    /// `by_deadline`, it runs only what the job's next answer waits for.
-    fn run_chunk(self: Arc<Self>, by_deadline: bool);
+    /// `for_refresh`, it runs only what the job's next answer waits for.
+    fn run_chunk(self: Arc<Self>, for_refresh: bool);
 }
 
 /// A handle on a fixed number of compute threads, and their run queue.
@@ -57,8 +47,8 @@ pub(super) struct PoolShared {
     pub(super) state: Mutex<PoolState>,
     /// Wakes idle compute threads.
     pub(super) work_arrived: Condvar,
-    /// Wakes the shuffle thread.
-    pub(super) task_arrived: Condvar,
+    /// Wakes the extra threads.
+    pub(super) extra_work_arrived: Condvar,
     runnable_time: RunnableTime,
 }
 
@@ -70,17 +60,17 @@ pub(super) struct PoolState {
     busy_time: BusyTime,
     /// When a compute thread last looked for a work item. A long gap means that all of them are in long items.
     pub(super) last_dispatch: Instant,
-    pub(super) wants_shuffle_thread: bool,
+    pub(super) wants_extra_threads: bool,
     pub(super) stopped: bool,
 }
 
 impl Pool {
     pub(crate) fn start(threads: usize, budget: Budget) -> std::io::Result<Pool> {
         let mut queue = RunQueue::new(threads as u32);
-        // A rerun's priority is a fixed place in the foreground, behind new queries only.
-        for (job, priority) in [(UNREGISTERED, MapPriority::Usable), (UNREGISTERED_AT_FIRST, MapPriority::Rerun)] {
-            queue.register(job, Tenant::User("".into()), DateTime::UNIX_EPOCH);
-            queue.set_demand(job, Demand { priority, ..Demand::NOTHING_YET });
+        for (job, class) in [(UNREGISTERED, Class::Finishing), (UNREGISTERED_AT_FIRST, Class::Opening)] {
+            queue.register(job, "");
+            // With no width, what earlier tasks have cost does not count against the next.
+            queue.set_demand(job, Demand { width: 0, ..Demand::of_tasks(class) });
         }
         let state = PoolState {
             queue,
@@ -88,7 +78,7 @@ impl Pool {
             idle_threads: 0,
             busy_time: BusyTime::new(),
             last_dispatch: Instant::now(),
-            wants_shuffle_thread: false,
+            wants_extra_threads: false,
             stopped: false,
         };
         let pool = Pool(Arc::new(PoolShared {
@@ -97,7 +87,7 @@ impl Pool {
             runtime: Handle::current(),
             state: Mutex::new(state),
             work_arrived: Condvar::new(),
-            task_arrived: Condvar::new(),
+            extra_work_arrived: Condvar::new(),
             runnable_time: RunnableTime::default(),
         }));
         (0..threads).try_for_each(|_| pool.start_thread())?;
@@ -165,13 +155,13 @@ impl Pool {
         let shared = self.0.clone();
         // This is called whenever the task is woken, and queues its next step.
         let schedule = move |step| {
-            let wants_shuffle_thread = {
+            let wants_extra_threads = {
                 let mut state = shared.state.lock();
                 state.queue.push(priority, step);
-                state.wants_shuffle_thread
+                state.wants_extra_threads
             };
-            if !shared.work_arrived.notify_one() && wants_shuffle_thread {
-                shared.task_arrived.notify_one();
+            if !shared.work_arrived.notify_one() && wants_extra_threads {
+                shared.extra_work_arrived.notify_all();
             }
         };
         let (first_step, outcome) = async_task::spawn(task, schedule);
@@ -182,48 +172,48 @@ impl Pool {
     /// Adds a job to the run queue. It is given no thread for chunks until [`Pool::set_demand`] says that it has one.
     pub(crate) fn register(&self, job: JobId, plan: &Plan, chunk_source: Arc<dyn ChunkSource>) {
         let mut state = self.0.state.lock();
-        let owner = if plan.work.is_upkeep() { Tenant::Upkeep } else { Tenant::User(plan.user.as_str().into()) };
-        state.queue.register(job, owner, plan.submitted);
+        state.queue.register(job, &plan.user);
         state.chunk_sources.insert(job, chunk_source);
+    }
+
+    /// Adds one of `user`'s planning tasks to the run queue, as a job with no chunks. Returns its id there.
+    pub(crate) fn register_planning(&self, user: &str) -> JobId {
+        let id = JobId(rand::random());
+        self.0.state.lock().queue.register(id, user);
+        id
+    }
+
+    /// Charges a planning task for time on a thread of its own.
+    pub(crate) fn charge_planning(&self, id: JobId, took: Duration) {
+        self.0.state.lock().queue.charge(id, Class::Opening, took);
+    }
+
+    /// See [`RunQueue::is_over_share`].
+    pub(crate) fn is_over_share(&self, user: &str) -> bool {
+        self.0.state.lock().queue.is_over_share(user)
+    }
+
+    /// See [`RunQueue::queued_refresh_share`].
+    pub(crate) fn queued_refresh_share(&self) -> f64 {
+        self.0.state.lock().queue.queued_refresh_share()
     }
 
     pub(crate) fn unregister(&self, job: JobId) {
         let mut state = self.0.state.lock();
         state.queue.unregister(job);
         state.chunk_sources.remove(&job);
+        // Tasks that were held back have become quick ones.
+        self.0.work_arrived.notify_one();
     }
 
     pub(crate) fn set_demand(&self, job: JobId, demand: Demand) {
-        self.0.state.lock().queue.set_demand(job, demand);
-        if demand.has_chunk {
-            self.0.work_arrived.notify_all();
-        }
-    }
-
-    /// A yield point for long computations that cannot be split into steps. If the caller is background work, its
-    /// thread first runs whatever is more urgent, so a large merge never keeps a new query waiting.
-    ///
-    /// A preempted thread runs only quick tasks. Other jobs' work would be charged to its permit, which would block one
-    /// of the pool's threads, and with it the background, for as long as that work kept coming. It makes
-    /// way for them with a [check](budget::check), which gives the permit back, and which alone can fail.
-    pub(crate) fn yield_to_foreground(&self) -> Result<(), Failure> {
-        let Some(job) = IN_BACKGROUND.get() else { return Ok(()) };
-        let (began, deadline) = (Instant::now(), DEADLINE.get());
-        INTERRUPTED.set(Some(job));
         let mut state = self.0.state.lock();
-        while let Some(item) = if is_preempted() { state.queue.next_quick() } else { state.queue.next_urgent() } {
-            // The other work's memory must not be charged to the account that this thread is running under.
-            budget::suspended(|| run_item(item, &mut state));
-        }
+        state.queue.set_demand(job, demand);
+        let wants_relief = state.wants_extra_threads && demand.chunk == Some(Class::Opening);
         drop(state);
-        let yielded = began.elapsed();
-        YIELDED_TIME.set(YIELDED_TIME.get() + yielded);
-        INTERRUPTED.set(None);
-        IN_BACKGROUND.set(Some(job));
-        // The caller goes on with the rest of its own quantum. With a new one after each yield, it would never be
-        // preempted, and no other background job would run until it ended.
-        DEADLINE.set(if is_preempted() { deadline.min(DEADLINE.get()) } else { deadline.map(|it| it + yielded) });
-        if is_preempted() { budget::check() } else { Ok(()) }
+        if demand.chunk.is_some() && self.0.work_arrived.notify_all() == 0 && wants_relief {
+            self.0.extra_work_arrived.notify_all();
+        }
     }
 
     /// The loop of a compute thread.
@@ -233,7 +223,7 @@ impl Pool {
         // A thread that was preempted has been replaced, so it exits once its item has ended.
         while !state.stopped && !is_preempted() {
             state.last_dispatch = Instant::now();
-            match state.queue.next() {
+            match state.queue.next_item() {
                 Some(item) => run_item(item, &mut state),
                 None => {
                     self.count_busy_time(&mut state);
@@ -247,31 +237,6 @@ impl Pool {
         // Dropping the old role may take the lock.
         drop(state);
         THREAD_ROLE.set(ThreadRole::External);
-    }
-}
-
-/// Runs one work item with the pool's lock released, and charges its time to its job.
-pub(super) fn run_item(item: WorkItem<Runnable>, state: &mut MutexGuard<'_, PoolState>) {
-    let began = Instant::now();
-    IN_BACKGROUND.set(match item {
-        WorkItem::Job { job, share: Share::Background(_), .. } => Some(job),
-        _ => None,
-    });
-    thread_role::begin_quantum(began);
-    match item {
-        WorkItem::Quick(step) => _ = MutexGuard::unlocked(state, || step.run()),
-        WorkItem::Job { job, task, share } => {
-            let chunk_source = state.chunk_sources.get(&job).cloned();
-            let yielded_before = YIELDED_TIME.get();
-            MutexGuard::unlocked(state, || match task {
-                Some(step) => _ = step.run(),
-                None => chunk_source.expect("only a registered job has chunks").run_chunk(share.is_by_deadline()),
-            });
-            // A preempted item's time is charged by the threads that were blocked for it.
-            if !is_preempted() {
-                state.queue.charge(job, share, began.elapsed().saturating_sub(YIELDED_TIME.get() - yielded_before));
-            }
-        }
     }
 }
 
@@ -301,6 +266,8 @@ pub(crate) fn failure_of_panic(panic: &(dyn Any + Send)) -> Failure {
 #[cfg(test)]
 mod tests {
     use std::thread::{current, sleep};
+
+    use firstlight_compute::budget;
 
     use super::*;
 
@@ -363,8 +330,8 @@ mod tests {
         let [answering, stalled] = [JobId(1), JobId(2)];
         for job in [answering, stalled] {
             let mut state = pool.0.state.lock();
-            state.queue.register(job, Tenant::Upkeep, DateTime::UNIX_EPOCH);
-            state.queue.set_demand(job, Demand { priority: MapPriority::Usable, ..Demand::NOTHING_YET });
+            state.queue.register(job, "ann");
+            state.queue.set_demand(job, Demand::of_tasks(Class::Finishing));
             state.chunk_sources.insert(job, Arc::new(NoChunks));
         }
         // The run queue now gives this job no permits, as it would in a long rush of new queries.

@@ -19,17 +19,17 @@ use std::time::{Duration, Instant};
 use async_task::Task;
 use firstlight_compute::budget::{self, Account, Pause};
 use firstlight_model::{Failure, JobId};
+use firstlight_protocol::Priority;
 use tokio_util::sync::CancellationToken;
 
 use super::pool::{Pool, STACK_BYTES, UNREGISTERED, UNREGISTERED_AT_FIRST, failure_of_panic};
-use super::run_queue::Priority;
-use super::thread_role::{DEADLINE, INTERRUPTED, PREEMPTIONS, THREAD_ROLE, ThreadRole, is_preempted};
+use super::thread_role::{
+    DEADLINE, INTERRUPTED, PREEMPTIONS, QUANTUM, THREAD_ROLE, ThreadRole, is_pooled, is_preempted,
+};
+use super::work_item::charge_so_far;
 
-/// How long a preempted task runs on each permit.
-const QUANTUM: Duration = Duration::from_millis(20);
-
-/// A task of no registered job stays in the foreground for this many permits, which is enough for a planning sample.
-const FOREGROUND_PERMITS: u32 = 100;
+/// A task of no registered job counts as an opening for this many permits.
+const OPENING_PERMITS: u32 = 200;
 
 /// The pool has stalled once none of its threads has started a work item for this long.
 const STALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -56,9 +56,10 @@ impl Pool {
     pub(crate) fn pause(&self, priority: Priority, unwanted: CancellationToken) -> Pause {
         let pool = self.clone();
         Arc::new(move || {
+            let now = Instant::now();
             if budget::is_waiting() {
                 pool.release_thread(priority);
-            } else if DEADLINE.get().is_some_and(|deadline| Instant::now() >= deadline) {
+            } else if DEADLINE.get().is_some_and(|deadline| now >= deadline) || pool.holds_up_an_opening(now) {
                 pool.preempt(priority);
             }
             if unwanted.is_cancelled() { Err(Failure::Transient("the query was cancelled".to_owned())) } else { Ok(()) }
@@ -121,7 +122,7 @@ impl Pool {
             self.0.state.lock().queue.set_waiting(job, true);
             WaitingItem(self.clone(), job)
         });
-        if !is_preempted() && self.start_thread().is_err() {
+        if !is_preempted() && self.start_replacement().is_err() {
             return;
         }
         THREAD_ROLE.set(ThreadRole::Waiting { _counted: Box::new(counted) });
@@ -131,10 +132,10 @@ impl Pool {
     /// Queues the calling thread behind whatever is more important, and returns once it may compute again.
     fn preempt(&self, priority: Priority) {
         DEADLINE.set(Some(Instant::now() + QUANTUM));
-        let is_pooled = THREAD_ROLE.with_borrow(|role| matches!(role, ThreadRole::Pooled));
+        let has_place = THREAD_ROLE.with_borrow(|role| matches!(role, ThreadRole::Pooled | ThreadRole::Relief));
         // When memory is short, no further task is preempted: its replacement would start more work, whereas finishing
         // frees memory.
-        if !(is_preempted() || is_pooled && self.0.budget.has_room()) {
+        if !(is_preempted() || has_place && self.0.budget.has_room()) {
             return;
         }
         // This task is already running without a permit, and the pool is still stalled.
@@ -143,11 +144,11 @@ impl Pool {
             return;
         }
         PREEMPTIONS.set(PREEMPTIONS.get() + 1);
-        let is_registered = |job: &JobId| self.0.state.lock().chunk_sources.contains_key(job);
+        let is_registered = |job: &JobId| self.0.state.lock().queue.is_registered(*job);
         let priority = match priority.job().filter(is_registered) {
             Some(job) if priority == Priority::QuickOf(job) => Priority::Answer(job),
             Some(_) => priority,
-            None if PREEMPTIONS.get() <= FOREGROUND_PERMITS => Priority::Of(UNREGISTERED_AT_FIRST),
+            None if PREEMPTIONS.get() <= OPENING_PERMITS => Priority::Of(UNREGISTERED_AT_FIRST),
             None => Priority::Of(UNREGISTERED),
         };
         let (lender, permit) = channel();
@@ -167,7 +168,7 @@ impl Pool {
         // chunks.
         let queued = Vec::from_iter([priority].into_iter().chain(inherited).map(request));
         drop(lender);
-        if is_pooled && self.start_thread().is_err() {
+        if has_place && self.start_replacement().is_err() {
             return;
         }
         // The old permit must be released before the wait for the next, which may need the very thread that it blocks.
@@ -175,6 +176,12 @@ impl Pool {
         THREAD_ROLE.set(ThreadRole::Preempted { permit: self.wait_for_permit(permit) });
         queued.into_iter().for_each(Task::detach);
         DEADLINE.set(Some(Instant::now() + QUANTUM));
+    }
+
+    /// Starts a thread in the place of the calling one, whose work item is charged for the time that it has had there.
+    fn start_replacement(&self) -> std::io::Result<()> {
+        charge_so_far(&mut self.0.state.lock());
+        if is_pooled() { self.start_thread() } else { self.start_extra_thread(true) }
     }
 
     /// Waits for a permit, or returns `None` if the pool stalls meanwhile.

@@ -7,8 +7,11 @@ use std::time::{Duration, Instant};
 
 use firstlight_model::JobId;
 
-/// How long a work item runs before it is first preempted. This is far longer than an ordinary chunk, since a preempted
-/// task keeps its memory while others start.
+/// How long a preempted task runs on each permit, and how long any work item may keep an opening waiting.
+pub(super) const QUANTUM: Duration = Duration::from_millis(10);
+
+/// How long a work item otherwise runs before it is first preempted. This is far longer than an ordinary chunk, since a
+/// preempted task keeps its memory while others start.
 const FIRST_QUANTUM: Duration = Duration::from_millis(250);
 
 /// A thread's relation to the pool, which decides whether it can be preempted.
@@ -17,6 +20,8 @@ pub(super) enum ThreadRole {
     External,
     /// One of the pool's compute threads.
     Pooled,
+    /// The relief thread, which is preempted as they are.
+    Relief,
     /// A thread that has been replaced in the pool, and exits when its work item ends.
     Preempted {
         /// Dropping this unblocks the pool's thread that granted it.
@@ -44,6 +49,10 @@ thread_local! {
 
 pub(super) fn begin_quantum(now: Instant) {
     DEADLINE.set(Some(now + FIRST_QUANTUM));
+}
+
+pub(super) fn is_pooled() -> bool {
+    THREAD_ROLE.with_borrow(|role| matches!(role, ThreadRole::Pooled))
 }
 
 pub(super) fn is_preempted() -> bool {

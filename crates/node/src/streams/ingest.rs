@@ -7,18 +7,23 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use firstlight_compute::budget::thread_time;
 use firstlight_model::Failure;
 use firstlight_model::stream::{Ingested, Micros, StreamId};
 use firstlight_storage::streams::Streams;
 use firstlight_transport::Exchange;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::freezes::Freezes;
 use super::key_conflicts::is_conflict;
 use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
 use crate::metrics::Metrics;
+use crate::scheduler::Pool;
+
+/// On a busy node a parser rests this many times as long as it has worked, so parsing gets a third of the threads.
+const REST_PER_PARSE: u32 = 2;
 
 /// The least time between one node's notices to one stream.
 const NOTICE_PERIOD: Duration = Duration::from_millis(500);
@@ -32,7 +37,8 @@ pub(crate) struct Ingest {
     pub(crate) freezes: Freezes,
     pub(crate) metrics: Arc<Metrics>,
     /// Limits how many batches are parsed at once, since parsing runs outside the compute pool.
-    pub(crate) parsers: Semaphore,
+    pub(crate) parsers: Arc<Semaphore>,
+    pub(crate) pool: Pool,
     /// The streams to which a notice is being appended, or has just been.
     pub(crate) notified: Mutex<HashSet<String>>,
 }
@@ -83,7 +89,7 @@ impl Ingest {
             if lines.trim_ascii_end().iter().filter(|&&byte| byte == b'\n').count() >= lines_max {
                 return Ok(Appended::TooManyLines(lines_max));
             }
-            let parser = self.parsers.acquire().await;
+            let parser = self.parsers.clone().acquire_owned().await.expect("the semaphore is never closed");
             let (arrival, parsed) = (self.cluster_clock.now().await?, stream.clone());
             if limits.expires.is_some_and(|expires| arrival > expires) {
                 return Ok(Appended::Expired);
@@ -95,10 +101,13 @@ impl Ingest {
                     self.membership.name()
                 )));
             }
-            let batch = tokio::task::spawn_blocking(move || parsed.parse(&key, arrival, &lines))
-                .await
-                .map_err(task_failed)??;
-            drop(parser);
+            let parse = move || {
+                let before = thread_time();
+                (parsed.parse(&key, arrival, &lines), thread_time() - before)
+            };
+            let (batch, took) = tokio::task::spawn_blocking(parse).await.map_err(task_failed)?;
+            self.release_parser(parser, took);
+            let batch = batch?;
             // Refuse a batch for a halted partition, since no sequencer would ever read it.
             if let Some(why) = stream.halted(batch.partition).await? {
                 return Err(Failure::Permanent(why));
@@ -116,6 +125,18 @@ impl Ingest {
             Ok(Appended::Accepted(batch.reply))
         });
         appending.await.map_err(task_failed)?
+    }
+
+    /// Ingest runs outside the run queue, so queries cannot starve it. This keeps it from starving them in turn: batches
+    /// that outrun its share wait, and once they fill the server's buffer, their senders get 429.
+    fn release_parser(&self, parser: OwnedSemaphorePermit, took: Duration) {
+        if self.pool.busy_threads() == self.pool.threads() {
+            tokio::task::spawn_blocking(move || {
+                // The runtime's timers round up to a millisecond, which is far more than a small batch takes.
+                std::thread::sleep(took * REST_PER_PARSE);
+                drop(parser);
+            });
+        }
     }
 
     /// Tells a stream, in the background, that a sender has a batch for it which is not yet in the log. Otherwise the

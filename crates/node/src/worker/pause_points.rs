@@ -61,7 +61,8 @@ impl PausePoint {
             PausePoint::BetweenCuts { chunks_max, started } => {
                 let (assignment, started) = (worker.assignment(), started.lock());
                 let next_cut_needs_it = assignment.horizon.is_some_and(|horizon| next.rank < horizon)
-                    || worker.awaited_mapping() == AwaitedMapping::Next;
+                    || worker.awaited_mapping() == AwaitedMapping::Next
+                    || worker.has_nothing_to_offer();
                 started.seq == assignment.seq && started.chunks >= *chunks_max && !next_cut_needs_it
             }
             PausePoint::InScan { rank, file } => u64::from(next.rank) >= *rank && file.exists(),

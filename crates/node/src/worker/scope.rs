@@ -60,7 +60,7 @@ impl JobScope {
         self.job.plan.work.is_user_code()
     }
 
-    /// The priority of a task that merges this much of the job's state. Only a short merge may go ahead of other jobs.
+    /// The priority of a task that merges this much of the job's state.
     pub(super) fn priority_for(&self, bytes: u64) -> Priority {
         let is_quick = bytes <= QUICK_BYTES && !self.job.plan.work.is_upkeep();
         if is_quick { Priority::QuickOf(self.job.id) } else { Priority::Answer(self.job.id) }

@@ -31,7 +31,7 @@ const RECEIVE_BUFFERS_PER_THREAD: usize = 4;
 
 /// A destination of encoded pages.
 pub(super) trait PageSink: Send {
-    /// Whether an answer may be waiting for the pages. If not, they never go ahead of other jobs, however few they are.
+    /// Whether an answer may be waiting for the pages. If not, they get none of the refreshes' share of the node.
     const DELAYS_ANSWERS: bool = true;
 
     fn put(&mut self, page: Bytes, rows: u64) -> impl Future<Output = Result<(), Failure>> + Send;
@@ -157,7 +157,8 @@ impl PageTransfer {
             }
             // Storing one group is a short step, however long the run is.
             let task = async move { Ok(store_group(group, &mut writer).map(|()| writer)) };
-            writer = self.decoders.run(Priority::Quick, task).await.map_err(TransferError::Local)??;
+            writer =
+                self.decoders.run(Priority::QuickOf(self.scope.job.id), task).await.map_err(TransferError::Local)??;
         }
         // The label is attached only now, so data that was cut short can never pass for the whole.
         let run_set = RunSet::new(run_store, Purpose::Reducing);

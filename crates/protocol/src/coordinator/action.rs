@@ -32,6 +32,8 @@ pub enum CoordinatorAction {
         to: NodeId,
         /// The map task to flush.
         map_task: MapTaskId,
+        /// Whether a task that has nothing to send must map a chunk for the purpose, even out of its job's turn.
+        must_map: bool,
     },
     /// Combine every partition's partial result into the answer at one cut. Reply: [`Coordinator::on_finished`].
     Finish {
@@ -62,6 +64,8 @@ pub enum CoordinatorAction {
     Show,
     /// Tell clients that answers are waiting for a recovery (`true`), or no longer are (`false`).
     Recovering(bool),
+    /// Tell clients the job's place in the queue, where 1 is next, and 0 says that its turn has come.
+    Queued(u32),
     /// Log and count a verdict, which is now stored in the job state.
     Record(NodeVerdict),
     /// Drop the coordinator: the stored job state has an ending, or names another node.

@@ -25,10 +25,11 @@ use super::answer::AnswerState;
 use super::map_tasks::{self, offers_of};
 use super::ramp_up::RampUp;
 use super::refresh::RefreshTimer;
+use super::urging::Urging;
 use super::writer::StateWriter;
 use crate::health::peers::Peers;
 use crate::spec::{REPORT_PERIOD, SENDERS_MAX};
-use crate::{Commit, JobSpec, JobState, MapTask, MapTaskId, Offer, ParcelId, Reason, ReduceTask, Time};
+use crate::{Commit, JobSpec, JobState, MapTask, MapTaskId, Offer, ParcelId, Phase, Reason, ReduceTask, Time};
 
 /// When map output is large, one map task in this many sends for each refresh.
 const LARGE_OUTPUT_SENDS_ONE_IN: usize = 8;
@@ -56,6 +57,7 @@ pub(super) struct CutAdvancer {
     last_answered: Time,
     refresh: RefreshTimer,
     waiting: OfferWait,
+    urging: Urging,
     /// The last answer's verdict, until it is recorded in the job state.
     unrecorded: Option<Verdict>,
 }
@@ -89,6 +91,7 @@ impl CutAdvancer {
             last_answered: now,
             refresh: RefreshTimer::new(now, spec.every),
             waiting: OfferWait::default(),
+            urging: Urging::new(now, false),
             unrecorded: None,
             spec,
         }
@@ -117,6 +120,7 @@ impl CutAdvancer {
     ) {
         self.unrecorded = Some(verdict);
         self.last_answered = now;
+        self.urging = Urging::new(now, after_recovery);
         // The first answer also waited for the constant stages, which are not run again.
         let pauses = self.spec.runs_stages_at(commit) && commit.seq > 1;
         self.refresh.on_answered(now, effort, after_recovery, pauses);
@@ -190,9 +194,14 @@ impl CutAdvancer {
         }
 
         let has_large_output = peers.reports().any(|(_, report)| report.has_large_output);
-        let is_due = self.refresh.is_due(now);
+        let is_queued = state.phase == Phase::Queued;
+        let is_due = self.refresh.is_due(now) && (!is_queued || self.urging.is_due(now, state));
         let has_too_little = offered == 0 || !lacking.is_empty();
-        if is_due && !reaches_end && !self.spec.blocking && (has_too_little || !has_large_output) {
+        let wants_more = is_due && !reaches_end && !self.spec.blocking;
+        if wants_more && has_too_little {
+            self.urging.poll(now, &self.spec, state, peers, &awaited, actions);
+        }
+        if wants_more && !is_queued && (has_too_little || !has_large_output) {
             self.collect(now, state, peers, &awaited, has_large_output, actions);
         }
         if has_too_little {
@@ -305,7 +314,11 @@ impl CutAdvancer {
         let senders = if has_large_output { tasks.len().div_ceil(LARGE_OUTPUT_SENDS_ONE_IN) } else { tasks.len() };
         tasks.truncate(senders.min(SENDERS_MAX));
         asked.extend(tasks.iter().map(|task| task.id));
-        actions.extend(tasks.iter().map(|task| CoordinatorAction::Collect { to: task.node, map_task: task.id }));
+        actions.extend(tasks.iter().map(|task| CoordinatorAction::Collect {
+            to: task.node,
+            map_task: task.id,
+            must_map: false,
+        }));
         self.waiting.asked = Some((now, asked));
         self.waiting.probe_at = Some(now + REPORT_PERIOD);
     }

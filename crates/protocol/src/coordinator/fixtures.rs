@@ -34,6 +34,8 @@ pub(crate) fn batch_spec() -> JobSpec {
         blocking: false,
         stops_early: false,
         is_program: false,
+        is_upkeep: false,
+        has_intervals: true,
         continuous: None,
     }
 }

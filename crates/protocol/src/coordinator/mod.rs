@@ -7,17 +7,19 @@
 //! | --- | --- |
 //! | `writer` | the job state, and whether it is stored (rule 4) |
 //! | `answer` | the partial results at the current cut (rule 3) |
-//! | `cuts`, `refresh`, `ramp_up` | when the cut advances, and by which parcels |
+//! | `cuts`, `refresh`, `urging`, `ramp_up` | when the cut advances, and by which parcels |
 //! | `windows` | a continuous job's target frontier, and the publication of its windows |
+//! | `admission` | whether the job is opening, queued or finishing |
 //! | `audience` | whether any client is still watching |
 //! | `termination` | how and when the job ends |
 //! | `recovery`, `recompute`, `failures` | moving reduce tasks, recomputing lost chunks, retrying failed tasks |
-//! | `speculation` | speculative runs of straggling map tasks |
+//! | `speculation`, `lane_race` | speculative runs of straggling map tasks |
 //! | `handover`, `map_tasks`, `placement` | no state: which nodes get what |
 //!
 //! Which nodes are dead or slow is decided in [`crate::health`], and not here.
 
 mod action;
+mod admission;
 mod answer;
 mod audience;
 mod cuts;
@@ -25,6 +27,7 @@ mod failures;
 #[cfg(test)]
 pub(crate) mod fixtures;
 mod handover;
+mod lane_race;
 mod map_tasks;
 mod placement;
 mod ramp_up;
@@ -33,6 +36,7 @@ mod recovery;
 mod refresh;
 mod speculation;
 mod termination;
+mod urging;
 mod windows;
 mod writer;
 
@@ -44,11 +48,13 @@ use bytes::Bytes;
 use firstlight_model::{Failure, NodeId, TargetFrontier};
 
 pub use self::action::{CoordinatorAction, Verdict};
+use self::admission::{Admission, first_phase};
 use self::answer::AnswerState;
 use self::audience::Audience;
 use self::cuts::CutAdvancer;
 use self::failures::TaskFailures;
 use self::handover::Handover;
+use self::lane_race::LaneRaces;
 pub use self::placement::lanes_held_by;
 use self::ramp_up::{RampUp, first_horizon};
 use self::recompute::Recomputes;
@@ -60,7 +66,8 @@ use self::writer::StateWriter;
 use crate::health::peers::Peers;
 use crate::health::stragglers::StragglerRules;
 use crate::{
-    Assignment, EmittedWindows, Ending, Health, JobSpec, JobState, Reason, ReduceTask, Remedy, Report, TICK, Time,
+    Assignment, EmittedWindows, Ending, Health, JobSpec, JobState, Need, Phase, Reason, ReduceTask, Remedy, Report,
+    TICK, Time,
 };
 
 /// What a coordinator starts from.
@@ -87,6 +94,8 @@ pub struct Coordinator {
     answer: AnswerState,
     cuts: CutAdvancer,
     ramp_up: RampUp,
+    admission: Admission,
+    lane_races: LaneRaces,
     windows: WindowPublisher,
     audience: Audience,
     termination: Termination,
@@ -105,7 +114,11 @@ impl Coordinator {
         let resigned = stored.as_ref().and_then(handover::last_resignation);
         let deposed = stored.as_ref().map(|state| state.coordinator).zip(takeover_reason);
         let predecessors: Vec<_> = resigned.into_iter().chain(deposed).filter(|&(node, _)| node != me).collect();
-        let blank = || JobState { horizon: first_horizon(&spec, members.len()), ..JobState::blank(&spec, me) };
+        let blank = || JobState {
+            horizon: first_horizon(&spec, members.len()),
+            phase: first_phase(&spec),
+            ..JobState::blank(&spec, me)
+        };
         let fresh = || if is_submitter { blank() } else { blank().after_a_lost_first_write() };
         let state = stored.unwrap_or_else(fresh).taken_over_by(me);
         let reducer_nodes = state.reduce_tasks.iter().map(|task| task.node);
@@ -116,6 +129,8 @@ impl Coordinator {
             answer: if state.commit.seq > 0 { AnswerState::gathering(now) } else { AnswerState::Made },
             cuts: CutAdvancer::new(now, spec.clone(), &state),
             ramp_up: RampUp::new(spec.clone(), state.horizon),
+            admission: Admission::new(now, spec.clone(), &state),
+            lane_races: LaneRaces::default(),
             windows: WindowPublisher::default(),
             audience: Audience::default(),
             termination: Termination::new(&spec, &state),
@@ -222,6 +237,17 @@ impl Coordinator {
         self.audience.on_polled(now);
     }
 
+    /// What the job needs of the cluster, if it wants a turn to finish. After each poll, the node must pass this on to
+    /// its [`Waitlist`](crate::Waitlist).
+    pub fn need(&self) -> Option<Need> {
+        self.admission.need().filter(|_| self.writer.state().ending.is_none())
+    }
+
+    /// The waitlist has given the job a place: 0 if it may finish now.
+    pub fn on_place(&mut self, place: u32) {
+        self.admission.on_place(place);
+    }
+
     /// Stops the job with its last estimate.
     pub fn cancel(&mut self) {
         self.termination.request_stop();
@@ -260,11 +286,14 @@ impl Coordinator {
             return actions;
         }
         // This comes before the decisions, so that windows published by an earlier poll are stored by now.
-        if std::mem::take(&mut self.has_unshown_answer) {
+        let shows_answer = std::mem::take(&mut self.has_unshown_answer);
+        if shows_answer {
             actions.push(CoordinatorAction::Show);
         }
         self.decide(now, &mut actions);
         actions.extend(self.recovery.take_status_change(now, &self.peers).map(CoordinatorAction::Recovering));
+        actions
+            .extend(self.admission.take_notice(now, self.writer.state(), shows_answer).map(CoordinatorAction::Queued));
         let to_store = self.writer.begin_store(now, |state| self.peers.record_costs(now, state));
         let is_first_write = to_store.as_ref().is_some_and(|state| state.is_first());
         actions.extend(to_store.map(CoordinatorAction::Store));
@@ -350,10 +379,11 @@ impl Coordinator {
 
     fn advance_cut(&mut self, now: Time, actions: &mut Vec<CoordinatorAction>) {
         if let Some(verdict) = self.cuts.record_answer(&mut self.writer) {
-            self.ramp_up.on_answered(verdict, &mut self.writer);
+            self.admission.on_answered(now, verdict, self.writer.state());
         } else if self.cuts.is_held_back(now) {
             self.ramp_up.on_held_back(&mut self.writer);
         }
+        self.admission.poll(now, &mut self.writer, &self.peers, &mut self.ramp_up);
         let due = self.cuts.poll(now, &mut self.writer, &self.peers, &self.answer, &self.ramp_up, actions);
         if due.is_some_and(|parcels| self.cuts.commit(now, parcels, &self.ramp_up, &mut self.writer, &mut self.peers)) {
             self.answer = AnswerState::gathering(now);
@@ -395,15 +425,24 @@ impl Coordinator {
             writer.record_verdict(node, peers.reason_against(now, node), Remedy::MapsMoved);
         }
         map_tasks::withdraw(writer, peers, |task| is_distrusted(task.node));
+        let phase = writer.state().phase;
         if spec.continuous.is_some() {
             recovery.rebalance_reduce_tasks(now, writer, peers, &trusted);
-        } else if !recovery.is_under_way() && !self.ramp_up.is_under_way() {
+        } else if !recovery.is_under_way() && !self.ramp_up.is_under_way() && phase != Phase::Queued {
             map_tasks::withdraw_for_new_nodes(now, spec, writer, peers, &trusted);
         }
 
         // Give out whatever now has no task.
         map_tasks::assign_unassigned(spec, self.cuts.end(), writer, peers, &trusted);
         self.recomputes.poll(now, writer, peers, recovery, &trusted);
+        if matches!(phase, Phase::Opening { .. }) && self.ramp_up.is_in_sample() {
+            self.lane_races.poll(now, spec, writer, peers, &trusted, &self.ramp_up);
+        }
+        // A queued job's tasks are slow by design.
+        if phase == Phase::Queued {
+            self.speculation = Speculation::default();
+            return;
+        }
         // A task that runs on past the horizon cannot be finished, and a rebuild makes healthy nodes look slow.
         let can_finish = self.ramp_up.is_in_sample() || !self.ramp_up.is_under_way();
         if can_finish && !recovery.distorts_map_rates(now, writer.state()) {

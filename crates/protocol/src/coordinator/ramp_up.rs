@@ -21,7 +21,7 @@ use firstlight_model::{Label, NodeId, Span};
 use super::action::Verdict;
 use super::writer::StateWriter;
 use crate::health::peers::Peers;
-use crate::{JobSpec, JobState, MapTask};
+use crate::{JobSpec, JobState, MapTask, Phase};
 
 /// Most estimates from blocks are usable after this many, and on a large cluster they take no longer than one block.
 const FIRST_BLOCKS: u32 = 128;
@@ -30,7 +30,10 @@ const FIRST_BLOCKS: u32 = 128;
 const BLOCKS_FOR_A_NODE_MAX: u32 = 4;
 
 /// A forecast from few rows tends to be too high, so the horizon doubles at most this often in one move.
-const DOUBLINGS_MAX: u8 = 4;
+pub(super) const DOUBLINGS_MAX: u8 = 4;
+
+/// A queued job whose nodes have run out of chunks brings in those of this many more map tasks.
+const TASKS_ADDED_WHILE_QUEUED: usize = 4;
 
 /// The job state's horizon, in the form that the coordinator needs.
 pub(super) struct RampUp {
@@ -83,7 +86,14 @@ impl RampUp {
 
     /// Brings in the nodes that have something to do. A continuous job has all nodes, since its tasks come and go.
     pub(super) fn enlist(&self, state: &JobState, peers: &mut Peers) {
-        let mappers = state.map_tasks.iter().filter(|task| self.is_due(task)).map(|task| task.node);
+        let tasks_max = match state.phase == Phase::Queued && !self.is_in_sample() {
+            false => usize::MAX,
+            true if state.unspeculated().any(|task| peers.is_enlisted(task.node)) => 0,
+            true => TASKS_ADDED_WHILE_QUEUED,
+        };
+        let advancing = state.unspeculated().filter(|task| self.is_due(task)).take(tasks_max);
+        let others = state.map_tasks.iter().filter(|task| task.is_recompute() || task.is_speculated());
+        let mappers = advancing.chain(others).map(|task| task.node);
         let reducers = state.reduce_tasks.iter().map(|task| task.node);
         // A successor does not know whom its predecessor told. Those that reported hold retained parcels.
         let former = state.costs.keys().copied();
@@ -110,6 +120,12 @@ impl RampUp {
                 self.on_answered(Verdict::Imprecise { doublings: 1 }, writer);
             }
         }
+    }
+
+    /// Leaves a queued job something to read for its refreshes: the next level of its sample, or else its table.
+    pub(super) fn on_queued(&mut self, writer: &mut StateWriter) {
+        let verdict = if self.is_in_sample() { Verdict::Imprecise { doublings: 1 } } else { Verdict::NoAnswer };
+        self.on_answered(verdict, writer);
     }
 
     /// A slow chunk holds the next answer up. If the rest of the sample is committed, nothing is left for a refresh. The

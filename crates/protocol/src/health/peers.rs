@@ -94,6 +94,20 @@ impl Peers {
         self.peers.iter().filter(|&(&node, peer)| peer.is_member || node == self.me).map(|(&node, _)| node).collect()
     }
 
+    /// How many nodes the job knows of.
+    pub(crate) fn count(&self) -> usize {
+        self.peers.len()
+    }
+
+    /// How many members take no part in the job.
+    pub(crate) fn outsiders(&self) -> usize {
+        self.peers.values().filter(|peer| peer.is_member && !peer.is_enlisted).count()
+    }
+
+    pub(crate) fn is_enlisted(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.is_enlisted)
+    }
+
     /// The nodes that the detector should watch: those that take part in the job, and those that no lease vouches for.
     pub(crate) fn watched(&self) -> impl Iterator<Item = NodeId> {
         self.peers.iter().filter(|(_, peer)| peer.is_enlisted || !peer.is_member).map(|(&node, _)| node)

@@ -32,6 +32,8 @@ pub struct Timeouts {
     pub starvation: Duration,
     /// No chunk, slice, fetch or partial result counts as slow before this.
     pub straggler: Duration,
+    /// Once most nodes have mapped their lanes of a sample, the rest have this long before other holders race them.
+    pub lane: Duration,
     /// No run of a stage counts as slow before this.
     pub stage: Duration,
     /// One stall can spoil a node's map rate for a report or two, so a map task must lag for this long.
@@ -68,6 +70,7 @@ impl Timeouts {
             unreachable: millis(4000),
             starvation: millis(1000),
             straggler: millis(3000),
+            lane: millis(200),
             stage: millis(2000),
             lag: millis(1200),
             last_maps: millis(30_000),

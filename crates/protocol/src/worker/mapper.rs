@@ -8,19 +8,21 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use firstlight_model::{Chunk, Label};
 
 use super::parcel::Parcel;
-use super::rounds::{SendPolicy, round_of};
+use super::rounds::SendPolicy;
 use super::{AwaitedMapping, BlockedOn, ChunkOutcome, ChunkWork, MapPriority, Piece, WorkerAction};
 use crate::message::placement;
 use crate::{
-    Assignment, JobSpec, MapPurpose, MapTask, MapTaskId, MapTaskReport, Offer, ParcelId, ReduceTask, Stall, Time,
-    Timeouts,
+    Assignment, JobSpec, MapPurpose, MapTask, MapTaskId, MapTaskReport, Offer, ParcelId, Phase, ReduceTask, Stall,
+    Time, Timeouts,
 };
 
 const PARCELS_IN_FLIGHT_MAX: usize = 2;
+const QUEUED_PREFETCH_MAX: usize = 2;
 
 /// A chunk with more output than this has many keys, which later chunks would probably repeat.
 const LARGE_CHUNK_BYTES: u64 = 256 << 10;
@@ -34,6 +36,7 @@ pub(super) struct Mapper<D> {
     evictable: usize,
     chunks_mapped: u64,
     bytes_mapped: u64,
+    chunk_time: Duration,
     /// Whether the job's blocks are in an object store.
     pub(super) reads_remotely: bool,
 }
@@ -51,6 +54,8 @@ struct MapCursor<D> {
     next_index: u32,
     /// Whether the open parcel should close as soon as few enough parcels are in flight.
     close_wanted: bool,
+    /// Whether a refresh waits for the next chunk.
+    is_urged: bool,
     /// Whether other nodes have its chunks too, so that it is committed only if it finishes first.
     speculated: bool,
 }
@@ -64,6 +69,7 @@ impl<D: Clone> Mapper<D> {
             evictable: 0,
             chunks_mapped: 0,
             bytes_mapped: 0,
+            chunk_time: Duration::ZERO,
             reads_remotely: false,
         }
     }
@@ -95,9 +101,10 @@ impl<D: Clone> Mapper<D> {
         self.cursors.remove(&map_task).is_some()
     }
 
-    pub(super) fn collect(&mut self, map_task: MapTaskId) {
+    pub(super) fn collect(&mut self, map_task: MapTaskId, must_map: bool) {
         if let Some(cursor) = self.cursors.get_mut(&map_task) {
             cursor.close_wanted = true;
+            cursor.is_urged |= must_map && cursor.parcels.is_empty();
         }
     }
 
@@ -115,51 +122,66 @@ impl<D: Clone> Mapper<D> {
     }
 
     pub(super) fn map_priority(&self, assignment: &Assignment) -> Option<MapPriority> {
-        let (_, cursor) = self.next_map_task(assignment.horizon)?;
+        let (_, cursor) = self.next_map_task(assignment)?;
         let rank = cursor.unstarted.front()?.rank;
-        Some(match (&cursor.recompute, assignment.usable, assignment.horizon) {
-            (Some(_), ..) => MapPriority::Rerun,
-            (None, true, _) => MapPriority::Usable,
-            (None, false, Some(horizon)) if rank >= horizon => MapPriority::Ahead,
-            // All that lies below a horizon is one round.
-            (None, false, horizon) => {
-                MapPriority::Imprecise { round: round_of(self.spec.scan.len(), horizon.unwrap_or(rank)) }
-            }
+        let is_ahead = assignment.phase == Phase::Queued || assignment.horizon.is_some_and(|horizon| rank >= horizon);
+        Some(match cursor.recompute {
+            Some(_) => MapPriority::Rerun,
+            None if is_ahead && !self.is_next_awaited(cursor, assignment) => MapPriority::Ahead,
+            None => MapPriority::Due,
         })
     }
 
-    /// An answer needs all of a recompute, of a target frontier and of a sample's lowest level. Otherwise one new
-    /// parcel is enough.
     pub(super) fn awaited_mapping(&self, assignment: &Assignment) -> AwaitedMapping {
-        let lowest_level = self.spec.scan.levels().first().filter(|_| assignment.horizon.is_some());
-        let is_needed_whole = |cursor: &MapCursor<D>, rank: u32| {
-            cursor.recompute.is_some()
-                || self.spec.continuous.is_some()
-                || lowest_level.is_some_and(|level| rank < level.ranks.end)
-        };
-        let needs_next =
-            |cursor: &MapCursor<D>| cursor.unstarted.front().is_some_and(|it| is_needed_whole(cursor, it.rank));
-        let needs_running = |cursor: &MapCursor<D>| {
-            is_needed_whole(cursor, cursor.last_rank) && cursor.parcels.iter().any(|parcel| parcel.running() > 0)
-        };
-        // A straggler's parcels are committed only if it finishes first.
-        let advancing = || self.cursors.values().filter(|cursor| !cursor.speculated && cursor.recompute.is_none());
-        match advancing().filter_map(|cursor| cursor.parcels.front()).map(Parcel::running).min() {
-            _ if self.cursors.values().any(needs_next) => AwaitedMapping::Next,
-            None if advancing().next().is_some() => AwaitedMapping::Next,
-            None | Some(0) if !self.cursors.values().any(needs_running) => AwaitedMapping::Nothing,
-            _ => AwaitedMapping::Running,
+        let mut parcels = self.cursors.values().flat_map(|cursor| &cursor.parcels);
+        if self.cursors.values().any(|cursor| self.is_next_awaited(cursor, assignment)) {
+            AwaitedMapping::Next
+        } else if parcels.any(|parcel| parcel.running() > 0 && parcel.open_chunks().is_none()) {
+            AwaitedMapping::Running
+        } else {
+            AwaitedMapping::Nothing
         }
     }
 
+    /// An answer needs all of a recompute, of a target frontier and of a sample's lowest level. Otherwise it needs only
+    /// the chunks that the coordinator has urged.
+    fn is_next_awaited(&self, cursor: &MapCursor<D>, assignment: &Assignment) -> bool {
+        let lowest_level = self.spec.scan.levels().first().filter(|_| assignment.horizon.is_some());
+        cursor.unstarted.front().is_some_and(|next| {
+            cursor.is_urged
+                || cursor.recompute.is_some()
+                || self.spec.continuous.is_some()
+                || lowest_level.is_some_and(|level| next.rank < level.ranks.end)
+        })
+    }
+
+    pub(super) fn has_nothing_to_offer(&self) -> bool {
+        // A straggler's parcels are committed only if it finishes first.
+        let advancing = || self.cursors.values().filter(|cursor| !cursor.speculated && cursor.recompute.is_none());
+        advancing().next().is_some() && advancing().all(|cursor| cursor.parcels.is_empty())
+    }
+
+    /// The thread time that the unstarted chunks below `rank` should take, at the mean cost of those so far.
+    pub(super) fn time_to_reach(&self, rank: u32) -> Duration {
+        let below = |cursor: &MapCursor<D>| {
+            // The deferred chunks are not in order yet, but they are spread evenly over the scan.
+            let deferred = cursor.deferred.len() * u64::from(rank) / u64::from(self.spec.scan.len().max(1));
+            cursor.unstarted.partition_point(|chunk| chunk.rank < rank) as u64 + deferred
+        };
+        let chunks: u64 = self.cursors.values().map(below).sum();
+        self.chunk_time.mul_f64(chunks as f64 / self.chunks_mapped.max(1) as f64)
+    }
+
     pub(super) fn upcoming(&self, assignment: &Assignment, count: usize) -> impl Iterator<Item = Chunk> {
-        let next = self.next_map_task(assignment.horizon).and_then(|(_, cursor)| cursor.unstarted.front());
+        let next = self.next_map_task(assignment).and_then(|(_, cursor)| cursor.unstarted.front());
         // Fetching what lies past the horizon would delay the blocks that the next answer waits for.
         let is_due = |horizon: &u32| next.is_some_and(|next| next.rank < *horizon);
         let limit = assignment.horizon.filter(is_due).or(self.rank_limit(assignment.horizon));
         let is_wanted = move |chunk: &&Chunk| limit.is_none_or(|limit| chunk.rank < limit);
         let queues = self.cursors.values().map(|cursor| &cursor.unstarted);
         let queues = queues.filter(move |queue| queue.front().as_ref().is_some_and(is_wanted));
+        // Hundreds of queued jobs must not each fetch as far ahead as one that is finishing.
+        let count = if assignment.phase == Phase::Queued { count.min(QUEUED_PREFETCH_MAX) } else { count };
         let per_queue = count.div_ceil(queues.clone().count().max(1));
         let later = queues.flat_map(move |queue| queue.iter().take(per_queue).take_while(is_wanted));
         next.into_iter().chain(later).copied()
@@ -190,10 +212,11 @@ impl<D: Clone> Mapper<D> {
                 SendPolicy::of(&self.spec, assignment.usable, self.has_large_output() || assignment.has_many_senders)
             }
         };
-        let (map_task, _) = self.next_map_task(assignment.horizon)?;
+        let (map_task, _) = self.next_map_task(assignment)?;
         let cursor = self.cursors.get_mut(&map_task)?;
         let chunk = cursor.unstarted.pop_front()?;
         cursor.last_rank = chunk.rank;
+        cursor.is_urged = false;
         if cursor.unstarted.is_empty() {
             cursor.unstarted = self.spec.chunks_in(&std::mem::take(&mut cursor.deferred)).into();
         }
@@ -223,6 +246,7 @@ impl<D: Clone> Mapper<D> {
     pub(super) fn on_mapped(&mut self, parcel: ParcelId, output: ChunkOutcome) {
         self.chunks_mapped += 1;
         self.bytes_mapped += output.bytes;
+        self.chunk_time += output.took;
         if let Some(parcel) = self.parcel(parcel) {
             parcel.finish(output);
         }
@@ -319,8 +343,8 @@ impl<D: Clone> Mapper<D> {
         self.chunks_mapped
     }
 
-    pub(super) fn chunks_left(&self) -> u64 {
-        self.cursors.values().map(|cursor| cursor.unstarted.len() as u64 + cursor.deferred.len()).sum()
+    pub(super) fn chunk_time(&self) -> Duration {
+        self.chunk_time
     }
 
     pub(super) fn has_large_output(&self) -> bool {
@@ -328,13 +352,16 @@ impl<D: Clone> Mapper<D> {
     }
 
     /// The map task to take a chunk from: a recompute, or else the one that is furthest behind in the planned order.
-    /// A blocking job takes its maps one after another instead, as a batch engine would.
-    fn next_map_task(&self, horizon: Option<u32>) -> Option<(MapTaskId, &MapCursor<D>)> {
-        let limit = self.rank_limit(horizon);
+    /// A blocking job takes its maps one after another instead, as a batch engine would. A queued job with large output
+    /// has not been given the memory for it, and so maps only what is awaited.
+    fn next_map_task(&self, assignment: &Assignment) -> Option<(MapTaskId, &MapCursor<D>)> {
+        let limit = self.rank_limit(assignment.horizon);
+        let is_held = assignment.phase == Phase::Queued && self.has_large_output();
         let place = |(&id, cursor): (&MapTaskId, &MapCursor<D>)| {
             let rank = cursor.unstarted.front()?.rank;
             let is_due = cursor.recompute.is_some() || limit.is_none_or(|limit| rank < limit);
-            is_due.then_some((cursor.recompute.is_none(), if self.spec.blocking { 0 } else { rank }, id))
+            let key = (cursor.recompute.is_none(), !cursor.is_urged, if self.spec.blocking { 0 } else { rank }, id);
+            (is_due && (!is_held || self.is_next_awaited(cursor, assignment))).then_some(key)
         };
         let (.., id) = self.cursors.iter().filter_map(place).min()?;
         Some((id, &self.cursors[&id]))
@@ -363,6 +390,7 @@ impl<D: Clone> MapCursor<D> {
             parcels: VecDeque::new(),
             next_index: map_task.committed_parcels,
             close_wanted: false,
+            is_urged: false,
             speculated: false,
         }
     }

@@ -4,6 +4,7 @@
 //! data, so nothing outlives the task that it belongs to.
 
 mod checkpoints;
+mod demand;
 mod mapper;
 mod parcel;
 mod reducer;
@@ -152,6 +153,8 @@ pub struct ChunkOutcome {
     pub totals: ChunkTotals,
     /// The size of the chunk's output.
     pub bytes: u64,
+    /// The processor time that the chunk took, or for a user's program the elapsed time.
+    pub took: Duration,
     /// The parcel's repeated rows for each distinct key, once the parcel is large enough for that to matter.
     pub repeats: Option<f32>,
 }
@@ -181,22 +184,16 @@ pub enum BlockedOn {
 pub enum MapPriority {
     /// The chunk is a recompute, for which a reducer waits, and with it every answer.
     Rerun,
-    /// The job has no good estimate yet.
-    Imprecise {
-        /// How far the scan has got here. Every node numbers the rounds alike.
-        round: u32,
-    },
-    /// The job has no good estimate yet, but the chunk lies past its horizon. No answer waits for the chunk, though one
-    /// may wait for the job's other tasks.
+    /// The chunk is part of the job's opening, of its turn to finish, or of a refresh.
+    Due,
+    /// The chunk lies past the job's horizon, or the job is queued. It is mapped only in spare time.
     Ahead,
-    /// The job has a good estimate.
-    Usable,
 }
 
 /// What a job's next answer needs of one node's mapping.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AwaitedMapping {
-    /// The node has something to offer already.
+    /// No answer waits for this node's mapping in particular.
     Nothing,
     /// Only that the chunks which have started are finished.
     Running,
@@ -217,6 +214,7 @@ pub struct Worker<D> {
     map_clock: MapClock,
     /// The share of the node's threads that other work left for this job's chunks, at the last tick.
     thread_share: f64,
+    threads: u32,
     task_failures: Vec<TaskFailure>,
     costs: Costs,
     last_report: Report,
@@ -226,8 +224,8 @@ pub struct Worker<D> {
 }
 
 impl<D: Clone> Worker<D> {
-    /// A worker that has just received its first assignment.
-    pub fn new(me: NodeId, spec: Arc<JobSpec>, assignment: Assignment) -> Self {
+    /// A worker that has just received its first assignment, on a node with so many compute `threads`.
+    pub fn new(me: NodeId, threads: u32, spec: Arc<JobSpec>, assignment: Assignment) -> Self {
         let mut worker = Worker {
             me,
             assignment,
@@ -239,6 +237,7 @@ impl<D: Clone> Worker<D> {
             health: Arc::default(),
             map_clock: MapClock::default(),
             thread_share: 1.0,
+            threads,
             task_failures: Vec::new(),
             costs: Costs::default(),
             last_report: Report::default(),
@@ -273,9 +272,9 @@ impl<D: Clone> Worker<D> {
         self.apply_assignment();
     }
 
-    /// The coordinator wants a refresh, and requests for what this map task has mapped so far.
-    pub fn on_collect(&mut self, map_task: MapTaskId) {
-        self.mapper.collect(map_task);
+    /// The coordinator wants a refresh: see [`CoordinatorAction::Collect`](crate::CoordinatorAction::Collect).
+    pub fn on_collect(&mut self, map_task: MapTaskId, must_map: bool) {
+        self.mapper.collect(map_task, must_map);
     }
 
     /// The node has no room to map. Whatever is open is sent, so that a paused map holds nothing.
@@ -289,9 +288,10 @@ impl<D: Clone> Worker<D> {
         self.mapper.reads_remotely = true;
     }
 
-    /// Call this every [`TICK`](crate::TICK), with the node's verdicts, and how many of its compute `threads` are busy
+    /// Call this every [`TICK`](crate::TICK), with the node's verdicts, and how many of its compute threads are busy
     /// for any job.
-    pub fn on_tick(&mut self, now: Time, health: Arc<Health>, busy_threads: u32, threads: u32) {
+    pub fn on_tick(&mut self, now: Time, health: Arc<Health>, busy_threads: u32) {
+        let threads = self.threads;
         let taken_by_others = busy_threads.saturating_sub(self.mapper.running()).min(threads);
         self.thread_share = 1.0 - f64::from(taken_by_others) / f64::from(threads);
         self.health = health;
@@ -308,19 +308,9 @@ impl<D: Clone> Worker<D> {
         self.mapper.awaited_mapping(&self.assignment)
     }
 
-    /// How many chunks the worker has mapped in all.
-    pub fn chunks_mapped(&self) -> u64 {
-        self.mapper.chunks_mapped()
-    }
-
-    /// See [`Report::has_large_output`].
-    pub fn has_large_output(&self) -> bool {
-        self.mapper.has_large_output()
-    }
-
-    /// How many chunks of its map tasks the worker has not started.
-    pub fn chunks_left(&self) -> u64 {
-        self.mapper.chunks_left()
+    /// Whether the worker has map tasks, and no parcel that a cut could take.
+    pub fn has_nothing_to_offer(&self) -> bool {
+        self.mapper.has_nothing_to_offer()
     }
 
     /// The next chunk, followed by about `count` that will start soon, for prefetching.
@@ -527,6 +517,7 @@ impl<D: Clone> Worker<D> {
             unreached: self.mapper.unreached(),
             task_failures: self.task_failures.clone(),
             chunks_mapped: self.mapper.chunks_mapped(),
+            chunk_time: self.mapper.chunk_time() / self.threads,
             is_at_horizon: self.mapper.is_at_horizon(self.assignment.horizon),
             lacks_room: self.lacks_room,
             has_large_output: self.mapper.has_large_output(),

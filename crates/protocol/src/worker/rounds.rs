@@ -66,7 +66,7 @@ impl SendPolicy {
 }
 
 /// The round that a rank is in, from zero. The first two are equal, and from then on the scan grows by √2 with each.
-pub(super) fn round_of(chunks: u32, rank: u32) -> u32 {
+fn round_of(chunks: u32, rank: u32) -> u32 {
     let first = u64::from((chunks / 8).clamp(1, FIRST_ROUND_CHUNKS));
     // Squaring the ranks turns steps of √2 into steps of 2, which integers can find exactly.
     (u64::from(rank).pow(2) / first.pow(2)).checked_ilog2().map_or(0, |steps| steps.max(1))

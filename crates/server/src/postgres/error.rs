@@ -105,7 +105,7 @@ impl From<Failure> for Error {
 }
 
 impl From<Refused> for Error {
-    fn from(Refused { status, message }: Refused) -> Self {
+    fn from(Refused { status, message, .. }: Refused) -> Self {
         match status {
             StatusCode::FORBIDDEN => Self::new(code::INSUFFICIENT_PRIVILEGE, message),
             StatusCode::TOO_MANY_REQUESTS => Self::new(code::CONFIGURATION_LIMIT_EXCEEDED, message),

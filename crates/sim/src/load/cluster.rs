@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use firstlight_model::{JobId, NodeId};
-use firstlight_protocol::{Detector, TICK, Time, Timeouts, Vitals, Watchlist};
+use firstlight_protocol::{Detector, TICK, Time, Timeouts, Vitals, Waitlist, Watchlist};
 
 use super::coordinators::RunningJob;
 use super::thread::Thread;
@@ -39,6 +39,7 @@ pub(super) struct Machine {
     /// How long work takes here, in percent of its time on the fastest node.
     pub(super) work_percent: u32,
     pub(super) thread: Thread,
+    pub(super) waitlist: Waitlist,
     pub(super) jobs: BTreeMap<JobId, JobOnNode>,
 }
 
@@ -50,6 +51,7 @@ impl Cluster {
         let machine = |&node: &NodeId| Machine {
             work_percent: if node.seat % 50 == 49 { 600 } else { rng.within(100..=200) },
             thread: Thread::new(),
+            waitlist: Waitlist::default(),
             jobs: BTreeMap::new(),
         };
         Cluster {
@@ -100,6 +102,7 @@ impl Cluster {
     fn tick(&mut self) {
         self.after(TICK, Cluster::tick);
         for node in self.members.clone() {
+            self.poll_waitlist(node);
             let jobs = self.tick_workers(node).max(1);
             self.detector.on_heard(node, Some(Vitals { slowdown: 1, jobs, stretch: 1 }));
         }

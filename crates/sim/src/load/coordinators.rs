@@ -4,16 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::{JobId, NodeId};
-use firstlight_protocol::{Commit, Coordinator, CoordinatorAction, CoordinatorStart, JobSpec, Time, Verdict};
+use firstlight_protocol::{
+    ClusterView, Commit, Coordinator, CoordinatorAction, CoordinatorStart, JobSpec, Priority, Ticket, Time, Verdict,
+    WaitlistAction,
+};
 
 use super::Waits;
 use super::cluster::Cluster;
-use super::thread::Priority;
 use super::workload::Question;
 use crate::rng::millis;
 
 const STORE_LATENCY: Duration = millis(10);
 const FINISH_TIME: Duration = millis(3);
+const STATE_BYTES_PER_NODE: u64 = 2 << 30;
 
 /// A coordinator is polled once for all the events of this long.
 const BATCH: Duration = millis(2);
@@ -97,8 +100,31 @@ impl Cluster {
         job.poll_at = Time::MAX;
         job.coordinator.on_health(self.detector.health().clone());
         let (node, actions, wake_at) = (job.node, job.coordinator.poll(now), job.coordinator.next_wake(now));
+        let (user, submitted) = (job.user.to_string(), job.submitted.as_micros() as i64);
+        let ticket = job.coordinator.need().map(|need| Ticket { user, submitted, need });
+        if self.machine(node).waitlist.set_ticket(now, id, ticket) {
+            self.poll_waitlist(node);
+        }
         self.poll_after(id, wake_at - now);
         actions.into_iter().for_each(|action| self.perform_for_coordinator(node, id, action));
+    }
+
+    pub(super) fn poll_waitlist(&mut self, node: NodeId) {
+        let mut waitlist = std::mem::take(&mut self.machine(node).waitlist);
+        let state_bytes = STATE_BYTES_PER_NODE * u64::from(self.load.nodes);
+        let actions = waitlist
+            .poll(self.now, ClusterView { members: &self.members, health: self.detector.health(), state_bytes });
+        self.machine(node).waitlist = waitlist;
+        for action in actions {
+            match action {
+                WaitlistAction::Place(id, place) => self.tell_coordinator(id, |it, _| it.on_place(place)),
+                WaitlistAction::Send(to, message) => self.send(node, to, move |cluster| {
+                    let now = cluster.now;
+                    cluster.machine(to).waitlist.on_message(now, node, message);
+                    cluster.poll_waitlist(to);
+                }),
+            }
+        }
     }
 
     fn perform_for_coordinator(&mut self, node: NodeId, id: JobId, action: CoordinatorAction) {
@@ -109,8 +135,10 @@ impl Cluster {
             CoordinatorAction::Assign { to, assignment, .. } => {
                 self.send(node, to, move |cluster| cluster.on_assignment(to, id, assignment));
             }
-            CoordinatorAction::Collect { to, map_task } => {
-                self.send(node, to, move |cluster| cluster.tell_worker(to, id, |it, _| it.on_collect(map_task)));
+            CoordinatorAction::Collect { to, map_task, must_map } => {
+                self.send(node, to, move |cluster| {
+                    cluster.tell_worker(to, id, |it, _| it.on_collect(map_task, must_map))
+                });
             }
             CoordinatorAction::Finish { commit, .. } => {
                 self.compute(node, Priority::QuickOf(id), FINISH_TIME, move |cluster| cluster.answer(id, &commit));

@@ -5,8 +5,6 @@
 
 mod cluster;
 mod coordinators;
-#[allow(dead_code, reason = "a copy of the node's run queue")]
-mod run_queue;
 mod thread;
 mod waits;
 mod workers;

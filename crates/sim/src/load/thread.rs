@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-pub(super) use super::run_queue::{Class, Demand, Priority, RunQueue, WorkItem};
 use firstlight_model::{JobId, NodeId};
+use firstlight_protocol::{Priority, RunQueue, WorkItem};
 
 use super::cluster::{Cluster, Event};
 use crate::rng::millis;

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use firstlight_model::{JobId, NodeId};
-use firstlight_protocol::{Assignment, ChunkOutcome, ChunkTotals, Delivery, Slice, Time, Worker, WorkerAction};
+use firstlight_protocol::{
+    Assignment, ChunkOutcome, ChunkTotals, Delivery, Priority, Slice, Time, Worker, WorkerAction,
+};
 
 use super::cluster::Cluster;
-use super::thread::{Priority, Work};
+use super::thread::Work;
 use super::workload::Question;
 use crate::rng::millis;
 
@@ -22,7 +24,6 @@ pub(super) struct JobOnNode {
     question: Question,
     reducers: u32,
     is_loaded: bool,
-    cuts: (u64, Time, Time), //OLD
 }
 
 impl Cluster {
@@ -36,10 +37,10 @@ impl Cluster {
         }
         let Some(job) = self.jobs.get(&id) else { return };
         let (question, user, reducers) = (job.question, job.user.to_string(), job.spec.reducers);
-        let worker = Worker::new(node, job.spec.clone(), assignment);
-        let (cuts, _) = ((0, self.now, self.now), job.submitted); //OLD
-        self.machine(node).jobs.insert(id, JobOnNode { worker, question, reducers, is_loaded: false, cuts });
+        let worker = Worker::new(node, 1, job.spec.clone(), assignment);
+        self.machine(node).jobs.insert(id, JobOnNode { worker, question, reducers, is_loaded: false });
         self.machine(node).thread.queue.register(id, &user);
+        self.tell_worker(node, id, |_, _| ());
         self.compute(node, Priority::Answer(id), LOAD_TIME, move |cluster| {
             cluster.machine(node).jobs.entry(id).and_modify(|job| job.is_loaded = true);
             cluster.tell_worker(node, id, |_, _| ());
@@ -51,7 +52,7 @@ impl Cluster {
         let machine = self.machine(node);
         let Some(job) = machine.jobs.get_mut(&id) else { return };
         event(&mut job.worker, now);
-        machine.thread.queue.set_demand(id, job.demand(now));
+        machine.thread.queue.set_demand(id, job.worker.demand(job.is_loaded, false));
         let (question, reducers) = (job.question, job.reducers);
         for action in job.worker.poll(now) {
             self.perform_for_worker(node, id, question, reducers, action);
@@ -63,7 +64,7 @@ impl Cluster {
     pub(super) fn tick_workers(&mut self, node: NodeId) -> u32 {
         let (health, running) = (self.detector.health().clone(), self.machine(node).thread.tick());
         for id in Vec::from_iter(self.machine(node).jobs.keys().copied()) {
-            self.tell_worker(node, id, |worker, now| worker.on_tick(now, health.clone(), running, 1));
+            self.tell_worker(node, id, |worker, now| worker.on_tick(now, health.clone(), running));
         }
         self.machine(node).jobs.values().filter(|job| job.worker.map_priority().is_some()).count() as u32
     }
@@ -72,10 +73,10 @@ impl Cluster {
         let (load, machine) = (self.load, self.machine(node));
         let job = machine.jobs.get_mut(&id)?;
         let started = job.worker.next_chunk(|_| ())?;
-        machine.thread.queue.set_demand(id, job.demand(job.cuts.2));
+        machine.thread.queue.set_demand(id, job.worker.demand(true, false));
         let takes = load.map_time(job.question, started.chunk);
         let bytes = if job.question == Question::Heavy { 2 << 20 } else { 16 << 10 };
-        let outcome = ChunkOutcome { totals: ChunkTotals::default(), bytes, repeats: None };
+        let outcome = ChunkOutcome { totals: ChunkTotals::default(), bytes, took: takes, repeats: None };
         Some(Work::chunk(id, takes, move |cluster| {
             cluster.tell_worker(node, id, |worker, _| worker.on_mapped(started.parcel, Ok(outcome)));
         }))
@@ -136,21 +137,4 @@ impl Cluster {
 
 fn priority_of(job: JobId, merge_time: Duration) -> Priority {
     if merge_time <= BRIEF { Priority::QuickOf(job) } else { Priority::Answer(job) }
-}
-
-//OLD from here
-impl JobOnNode {
-    /// With no admission: every job that is past its opening is finishing.
-    fn demand(&mut self, now: Time) -> super::thread::Demand {
-        use super::thread::{Class, Demand};
-        use firstlight_protocol::{AwaitedMapping, MapPriority};
-        let (worker, assignment) = (&self.worker, self.worker.assignment());
-        if self.cuts.0 != assignment.seq {
-            self.cuts = (assignment.seq, self.cuts.2, now);
-        }
-        let awaited = if now - self.cuts.2 > millis(3000) { worker.awaited_mapping() } else { AwaitedMapping::Nothing };
-        let class = if !assignment.usable || self.question == Question::Lookup { Class::Opening } else { Class::Finishing };
-        let chunk = worker.map_priority().filter(|_| self.is_loaded).map(|it| if it == MapPriority::Ahead { Class::Spare } else { class });
-        Demand { chunk, awaited, cut: assignment.seq, ..Demand::of_tasks(class) }
-    }
 }

@@ -91,6 +91,8 @@ impl Load {
             blocking: false,
             stops_early: false,
             is_program: false,
+            is_upkeep: false,
+            has_intervals,
             continuous: None,
         })
     }

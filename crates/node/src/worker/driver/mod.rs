@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use firstlight_compute::runs::Usage;
 use firstlight_model::vital;
-use firstlight_protocol::{Assignment, Health, Time, Worker};
+use firstlight_protocol::{Assignment, Class, Demand, Health, Time, Worker};
 use firstlight_storage::retry::retry_transient;
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -38,7 +38,7 @@ use super::table::WorkerTable;
 use super::transfer::PageTransfer;
 use crate::cluster::records::Halt;
 use crate::jobs::job::Job;
-use crate::scheduler::{Demand, failure_of_panic};
+use crate::scheduler::failure_of_panic;
 
 /// How often a worker whose assignment has not changed asks the metadata store whether its job has ended or been
 /// cancelled. A coordinator that is heard changes it more often than this, so most workers never ask.
@@ -81,11 +81,6 @@ struct DriverState {
     worker: Option<Worker<Data>>,
     /// What the scheduler was last told.
     demand: Demand,
-    /// The number of the latest cut, and when this node heard of it.
-    cut_seq: u64,
-    cut_at: Time,
-    /// When this node heard of the cut before that, whose answer may be the last that clients have had.
-    earlier_cut_at: Time,
     /// The revision of the assignment at the last tick.
     revision: u64,
     /// When the job was last known to be running, from a new revision or from the store.
@@ -106,7 +101,7 @@ impl WorkerDriver {
         let now = services.clock.now();
         let threads = services.pool.threads();
         let nodes = services.membership.members().iter().count();
-        let worker = Worker::new(services.membership.id(), job.spec.clone(), assignment);
+        let worker = Worker::new(services.membership.id(), threads as u32, job.spec.clone(), assignment);
         let scope = Arc::new(JobScope::new(job.clone(), services.loader.clone(), services.run_store.clone()));
         let transfer = Arc::new(PageTransfer::new(scope.clone(), services.pool.clone()));
         let client = ShuffleClient::new(job.id, services.exchange.clone(), transfer.clone());
@@ -118,10 +113,7 @@ impl WorkerDriver {
             table: table.clone(),
             state: Mutex::new(DriverState {
                 worker: Some(worker),
-                demand: Demand::NOTHING_YET,
-                cut_seq: 0,
-                cut_at: now,
-                earlier_cut_at: now,
+                demand: Demand::of_tasks(Class::Opening),
                 revision: 0,
                 end_checked_at: now,
                 next_poll: now,
@@ -155,12 +147,8 @@ impl WorkerDriver {
             let worker = state.worker.as_mut()?;
             let now = self.services.clock.now();
             let outcome = event(worker, now);
-            if state.cut_seq != worker.assignment().seq {
-                state.cut_seq = worker.assignment().seq;
-                state.earlier_cut_at = std::mem::replace(&mut state.cut_at, now);
-            }
             // The scheduler is told under the lock, so that an older demand never overwrites a newer one.
-            let demand = self.demand(worker, now, [state.earlier_cut_at, state.cut_at]);
+            let demand = self.demand(worker);
             if state.demand != demand {
                 state.demand = demand;
                 self.scope.pool().set_demand(self.scope.job.id, demand);
@@ -246,9 +234,8 @@ impl WorkerDriver {
     /// Does the periodic work. Returns whether the job has a chunk that waits for a thread.
     pub(super) fn tick(self: &Arc<Self>, health: &Arc<Health>) -> bool {
         self.obey_halts();
-        let pool = self.scope.pool();
-        let (busy_threads, threads) = (pool.busy_threads() as u32, pool.threads() as u32);
-        self.step(|worker, now| worker.on_tick(now, health.clone(), busy_threads, threads));
+        let busy_threads = self.scope.pool().busy_threads() as u32;
+        self.step(|worker, now| worker.on_tick(now, health.clone(), busy_threads));
 
         let (mut state, now) = (self.state.lock(), self.services.clock.now());
         let revision = state.worker.as_ref().map_or(0, |worker| worker.assignment().revision);
@@ -258,7 +245,7 @@ impl WorkerDriver {
             state.end_checked_at = now;
             self.spawn(self.clone().end_if_over());
         }
-        state.demand.has_chunk
+        state.demand.chunk.is_some()
     }
 
     /// Starts no more chunks, apart from those that the job's last estimate needs again.

@@ -85,7 +85,11 @@ impl ShuffleSender {
         if let Some(copy) = copy {
             // The merged copy of the last slice frees the parcel's own runs, which takes too long for a network thread.
             let task = async move { parcel.note_slice(&label, range, copy) };
-            self.scope.pool().run(Priority::Quick, task.map(Ok)).await.map_err(TransferError::Local)?;
+            self.scope
+                .pool()
+                .run(Priority::QuickOf(self.scope.job.id), task.map(Ok))
+                .await
+                .map_err(TransferError::Local)?;
         }
         wait_for_receiver(acknowledgement(call), &mut None, &observe).await.map_err(TransferError::Remote)
     }

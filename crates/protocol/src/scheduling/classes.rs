@@ -49,11 +49,6 @@ impl Class {
             Class::Opening | Class::Spare => 0.0,
         }
     }
-
-    /// Whether other work should give up its thread for this class.
-    pub fn is_urgent(self) -> bool {
-        self <= Class::Continuous
-    }
 }
 
 /// The seconds that each class is owed. They are negative if it has had more than its floor.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use firstlight_model::JobId;
 
 use super::classes::{Class, Floors};
-use super::entry::{Demand, JobEntry, SortKey, doublings};
+use super::entry::{Demand, JobEntry, SortKey};
 
 /// A refresh is overdue once it has waited this long for a thread.
 const REFRESH_WAIT_MAX: Duration = Duration::from_millis(500);
@@ -154,9 +154,13 @@ impl<E> RunQueue<E> {
         self.quick.pop_front().map(WorkItem::Quick)
     }
 
-    /// The work that a long item should run before it goes on: urgent work whose turn it is, or a refresh's brief task.
-    pub fn next_urgent(&mut self) -> Option<WorkItem<E>> {
-        if !self.quick.is_empty() || self.next_class()?.is_urgent() {
+    /// The work that a long item of `job`, which is running in `class`, should run before it goes on: an opening whose
+    /// turn it is, or a refresh's brief task.
+    pub fn next_urgent(&mut self, job: JobId, class: Class) -> Option<WorkItem<E>> {
+        // The item is in no queue while it yields, so its floor is seen to here. A spare one has none of its own.
+        let is_owed = self.floors.is_owed(class.min(Class::Background))
+            || self.jobs.get(&job).is_some_and(|entry| entry.demand.class == Class::Opening);
+        if !self.quick.is_empty() || !is_owed && self.next_class()? == Class::Opening {
             return self.next_item();
         }
         let mut refreshes = self.jobs_in(Class::Refresh).take_while(|_| self.floors.is_owed(Class::Refresh));
@@ -185,7 +189,7 @@ impl<E> RunQueue<E> {
 
     /// Whether a work item of `job`, which is running in `class`, keeps a cheaper job's opening waiting.
     pub fn is_outranked(&self, job: JobId, class: Class) -> bool {
-        let own_cost = self.jobs.get(&job).filter(|_| class == Class::Opening).map(|it| doublings(it.cost()));
+        let own_cost = self.jobs.get(&job).filter(|_| class == Class::Opening).map(JobEntry::rank);
         let first = self.waiting[Class::Opening as usize].iter().find(|&&(_, other, _)| other != job);
         first.is_some_and(|(key, ..)| own_cost.is_none_or(|own_cost| key.cost < own_cost))
     }
@@ -223,6 +227,15 @@ impl<E> RunQueue<E> {
         self.jobs.values().filter(|entry| entry.demand.is_unwatched).count()
     }
 
+    /// Whether `user`'s openings have lately taken more than half of the node.
+    pub fn is_over_share(&self, user: &str) -> bool {
+        self.users.get(user).is_some_and(|&user| self.is_overdrawn(user))
+    }
+
+    fn is_overdrawn(&self, user: usize) -> bool {
+        self.paid_at[user] > self.now + 2 * USER_BURST
+    }
+
     fn jobs_in(&self, class: Class) -> impl Iterator<Item = (JobId, &JobEntry<E>)> {
         self.waiting[class as usize].iter().map(|&(_, job, _)| (job, &self.jobs[&job]))
     }
@@ -233,8 +246,9 @@ impl<E> RunQueue<E> {
 
     fn next_of(&mut self, class: Class) -> Option<WorkItem<E>> {
         let waiting = &self.waiting[class as usize];
-        let is_within_share = |user: usize| class != Class::Opening || self.paid_at[user] <= self.now + 2 * USER_BURST;
-        let &(_, job, _) = waiting.iter().find(|&&(.., user)| is_within_share(user)).or(waiting.first())?;
+        let is_within_share = |user: usize| class != Class::Opening || !self.is_overdrawn(user);
+        let least_overdrawn = || waiting.iter().min_by_key(|&&(.., user)| self.paid_at[user]);
+        let &(_, job, _) = waiting.iter().find(|&&(.., user)| is_within_share(user)).or_else(least_overdrawn)?;
         self.dispatch(job, class)
     }
 

@@ -6,11 +6,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::classes::Class;
-use firstlight_protocol::AwaitedMapping;
+use crate::AwaitedMapping;
 
 /// Costs are compared by how often they double this. Jobs of about equal cost then go in order of arrival, which every
 /// node sees alike, and not by the noise in each node's measurements.
-const COST_GRAIN: Duration = Duration::from_millis(20);
+const COST_GRAIN: Duration = Duration::from_millis(50);
 
 /// An answer that has had this much of the refreshes' time goes on only in its job's own class.
 const REFRESH_ALLOWANCE: Duration = Duration::from_secs(2);
@@ -30,6 +30,8 @@ pub struct Demand {
     pub cut: u64,
     /// The thread time that the job's opening should still take here.
     pub forecast: Duration,
+    /// How many nodes the job is on. An opening is ranked by what it costs all of them.
+    pub width: u32,
     /// Whether the job waits for its turn to finish.
     pub is_queued: bool,
     /// Whether the job's clients have gone.
@@ -40,7 +42,7 @@ impl Demand {
     /// The demand of a job that has only tasks.
     pub const fn of_tasks(class: Class) -> Demand {
         let (awaited, forecast) = (AwaitedMapping::Nothing, Duration::ZERO);
-        Demand { class, chunk: None, awaited, cut: 0, forecast, is_queued: false, is_unwatched: false }
+        Demand { class, chunk: None, awaited, cut: 0, forecast, width: 1, is_queued: false, is_unwatched: false }
     }
 }
 
@@ -120,6 +122,11 @@ impl<E> JobEntry<E> {
         self.service + self.demand.forecast / self.threads
     }
 
+    /// The job's rank among the openings.
+    pub(super) fn rank(&self) -> u32 {
+        doublings(self.cost().saturating_mul(self.demand.width))
+    }
+
     /// The job's virtual time, if that is kept in `class`.
     pub(super) fn turn_in(&self, class: Class) -> Option<Duration> {
         (self.turn.0 == class).then_some(self.turn.1)
@@ -136,7 +143,7 @@ impl<E> JobEntry<E> {
         let own_class = (has_answer_tasks || has_other_tasks).then_some(class).into_iter().chain(chunk).min();
         let own = own_class.map(|class| {
             if class == Class::Opening {
-                return (class, SortKey { cost: doublings(self.cost()), turn: Duration::ZERO, arrival });
+                return (class, SortKey { cost: self.rank(), turn: Duration::ZERO, arrival });
             }
             // Idleness earns no credit.
             let turn = self.turn_in(class).unwrap_or_default().max(turns[class as usize]);
@@ -170,6 +177,6 @@ impl<E> JobEntry<E> {
     }
 }
 
-pub(super) fn doublings(cost: Duration) -> u32 {
+fn doublings(cost: Duration) -> u32 {
     (1 + cost.as_micros() / COST_GRAIN.as_micros()).ilog2()
 }

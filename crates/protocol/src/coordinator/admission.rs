@@ -1,0 +1,197 @@
+//! Decides a job's [`Phase`], and forecasts what it needs of the cluster.
+//!
+//! Only the coordinator decides that an opening is over, and by processor time over all the job's nodes. So a job has
+//! the same standing everywhere, and a slow or crowded node cannot cost it its place.
+//!
+//! Invariant: a job that has stopped opening does not widen until it has been given a place.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::action::Verdict;
+use super::ramp_up::{DOUBLINGS_MAX, RampUp};
+use super::writer::StateWriter;
+use crate::health::peers::Peers;
+use crate::{JobSpec, JobState, Need, Phase, REFRESH_MAX, Time};
+
+/// A job opens only while its first useful answer would take no longer than this, with the cluster to itself,
+const OPENING_COST_MAX: Duration = Duration::from_secs(2);
+/// and only until a first estimate is promised. Under overload, the costliest openings so join the queue.
+const OPENING_AGE_MAX: Duration = REFRESH_MAX.saturating_mul(2);
+
+/// Large output is merged, sent and merged again, so it costs about this many times its mapping.
+const LARGE_OUTPUT_COST: u32 = 4;
+
+/// Most clients stop at a usable estimate. So on a busy cluster, a job waits this long before it asks for a turn,
+const LINGER: Duration = Duration::from_secs(1);
+/// if that would bring in at least this many more nodes.
+const LINGER_FROM_NODES: usize = 32;
+
+/// A job that has mapped nothing for this much of its turn is stalled.
+const STALLED_AFTER: Duration = Duration::from_secs(5);
+
+/// Clients are not told of a shorter wait in the queue.
+const NOTICE_AFTER: Duration = Duration::from_secs(1);
+
+pub(super) struct Admission {
+    spec: Arc<JobSpec>,
+    started: Time,
+    /// How many chunks the job's next useful answer should need.
+    goal: u32,
+    /// When the job stopped opening.
+    opened_at: Option<Time>,
+    place: Option<u32>,
+    need: Option<Need>,
+    /// The latest answer's verdict, and whether the horizon has yet to follow it.
+    verdict: Option<Verdict>,
+    is_horizon_due: bool,
+    /// How many chunks have been mapped, and when that or the phase last changed.
+    progress: (u64, Time),
+    is_announced: bool,
+}
+
+impl Admission {
+    pub(super) fn new(now: Time, spec: Arc<JobSpec>, state: &JobState) -> Admission {
+        let (goal, opened_at) = match state.phase {
+            Phase::Opening { goal } => (goal, None),
+            Phase::Queued | Phase::Finishing => (spec.scan.len(), Some(now)),
+        };
+        let (place, need, verdict, is_horizon_due, is_announced) = Default::default();
+        let (started, progress) = (now, (0, now));
+        Admission { spec, started, goal, opened_at, place, need, verdict, is_horizon_due, progress, is_announced }
+    }
+
+    /// What the job's ticket should say, if it should have one.
+    pub(super) fn need(&self) -> Option<Need> {
+        self.need
+    }
+
+    pub(super) fn on_place(&mut self, place: u32) {
+        self.place = self.need.and(Some(place));
+    }
+
+    pub(super) fn on_answered(&mut self, now: Time, verdict: Verdict, state: &JobState) {
+        self.verdict = Some(verdict);
+        self.is_horizon_due = true;
+        let doublings = match verdict {
+            Verdict::Sufficient => return,
+            _ if !self.spec.has_intervals => return,
+            Verdict::Imprecise { doublings } => doublings.clamp(1, DOUBLINGS_MAX),
+            Verdict::Usable if self.spec.stops_early => 1,
+            Verdict::Usable | Verdict::NoAnswer => {
+                self.goal = self.spec.scan.len();
+                self.opened_at.get_or_insert(now);
+                return;
+            }
+        };
+        let (scan, read) = (&self.spec.scan, state.commit.cut.chunk_count());
+        let end = if read < scan.sample_len().into() { scan.sample_len() } else { scan.len() };
+        self.goal = (read << doublings).min(end.into()) as u32;
+        // More data can show that an estimate was not as good as it seemed, or that it is nearer than was forecast.
+        self.opened_at = None;
+    }
+
+    /// Brings the job's phase, its horizon and its need up to date.
+    pub(super) fn poll(&mut self, now: Time, writer: &mut StateWriter, peers: &Peers, ramp_up: &mut RampUp) {
+        let former = writer.state().phase;
+        let Some(phase) = self.choose_phase(now, writer.state(), peers) else { return };
+        writer.edit_deferred().phase = phase;
+        if std::mem::discriminant(&phase) != std::mem::discriminant(&former) {
+            writer.mark_dirty();
+        }
+        let is_queued = phase == Phase::Queued;
+        if std::mem::take(&mut self.is_horizon_due) || is_queued != (former == Phase::Queued) {
+            match self.verdict {
+                _ if is_queued => ramp_up.on_queued(writer),
+                Some(verdict) => ramp_up.on_answered(verdict, writer),
+                None => {}
+            }
+        }
+    }
+
+    /// The place that clients should now be told of, where 0 says that the wait is over. An answer supersedes a status,
+    /// so the place is repeated after one that `has_shown`.
+    pub(super) fn take_notice(&mut self, now: Time, state: &JobState, has_shown: bool) -> Option<u32> {
+        let has_waited = self.is_announced || self.opened_at.is_some_and(|at| now - at > NOTICE_AFTER);
+        let place = self.place.filter(|&place| place > 0 && state.phase == Phase::Queued && has_waited);
+        let has_changed = std::mem::replace(&mut self.is_announced, place.is_some()) != place.is_some();
+        if has_changed { Some(place.unwrap_or(0)) } else { place.filter(|_| has_shown) }
+    }
+
+    /// `None` while the job waits to hear of its place.
+    fn choose_phase(&mut self, now: Time, state: &JobState, peers: &Peers) -> Option<Phase> {
+        if !self.spec.needs_admission() {
+            return Some(Phase::Finishing);
+        }
+        let forecast = Forecast::of(&self.spec, peers);
+        if self.progress.0 != forecast.chunks_mapped || state.phase != Phase::Finishing {
+            self.progress = (forecast.chunks_mapped, now);
+        }
+        if self.opened_at.is_none() && self.may_open(now, &forecast) {
+            (self.need, self.place) = (None, None);
+            return Some(Phase::Opening { goal: self.goal });
+        }
+        let is_fresh = now - *self.opened_at.get_or_insert(now) < LINGER && self.need.is_none();
+        let is_busy = peers.health().own_vitals().jobs > 1;
+        if is_fresh && is_busy && state.horizon.is_some() && peers.outsiders() >= LINGER_FROM_NODES {
+            return None;
+        }
+        let (read, is_finishing) = (state.commit.cut.chunk_count(), state.phase == Phase::Finishing);
+        let state_bytes: u64 = peers.reports().map(|(_, report)| report.state_bytes).sum();
+        // State grows at most in proportion to what is read.
+        let at_the_end =
+            state_bytes.checked_div(read).map_or(u64::MAX, |it| it.saturating_mul(self.spec.scan.len().into()));
+        self.need = Some(Need {
+            work_left: forecast.time_for(u64::from(self.goal).saturating_sub(read.max(forecast.chunks_mapped))),
+            state_bytes: if forecast.has_large_output { at_the_end } else { 0 },
+            has_begun: is_finishing || self.need.is_some_and(|need| need.has_begun),
+            is_finishing,
+            is_stalled: now - self.progress.1 > STALLED_AFTER,
+            is_unwatched: state.is_unwatched,
+        });
+        // Pausing a job that has read everything would only keep its memory from being freed.
+        self.place.map(|place| if place == 0 || state.commit.complete { Phase::Finishing } else { Phase::Queued })
+    }
+
+    fn may_open(&self, now: Time, forecast: &Forecast) -> bool {
+        let awaits_first_estimate = self.verdict.is_none() && !self.spec.blocking;
+        // Most of what a large exact answer costs comes after its chunks, where no forecast from them can see it.
+        let is_large_and_exact = forecast.has_large_output && self.goal >= self.spec.scan.len();
+        let is_cheap = !is_large_and_exact && forecast.time_for(self.goal.into()) <= OPENING_COST_MAX;
+        now - self.started < OPENING_AGE_MAX && (awaits_first_estimate || is_cheap)
+    }
+}
+
+/// What the job's chunks have cost so far, by its workers' reports.
+struct Forecast {
+    chunks_mapped: u64,
+    has_large_output: bool,
+    /// How long one more chunk takes of all the nodes that the job can use.
+    per_chunk: Duration,
+}
+
+impl Forecast {
+    fn of(spec: &JobSpec, peers: &Peers) -> Forecast {
+        let (mut chunks_mapped, mut has_large_output, mut time) = (0, false, Duration::ZERO);
+        for (_, report) in peers.reports() {
+            chunks_mapped += report.chunks_mapped;
+            has_large_output |= report.has_large_output;
+            time += report.chunk_time;
+        }
+        let nodes = (peers.count() as u64).min(spec.scan.maps().into()).min(spec.scan.len().into());
+        let cost = time * if has_large_output { LARGE_OUTPUT_COST } else { 1 };
+        Forecast { chunks_mapped, has_large_output, per_chunk: cost.div_f64((chunks_mapped * nodes).max(1) as f64) }
+    }
+
+    fn time_for(&self, chunks: u64) -> Duration {
+        self.per_chunk.mul_f64(chunks as f64)
+    }
+}
+
+/// The phase in which a new job starts.
+pub(super) fn first_phase(spec: &JobSpec) -> Phase {
+    match spec.needs_admission() {
+        true => Phase::Opening { goal: if spec.has_intervals { 0 } else { spec.scan.len() } },
+        false => Phase::Finishing,
+    }
+}

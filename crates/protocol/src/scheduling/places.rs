@@ -1,0 +1,152 @@
+//! The order of the jobs that want to finish. It depends on nothing but their tickets, so every node derives it alike.
+//!
+//! The jobs with the least work left go first (SRPT), and a user's job counts the work of that user's shorter ones too,
+//! as in fair queueing. One more place is kept for the oldest job, so none starves. A job that is overtaken pauses, and
+//! keeps its state.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use firstlight_model::JobId;
+use serde::{Deserialize, Serialize};
+
+/// How many jobs finish at once. With fewer, nodes would idle while one job waits for a straggler or a store.
+const FINISHING_MAX: usize = 4;
+
+/// A job may go ahead although its state does not fit, if it is this many times shorter than all that hold the memory.
+/// Their state then spills for a while, which costs less than its waiting for them.
+const SPILLS_OTHERS_IF_SHORTER_BY: u32 = 4;
+
+/// A job's request for a turn to finish.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    /// Whose job it is.
+    pub user: String,
+    /// When the job was submitted, in microseconds since any moment that all nodes agree on.
+    pub submitted: i64,
+    /// What the job's coordinator forecasts.
+    pub need: Need,
+}
+
+/// What a job needs of the cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Need {
+    /// How long the job's next useful answer would take, if the job had the cluster to itself.
+    pub work_left: Duration,
+    /// How large the job's state will grow, if that is large at all.
+    pub state_bytes: u64,
+    /// Whether the job has had a turn, and so holds that memory until it ends.
+    pub has_begun: bool,
+    /// Whether it is the job's turn now.
+    pub is_finishing: bool,
+    /// Whether it has its turn and yet maps nothing, as when it waits for a store. It then keeps no other job out.
+    pub is_stalled: bool,
+    /// Whether the job's clients have gone.
+    pub is_unwatched: bool,
+}
+
+/// Each job's place: 0 if it may finish now, 1 if it is next, and so on. The cluster has `memory_bytes` for jobs' state.
+pub(super) fn places<'a>(
+    tickets: impl Iterator<Item = (&'a JobId, &'a Ticket)>,
+    memory_bytes: u64,
+) -> BTreeMap<JobId, u32> {
+    let order = in_order(tickets.map(|(&job, ticket)| (job, ticket)).collect());
+    // Larger state spills anyway, so any two jobs fit.
+    let claim = |need: &Need| need.state_bytes.min(memory_bytes / 2);
+    let holders = order.iter().map(|(_, ticket)| &ticket.need).filter(|need| need.has_begun && need.state_bytes > 0);
+    let mut claimed_bytes: u64 = holders.clone().map(claim).sum();
+    let first_release = holders.map(|need| need.work_left).min().unwrap_or_default();
+    let oldest_unwatched = oldest(&order, true).map(|at| order[at].0);
+
+    let (mut finishing, mut waiting) = (0, 0);
+    let place = |&(job, Ticket { need, .. }): &(JobId, &Ticket)| {
+        // A job that does not fit still claims its memory, or smaller ones could keep it out for ever.
+        let new_bytes = if need.has_begun { 0 } else { claim(need) };
+        claimed_bytes += new_bytes;
+        let fits = new_bytes == 0
+            || claimed_bytes <= memory_bytes
+            || need.work_left < first_release / SPILLS_OTHERS_IF_SHORTER_BY;
+        if need.is_stalled || fits && (finishing < FINISHING_MAX || oldest_unwatched == Some(job)) {
+            finishing += usize::from(!need.is_stalled);
+            return (job, 0);
+        }
+        waiting += 1;
+        (job, waiting)
+    };
+    order.iter().map(place).collect()
+}
+
+fn in_order(mut tickets: Vec<(JobId, &Ticket)>) -> Vec<(JobId, &Ticket)> {
+    // A job that is finishing counts half, so that noise in the forecasts does not make jobs take turns.
+    let cost = |need: &Need| (need.is_unwatched, if need.is_finishing { need.work_left / 2 } else { need.work_left });
+    tickets.sort_by_key(|&(job, ticket)| (cost(&ticket.need), job));
+    let mut totals = BTreeMap::<&str, Duration>::new();
+    let mut keyed = Vec::from_iter(tickets.into_iter().map(|(job, ticket)| {
+        let ((is_unwatched, work), total) = (cost(&ticket.need), totals.entry(&ticket.user).or_default());
+        *total = total.saturating_add(work);
+        ((is_unwatched, *total), (job, ticket))
+    }));
+    keyed.sort_by_key(|&(key, _)| key);
+    let mut order = Vec::from_iter(keyed.into_iter().map(|(_, listed)| listed));
+    if let Some(at) = oldest(&order, false) {
+        order[..=at].rotate_right(1);
+    }
+    order
+}
+
+/// The position of the oldest job that is not stalled, among either the watched or the unwatched.
+fn oldest(order: &[(JobId, &Ticket)], is_unwatched: bool) -> Option<usize> {
+    let is_candidate = |need: Need| need.is_unwatched == is_unwatched && !need.is_stalled;
+    (0..order.len()).filter(|&at| is_candidate(order[at].1.need)).min_by_key(|&at| (order[at].1.submitted, order[at].0))
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use super::*;
+
+    pub(in crate::scheduling) fn needing(seconds: u64) -> Need {
+        Need { work_left: Duration::from_secs(seconds), ..Need::default() }
+    }
+
+    /// The places of these users' jobs, the oldest first, in a cluster with 100 bytes of memory.
+    fn places_of(jobs: &[(&str, Need)]) -> Vec<u32> {
+        let ticket = |(submitted, &(user, need)): (i64, &(&str, Need))| {
+            (JobId(submitted as u64), Ticket { user: user.to_owned(), submitted, need })
+        };
+        places(BTreeMap::from_iter((0..).zip(jobs).map(ticket)).iter(), 100).into_values().collect()
+    }
+
+    #[test]
+    fn the_oldest_job_and_the_three_shortest_finish() {
+        assert_eq!(places_of(&[9000, 50, 40, 30, 20, 10].map(|it| ("ann", needing(it)))), [0, 2, 1, 0, 0, 0]);
+    }
+
+    #[test]
+    fn many_short_jobs_of_one_user_do_not_keep_anothers_out() {
+        let jobs = [[("ann", needing(10)); 6].as_slice(), &[("bob", needing(25))]].concat();
+        assert_eq!(places_of(&jobs), [0, 0, 0, 1, 2, 3, 0]);
+    }
+
+    #[test]
+    fn only_a_much_shorter_job_overtakes_one_that_is_finishing() {
+        let finishing = ["a", "b", "c", "d"].map(|user| (user, Need { is_finishing: true, ..needing(10) }));
+        assert_eq!(places_of(&[finishing.as_slice(), &[("e", needing(6))]].concat()), [0, 0, 0, 0, 1]);
+        assert_eq!(places_of(&[finishing.as_slice(), &[("e", needing(4))]].concat()), [0, 0, 0, 1, 0]);
+    }
+
+    #[test]
+    fn a_stalled_job_takes_no_place_and_the_unwatched_share_an_extra_one() {
+        let (stalled, unwatched) = (Need { is_stalled: true, ..needing(1) }, Need { is_unwatched: true, ..needing(1) });
+        let needs = [[stalled, stalled, unwatched, unwatched].as_slice(), &[needing(9); 5]].concat();
+        assert_eq!(places_of(&Vec::from_iter(needs.into_iter().map(|it| ("ann", it)))), [0, 0, 0, 2, 0, 0, 0, 0, 1]);
+    }
+
+    #[test]
+    fn large_state_waits_for_memory_unless_it_is_brief() {
+        let large = |state_bytes, seconds| ("ann", Need { state_bytes, ..needing(seconds) });
+        let holder = ("bob", Need { has_begun: true, state_bytes: 40, ..needing(100) });
+        assert_eq!(places_of(&[holder, holder, large(10, 60)]), [0, 0, 0]);
+        assert_eq!(places_of(&[holder, holder, large(900, 50), large(10, 60), large(0, 70)]), [0, 0, 1, 2, 0]);
+        assert_eq!(places_of(&[holder, holder, large(900, 20)]), [0, 0, 0]);
+    }
+}

@@ -1,0 +1,158 @@
+//! A node's policy, checked by counting work items.
+
+use std::time::Duration;
+
+use firstlight_model::JobId;
+
+use super::Class::*;
+use super::*;
+use crate::AwaitedMapping;
+
+const CHUNK: Duration = Duration::from_millis(5);
+
+fn mapping(class: Class) -> Demand {
+    Demand { chunk: Some(class), ..Demand::of_tasks(class) }
+}
+
+fn opening(forecast_ms: u64, width: u32) -> Demand {
+    Demand { forecast: Duration::from_millis(forecast_ms), width, ..mapping(Opening) }
+}
+
+/// A queued job whose refresh waits for a chunk.
+fn refreshing() -> Demand {
+    Demand { awaited: AwaitedMapping::Next, is_queued: true, ..mapping(Spare) }
+}
+
+/// One thread with these users' jobs, the oldest first. A job's id is its index.
+fn busy_with<E>(jobs: &[(&str, Demand)]) -> RunQueue<E> {
+    let mut queue = RunQueue::new(1);
+    for (job, &(user, demand)) in (0..).map(JobId).zip(jobs) {
+        queue.register(job, user);
+        queue.set_demand(job, demand);
+    }
+    queue
+}
+
+/// Maps chunks for so many milliseconds, each taking what `cost` gives for its job. Returns each job's time, in percent.
+fn shares_costing<const N: usize>(queue: &mut RunQueue<()>, ms: u64, cost: impl Fn(usize) -> Duration) -> [u32; N] {
+    let (mut times, mut total) = ([Duration::ZERO; N], Duration::ZERO);
+    while total < Duration::from_millis(ms) {
+        let Some(WorkItem::Job { job, class, .. }) = queue.next_item() else { panic!("there are always chunks") };
+        let took = cost(job.0 as usize);
+        queue.charge(job, class, took);
+        queue.on_item_ended(job);
+        times[(job.0 as usize).min(N - 1)] += took;
+        total += took;
+    }
+    times.map(|time| (100.0 * time.div_duration_f64(total)).round() as u32)
+}
+
+/// The last share is that of all the remaining jobs.
+fn shares<const N: usize>(queue: &mut RunQueue<()>, ms: u64) -> [u32; N] {
+    shares_costing(queue, ms, |_| CHUNK)
+}
+
+#[test]
+fn opening_takes_all_but_the_floors() {
+    let jobs = [Opening, Continuous, Finishing, Upkeep, Background, Spare].map(|class| ("ann", mapping(class)));
+    assert_eq!(shares(&mut busy_with(&jobs), 20_000), [42, 20, 20, 15, 3, 0]);
+}
+
+#[test]
+fn long_work_items_buy_no_more_than_the_floor() {
+    let mut queue = busy_with(&[("ann", mapping(Opening)), ("bob", mapping(Finishing))]);
+    assert_eq!(shares_costing(&mut queue, 100_000, |job| [CHUNK, 50 * CHUNK][job]), [80, 20]);
+}
+
+#[test]
+fn a_brief_rush_has_the_node_to_itself() {
+    let mut queue = busy_with(&[("ann", Demand::of_tasks(Opening)), ("bob", mapping(Finishing))]);
+    assert_eq!(shares(&mut queue, 5000), [0, 100]);
+    queue.set_demand(JobId(0), mapping(Opening));
+    assert_eq!([shares(&mut queue, 2000), shares(&mut queue, 5000)], [[100, 0], [80, 20]]);
+}
+
+#[test]
+fn the_opening_that_costs_the_cluster_least_goes_first_and_equal_ones_go_by_age() {
+    let jobs = [opening(100, 400), opening(2000, 4), opening(250, 4), opening(240, 4)].map(|demand| ("ann", demand));
+    assert_eq!(shares(&mut busy_with(&jobs), 50), [0, 0, 100, 0]);
+}
+
+#[test]
+fn a_flood_of_cheap_openings_leaves_half_to_another_user() {
+    let jobs = [[("ann", opening(1_000_000, 1))].as_slice(), &[("bob", opening(0, 1)); 200]].concat();
+    let [of_ann, _] = shares(&mut busy_with(&jobs), 60_000);
+    assert!((45..=55).contains(&of_ann), "{of_ann}");
+}
+
+#[test]
+fn refreshes_take_15_percent_and_twice_that_while_one_is_overdue() {
+    let beside_finishing =
+        |count| [[("ann", mapping(Finishing))].as_slice(), &vec![("bob", refreshing()); count]].concat();
+    assert_eq!(shares(&mut busy_with(&beside_finishing(1)), 10_000), [85, 15]);
+    assert_eq!(shares(&mut busy_with(&beside_finishing(500)), 60_000), [70, 30]);
+}
+
+#[test]
+fn a_costly_refresh_gives_way_to_cheap_ones_and_then_loses_its_claim_until_the_next_cut() {
+    let mut queue = busy_with(&[("ann", mapping(Finishing)), ("bob", refreshing()), ("cy", Demand::of_tasks(Spare))]);
+    assert_eq!(shares(&mut queue, 5000), [85, 15, 0]);
+    queue.set_demand(JobId(2), refreshing());
+    assert_eq!(shares(&mut queue, 400), [85, 0, 15]);
+    queue.unregister(JobId(2));
+    shares::<2>(&mut queue, 10_000);
+    assert_eq!(shares(&mut queue, 5000), [100, 0]);
+    queue.set_demand(JobId(1), Demand { cut: 1, ..refreshing() });
+    assert_eq!(shares(&mut queue, 5000), [85, 15]);
+}
+
+#[test]
+fn finishing_jobs_share_time_equally_and_one_that_was_idle_has_saved_up_nothing() {
+    let mut queue = busy_with(&[("ann", mapping(Finishing)), ("bob", Demand::of_tasks(Finishing))]);
+    shares::<2>(&mut queue, 5000);
+    queue.set_demand(JobId(1), mapping(Finishing));
+    assert_eq!(shares_costing(&mut queue, 20_000, |job| [CHUNK, 10 * CHUNK][job]), [50, 50]);
+}
+
+fn next_task(item: Option<WorkItem<&'static str>>) -> Option<&'static str> {
+    item.map(|item| match item {
+        WorkItem::Quick(task) => task,
+        WorkItem::Job { task, .. } => task.unwrap_or("a chunk"),
+    })
+}
+
+#[test]
+fn a_heavy_jobs_small_tasks_wait_behind_an_opening_except_on_the_shuffle_thread() {
+    let mut queue = busy_with(&[("ann", mapping(Finishing)), ("bob", mapping(Opening))]);
+    queue.push(Priority::QuickOf(JobId(0)), "ann's slice");
+    queue.push(Priority::Of(JobId(1)), "bob's merge");
+    assert_eq!([queue.next_item(), queue.next_item()].map(next_task), [Some("bob's merge"), Some("a chunk")]);
+    assert_eq!([queue.next_task(), queue.next_task()].map(next_task), [Some("ann's slice"), None]);
+    assert!(queue.is_outranked(JobId(0), Finishing) && !queue.is_outranked(JobId(1), Opening));
+}
+
+#[test]
+fn a_job_whose_threads_all_wait_for_a_service_runs_only_brief_tasks() {
+    let mut queue = busy_with(&[("ann", mapping(Opening))]);
+    queue.set_waiting(JobId(0), true);
+    queue.push(Priority::Answer(JobId(0)), "a merge");
+    queue.push(Priority::QuickOf(JobId(0)), "a slice");
+    assert_eq!([queue.next_item(), queue.next_item()].map(next_task), [Some("a slice"), None]);
+    queue.set_waiting(JobId(0), false);
+    assert_eq!(next_task(queue.next_item()), Some("a merge"));
+}
+
+#[test]
+fn relief_is_only_for_a_cheap_opening_that_has_no_thread() {
+    let mut queue = busy_with::<()>(&[("ann", mapping(Finishing)), ("bob", opening(900, 1)), ("cy", opening(0, 1))]);
+    assert!(matches!(queue.next_for_relief(), Some(WorkItem::Job { job: JobId(2), .. })));
+    assert!(queue.next_for_relief().is_none());
+}
+
+#[test]
+fn a_job_that_has_ended_is_in_no_queue_and_its_tasks_still_run() {
+    let mut queue = busy_with(&[("ann", refreshing())]);
+    queue.push(Priority::Of(JobId(0)), "a merge");
+    queue.unregister(JobId(0));
+    assert_eq!([queue.next_item(), queue.next_item()].map(next_task), [Some("a merge"), None]);
+}
