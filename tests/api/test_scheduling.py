@@ -1,7 +1,11 @@
 """Which jobs get a busy node's time, checked by counting chunks. The run queue has its own tests too."""
 
+import http.client
+import json
+import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
+from urllib.parse import urlsplit
 
 import pytest
 
@@ -11,6 +15,7 @@ from support.cluster import Cluster, running_cluster
 from support.endless import next_estimate
 from support.events import Event, final
 from support.processes import wait_until
+from support.timed_clients import as_user
 
 
 @pytest.fixture
@@ -83,3 +88,44 @@ def test_a_job_that_writes_output_needs_no_client(cluster, output):
     cluster.api.cancel(later)
     wait_until(lambda: unwatched_jobs(cluster) == {0}, "only the job with output is left")
     assert all(node.api.metrics()["firstlight_jobs_working"] for node in cluster.nodes)
+
+
+def next_status(events: Iterator[Event], state: str) -> Event:
+    return next(event for event in events if event.get("state") == state)
+
+
+def test_a_fifth_long_job_is_queued_and_refreshed_until_its_turn_comes(cluster):
+    """A maximum has no interval, so each of these jobs needs all of its scan."""
+    sql = endless.UNGROUPED_SQL.replace("count(*) AS n, avg(kg) AS mean_kg", "max(lane) AS lane")
+    with ExitStack() as stack:
+        shorter = [cluster.api.submit(sql.replace("WHERE", "WHERE id < 500000 AND")) for _ in range(4)]
+        for job in shorter:
+            next_estimate(stack.enter_context(watching(cluster.api, job)))
+        other = cluster.nodes[1].api
+        events = stack.enter_context(watching(other, other.submit(sql)))
+        assert next_status(events, "queued")["place"] == 1
+        assert next_estimate(events)["coverage"] < next_estimate(events)["coverage"]
+        assert next_status(events, "queued")["place"] == 1
+        cluster.api.cancel(shorter[0])
+        assert "place" not in next_status(events, "running")
+
+
+def test_a_user_who_queues_more_than_can_be_refreshed_is_told_when_to_retry_and_others_are_served(cluster):
+    address, headers = urlsplit(cluster.api.url).netloc, {"Authorization": f"Bearer {cluster.api.token}"}
+    with ExitStack() as stack:
+
+        def submit_and_follow(sql: str) -> http.client.HTTPResponse:
+            connection = stack.enter_context(closing(http.client.HTTPConnection(address)))
+            connection.request("POST", "/v1/jobs?follow=true", json.dumps({"sql": sql}), headers)
+            return connection.getresponse()
+
+        replies = [submit_and_follow(endless.SQL.replace("avg(kg)", "max(kg)")) for _ in range(60)]
+        assert {reply.status for reply in replies} <= {200, 429}
+
+        def refusal() -> http.client.HTTPResponse | None:
+            time.sleep(0.5)
+            return reply if (reply := submit_and_follow("SELECT 1")).status == 429 else None
+
+        reply = wait_until(refusal, "a submit is refused")
+        assert (reply.headers["Retry-After"], "queued jobs" in json.load(reply)["message"]) == ("5", True)
+        assert final(as_user(cluster, "other").run("SELECT 1 AS n"))["rows"] == [{"n": 1}]

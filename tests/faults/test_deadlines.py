@@ -98,7 +98,7 @@ def test_a_blocking_query_gets_its_share_beside_one_long_job(folder, endless_pat
 
 @LATE_OR_NOT
 def test_a_sample_is_built_beside_one_long_job(folder, endless_path, is_late):
-    """A build has a sixteenth of the node, which is ample for a sample that takes a fraction of a second."""
+    """A build has 15% of the node, which is ample for a sample that takes a fraction of a second."""
     rows = "SELECT i AS id, i % 10 AS kg FROM range(400000) AS r(i)"
     with beside_one_job(folder, endless_path, is_late) as cluster:
         cluster.add_table("new", write_query(folder / "new", rows, block_rows=50_000), sample="1/4")
@@ -195,14 +195,8 @@ def test_a_job_whose_stages_take_4_s_is_refreshed_every_10(folder, stage_s):
         assert max(client.waits()[1:]) <= REFRESH_S, client.waits()
 
 
-#: It cannot be strict, since a faster machine keeps both promises.
-LATE_UNDER_FULL_LOAD = pytest.mark.xfail(
-    reason="journal/bugs/jobs-answers-are-late-under-80-analysts.md", raises=AssertionError, strict=False
-)
-
-
 @pytest.mark.measured(heavy=True)
-@pytest.mark.parametrize("analysts", [pytest.param(80, marks=LATE_UNDER_FULL_LOAD), 0], ids=["80 analysts", "control"])
+@pytest.mark.parametrize("analysts", [80, 0], ids=["80 analysts", "control"])
 def test_every_job_is_refreshed_within_10_s_under_the_full_load(folder, analysts):
     """Sixteen nodes share four cores, with no fault. An answer costs a heavy job 0.3 s, so there is time for all."""
     firstlight = Firstlight()

@@ -269,7 +269,6 @@ def test_early_answers_shuffle_little_more_than_a_blocking_run_on_a_small_table(
     assert early["stats"]["shuffle_bytes"] <= 1.25 * blocking["stats"]["shuffle_bytes"]
 
 
-@known_bug("jobs-fits-alone-fails-beside-others", raises=RefusedError, match="ran out of memory")
 def test_a_query_that_fits_a_node_alone_does_not_fail_beside_others(start):
     def large_join(letter: str, condition: str) -> str:
         names = f"SELECT id, rpad(id::VARCHAR, 200, '{letter}') AS name FROM endless WHERE id < 200000 LIMIT 200000"

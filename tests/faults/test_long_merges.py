@@ -5,7 +5,6 @@ import time
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from support.bugs import known_bug
 from support.cluster import running_cluster
 from support.processes import cpu_s
 from support.timed_clients import as_user
@@ -16,7 +15,6 @@ WAIT_CPU_S = 1
 TRIAL_CPU_S = 60
 
 
-@known_bug("jobs-large-distinct-count-keeps-its-thread", raises=AssertionError, match="waited too long")
 def test_a_large_distinct_count_gives_up_its_thread(firstlight, tmp_path):
     with running_cluster(firstlight, tmp_path, nodes=1, threads=1, memory="2GiB") as cluster:
         for name, rows in {"a": 4_000_000, "b": 600}.items():

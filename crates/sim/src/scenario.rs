@@ -363,6 +363,7 @@ impl Scenario {
         let round = self.map_time + answering + 6 * (self.store_latency + self.latency) + millis(200);
         let waiting =
             waiting + self.stream.map_or(Time::ZERO, |stream| stream.lasts + round * (self.chunks + self.maps));
+        let waiting = waiting + self.queued.end;
         millis(30_000) + (2 * mapping + 4 * answering + waiting) * (100 + self.unevenness_percent) / 100
     }
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use firstlight_model::Failure;
 
-use super::{heap, task};
+use super::{contention, heap, task};
 use crate::error::Result;
 
 /// Runs `work`, but gives `None` if it reaches a [check](super::check) after `limit` of processor time.
@@ -17,7 +17,7 @@ pub fn within<T>(limit: Duration, work: impl FnOnce() -> T) -> Result<Option<T>>
     within_time_and_memory(limit, isize::MAX, work)
 }
 
-/// Like [`within`], but also gives `None` once `work` holds over `limit_bytes`.
+/// Like [`within`], but also gives `None` once `work` holds over `limit_bytes`, or would have to wait for memory.
 pub fn within_time_and_memory<T>(limit: Duration, limit_bytes: isize, work: impl FnOnce() -> T) -> Result<Option<T>> {
     let Some((account, outer_pause)) = task::current() else { return Ok(Some(work())) };
     let began = Instant::now();
@@ -36,6 +36,7 @@ pub fn within_time_and_memory<T>(limit: Duration, limit_bytes: isize, work: impl
     };
     match account.run(Arc::new(pause), || Ok(work())) {
         Err(_) if is_spent.load(Relaxed) => Ok(None),
+        Err(failure) if limit_bytes < isize::MAX && failure == contention::waiting() => Ok(None),
         outcome => outcome.map(Some),
     }
 }

@@ -13,9 +13,10 @@
 //! quarter of that budget, the query with the most of it fails.**
 //!
 //! So a query may use whatever the node has free, and none is blamed for a heap that something else has filled. Nor
-//! does one fail if spilling runs, whoever's they are, makes the room.
+//! does one fail if spilling runs, whoever's they are, makes the room, or if it can [wait](contention) for others.
 
 mod alarm;
+mod contention;
 mod continuous;
 mod cpu_limit;
 mod heap;
@@ -34,6 +35,7 @@ use parking_lot::Mutex;
 
 use self::alarm::Alarms;
 pub use self::alarm::{Alarm, Cause, HOLD_MAX, Owner, on_fault};
+use self::contention::{Contention, Standing};
 use self::continuous::Spender;
 pub use self::continuous::for_one_window;
 pub use self::cpu_limit::{thread_time, within, within_time_and_memory};
@@ -78,6 +80,7 @@ struct Charges {
     /// Once this is set, every task of the account fails with it.
     failure: OnceLock<Failure>,
     alarms: Alarms,
+    contention: Contention,
     spender: Spender,
 }
 
@@ -120,14 +123,15 @@ impl Budget {
     }
 
     /// Fails the query with the most working memory, if the rule in the module's documentation calls for that.
-    fn enforce(&self) {
+    /// Returns a failure only if the `caller`'s task is to give way instead.
+    fn enforce(&self, caller: &Arc<Charges>) -> Option<Failure> {
         let Shared { limit_bytes, reserved_bytes, accounts, spill } = &*self.0;
         if heap::process_bytes() + reserved_bytes.load(Relaxed) <= *limit_bytes {
-            return;
+            return None;
         }
         if let Some(spill) = spill.get() {
             // Spilling waits for the disk, so the lock is not held meanwhile.
-            let Some((lacking_bytes, _)) = self.shortage(&accounts.lock()) else { return };
+            let (lacking_bytes, _) = self.shortage(&accounts.lock())?;
             spill(lacking_bytes);
         }
         // The lock is held throughout, so that two threads do not each fail a query for the same excess.
@@ -135,6 +139,14 @@ impl Budget {
         if let Some((_, live)) = self.shortage(&accounts)
             && let Some(largest) = live.iter().max_by_key(|account| account.bytes())
         {
+            let [of_caller, of_largest] = [caller, largest].map(|it| Standing::of(it, &accounts, *limit_bytes));
+            if of_caller.can_wait() && !of_largest.is_hopeless() {
+                return Some(of_caller.give_way());
+            }
+            // The largest gives way at its own next check.
+            if of_largest.can_wait() {
+                return None;
+            }
             let (needed, limit) = (ByteSize(largest.bytes()), ByteSize(*limit_bytes));
             let why = format!(
                 "This query ran out of memory: it needs at least {needed} at once on one node, more than is free of that \
@@ -143,6 +155,7 @@ impl Budget {
             );
             _ = largest.failure.set(continuous::failure_of(largest, &accounts, *limit_bytes, why));
         }
+        None
     }
 
     /// If the rule calls for a failure: how many bytes the node lacks, and the accounts that may be failed.

@@ -54,9 +54,14 @@ impl Account {
     /// Like [`run`](Self::run), but the account stays charged for what `work` leaves allocated. This is for a result
     /// that lives as long as the account, such as a program with its joins' hash tables.
     pub fn run_and_keep<T>(&self, pause: Pause, work: impl FnOnce() -> Result<T>) -> Result<T> {
-        let (value, kept_bytes) = self.for_task(Spender::Step).run_task(pause, work)?;
-        self.charges.held_bytes.fetch_add(kept_bytes, Relaxed);
+        let (value, kept_bytes) = self.loading(|| self.for_task(Spender::Step).run_task(pause, work))?;
+        self.keep(kept_bytes);
         Ok(value)
+    }
+
+    pub(super) fn keep(&self, bytes: u64) {
+        self.charges.held_bytes.fetch_add(bytes, Relaxed);
+        self.charges.contention.kept_bytes.fetch_add(bytes, Relaxed);
     }
 
     fn run_task<T>(&self, pause: Pause, work: impl FnOnce() -> Result<T>) -> Result<(T, u64)> {
@@ -110,8 +115,12 @@ impl RunningTask {
         let held_bytes = self.allocated_bytes();
         let asked_bytes = bytes.min(RESERVATION_MAX_BYTES) / GRAIN_BYTES * GRAIN_BYTES;
         self.set_charges(held_bytes, asked_bytes.max(held_bytes.saturating_sub(ORDINARY_BYTES)));
-        self.account.budget.enforce();
-        self.account.charges.failure.get().cloned().map_or(Ok(()), Err)
+        let Account { budget, charges } = &self.account;
+        let gives_way = self.account.admit_load().err().or_else(|| budget.enforce(charges));
+        let Some(failure) = charges.failure.get().cloned().or(gives_way) else { return Ok(()) };
+        // The reservation will never be allocated, and must not make a second task give way.
+        self.set_charges(held_bytes, 0);
+        Err(failure)
     }
 }
 

@@ -69,3 +69,26 @@ fn the_tables_that_another_continuous_job_joins_to_only_delay_a_window() {
     assert!(matches!(failure_in(&other), Failure::Transient(_)));
     assert!(matches!(failure_in(&joining), Failure::Permanent(_)));
 }
+
+#[test]
+fn a_task_that_fits_alone_gives_way_and_runs_later() {
+    let budget = Budget::new(512 << 20);
+    let (first, second) = (budget.account(), budget.account());
+    let outcome = first.run(never_pauses(), || {
+        reserve(300 * MIB)?;
+        assert_eq!(second.run(never_pauses(), || reserve(350 * MIB)), Err(contention::waiting()));
+        check()
+    });
+    assert!(outcome.is_ok() && second.run(never_pauses(), || reserve(350 * MIB)).is_ok());
+}
+
+#[test]
+fn programs_that_wait_for_memory_are_loaded_in_order_of_age() {
+    let budget = Budget::new(512 << 20);
+    let [holder, older, younger] = [(); 3].map(|()| budget.account());
+    holder.keep(200 << 20);
+    let loads = |account: &Account, mib| account.run_and_keep(never_pauses(), || reserve(mib * MIB)).is_ok();
+    assert!(!loads(&older, 200) && !loads(&younger, 50) && loads(&budget.account(), 1));
+    drop(holder);
+    assert!(!loads(&younger, 50) && loads(&older, 200) && loads(&younger, 50));
+}

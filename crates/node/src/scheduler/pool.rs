@@ -13,12 +13,12 @@ use firstlight_compute::budget::Budget;
 use firstlight_model::{Failure, JobId, Plan, vital};
 use firstlight_protocol::{Class, Demand, Priority, RunQueue};
 use futures::FutureExt;
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 use tokio::runtime::Handle;
 
 use super::thread_role::{THREAD_ROLE, ThreadRole, is_preempted};
 use super::usage::{BusyTime, RunnableTime};
-use super::work_item::run_item;
+use super::work_item::{charge_so_far, run_item};
 
 /// Long tasks that belong to no registered job, such as a query of the catalog, finish as this job.
 pub(super) const UNREGISTERED: JobId = JobId(u64::MAX);
@@ -200,6 +200,8 @@ impl Pool {
 
     pub(crate) fn unregister(&self, job: JobId) {
         let mut state = self.0.state.lock();
+        // A planning task unregisters itself, and its user must still be charged.
+        charge_so_far(&mut state);
         state.queue.unregister(job);
         state.chunk_sources.remove(&job);
         // Tasks that were held back have become quick ones.

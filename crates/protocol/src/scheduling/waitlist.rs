@@ -245,7 +245,7 @@ mod tests {
         let mut nodes = Nodes::new();
         for number in 10..20 {
             let user = if number == 19 { "bob" } else { "ann" };
-            nodes.waitlists.get_mut(&node(0)).unwrap().set_ticket(Time::ZERO, JobId(number.into()), ticket(user, 100));
+            nodes.waitlists.get_mut(&node(0)).unwrap().set_ticket(Time::ZERO, JobId(number), ticket(user, 100));
         }
         nodes.run(14, true);
         let refuses = |user, stops_early, share| nodes.waitlists[&node(0)].refuses(user, stops_early, share);

@@ -58,8 +58,6 @@ pub(crate) struct WorkerDriver {
     table: Arc<WorkerTable<WorkerDriver>>,
     scope: Arc<JobScope>,
     state: Mutex<DriverState>,
-    /// The job's chunks, divided by the nodes that the cluster had when this worker started.
-    even_share_of_chunks: u64,
     /// Where a test holds the job.
     pause_point: Option<PausePoint>,
     prefetcher: Prefetcher,
@@ -119,7 +117,6 @@ impl WorkerDriver {
                 next_poll: now,
                 is_poll_queued: false,
             }),
-            even_share_of_chunks,
             pause_point: PausePoint::of(&job.plan, even_share_of_chunks),
             prefetcher: Prefetcher::new(job.id, threads),
             sender: ShuffleSender::new(scope.clone(), transfer.clone(), client.clone(), threads, nodes),

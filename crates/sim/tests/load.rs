@@ -1,0 +1,52 @@
+//! Many jobs at once. `firstlight-sim load` runs the same model on clusters of any size.
+
+use std::time::Duration;
+
+use firstlight_protocol::{Ending, REFRESH_MAX};
+use firstlight_sim::{FIRST_SAMPLED_SEED, FIRST_STAGED_SEED, Load, Scenario, Waits};
+use rayon::prelude::*;
+
+#[test]
+fn four_times_the_capacity_delays_no_opening_much_and_finishes_no_fewer_jobs() {
+    let run = |times| Load::working_day(100, times).run();
+    let (calm, overloaded) = rayon::join(|| run(1), || run(4));
+    println!("{calm}\n{overloaded}");
+    for waits in [&calm, &overloaded] {
+        assert!(Waits::percentile(&waits.usable, 50) < Duration::from_secs(1));
+        assert!(Waits::percentile(&waits.usable, 100) < 2 * REFRESH_MAX);
+        assert!(Waits::percentile(&waits.refreshes, 99) < REFRESH_MAX);
+    }
+}
+
+#[test]
+fn a_queued_job_is_refreshed_on_its_few_nodes_and_finishes_once_its_turn_comes() {
+    let queued = Duration::ZERO..Duration::from_secs(60);
+    let job = Scenario {
+        nodes: 64,
+        maps: 256,
+        reducers: 1,
+        sample_levels: vec![4, 4, 8],
+        usable_percent: 0,
+        queued: queued.clone(),
+        ..Scenario::calm(1)
+    };
+    let cancelled = Scenario { cancel_at: Some(queued.end - REFRESH_MAX / 10), ..job.clone() }.run();
+    assert_eq!(cancelled.violation, None);
+    assert!(cancelled.refreshed_at.len() > 10 && cancelled.longest_refresh_gap() < REFRESH_MAX);
+    assert!((17..40).contains(&cancelled.mapped_at.len()), "{} chunks", cancelled.mapped_at.len());
+    assert_eq!(cancelled.job_state.unwrap().costs.len(), 4);
+
+    let finished = job.run();
+    assert_eq!((finished.violation, finished.job_state.unwrap().ending), (None, Some(Ending::Finished)));
+}
+
+#[test]
+fn random_faults_strike_jobs_that_are_queued_for_a_while() {
+    let violation = |seed: u64| {
+        let from = Duration::from_millis(seed % 4 * 700);
+        let scenario = Scenario { queued: from..from + Duration::from_secs(12), ..Scenario::random(seed) };
+        scenario.run().violation.map(|violation| format!("seed {seed}: {violation}"))
+    };
+    let seeds = [0, FIRST_STAGED_SEED, FIRST_SAMPLED_SEED].into_par_iter().flat_map(|first| first..first + 1000);
+    assert_eq!(seeds.filter_map(violation).collect::<Vec<_>>(), [""; 0]);
+}
