@@ -132,22 +132,19 @@ impl World {
 
     fn poll_coordinator(&mut self, id: NodeId) {
         let (now, health, began) = (self.clock(id), self.health(id), Instant::now());
-        let CoordinatorDriver { coordinator, poll_at, .. } = self.coordinator_driver(id);
+        let place = u32::from(self.scenario.queued.contains(&self.now));
+        let CoordinatorDriver { coordinator, poll_at, place: told, .. } = self.coordinator_driver(id);
         *poll_at = Time::MAX;
         coordinator.on_health(health);
-        let (actions, sleep) = (coordinator.poll(now), coordinator.next_wake(now) - now);
+        let mut actions = coordinator.poll(now);
+        if std::mem::replace(told, coordinator.need().and(Some(place))) != *told && told.is_some() {
+            coordinator.on_place(place);
+            actions.extend(coordinator.poll(now));
+        }
+        let sleep = coordinator.next_wake(now) - now;
         self.outcome.polls.add(began.elapsed());
         self.poll_after(id, self.true_span(id, sleep));
-        self.give_place(id);
         actions.into_iter().for_each(|action| self.perform_for_coordinator(id, action));
-    }
-
-    fn give_place(&mut self, id: NodeId) {
-        let (place, driver) = (u32::from(self.scenario.queued.contains(&self.now)), self.coordinator_driver(id));
-        let wanted = driver.coordinator.need().and(Some(place));
-        if std::mem::replace(&mut driver.place, wanted) != wanted {
-            self.tell_coordinator(id, |coordinator, _| coordinator.on_place(place));
-        }
     }
 
     fn perform_for_coordinator(&mut self, id: NodeId, action: CoordinatorAction) {

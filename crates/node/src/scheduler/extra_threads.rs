@@ -40,9 +40,9 @@ impl Pool {
         while !state.stopped && !is_preempted() {
             state.wants_extra_threads = state.idle_threads == 0 && state.last_dispatch.elapsed() > DISPATCH_GAP;
             let item = match state.wants_extra_threads {
-                true if !is_relief => state.queue.next_task(),
-                true if self.0.budget.has_room() => state.queue.next_for_relief(),
-                _ => None,
+                true if is_relief => state.queue.next_for_relief(),
+                true => state.queue.next_task(),
+                false => None,
             };
             match item {
                 Some(item) => run_item(item, &mut state),

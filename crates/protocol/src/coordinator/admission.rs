@@ -101,6 +101,11 @@ impl Admission {
         }
         let is_queued = phase == Phase::Queued;
         if std::mem::take(&mut self.is_horizon_due) || is_queued != (former == Phase::Queued) {
+            // This waits for the phase, so that one write stores both.
+            let usable = self.verdict.map(|verdict| !matches!(verdict, Verdict::Imprecise { .. }));
+            if let Some(usable) = usable.filter(|&usable| usable != writer.state().usable) {
+                writer.edit().usable = usable;
+            }
             match self.verdict {
                 _ if is_queued => ramp_up.on_queued(writer),
                 Some(verdict) => ramp_up.on_answered(verdict, writer),

@@ -134,11 +134,6 @@ impl CutAdvancer {
     /// Records the last answer in the job state. Returns its verdict, if there was a new one.
     pub(super) fn record_answer(&mut self, writer: &mut StateWriter) -> Option<Verdict> {
         let verdict = self.unrecorded.take()?;
-        // This goes both ways: more data can show that an estimate was not as good as it seemed.
-        let usable = !matches!(verdict, Verdict::Imprecise { .. });
-        if writer.state().usable != usable {
-            writer.edit().usable = usable;
-        }
         // An answer is progress, so the limits on retries and handovers start again.
         let state = writer.edit_deferred();
         state.task_failures = 0;

@@ -26,7 +26,7 @@ pub(super) struct Recomputes {
     backoff_exponent: u32,
     /// How many nodes the latest recomputes were divided among.
     divided_among: usize,
-    /// Late recomputes of one chunk, which go on while another node runs that chunk speculatively.
+    /// Late recomputes that wait for one chunk, and go on while another node runs them speculatively.
     speculated: BTreeSet<MapTaskId>,
 }
 
@@ -103,10 +103,20 @@ impl Recomputes {
         }
         let (single, divisible): (Vec<_>, Vec<_>) =
             recomputes().filter(|task| late.contains(&task.node)).partition(|task| task.todo.len() == 1);
+        // So may the last chunk of a part that is late for a second time. One other node then races the whole part.
+        let rival = candidates.iter().copied().find(|node| !late.contains(node)).filter(|_| self.backoff_exponent > 0);
+        let is_raced =
+            |task: &&MapTask| rival.is_some() && peers.map_task_report(task).is_some_and(|it| it.unmapped == 1);
+        let (raced, divisible): (Vec<_>, Vec<_>) = divisible.into_iter().partition(is_raced);
+        let raced = Vec::from_iter(raced.into_iter().cloned().zip(rival.into_iter().cycle()));
         let [single, divisible] =
             [single, divisible].map(|tasks| BTreeSet::from_iter(tasks.iter().map(|task| task.id)));
         writer.edit().map_tasks.retain(|task| !divisible.contains(&task.id));
         self.speculated.extend(single);
+        for (MapTask { id, todo, purpose, .. }, rival) in raced {
+            self.speculated.insert(id);
+            writer.edit().add_map_task(rival, todo, purpose);
+        }
         // A node that is late only because more nodes could now share its part is not to blame.
         if candidates.len() <= self.divided_among || divisible.is_empty() {
             late.iter().for_each(|&node| writer.record_verdict(node, Reason::SlowMapping, Remedy::MapsMoved));
