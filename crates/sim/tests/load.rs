@@ -7,7 +7,7 @@ use firstlight_sim::{FIRST_SAMPLED_SEED, FIRST_STAGED_SEED, Load, Scenario, Wait
 use rayon::prelude::*;
 
 #[test]
-fn four_times_the_capacity_delays_no_opening_much_and_finishes_no_fewer_jobs() {
+fn four_times_the_capacity_delays_neither_openings_nor_refreshes() {
     let run = |times| Load::working_day(100, times).run();
     let (calm, overloaded) = rayon::join(|| run(1), || run(4));
     println!("{calm}\n{overloaded}");

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 /// Refreshes have this floor instead of their own while one of them is overdue. The promise outranks the cap.
-const OVERDUE_FLOOR: f64 = 0.30;
+const OVERDUE_FLOOR: f64 = 0.40;
 
 /// A class saves up its floor for at most this long.
 const SAVINGS_MAX: Duration = Duration::from_millis(100);

@@ -12,8 +12,10 @@ use crate::AwaitedMapping;
 /// node sees alike, and not by the noise in each node's measurements.
 const COST_GRAIN: Duration = Duration::from_millis(50);
 
-/// An answer that has had this much of the refreshes' time goes on only in its job's own class.
-const REFRESH_ALLOWANCE: Duration = Duration::from_secs(2);
+/// An answer that has had this much of the refreshes' time goes behind the others, whatever its deadline,
+const CHEAP_REFRESH_MAX: Duration = Duration::from_secs(2);
+/// and after this much it goes on only in its job's own class.
+const REFRESH_ALLOWANCE: Duration = Duration::from_secs(4);
 
 /// What a job currently wants of a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +28,8 @@ pub struct Demand {
     ///
     /// [`Priority::Of`]: super::Priority::Of
     pub awaited: AwaitedMapping,
+    /// Whether that answer may use the refreshes' share of the node.
+    pub claims_refresh: bool,
     /// The number of the job's latest cut.
     pub cut: u64,
     /// The thread time that the job's opening should still take here.
@@ -42,7 +46,17 @@ impl Demand {
     /// The demand of a job that has only tasks.
     pub const fn of_tasks(class: Class) -> Demand {
         let (awaited, forecast) = (AwaitedMapping::Nothing, Duration::ZERO);
-        Demand { class, chunk: None, awaited, cut: 0, forecast, width: 1, is_queued: false, is_unwatched: false }
+        Demand {
+            class,
+            chunk: None,
+            awaited,
+            claims_refresh: true,
+            cut: 0,
+            forecast,
+            width: 1,
+            is_queued: false,
+            is_unwatched: false,
+        }
     }
 }
 
@@ -74,8 +88,10 @@ pub(super) struct JobEntry<E> {
     service: Duration,
     /// The job's virtual time within a class whose jobs take turns, as in start-time fair queueing.
     turn: (Class, Duration),
-    /// When this node heard of the job's latest cut, and how much of the refreshes' time the job has had since.
-    cut_at: Duration,
+    /// When this node heard of the job's last two cuts. Only the coordinator knows whether the later one has been
+    /// answered, so the deadline runs from the earlier.
+    cuts_at: [Duration; 2],
+    /// How much of the refreshes' time the job has had since its latest cut.
     refresh_service: Duration,
 }
 
@@ -95,14 +111,14 @@ impl<E> JobEntry<E> {
             arrival,
             service: Duration::ZERO,
             turn: (Class::Opening, Duration::ZERO),
-            cut_at: now,
+            cuts_at: [now; 2],
             refresh_service: Duration::ZERO,
         }
     }
 
     pub(super) fn set_demand(&mut self, demand: Demand, now: Duration) {
         if demand.cut != self.demand.cut {
-            self.cut_at = now;
+            self.cuts_at = [self.cuts_at[1], now];
             self.refresh_service = Duration::ZERO;
         }
         self.demand = demand;
@@ -124,7 +140,7 @@ impl<E> JobEntry<E> {
 
     /// The job's rank among the openings.
     pub(super) fn rank(&self) -> u32 {
-        doublings(self.cost().saturating_mul(self.demand.width))
+        (1 + self.cost().as_micros() * u128::from(self.demand.width) / COST_GRAIN.as_micros()).ilog2()
     }
 
     /// The job's virtual time, if that is kept in `class`.
@@ -153,8 +169,9 @@ impl<E> JobEntry<E> {
         let is_awaited = has_answer_tasks
             || has_other_tasks && awaited != AwaitedMapping::Nothing
             || chunk.is_some() && awaited == AwaitedMapping::Next;
-        let refresh = SortKey { cost: doublings(self.refresh_service), turn: self.cut_at, arrival };
-        [own, (is_awaited && self.refresh_service < REFRESH_ALLOWANCE).then_some((Class::Refresh, refresh))]
+        let has_claim = is_awaited && self.demand.claims_refresh && self.refresh_service < REFRESH_ALLOWANCE;
+        let cost = u32::from(self.refresh_service > CHEAP_REFRESH_MAX);
+        [own, has_claim.then_some((Class::Refresh, SortKey { cost, turn: self.cuts_at[0], arrival }))]
     }
 
     /// The task to run on a thread of `class`, or `None` for a chunk. Tasks go first, since they turn what has been
@@ -175,8 +192,4 @@ impl<E> JobEntry<E> {
     fn may_start_long_items(&self) -> bool {
         self.waiting_items < self.threads
     }
-}
-
-fn doublings(cost: Duration) -> u32 {
-    (1 + cost.as_micros() / COST_GRAIN.as_micros()).ilog2()
 }

@@ -1,8 +1,8 @@
 //! All the work that waits for one node's compute threads.
 //!
-//! [`Class`] decides between kinds of work. Among jobs that are opening, and among refreshes, the cheapest goes first.
-//! In the other classes jobs take equal turns. The queue's only clock is the time that it has been charged, so it stands
-//! still on an idle node.
+//! [`Class`] decides between kinds of work. Among openings the cheapest goes first, and among refreshes the earliest
+//! deadline. In the other classes jobs take equal turns. The queue's only clock is the time that it has been charged, so
+//! it stands still on an idle node.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;

@@ -86,21 +86,21 @@ fn a_flood_of_cheap_openings_leaves_half_to_another_user() {
 }
 
 #[test]
-fn refreshes_take_15_percent_and_twice_that_while_one_is_overdue() {
+fn refreshes_take_15_percent_and_40_while_one_is_overdue() {
     let beside_finishing =
         |count| [[("ann", mapping(Finishing))].as_slice(), &vec![("bob", refreshing()); count]].concat();
     assert_eq!(shares(&mut busy_with(&beside_finishing(1)), 10_000), [85, 15]);
-    assert_eq!(shares(&mut busy_with(&beside_finishing(500)), 60_000), [70, 30]);
+    assert_eq!(shares(&mut busy_with(&beside_finishing(500)), 60_000), [60, 40]);
 }
 
 #[test]
 fn a_costly_refresh_gives_way_to_cheap_ones_and_then_loses_its_claim_until_the_next_cut() {
     let mut queue = busy_with(&[("ann", mapping(Finishing)), ("bob", refreshing()), ("cy", Demand::of_tasks(Spare))]);
-    assert_eq!(shares(&mut queue, 5000), [85, 15, 0]);
+    assert_eq!(shares(&mut queue, 15_000), [85, 15, 0]);
     queue.set_demand(JobId(2), refreshing());
-    assert_eq!(shares(&mut queue, 400), [85, 0, 15]);
+    assert_eq!(shares(&mut queue, 2000), [85, 0, 15]);
     queue.unregister(JobId(2));
-    shares::<2>(&mut queue, 10_000);
+    shares::<2>(&mut queue, 15_000);
     assert_eq!(shares(&mut queue, 5000), [100, 0]);
     queue.set_demand(JobId(1), Demand { cut: 1, ..refreshing() });
     assert_eq!(shares(&mut queue, 5000), [85, 15]);

@@ -3,7 +3,27 @@
 use std::time::Duration;
 
 use super::{AwaitedMapping, MapPriority, Worker};
-use crate::{Class, Demand, Phase};
+use crate::{Class, Demand, Phase, Time};
+
+/// An opening goes first anyway, so it leaves the refreshes' share to other jobs until its answers are this far apart.
+const OPENING_STARVED_AFTER: Duration = Duration::from_secs(3);
+
+/// When a worker heard of its job's last two cuts, to within a tick.
+#[derive(Default)]
+pub(super) struct CutTimes {
+    latest: Option<(u64, [Time; 2])>,
+    since_earlier_cut: Duration,
+}
+
+impl CutTimes {
+    pub(super) fn on_tick(&mut self, now: Time, seq: u64) {
+        let (last_seq, heard_at) = self.latest.get_or_insert((seq, [now; 2]));
+        if std::mem::replace(last_seq, seq) != seq {
+            *heard_at = [heard_at[1], now];
+        }
+        self.since_earlier_cut = now - heard_at[0];
+    }
+}
 
 impl<D: Clone> Worker<D> {
     /// The job's demand, given whether its next chunk `can_start` at once, and whether it `has_stage` that waits for a
@@ -27,6 +47,7 @@ impl<D: Clone> Worker<D> {
             class,
             chunk: if has_stage { Some(class) } else { chunk },
             awaited: if has_stage { AwaitedMapping::Next } else { awaited },
+            claims_refresh: class != Class::Opening || self.cut_times.since_earlier_cut > OPENING_STARVED_AFTER,
             cut: assignment.seq,
             forecast: match assignment.phase {
                 Phase::Opening { goal } => self.mapper.time_to_reach(assignment.horizon.unwrap_or(goal)),

@@ -19,6 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use firstlight_model::{Chunk, Failure, Label, NodeId};
 
+use self::demand::CutTimes;
 use self::mapper::Mapper;
 use self::reducer::Reducer;
 pub use self::stage_input::Pulled;
@@ -212,6 +213,7 @@ pub struct Worker<D> {
     lacks_room: bool,
     health: Arc<Health>,
     map_clock: MapClock,
+    cut_times: CutTimes,
     /// The share of the node's threads that other work left for this job's chunks, at the last tick.
     thread_share: f64,
     threads: u32,
@@ -236,6 +238,7 @@ impl<D: Clone> Worker<D> {
             lacks_room: false,
             health: Arc::default(),
             map_clock: MapClock::default(),
+            cut_times: CutTimes::default(),
             thread_share: 1.0,
             threads,
             task_failures: Vec::new(),
@@ -295,6 +298,7 @@ impl<D: Clone> Worker<D> {
         let taken_by_others = busy_threads.saturating_sub(self.mapper.running()).min(threads);
         self.thread_share = 1.0 - f64::from(taken_by_others) / f64::from(threads);
         self.health = health;
+        self.cut_times.on_tick(now, self.assignment.seq);
         self.map_time(now);
     }
 
