@@ -25,6 +25,7 @@ BENCHMARKS = {
     "analysts": Benchmark("analysts", "80 analysts who think, ask, stop and rush, beside heavy jobs"),
     "lookups": Benchmark("lookups", "exact lookups of one customer, beside a rush and four heavy jobs"),
     "interfaces": Benchmark("interfaces", "a small result, an estimate and a million rows, through each interface"),
+    "saturation": Benchmark("saturation", "arrivals at one, two and four times what the cluster can finish"),
     "tpch": Benchmark("tpch", "TPC-H at scale 10, and again with a node killed in each query"),
     "limits": Benchmark("limits", "memory, backpressure, recovery and combining"),
     "outage": Benchmark("outage", "the wait for a usable estimate while a node dies or freezes"),
