@@ -179,7 +179,7 @@ impl World {
 
     fn perform_for_worker(&mut self, id: NodeId, action: WorkerAction<Data>) {
         match action {
-            WorkerAction::Report { to, report } => {
+            WorkerAction::Report { to, report, .. } => {
                 trace!(self, "    {id} to {to}: {report:?}");
                 let vitals = self.health(id).own_vitals();
                 self.send(id, to, move |world| {

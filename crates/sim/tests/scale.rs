@@ -69,6 +69,23 @@ fn slow_reducers_and_slow_mappers_are_worked_around() {
 }
 
 #[test]
+fn idle_nodes_take_the_last_chunks_of_a_wide_scan() {
+    let end_with = |slow: u32| {
+        let (moment, victim) = (Moment::Coverage(1), Victim::Seats(100..100 + slow));
+        let fault = Fault { moment, delay: Duration::ZERO, victim, harm: Harm::Slow, lasts: FOREVER };
+        let scenario =
+            Scenario { nodes: 400, threads: 1, maps: 3200, chunks: 32_000, reducers: 1, ..Scenario::calm(1) };
+        let faults = Vec::from_iter((slow > 0).then_some(fault));
+        let outcome = Scenario { map_time: Duration::from_millis(6), usable_percent: 1, faults, ..scenario }.run();
+        assert_eq!(outcome.violation, None);
+        println!("{slow} slow: ended at {:.2?}, after {} chunks", outcome.ended_at, outcome.mapped_at.len());
+        assert!(outcome.mapped_at.len() as u32 <= 32_000 + 80 * slow, "only the slow nodes' chunks are mapped twice");
+        outcome.ended_at.expect("the job ended")
+    };
+    assert!(end_with(12) < end_with(0) + Duration::from_secs(1));
+}
+
+#[test]
 fn a_first_estimate_costs_the_same_on_any_large_cluster() {
     for nodes in [100, 1000] {
         let scenario = Scenario { nodes, maps: 8 * nodes, chunks: 100 * nodes, reducers: 1, ..Scenario::calm(1) };

@@ -7,7 +7,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use firstlight_model::api::{JobPage, JobSummary, Submission};
 use firstlight_model::progress::Progress;
-use firstlight_model::{Failure, JobId, Plan};
+use firstlight_model::{Failure, JobId, NodeId, Plan};
 use firstlight_protocol::{Ending, JobState};
 use firstlight_transport::Exchange;
 use futures::StreamExt;
@@ -19,14 +19,14 @@ use super::progress;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
 use crate::cluster::wire::{Message, encode};
-use crate::coordinator::Subscription;
 use crate::jobs::event::Delivery;
 use crate::jobs::job::{Job, Jobs};
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::{hosting, output, result, sample_build};
-use crate::operations::follow::{Followers, Start};
+use crate::operations::follow::{Feed, Followers, Start};
 use crate::operations::listing;
 use crate::operations::planning::Planner;
+use crate::operations::spreading::Spreader;
 use crate::operations::submit::{Accepted, SubmitError, Submitter};
 use crate::streams::continuous;
 
@@ -35,6 +35,7 @@ use crate::streams::continuous;
 pub struct JobsApi {
     pub(crate) planner: Arc<Planner>,
     pub(crate) submitter: Arc<Submitter>,
+    pub(crate) spreader: Arc<Spreader>,
     pub(crate) followers: Followers,
     pub(crate) jobs: Arc<Jobs>,
     pub(crate) loader: ProgramLoader,
@@ -53,7 +54,7 @@ pub struct JobHandle {
 /// A submitted job. It is stored, so it will run whatever happens to this node.
 pub struct AcceptedJob {
     handle: JobHandle,
-    updates: Option<Subscription>,
+    updates: Option<(NodeId, Feed)>,
 }
 
 /// Whether a job has a stored result, and if not, why.
@@ -79,7 +80,7 @@ impl JobsApi {
         submission: Submission,
         abandoned: &CancellationToken,
     ) -> Result<AcceptedJob, SubmitError> {
-        let Accepted { job, updates } = self.submitter.submit(user, key, submission, abandoned).await?;
+        let Accepted { job, updates } = self.spreader.submit(user, key, submission, abandoned).await?;
         Ok(AcceptedJob { handle: self.handle(job), updates })
     }
 
@@ -147,7 +148,7 @@ impl AcceptedJob {
     /// already started the job; use [`JobHandle::follow_after`] then.
     pub fn follow_from_start(self) -> Option<mpsc::Receiver<Delivery>> {
         let JobHandle { api, job } = self.handle;
-        self.updates.map(|updates| api.followers.follow(job, Start::Beginning(updates)))
+        self.updates.map(|(coordinator, feed)| api.followers.follow(job, Start::Beginning(coordinator, feed)))
     }
 }
 

@@ -22,8 +22,8 @@ pub(crate) enum Message {
     Assignment(JobId, Box<Assignment>, Option<Arc<Plan>>),
     /// A coordinator asks a map task to send what it has mapped so far, or if it `must_map`, at least one chunk.
     Collect { job: JobId, map_task: MapTaskId, must_map: bool },
-    /// A worker tells its coordinator what it has done and holds.
-    Report(JobId, Box<Report>, Vitals),
+    /// Some of a node's workers tell their coordinators what they have done and hold.
+    Reports(Vec<(JobId, Report)>, Vitals),
     /// Tells a job's coordinator or worker that it is cancelled. That is also stored, so this only saves time.
     Cancel(JobId),
     /// A client has asked for the job's progress or its result, and so is still watching.
@@ -49,6 +49,8 @@ pub(crate) enum PeerRequest {
     /// Fetches a stage's output. The reply is the label that was asked for, then its pages; or nothing, if they are not
     /// yet made.
     Pull(Pull),
+    /// The caller sends this user's submission. The first reply says whether the job has started, and its updates follow.
+    Submit { user: String },
     /// The replies are the job's `JobUpdate`s, from the latest estimate on.
     Follow,
     /// The replies are the job's updates, forwarded from this coordinator, which the caller cannot reach.

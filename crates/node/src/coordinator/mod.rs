@@ -30,7 +30,7 @@ mod window_driver;
 pub(crate) use self::events::{recovery_event, started_event};
 pub(crate) use self::garbage::collect_job_garbage;
 pub(crate) use self::registry::{
-    Claim, CoordinatorInput, CoordinatorRegistry, Subscription, receive_partial_result, serve_follower,
+    Claim, CoordinatorInput, CoordinatorRegistry, Subscription, receive_partial_result, send_updates, serve_follower,
 };
 pub(crate) use self::runner::CoordinatorRunner;
 pub(crate) use self::takeover::Takeover;

@@ -191,8 +191,14 @@ pub(crate) async fn receive_partial_result(
 }
 
 /// Streams a job's updates to another node, which has a client following the job.
-pub(crate) async fn serve_follower(registry: Arc<CoordinatorRegistry>, job: JobId, mut call: Call) {
-    let Some(mut subscription) = registry.subscribe(job) else { return };
+pub(crate) async fn serve_follower(registry: Arc<CoordinatorRegistry>, job: JobId, call: Call) {
+    if let Some(subscription) = registry.subscribe(job) {
+        send_updates(subscription, call).await;
+    }
+}
+
+/// Sends each update down `call`, until the coordinator stops or the caller hangs up.
+pub(crate) async fn send_updates(mut subscription: Subscription, mut call: Call) {
     loop {
         let update = tokio::select! {
             update = subscription.next() => update,

@@ -24,6 +24,10 @@ pub(crate) fn encode(plan: &Plan, schema: Option<&SchemaRef>) -> Bytes {
     no_rows.map(|rows| rows.bytes().clone()).filter(|bytes| bytes.len() <= bytes_max).unwrap_or_default()
 }
 
+pub(crate) fn decode(encoded: Bytes) -> Result<SchemaRef, Failure> {
+    Ok(ArrowRows::from(encoded).decode()?.schema())
+}
+
 impl ProgramLoader {
     /// The columns of the job's answer. The job's inputs are opened only if nothing that is stored has them.
     pub(crate) async fn schema(&self, job: &Job) -> Result<SchemaRef, Failure> {
@@ -35,7 +39,7 @@ impl ProgramLoader {
                 return Ok(program.schema());
             }
             if let Some(stored) = self.records.answer_schema(job.id).await? {
-                return Ok(ArrowRows::from(stored).decode()?.schema());
+                return decode(stored);
             }
             match self.derive_schema(job).await {
                 Err(failure) => self.schema_of_result(job).await.ok_or(failure),

@@ -17,11 +17,14 @@ use crate::cluster::{clock, store_watch};
 use crate::coordinator::{self, CoordinatorInput, CoordinatorRegistry, Takeover, WaitlistDriver};
 use crate::operations::follow;
 use crate::operations::monitor::Monitor;
+use crate::operations::spreading;
+use crate::operations::submit::Submitter;
 use crate::streams::key_conflicts;
 use crate::worker::Workers;
 
 /// The parts of this node that other nodes talk to.
 pub(super) struct Router {
+    pub(super) submitter: Arc<Submitter>,
     pub(super) workers: Arc<Workers>,
     pub(super) coordinators: Arc<CoordinatorRegistry>,
     pub(super) takeover: Arc<Takeover>,
@@ -63,6 +66,9 @@ impl Router {
             PeerRequest::FollowFor(coordinator) => {
                 self.spawn(follow::forward_updates(self.exchange.clone(), job, coordinator, call))
             }
+            PeerRequest::Submit { user } => {
+                self.spawn(spreading::serve_submit(self.submitter.clone(), job, user, call))
+            }
             PeerRequest::Load => self.spawn(call.reply(encode(&self.monitor.load(job)))),
             PeerRequest::Drain => {
                 self.lifecycle.drain_request.cancel();
@@ -79,7 +85,7 @@ impl Router {
     }
 
     fn on_message(&self, from: NodeId, message: Message) {
-        let vitals = if let Message::Report(_, _, vitals) = message { Some(vitals) } else { None };
+        let vitals = if let Message::Reports(_, vitals) = message { Some(vitals) } else { None };
         self.health.on_heard(from, vitals);
         match message {
             Message::Health(vitals, message) => self.health.on_message(from, vitals, message),
@@ -90,8 +96,10 @@ impl Router {
                     driver.step(|worker, _| worker.on_collect(map_task, must_map));
                 }
             }
-            Message::Report(job, report, _) => {
-                self.coordinators.tell(job, CoordinatorInput::Report(from, report));
+            Message::Reports(reports, _) => {
+                for (job, report) in reports {
+                    self.coordinators.tell(job, CoordinatorInput::Report(from, Box::new(report)));
+                }
             }
             Message::HandOver(job) => self.spawn(self.takeover.clone().take_over(job)),
             Message::Polled(job) => drop(self.coordinators.tell(job, CoordinatorInput::Polled)),

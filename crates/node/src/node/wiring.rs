@@ -35,13 +35,14 @@ use crate::operations::garbage::GarbageCollector;
 use crate::operations::monitor::Monitor;
 use crate::operations::planning::Planner;
 use crate::operations::samples::SampleKeeper;
+use crate::operations::spreading::Spreader;
 use crate::operations::submit::{SubmitCounter, Submitter};
 use crate::scheduler::Pool;
 use crate::streams::continuous::ContinuousPlanner;
 use crate::streams::freezes::Freezes;
 use crate::streams::ingest::Ingest;
 use crate::streams::sequencing::Sequencing;
-use crate::worker::{WorkerServices, Workers};
+use crate::worker::{ReportOutbox, WorkerServices, Workers};
 
 /// The services from which a node's parts are built.
 pub(super) struct Wiring {
@@ -119,7 +120,9 @@ impl Wiring {
         let runner = self.coordinator_runner();
         let takeover = self.takeover(runner.clone());
         let monitor = self.monitor(workers.clone());
+        let jobs = self.jobs_api(runner.clone(), workers.clone());
         let router = Router {
+            submitter: jobs.submitter.clone(),
             workers: workers.clone(),
             coordinators: self.coordinators.clone(),
             takeover: takeover.clone(),
@@ -135,7 +138,6 @@ impl Wiring {
         self.lifecycle.spawn_vital("the workers' timer", workers.clone().tick());
         self.lifecycle.spawn_vital("the watch for orphaned jobs", takeover.take_over_orphans());
 
-        let jobs = self.jobs_api(runner, workers.clone());
         let sample_keeper = SampleKeeper {
             catalog: self.catalog.clone(),
             records: self.records.clone(),
@@ -162,6 +164,7 @@ impl Wiring {
 
     fn workers(&self) -> Arc<Workers> {
         Arc::new(Workers::new(WorkerServices {
+            reports: ReportOutbox::new(self.exchange.clone(), self.health.clone()),
             clock: self.clock,
             lifecycle: self.lifecycle.clone(),
             metrics: self.metrics.clone(),
@@ -322,8 +325,10 @@ impl Wiring {
             exchange: self.exchange.clone(),
             lifecycle: self.lifecycle.clone(),
         };
+        let turn = usize::from(rand::random::<u16>()).into();
         JobsApi {
             planner,
+            spreader: Arc::new(Spreader { submitter: submitter.clone(), health: self.health.clone(), turn }),
             submitter,
             followers,
             jobs: self.jobs.clone(),

@@ -40,8 +40,8 @@ const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 
 /// Where a stream begins.
 pub(crate) enum Start {
-    /// At the job's first event. The job was just submitted to this node, which coordinates it.
-    Beginning(Subscription),
+    /// At the job's first event. The job was just submitted, and this is its coordinator and the feed from there.
+    Beginning(NodeId, Feed),
     /// After the window or the estimate with this number. No estimate older than the job state's commit is sent either.
     After(u64, Box<JobState>),
 }
@@ -64,14 +64,18 @@ impl Followers {
     /// The job's events. If this node cannot go on, they end without a last event, so that the client tries another.
     pub(crate) fn follow(&self, job: Arc<Job>, start: Start) -> mpsc::Receiver<Delivery> {
         let (events, receiver) = mpsc::channel(1);
+        let coordinator = match &start {
+            Start::Beginning(coordinator, _) => *coordinator,
+            Start::After(_, job_state) => job_state.coordinator,
+        };
         let follower = Follower {
             node: self.clone(),
             job,
             events: events.clone(),
             floor: Floor::new(0, 0),
             windows_sent: 0,
-            // This is the feed of a job that was just submitted here. Any other stream replaces it.
-            failover: Failover::new(self.clock.now(), 1, self.membership.id()),
+            // This is the feed of a job that was just submitted. Any other stream replaces it.
+            failover: Failover::new(self.clock.now(), 1, coordinator),
         };
         self.lifecycle.spawn(async move {
             let (node, job) = (follower.node.clone(), follower.job.clone());
@@ -142,7 +146,7 @@ struct Follower {
 }
 
 /// The updates from one coordinator.
-enum Feed {
+pub(crate) enum Feed {
     Local(Subscription),
     Remote(Call),
 }
@@ -150,10 +154,18 @@ enum Feed {
 impl Follower {
     /// Sends every event but the last, and returns that.
     async fn run(mut self, start: Start) -> Result<Delivery, Failure> {
+        let watch = self.node.health.watch();
+        let watch_coordinator = |coordinator| {
+            let followed = BTreeSet::from([coordinator]);
+            watch.set(Watchlist { nodes: followed.clone(), followed, ..Watchlist::default() });
+        };
         let (mut job_state, mut relay) = match start {
-            Start::Beginning(updates) => {
-                self.send_started(self.node.membership.id()).await?;
-                if let Some(last_event) = self.relay(Feed::Local(updates)).await? {
+            Start::Beginning(coordinator, feed) => {
+                if matches!(feed, Feed::Remote(_)) {
+                    watch_coordinator(coordinator);
+                }
+                self.send_started(coordinator).await?;
+                if let Some(last_event) = self.relay(feed).await? {
                     return Ok(last_event);
                 }
                 self.on_feed_lost().await?
@@ -178,7 +190,6 @@ impl Follower {
                 (*job_state, relay)
             }
         };
-        let watch = self.node.health.watch();
         loop {
             if let Some(window_progress) = &job_state.window_progress {
                 self.send_windows(&window_progress.published).await?;
@@ -200,8 +211,7 @@ impl Follower {
                 Some(relay) => (relay, PeerRequest::FollowFor(job_state.coordinator)),
                 None => (job_state.coordinator, PeerRequest::Follow),
             };
-            let followed = BTreeSet::from([job_state.coordinator]);
-            watch.set(Watchlist { nodes: followed.clone(), followed, ..Watchlist::default() });
+            watch_coordinator(job_state.coordinator);
             let call = self.node.exchange.call(to, self.job.id, encode(&request));
             if let Some(last_event) = self.relay(Feed::Remote(call)).await? {
                 return Ok(last_event);

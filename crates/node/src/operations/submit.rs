@@ -14,15 +14,17 @@ use firstlight_model::{Failure, JobId, NodeId, Plan};
 use firstlight_sql::Planned;
 use firstlight_transport::Exchange;
 use futures::future::join;
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
+use super::follow::Feed;
 use super::planning::Planner;
 use super::retry_briefly;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::{Halt, JobRecords, RequestDigest};
 use crate::cluster::wire::{Message, encode};
-use crate::coordinator::{Claim, CoordinatorRegistry, CoordinatorRunner, Subscription};
+use crate::coordinator::{Claim, CoordinatorRegistry, CoordinatorRunner};
 use crate::jobs::answer_schema;
 use crate::jobs::job::{Job, Jobs};
 use crate::jobs::output::{self, Outputs};
@@ -41,12 +43,12 @@ const HINT_RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// A job that is stored, and will run whatever happens to this node.
 pub(crate) struct Accepted {
     pub(crate) job: Arc<Job>,
-    /// The job's updates from its very start, unless an earlier submit with the same key had already started it.
-    pub(crate) updates: Option<Subscription>,
+    /// The job's coordinator and its updates from the very start, unless an earlier submit had already started it.
+    pub(crate) updates: Option<(NodeId, Feed)>,
 }
 
 /// Why a submit started no job.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub enum SubmitError {
     /// The idempotency key names a job that a different request started.
     KeyReused,
@@ -103,17 +105,19 @@ pub(crate) struct Submitter {
 }
 
 impl Submitter {
-    /// Plans and stores a job, and coordinates it on this node. `key` is the client's idempotency key.
+    /// Plans and stores a job, and coordinates it on this node. If it `may_repeat`, an earlier submit may
+    /// have had the same `id`.
     ///
     /// Cancelling `abandoned` stops the planning. Unlike dropping the future, it never leaves a job half stored.
-    pub(crate) async fn submit(
+    pub(super) async fn submit(
         &self,
+        id: JobId,
+        may_repeat: bool,
         user: &str,
-        key: Option<&[u8]>,
         submission: Submission,
         abandoned: &CancellationToken,
     ) -> Result<Accepted, SubmitError> {
-        if self.draining.is_cancelled() || self.membership.is_leaving() {
+        if self.is_leaving() {
             let name = self.membership.name();
             return Err(Failure::Transient(format!(
                 "node {name} is draining, or cannot reach the store; submit to another"
@@ -121,12 +125,11 @@ impl Submitter {
             .into());
         }
         let _counted = self.under_way.enter();
-        let id = key.map_or_else(|| JobId(rand::random()), |key| job_id_for(user, key));
         let request = request_digest(user, &submission);
         let (stops_early, share) = (submission.options.until_error.is_some(), self.planner.pool.queued_refresh_share());
         let is_refused = self.runner.waitlist.waitlist.lock().refuses(user, stops_early, share);
         // A repeat is owed the job that its first attempt started.
-        if is_refused && (key.is_none() || self.records.plan_without_text(id).await?.is_none()) {
+        if is_refused && (!may_repeat || self.records.plan_without_text(id).await?.is_none()) {
             return Err(SubmitError::Overloaded);
         }
         let planning = async {
@@ -141,7 +144,7 @@ impl Submitter {
             Ok(planned) => planned,
             // A repeat may be refused only because the first attempt succeeded: that job has since made the output,
             // or was planned before a file was lost. The client is owed that job, not the refusal.
-            Err(refusal) if key.is_some() => {
+            Err(refusal) if may_repeat => {
                 let stored = self.records.plan_and_request(id).await?.ok_or(refusal)?;
                 let accepted = self.accept_repeat(id, request, stored)?;
                 // The first attempt may have died before it wrote the hint by which other nodes find the job.
@@ -183,9 +186,14 @@ impl Submitter {
             // Subscribing before the coordinator starts means that the client misses no event.
             let updates = self.coordinators.subscribe(id);
             self.runner.start(claim, job.clone());
-            updates
+            updates.map(|updates| (self.membership.id(), Feed::Local(updates)))
         });
         Ok(Accepted { job, updates })
+    }
+
+    /// Whether this node should get no more clients.
+    pub(super) fn is_leaving(&self) -> bool {
+        self.draining.is_cancelled() || self.membership.is_leaving()
     }
 
     /// Starts a job that the cluster has planned for itself, unless there is one with this id already.
@@ -274,7 +282,7 @@ async fn hint_if_planned(records: Arc<JobRecords>, job: JobId, me: NodeId) {
 }
 
 /// The id of the job that an idempotency key names. The user is hashed in, so no one else can find or take that job.
-fn job_id_for(user: &str, key: &[u8]) -> JobId {
+pub(super) fn job_id_for(user: &str, key: &[u8]) -> JobId {
     let mut id = [0; size_of::<JobId>()];
     blake3::Hasher::new().update(user.as_bytes()).update(b"\0").update(key).finalize_xof().fill(&mut id);
     JobId(u64::from_le_bytes(id))

@@ -26,6 +26,7 @@ mod pause_points;
 mod prefetcher;
 mod program;
 mod reducer;
+mod reports;
 mod scope;
 mod services;
 mod shuffle;
@@ -37,5 +38,6 @@ mod tests;
 mod transfer;
 mod workers;
 
+pub(crate) use self::reports::ReportOutbox;
 pub(crate) use self::services::WorkerServices;
 pub(crate) use self::workers::Workers;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use firstlight_compute::runs::RunStore;
 use firstlight_transport::Exchange;
 
+use super::reports::ReportOutbox;
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::MonotonicClock;
 use crate::cluster::health::HealthMonitor;
@@ -22,6 +23,7 @@ pub(crate) struct WorkerServices {
     pub(crate) lifecycle: Lifecycle,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) exchange: Exchange,
+    pub(crate) reports: ReportOutbox,
     pub(crate) membership: Membership,
     /// Has this node's vitals, which travel with workers' reports.
     pub(crate) health: Arc<HealthMonitor>,

@@ -61,7 +61,7 @@ impl Workers {
     /// Gives every worker the time, for as long as the node runs. One timer serves them all, so that a job which is
     /// waiting here wakes no thread of its own.
     pub(crate) async fn tick(self: Arc<Self>) {
-        let WorkerServices { run_store, catalog, health, .. } = &*self.services;
+        let WorkerServices { run_store, catalog, health, reports, .. } = &*self.services;
         loop {
             sleep(TICK).await;
             // Jobs' state matters more than the cache of decoded blocks, which makes room for it.
@@ -69,6 +69,7 @@ impl Workers {
             catalog.decoded().resize_for_job_state(state_bytes);
             let verdicts = health.current();
             health.set_queued_jobs(self.all().iter().filter(|driver| driver.tick(&verdicts)).count());
+            reports.flush();
         }
     }
 

@@ -5,7 +5,11 @@
 //!
 //! Time in a node's queue does not make a task a straggler, since the other nodes are usually as busy. That has a limit:
 //! once all the others have long finished their parts of a scan, the last node's tasks are judged by the wall clock.
+//!
+//! Among many nodes one is always a few times slower than the rest, and the exact answer waits for it. So in the *tail* of a
+//! wide scan, the nodes that have finished take a straggler's last chunks for a far smaller gain, whether it is slow or busy.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -15,7 +19,8 @@ use super::map_tasks::{self, offers_of};
 use super::placement::assign_by_affinity;
 use super::writer::StateWriter;
 use crate::health::peers::Peers;
-use crate::{JobSpec, MapPurpose, MapTask, MapTaskId, Reason, Remedy, Time};
+use crate::spec::REPORT_PERIOD;
+use crate::{JobSpec, MapPurpose, MapTask, MapTaskId, Phase, Reason, Remedy, Time};
 
 /// Map rates are measured with warm caches, and a speculative run starts cold. Ignoring that floods the object store.
 const COLD_CACHE_SLOWDOWN: u32 = 16;
@@ -23,12 +28,19 @@ const COLD_CACHE_SLOWDOWN: u32 = 16;
 /// A speculative run of more maps than this does not give each a task of its own, which bounds the job state.
 const SEPARATE_MAPS_MAX: usize = 64;
 
+/// A scan is in its tail once this many nodes have finished their parts,
+const TAIL_FINISHED_MIN: usize = 12;
+/// and this many for each that has not. So little is ever mapped twice, and nothing if all nodes are equally busy.
+const TAIL_FINISHED_PER_UNFINISHED: usize = 3;
+
 /// Watches for map tasks that lag long enough to be worth a speculative run.
 #[derive(Default)]
 pub(super) struct Speculation {
     lagging_since: BTreeMap<MapTaskId, Time>,
     /// The tasks that were unfinished when only their node had any.
     last_tasks: BTreeMap<MapTaskId, Backlog>,
+    /// The tasks that were unfinished when the scan's tail began.
+    tail_tasks: BTreeMap<MapTaskId, Backlog>,
 }
 
 /// How many chunks a task's node had yet to map at some time, up to the end of that task.
@@ -39,8 +51,8 @@ struct Backlog {
 }
 
 impl Speculation {
-    /// Starts speculative runs for at most one straggler, since they take up all the idle nodes. Tasks that are not
-    /// yet due are left out of account.
+    /// Starts speculative runs: outside a scan's tail for at most one straggler, since they take up all the idle nodes.
+    /// Tasks that are not yet due are left out of account.
     pub(super) fn poll(
         &mut self,
         now: Time,
@@ -65,7 +77,24 @@ impl Speculation {
         if idle.is_empty() {
             return;
         }
-        let is_scan_ending = spec.continuous.is_none() && state.horizon.is_none() && busy.len() == 1;
+        let is_whole_scan = spec.continuous.is_none() && state.horizon.is_none();
+        let has_mapped = |node: &NodeId| peers.report(*node).is_some_and(|report| report.chunks_mapped > 0);
+        let finished = Vec::from_iter(idle.iter().copied().filter(has_mapped));
+        // A user's code may give other output the second time, which fails its job.
+        let is_wanted_soon = is_whole_scan && !spec.is_program && state.phase != Phase::Queued && !state.is_unwatched;
+        if is_wanted_soon && finished.len() >= TAIL_FINISHED_MIN.max(TAIL_FINISHED_PER_UNFINISHED * busy.len()) {
+            let helped = self.share_out_tail(now, &unfinished, finished, peers, per_chunk);
+            if !helped.is_empty() {
+                for (id, node, helpers) in helped {
+                    writer.record_verdict(node, Reason::SlowMapping, Remedy::Speculated);
+                    speculate(spec, writer, id, &helpers);
+                }
+                return;
+            }
+        } else if !is_wanted_soon {
+            self.tail_tasks.clear();
+        }
+        let is_scan_ending = is_whole_scan && busy.len() == 1;
         let as_last_task = |task: &&MapTask| {
             let new = || backlog(now, task, peers).filter(|_| is_scan_ending);
             Some((task.id, self.last_tasks.get(&task.id).copied().or_else(new)?))
@@ -89,6 +118,46 @@ impl Speculation {
         writer.record_verdict(node, Reason::SlowMapping, Remedy::Speculated);
         chosen.into_iter().for_each(|id| speculate(spec, writer, id, &idle));
     }
+
+    /// The tasks that `finished` nodes would end sooner, the slowest first, each with its node and its helpers.
+    fn share_out_tail(
+        &mut self,
+        now: Time,
+        unfinished: &[&MapTask],
+        mut finished: Vec<NodeId>,
+        peers: &Peers,
+        per_chunk: Duration,
+    ) -> Vec<(MapTaskId, NodeId, Vec<NodeId>)> {
+        let mut tasks = Vec::new();
+        for &task in unfinished {
+            let MapPurpose::Advance { attempt, speculated: false } = task.purpose else { continue };
+            let Some(left) = backlog(now, task, peers).filter(|left| left.chunks > 0) else { continue };
+            let earlier = *self.tail_tasks.entry(task.id).or_insert(left);
+            let (waited, mapped) = (now - earlier.at, earlier.chunks.saturating_sub(left.chunks));
+            // Within one period between reports, even a quick node may seem to have mapped nothing.
+            let unexcused = waited.saturating_sub(REPORT_PERIOD * peers.health().stretch(task.node));
+            let needed = peers.time_for(now, task.node, left.chunks).max(unexcused * left.chunks / (mapped + 1));
+            tasks.push((needed.saturating_sub(peers.health().timeouts().for_tail(attempt)), task));
+        }
+        tasks.sort_by_key(|&(needed, _)| Reverse(needed));
+        finished.sort_by_cached_key(|&node| Reverse(peers.time_for(now, node, 1)));
+        let mut helped = Vec::new();
+        for (needed, task) in tasks {
+            let helpers = finished.len().min(task.todo.spans().len());
+            if helpers > 0 && needed > 2 * time_afresh(task, peers, helpers, per_chunk) {
+                helped.push((task.id, task.node, finished.split_off(finished.len() - helpers)));
+            }
+        }
+        helped
+    }
+}
+
+/// How long `idle` other nodes would take over all of a task's uncommitted chunks.
+fn time_afresh(task: &MapTask, peers: &Peers, idle: usize, per_chunk: Duration) -> Duration {
+    // A map is never split between nodes, so there is no use for more nodes than maps.
+    let nodes = idle.min(task.todo.spans().len());
+    let slowdown = if peers.report(task.node).is_some_and(|it| it.reads_remotely) { COLD_CACHE_SLOWDOWN } else { 1 };
+    per_chunk * slowdown * task.todo.len().div_ceil(nodes as u64) as u32
 }
 
 /// Gives the `idle` nodes a map task's chunks too, unless others have them already.
@@ -127,11 +196,8 @@ fn is_worth_speculating(
     per_chunk: Duration,
 ) -> bool {
     let MapPurpose::Advance { attempt, speculated: false } = task.purpose else { return false };
-    let Some((report, left)) = peers.report(task.node).zip(backlog(now, task, peers)) else { return false };
-    // A map is never split between nodes, so there is no use for more nodes than maps.
-    let nodes = idle.min(task.todo.spans().len());
-    let slowdown = if report.reads_remotely { COLD_CACHE_SLOWDOWN } else { 1 };
-    let afresh = per_chunk * slowdown * task.todo.len().div_ceil(nodes as u64) as u32;
+    let Some(left) = backlog(now, task, peers) else { return false };
+    let afresh = time_afresh(task, peers, idle, per_chunk);
 
     let timeouts = peers.health().timeouts();
     let is_stuck_in_queue = earlier.is_some_and(|earlier| {

@@ -145,7 +145,7 @@ impl Health {
     }
 
     /// Whether `node` gets far less of the processor time that it asks for than most nodes do.
-    pub(crate) fn is_starved(&self, node: NodeId) -> bool {
+    pub fn is_starved(&self, node: NodeId) -> bool {
         self.starved.contains(&node)
     }
 

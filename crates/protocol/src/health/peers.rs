@@ -243,8 +243,14 @@ impl Peers {
         backoff_exponent: u32,
     ) -> bool {
         let timeout = self.health.timeouts().for_straggler(per_chunk, backoff_exponent) * self.health.allowance(node);
-        let time_needed = |peer: &Peer| peer.map_rate.time_for(now, chunks, self.health.is_starved(node));
-        self.peers.get(&node).is_some_and(|peer| time_needed(peer) > 2 * afresh + timeout)
+        self.time_for(now, node, chunks) > 2 * afresh + timeout
+    }
+
+    /// How long `node` will take over `chunks` more.
+    pub(crate) fn time_for(&self, now: Time, node: NodeId, chunks: u32) -> Duration {
+        self.peers
+            .get(&node)
+            .map_or(Duration::ZERO, |it| it.map_rate.time_for(now, chunks, self.health.is_starved(node)))
     }
 
     /// Whether `node` has lately taken many times the `median` time for a chunk.

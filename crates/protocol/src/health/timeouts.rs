@@ -40,6 +40,8 @@ pub struct Timeouts {
     pub lag: Duration,
     /// Once the other nodes have finished their parts of a scan, the rest may wait this long for one that is only busy.
     pub last_maps: Duration,
+    /// Nodes that have finished take the last chunks of a wide scan if that should save this much.
+    pub tail: Duration,
     /// How long a node that failed or straggled is given no work in that job. It doubles with each exclusion.
     pub exclusion: Duration,
     /// The period in which a job may leave only a few nodes for slowness.
@@ -74,6 +76,7 @@ impl Timeouts {
             stage: millis(2000),
             lag: millis(1200),
             last_maps: millis(30_000),
+            tail: millis(300),
             exclusion: millis(30_000),
             move_budget: millis(10_000),
             recheck: millis(1500),
@@ -94,6 +97,11 @@ impl Timeouts {
     /// How long a scan's last map tasks may wait in a busy node's queue, when a chunk takes `usual` elsewhere.
     pub(crate) fn for_last_maps(&self, usual: Duration, backoff_exponent: u32) -> Duration {
         self.last_maps.max(usual * 5) * backoff(backoff_exponent)
+    }
+
+    /// What a speculative run in a scan's tail must save. Chunks that have straggled before are probably just large.
+    pub(crate) fn for_tail(&self, backoff_exponent: u32) -> Duration {
+        self.tail * backoff(backoff_exponent)
     }
 
     /// How long a run of a stage may stall, when half of the runs with as much to read took only `usual`.

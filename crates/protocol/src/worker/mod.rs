@@ -45,6 +45,8 @@ pub enum WorkerAction<D> {
         to: NodeId,
         /// The report.
         report: Report,
+        /// Whether an answer may be waiting for it. If not, it may wait for the next tick, to travel with others.
+        is_urgent: bool,
     },
     /// Give a reducer its slice of a parcel. Reply: [`Worker::on_delivered`].
     Deliver {
@@ -443,9 +445,11 @@ impl<D: Clone> Worker<D> {
         }
         self.stages.poll(now, &self.assignment, &self.reducers, &mut actions);
         if must_report || now >= self.report_due {
-            self.report_due = now + REPORT_PERIOD * self.health.own_vitals().stretch;
-            let report = self.take_report(now);
-            actions.extend(report.map(|report| WorkerAction::Report { to: self.assignment.coordinator, report }));
+            let (to, is_urgent) = (self.assignment.coordinator, must_report || self.report_due == Time::ZERO);
+            // Periods are counted from the start of the node's clock, so that all its jobs report at the same moment.
+            let period = REPORT_PERIOD * self.health.own_vitals().stretch;
+            self.report_due = now + period - Duration::from_nanos((now.as_nanos() % period.as_nanos()) as u64);
+            actions.extend(self.take_report(now).map(|report| WorkerAction::Report { to, report, is_urgent }));
         }
         actions
     }

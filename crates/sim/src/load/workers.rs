@@ -91,7 +91,7 @@ impl Cluster {
         action: WorkerAction<()>,
     ) {
         match action {
-            WorkerAction::Report { to, report } => self.send(node, to, move |cluster| {
+            WorkerAction::Report { to, report, .. } => self.send(node, to, move |cluster| {
                 cluster.tell_coordinator(id, |coordinator, now| coordinator.on_report(now, node, report));
             }),
             WorkerAction::Deliver { slice, .. } => {

@@ -15,7 +15,7 @@ use firstlight_protocol::{
 use firstlight_transport::Call;
 
 use super::WorkerDriver;
-use crate::cluster::wire::{ACKNOWLEDGEMENT, Message, encode};
+use crate::cluster::wire::ACKNOWLEDGEMENT;
 use crate::worker::data::Data;
 use crate::worker::shuffle::SendEvent;
 use crate::worker::transfer::TransferError;
@@ -26,7 +26,7 @@ impl WorkerDriver {
     pub(super) fn perform(self: &Arc<Self>, action: WorkerAction<Data>) {
         let this = self.clone();
         match action {
-            WorkerAction::Report { to, report } => self.report(to, report),
+            WorkerAction::Report { to, report, is_urgent } => self.report(to, report, is_urgent),
             WorkerAction::Retain(parcel) => parcel.keep(),
             WorkerAction::Deliver { slice, parcel } => self.spawn(this.deliver(slice, parcel)),
             WorkerAction::Evaluate { reduce_task, commit, pieces } => {
@@ -44,15 +44,14 @@ impl WorkerDriver {
         }
     }
 
-    fn report(&self, to: NodeId, mut report: Report) {
+    fn report(&self, to: NodeId, mut report: Report, is_urgent: bool) {
         let job = self.scope.job.id;
         for failed in &mut report.task_failures {
             failed.failure = failed.failure.clone().abridged();
             self.services.metrics.task_failures.inc();
             tracing::warn!(%job, task = ?failed.task, failure = %failed.failure, "gave up a role");
         }
-        let vitals = self.services.health.current().own_vitals();
-        self.services.exchange.send(to, encode(&Message::Report(job, Box::new(report), vitals)));
+        self.services.reports.post(to, job, report, is_urgent);
     }
 
     async fn deliver(self: Arc<Self>, slice: Slice, parcel: Data) {
