@@ -28,7 +28,7 @@ def in_pages(api: Api, limit: int) -> list[list[str]]:
 def test_ended_jobs_leave_etcd_and_are_still_read_listed_and_collected(tmp_path):
     with (
         running_etcd(tmp_path / "etcd") as etcd,
-        running_cluster(Firstlight(), tmp_path, nodes=1, retention="24s", etcd=etcd.endpoints, **SMALL) as cluster,
+        running_cluster(Firstlight(), tmp_path, nodes=1, retention="16s", etcd=etcd.endpoints, **SMALL) as cluster,
     ):
 
         def add_table(value: int) -> None:
@@ -58,9 +58,7 @@ def test_ended_jobs_leave_etcd_and_are_still_read_listed_and_collected(tmp_path)
         assert in_pages(cluster.api, 4) == [jobs[:2], jobs[2:]]
         assert [job["job"] for job in listed(cluster.api, limit=1, matching="SUM(x) + 1 ")] == [jobs[1]]
 
-        wait_until(
-            lambda: not any(it.is_file() for it in (cluster.store_folder / "archive").rglob("*")), "they go", 120
-        )
+        wait_until(lambda: not any(it.is_file() for it in (cluster.store_folder / "archive").rglob("*")), "they go")
         assert listed(cluster.api) == []
         with pytest.raises(RefusedError, match="new key"):
             run(0)
