@@ -33,6 +33,9 @@ const TAIL_FINISHED_MIN: usize = 12;
 /// and this many for each that has not. So little is ever mapped twice, and nothing if all nodes are equally busy.
 const TAIL_FINISHED_PER_UNFINISHED: usize = 3;
 
+/// Nodes that mostly run slower than this are sharing processors, so a helper would only take time from the straggler.
+const TAIL_SLOWDOWN_MAX: u32 = 3;
+
 /// Watches for map tasks that lag long enough to be worth a speculative run.
 #[derive(Default)]
 pub(super) struct Speculation {
@@ -82,7 +85,8 @@ impl Speculation {
         let finished = Vec::from_iter(idle.iter().copied().filter(has_mapped));
         // A user's code may give other output the second time, which fails its job.
         let is_wanted_soon = is_whole_scan && !spec.is_program && state.phase != Phase::Queued && !state.is_unwatched;
-        if is_wanted_soon && finished.len() >= TAIL_FINISHED_MIN.max(TAIL_FINISHED_PER_UNFINISHED * busy.len()) {
+        let is_tail = finished.len() >= TAIL_FINISHED_MIN.max(TAIL_FINISHED_PER_UNFINISHED * busy.len());
+        if is_wanted_soon && is_tail && peers.health().median_slowdown() <= TAIL_SLOWDOWN_MAX {
             let helped = self.share_out_tail(now, &unfinished, finished, peers, per_chunk);
             if !helped.is_empty() {
                 for (id, node, helpers) in helped {
