@@ -1,7 +1,7 @@
 //! Sends the workers' reports, so that those for one node travel in one message.
 //!
-//! All of a node's periodic reports fall due at the same moment, and are held until its next tick. A report that an answer
-//! may wait for leaves at once, and takes along whatever is held for the same node.
+//! Periodic reports are held until the node's next tick. A report that an answer may wait for leaves at once,
+//! and takes along whatever is held for the same node.
 
 use std::collections::HashMap;
 use std::sync::Arc;

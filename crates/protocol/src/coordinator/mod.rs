@@ -6,6 +6,7 @@
 //! | Part | Owns |
 //! | --- | --- |
 //! | `writer` | the job state, and whether it is stored (rule 4) |
+//! | `announcer` | which nodes are sent each revision |
 //! | `answer` | the partial results at the current cut (rule 3) |
 //! | `cuts`, `refresh`, `urging`, `ramp_up` | when the cut advances, and by which parcels |
 //! | `windows` | a continuous job's target frontier, and the publication of its windows |
@@ -20,6 +21,7 @@
 
 mod action;
 mod admission;
+mod announcer;
 mod answer;
 mod audience;
 mod cuts;
@@ -49,6 +51,7 @@ use firstlight_model::{Failure, NodeId, TargetFrontier};
 
 pub use self::action::{CoordinatorAction, Verdict};
 use self::admission::{Admission, first_phase};
+use self::announcer::Announcer;
 use self::answer::AnswerState;
 use self::audience::Audience;
 use self::cuts::CutAdvancer;
@@ -66,8 +69,7 @@ use self::writer::StateWriter;
 use crate::health::peers::Peers;
 use crate::health::stragglers::StragglerRules;
 use crate::{
-    Assignment, EmittedWindows, Ending, Health, JobSpec, JobState, Need, Phase, Reason, ReduceTask, Remedy, Report,
-    TICK, Time,
+    EmittedWindows, Ending, Health, JobSpec, JobState, Need, Phase, Reason, ReduceTask, Remedy, Report, TICK, Time,
 };
 
 /// What a coordinator starts from.
@@ -91,6 +93,7 @@ pub struct Coordinator {
     spec: Arc<JobSpec>,
     writer: StateWriter,
     peers: Peers,
+    announcer: Announcer,
     answer: AnswerState,
     cuts: CutAdvancer,
     ramp_up: RampUp,
@@ -131,6 +134,7 @@ impl Coordinator {
             ramp_up: RampUp::new(spec.clone(), state.horizon),
             admission: Admission::new(now, spec.clone(), &state),
             lane_races: LaneRaces::default(),
+            announcer: Announcer::default(),
             windows: WindowPublisher::default(),
             audience: Audience::default(),
             termination: Termination::new(&spec, &state),
@@ -168,7 +172,7 @@ impl Coordinator {
         self.peers.on_health(health);
     }
 
-    /// The nodes that the detector must watch for this job. They change only with the members, or with an `Assign`.
+    /// The nodes that the detector must watch for this job. They grow only with the members, or with an `Assign`.
     pub fn watched(&self) -> impl Iterator<Item = NodeId> {
         self.peers.watched()
     }
@@ -306,16 +310,7 @@ impl Coordinator {
     fn send_assignments(&mut self, now: Time, actions: &mut Vec<CoordinatorAction>) {
         let state = self.writer.state();
         self.ramp_up.enlist(state, &mut self.peers);
-        let behind = self.peers.take_due_for_assignment(now, state.revision);
-        if behind.is_empty() {
-            return;
-        }
-        let shuffle_holders = self.peers.shuffle_holders(now);
-        actions.extend(behind.into_iter().map(|to| CoordinatorAction::Assign {
-            to,
-            assignment: Assignment::new(state, to, &shuffle_holders, self.peers.health()),
-            with_plan: self.peers.report(to).is_none(),
-        }));
+        self.announcer.announce(now, state, &mut self.peers, actions);
     }
 
     fn decide(&mut self, now: Time, actions: &mut Vec<CoordinatorAction>) {

@@ -18,6 +18,8 @@ use crate::{JobState, MapTask, MapTaskReport, Report, Time};
 /// This many departed nodes stay in the job state by name. Some were only frozen, and will report their costs again.
 const DEPARTED_MAX: usize = 16;
 
+const NARROW_NODES_MAX: usize = 16;
+
 /// The latest report of each node, and the job's trust in it.
 pub(crate) struct Peers {
     me: NodeId,
@@ -43,6 +45,8 @@ struct Peer {
     last_sent: (u64, Time),
     /// The oldest revision that the node has been sent and has not confirmed, and when that was.
     unconfirmed: Option<(u64, Time)>,
+    /// Whether the node was last told that it has nothing to map or reduce.
+    is_without_tasks: bool,
     exclusions: u32,
     /// Until when the node is given no work, and why.
     exclusion: Option<(Time, Reason)>,
@@ -109,8 +113,14 @@ impl Peers {
     }
 
     /// The nodes that the detector should watch: those that take part in the job, and those that no lease vouches for.
+    /// A wide job spares itself the pings to nodes that have finished their parts.
     pub(crate) fn watched(&self) -> impl Iterator<Item = NodeId> {
-        self.peers.iter().filter(|(_, peer)| peer.is_enlisted || !peer.is_member).map(|(&node, _)| node)
+        let is_wide = self.is_wide();
+        let has_finished = move |peer: &Peer| is_wide && peer.is_without_tasks && peer.unconfirmed.is_none();
+        self.peers
+            .iter()
+            .filter(move |(_, peer)| peer.is_enlisted && !has_finished(peer) || !peer.is_member)
+            .map(|(&node, _)| node)
     }
 
     /// The detector's verdict, unless the job has more reason for doubt. A node that sends but cannot receive is as
@@ -270,22 +280,38 @@ impl Peers {
     }
 
     /// The nodes that should be sent `revision` now: for the first time, or because they have not confirmed it.
-    pub(crate) fn take_due_for_assignment(&mut self, now: Time, revision: u64) -> Vec<NodeId> {
+    pub(crate) fn due_for_assignment(&self, now: Time, revision: u64) -> Vec<NodeId> {
         let is_due = |&(&node, peer): &(&NodeId, &Peer)| {
             let is_confirmed = peer.report.as_ref().is_some_and(|report| report.revision >= revision);
-            let is_unsent = || {
-                peer.last_sent.0 < revision
-                    || now - peer.last_sent.1 > REPORT_PERIOD * self.health.stretch(node) * 3 / 2
-            };
+            let is_unsent = || peer.last_sent.0 < revision || now - peer.last_sent.1 > self.time_to_confirm(node);
             peer.is_enlisted && !is_confirmed && is_unsent() && (peer.is_member || !self.is_dead(now, node, peer))
         };
-        let due: Vec<NodeId> = self.peers.iter().filter(is_due).map(|(&node, _)| node).collect();
-        for &node in &due {
-            let peer = self.peers.entry(node).or_default();
-            peer.last_sent = (revision, now);
-            peer.unconfirmed.get_or_insert((revision, now));
-        }
-        due
+        self.peers.iter().filter(is_due).map(|(&node, _)| node).collect()
+    }
+
+    /// Whether the last assignment that `node` was sent has probably been lost.
+    pub(crate) fn is_confirmation_late(&self, now: Time, node: NodeId) -> bool {
+        self.peers.get(&node).is_none_or(|peer| {
+            peer.report.as_ref().is_none_or(|report| report.revision < peer.last_sent.0)
+                && now - peer.last_sent.1 > self.time_to_confirm(node)
+        })
+    }
+
+    fn time_to_confirm(&self, node: NodeId) -> Duration {
+        REPORT_PERIOD * self.health.stretch(node) * 3 / 2
+    }
+
+    /// `node` is being sent its assignment at `revision`.
+    pub(crate) fn on_assigned(&mut self, now: Time, node: NodeId, revision: u64, has_tasks: bool) {
+        let peer = self.peers.entry(node).or_default();
+        peer.last_sent = (revision, now);
+        peer.is_without_tasks = !has_tasks;
+        peer.unconfirmed.get_or_insert((revision, now));
+    }
+
+    /// Whether the job has so many nodes that a message for each is a burden on its coordinator.
+    pub(crate) fn is_wide(&self) -> bool {
+        self.peers.values().filter(|peer| peer.is_enlisted).count() > NARROW_NODES_MAX
     }
 
     /// The nodes that are heard from, and may have retained parcels for a rebuild.

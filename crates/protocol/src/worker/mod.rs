@@ -446,9 +446,7 @@ impl<D: Clone> Worker<D> {
         self.stages.poll(now, &self.assignment, &self.reducers, &mut actions);
         if must_report || now >= self.report_due {
             let (to, is_urgent) = (self.assignment.coordinator, must_report || self.report_due == Time::ZERO);
-            // Periods are counted from the start of the node's clock, so that all its jobs report at the same moment.
-            let period = REPORT_PERIOD * self.health.own_vitals().stretch;
-            self.report_due = now + period - Duration::from_nanos((now.as_nanos() % period.as_nanos()) as u64);
+            self.report_due = now + REPORT_PERIOD * self.health.own_vitals().stretch;
             actions.extend(self.take_report(now).map(|report| WorkerAction::Report { to, report, is_urgent }));
         }
         actions

@@ -1,0 +1,68 @@
+//! Which nodes are sent each revision of the job state.
+//!
+//! A narrow job tells all its nodes, whose confirmations soon show one that no longer hears. In a wide job that would be
+//! hundreds of messages for a revision that concerns a few nodes. So there, a node that reduces nothing is told only when
+//! its own part has changed, and now and then to show that the job is alive.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use firstlight_model::NodeId;
+
+use super::action::CoordinatorAction;
+use crate::health::peers::Peers;
+use crate::{Assignment, JobState, Time};
+
+/// A node is sent the latest revision after this long without any. A second later, it would ask the metadata store.
+const KEEPALIVE: Duration = Duration::from_secs(3);
+
+/// What each node of a wide job was last sent, and when.
+#[derive(Default)]
+pub(super) struct Announcer(BTreeMap<NodeId, Sent>);
+
+struct Sent {
+    at: Time,
+    assignment: Assignment,
+    /// The latest revision that was found to hold nothing new for the node.
+    passed_over: u64,
+}
+
+impl Announcer {
+    /// Sends the stored `state` to the nodes that are due it.
+    pub(super) fn announce(
+        &mut self,
+        now: Time,
+        state: &JobState,
+        peers: &mut Peers,
+        actions: &mut Vec<CoordinatorAction>,
+    ) {
+        let mut behind = peers.due_for_assignment(now, state.revision);
+        let is_recent = |sent: &Sent| now - sent.at < KEEPALIVE;
+        behind.retain(|node| {
+            !self.0.get(node).is_some_and(|it| {
+                is_recent(it) && it.passed_over == state.revision && !peers.is_confirmation_late(now, *node)
+            })
+        });
+        if behind.is_empty() {
+            return;
+        }
+        let (shuffle_holders, is_wide) = (peers.shuffle_holders(now), peers.is_wide());
+        for to in behind {
+            let assignment = Assignment::new(state, to, &shuffle_holders, peers.health());
+            // What has been sent may have been lost, but its confirmation is given the usual time.
+            if let Some(sent) = self.0.get_mut(&to).filter(|it| is_recent(it) && !peers.is_confirmation_late(now, to))
+                && assignment.commit.is_none()
+                && (Assignment { revision: assignment.revision, seq: assignment.seq, ..sent.assignment.clone() })
+                    == assignment
+            {
+                sent.passed_over = state.revision;
+                continue;
+            }
+            if is_wide || self.0.contains_key(&to) {
+                self.0.insert(to, Sent { at: now, assignment: assignment.clone(), passed_over: 0 });
+            }
+            peers.on_assigned(now, to, state.revision, assignment.commit.is_some() || !assignment.map_tasks.is_empty());
+            actions.push(CoordinatorAction::Assign { to, assignment, with_plan: peers.report(to).is_none() });
+        }
+    }
+}
