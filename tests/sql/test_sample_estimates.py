@@ -113,7 +113,6 @@ def test_the_honesty_gate(cluster, tables):
             gates[name, "first"].add(truth, first_with_intervals(events))
             gates[name, "first usable"].add(truth, truth.first_usable(events))
             gates[name, "stopped"].add(truth, stopped)
-            # By now the table's own blocks may have taken over.
             gates[name, "halfway"].add(truth, next((it for it in estimates(events) if it["coverage"] > 0.4), None))
 
     report = "\n".join(f"{name}, {answer}: {gate}" for (name, answer), gate in gates.items())

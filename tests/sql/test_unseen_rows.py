@@ -22,7 +22,7 @@ def cluster(cluster_on) -> Cluster:
     return cluster_on("embedded")
 
 
-# The handover from the sample's rows to the table's blocks
+# The table's own blocks, after the sample
 
 
 @pytest.mark.parametrize("until_error", [None, "5%"], ids=["refreshes", "until_error"])

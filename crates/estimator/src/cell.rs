@@ -3,6 +3,9 @@
 use arrow::array::ArrayRef;
 use firstlight_compute::Result;
 
+/// A group counts toward an answer's precision if it has this share of the rows.
+pub const MIN_GROUP_SHARE: f64 = 0.001;
+
 /// A column of the answer that uses at least one aggregate call.
 pub struct OutputColumn<'a> {
     /// The column's name.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use arrow::array::{Array, ArrayRef, Float64Array};
 use firstlight_compute::aggregate::{
-    Aggregation, READ_WHOLE, independent_rows, is_level_number, is_level_totals, level_number,
+    Aggregation, READ_WHOLE, RETIRED, independent_rows, is_level_totals, level_number,
 };
 use firstlight_compute::{Coverage, Page, Result};
 use firstlight_model::{BlockId, Chunk, Cut, Level};
@@ -22,25 +22,17 @@ use super::strata::{BlockTotals, Strata, StratumShare};
 /// Stratifying takes a pass over the cut for each answer. Past this many blocks, one expansion factor is as good.
 const MAX_STRATIFIED_BLOCKS: u32 = 1 << 18;
 
-/// The table's own blocks are tried once they weigh this many times the kept sample. Fewer cannot do much better.
-const MIN_BLOCKS_WEIGHT_RATIO: f64 = 1.5;
 /// A level's totals are added up in the order in which pages arrive, so their last bits vary. Estimates keep this many,
 /// so that one cut gives one answer.
 pub(super) const ESTIMATE_BITS: u32 = 24;
-
-/// The samples that one cut amounts to.
-pub struct CutSamples<'a> {
-    /// The sample of rows if the scan starts with one, and otherwise that of blocks.
-    pub primary: CutSample<'a>,
-    /// The table's own blocks, if they follow a sample of rows and may be about to [take over](crate::blocks_take_over).
-    pub challenger: Option<CutSample<'a>>,
-}
 
 /// One cut as a sample. It turns the state at that cut into estimates.
 #[derive(Default)]
 pub struct CutSample<'a> {
     /// If this is a sample of rows, how many of its levels are wholly in the cut. It then has no strata.
     pub(super) whole_levels: Option<Level>,
+    /// Whether all its levels are whole, and the table's own blocks [retire](super::row_sample) their sampled rows.
+    pub(super) is_narrowing: bool,
     /// Present if those levels hold whole keys.
     pub(super) keys: Option<&'a KeyDesign>,
     /// The range of each call's argument in the rows that are scaled up.
@@ -50,8 +42,8 @@ pub struct CutSample<'a> {
     pub(super) until_error: Option<f64>,
     /// The unstratified frame: all the blocks of the scan outside the take-all stratum.
     pub(super) scan: SamplingFrame,
-    /// The observations that count only for themselves, sorted: the take-all blocks in the cut, any rows that were
-    /// read whole, and the levels of any kept sample that came before the blocks.
+    /// The observations that count only for themselves, sorted: the take-all blocks in the cut, and any rows that were
+    /// read whole.
     pub(super) read_take_all: Vec<BlockId>,
     /// The weight of the take-all blocks that are not in the cut yet.
     pub(super) unread_take_all_weight: u64,
@@ -71,40 +63,26 @@ pub struct CutSample<'a> {
 pub(super) struct MeasureTotals {
     /// The totals over the sampled blocks, or the whole levels, in the cut.
     pub(super) sampled: Vec<Vec<f64>>,
-    /// `sampled`, plus the take-all blocks' measures divided by the group's expansion factor, so that scaling up counts
-    /// those blocks exactly once.
+    /// The totals over the take-all blocks and the rows that were read whole. They are divided by the group's expansion
+    /// factor, so that scaling up counts them exactly once.
+    pub(super) unscaled: Vec<Vec<f64>>,
+    /// The estimated totals over the whole scan, divided by that factor.
     pub(super) weighted: Vec<Vec<f64>>,
 }
 
 impl Estimator {
-    /// The samples that an incomplete cut amounts to.
-    pub fn at(&self, coverage: &Coverage) -> Result<CutSamples<'_>> {
-        let Some(rows) = &self.rows else {
-            return Ok(CutSamples {
-                primary: CutSample::of_blocks(self, self.population()?, coverage),
-                challenger: None,
-            });
-        };
-        let whole_levels = rows.scan.whole_levels(&coverage.cut).min(rows.shares.len() as Level);
-        let primary = CutSample::of_rows(self, rows, whole_levels, coverage);
-        // Blocks split keys, so they cannot estimate a count of them.
-        if whole_levels < rows.scan.levels_before(u32::MAX) || self.keys.as_ref().is_some_and(KeyDesign::counts_keys) {
-            return Ok(CutSamples { primary, challenger: None });
-        }
-        let sample_weight: u64 = rows.scan.sample_blocks().map(|block| (self.weight)(block)).sum();
-        let own_weight = coverage.weight - sample_weight;
-        if (own_weight as f64) < MIN_BLOCKS_WEIGHT_RATIO * sample_weight as f64 {
-            return Ok(CutSamples { primary, challenger: None });
-        }
-        let own = Coverage { cut: rows.scan.own_part_of(&coverage.cut), weight: own_weight, ..coverage.clone() };
-        let mut challenger = CutSample::of_blocks(self, self.population()?, &own);
-        challenger.read_take_all.extend((0..whole_levels).map(level_number));
-        Ok(CutSamples { primary, challenger: Some(challenger) })
+    /// The sample that an incomplete cut amounts to: one of rows if the scan starts with that, and otherwise of blocks.
+    pub fn at(&self, coverage: &Coverage) -> Result<CutSample<'_>> {
+        Ok(match &self.rows {
+            Some(rows) => CutSample::of_rows(self, rows, coverage),
+            None => CutSample::of_blocks(self, self.population()?, coverage),
+        })
     }
 }
 
 impl<'a> CutSample<'a> {
-    fn of_rows(estimator: &'a Estimator, rows: &'a RowDesign, whole_levels: Level, coverage: &Coverage) -> Self {
+    fn of_rows(estimator: &'a Estimator, rows: &'a RowDesign, coverage: &Coverage) -> Self {
+        let whole_levels = rows.whole_levels(&coverage.cut);
         // Extreme rows and uncovered files are not scaled up, so they are no part of the sampling frame.
         let weight_of = |chunk: &Chunk| (estimator.weight)(chunk.block);
         let whole = (rows.weight - rows.unscaled_chunks.iter().map(weight_of).sum::<u64>()) as f64;
@@ -121,6 +99,7 @@ impl<'a> CutSample<'a> {
         let frame = |weight| BlockTotals { blocks: 1, weight, ..BlockTotals::default() };
         CutSample {
             whole_levels: Some(whole_levels),
+            is_narrowing: rows.narrows_after(whole_levels),
             keys: estimator.keys.as_ref(),
             ranges: Some(estimator.row_ranges(rows)),
             row_bounds: estimator.statistics.rows,
@@ -192,6 +171,7 @@ impl<'a> CutSample<'a> {
         let largest_unread_stratum = unread.map(|frame| frame.whole.weight / total).fold(0.0, f64::max);
         CutSample {
             whole_levels: None,
+            is_narrowing: false,
             keys: None,
             ranges: Some(&population.ranges),
             row_bounds: estimator.statistics.rows,
@@ -238,37 +218,46 @@ impl<'a> CutSample<'a> {
 
     /// Every group's measures, given the group's frame.
     pub(super) fn totals(&self, aggregation: &Aggregation, page: &Page, frames: &[&SamplingFrame]) -> MeasureTotals {
-        if let Some((levels, observations)) = self.whole_levels.filter(|&it| it > 0).zip(aggregation.observations(page))
-        {
-            let mut totals = vec![vec![0.0; page.rows()]; aggregation.measures().len()];
-            let is_scaled = |&row: &usize| self.keys.is_none() || !may_be_one_key(observations.of(row), levels);
-            for row in (0..page.rows()).filter(is_scaled) {
-                for level in observations.of(row).filter(|it| is_level_totals(it.block, levels)) {
-                    totals.iter_mut().zip(level.measures).for_each(|(totals, amount)| totals[row] += amount);
-                }
+        let observations = aggregation.observations(page);
+        let is_scaled = |row: usize| match (self.keys, observations.zip(self.whole_levels)) {
+            (Some(_), Some((observations, levels))) => !may_be_one_key(observations.of(row), levels),
+            _ => true,
+        };
+        let zeros = vec![vec![0.0; page.rows()]; aggregation.measures().len()];
+        let mut totals = MeasureTotals { sampled: zeros.clone(), unscaled: zeros.clone(), weighted: zeros };
+        let so_far = if self.has_whole_level() && !self.is_narrowing { Vec::new() } else { aggregation.totals(page) };
+        // By measure, one group's totals over the whole levels, the retired rows, and the rows that were read whole.
+        let mut observed = vec![[0.0; 3]; aggregation.measures().len()];
+        for (row, frame) in frames.iter().enumerate() {
+            observed.fill([0.0; 3]);
+            for observation in observations.iter().filter(|_| self.is_reweighted()).flat_map(|it| it.of(row)) {
+                let kind = match observation.block {
+                    number if is_level_totals(number, self.whole_levels.unwrap_or(0)) => 0,
+                    number if number == level_number(RETIRED) => 1,
+                    number if self.read_take_all.binary_search(&number).is_ok() => 2,
+                    _ => continue,
+                };
+                observed.iter_mut().zip(observation.measures).for_each(|(sums, amount)| sums[kind] += amount);
             }
-            let mut weighted = totals.clone();
-            for row in (0..page.rows()).filter(|_| !self.read_take_all.is_empty()) {
-                for whole in observations.of(row).filter(|it| self.read_take_all.binary_search(&it.block).is_ok()) {
-                    weighted.iter_mut().zip(whole.measures).for_each(|(sums, it)| sums[row] += it / self.scan.scale());
-                }
+            let (scale, is_scaled) = (frame.scale(), is_scaled(row));
+            for (measure, &[in_levels, retired, read_whole]) in observed.iter().enumerate() {
+                let sampled = match self.has_whole_level() {
+                    true if is_scaled => in_levels,
+                    true => 0.0,
+                    false => so_far[measure][row] - read_whole,
+                };
+                totals.sampled[measure][row] = sampled;
+                totals.unscaled[measure][row] = read_whole / scale;
+                totals.weighted[measure][row] = if self.is_narrowing && is_scaled {
+                    // Measure 0 counts rows. With none active, all that is left of a sum is its rounding.
+                    let active = if observed[0][0] > observed[0][1] { sampled - retired } else { 0.0 };
+                    active + (so_far[measure][row] - active) / scale
+                } else {
+                    sampled + read_whole / scale
+                };
             }
-            return MeasureTotals { sampled: totals, weighted };
         }
-        let mut sampled = aggregation.totals(page);
-        let mut weighted = sampled.clone();
-        if let Some(observations) = aggregation.observations(page).filter(|_| !self.read_take_all.is_empty()) {
-            for (row, frame) in frames.iter().enumerate() {
-                for observation in observations.of(row).filter(|it| self.read_take_all.binary_search(&it.block).is_ok())
-                {
-                    for (measure, amount) in observation.measures.iter().enumerate() {
-                        sampled[measure][row] -= amount;
-                        weighted[measure][row] -= amount * (1.0 - 1.0 / frame.scale());
-                    }
-                }
-            }
-        }
-        MeasureTotals { sampled, weighted }
+        totals
     }
 
     /// How many of the query's rows `page` has in the whole levels, if this is a sample of rows. A join's copies of one
@@ -280,14 +269,6 @@ impl<'a> CutSample<'a> {
             None => independent_rows(observations.of(row), levels),
         };
         Some((0..page.rows()).map(|row| of_group(row).round() as u64).sum())
-    }
-
-    /// Whether an observation with this number is of one of the units that this sample scales up.
-    pub(super) fn is_sampled_unit(&self, number: BlockId) -> bool {
-        match self.whole_levels {
-            Some(levels) => is_level_totals(number, levels),
-            None => !is_level_number(number) && self.read_take_all.binary_search(&number).is_err(),
-        }
     }
 
     /// Whether some of the cut's rows count for more than others, so that estimates come from sums of doubles.

@@ -5,8 +5,8 @@
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-use firstlight_compute::{Result, budget};
-use firstlight_model::{BlockId, Chunk, Plan, Scan};
+use firstlight_compute::{Coverage, Result, budget};
+use firstlight_model::{BlockId, Chunk, Cut, Level, Plan, Scan};
 
 use super::block_statistics::{BlockStatistics, ValueRange};
 use super::key_sample::KeyDesign;
@@ -46,12 +46,27 @@ pub(super) struct RowDesign {
     pub(super) scan: Scan,
     /// For each level, the chance that a row is in it or a lower one.
     pub(super) shares: Vec<f64>,
+    /// Whether the table's own blocks retire their sampled rows.
+    retires: bool,
     /// The weight of all the scan's chunks.
     pub(super) weight: u64,
     /// The first chunks of the scan, which hold the sample's extreme rows and the blocks that it does not cover.
     pub(super) unscaled_chunks: Vec<Chunk>,
     /// Unlike [`Population::ranges`], these are over all the needed blocks: a sample of rows takes no block whole.
     ranges: OnceLock<BTreeMap<usize, ValueRange>>,
+}
+
+impl RowDesign {
+    /// How many levels an estimate at `cut` rests on.
+    pub(super) fn whole_levels(&self, cut: &Cut) -> Level {
+        self.scan.whole_levels(cut).min(self.shares.len() as Level)
+    }
+
+    /// Whether the table's own blocks improve an estimate that rests on so many `levels`. Rows are retired from all the
+    /// levels at once, so all must be whole.
+    pub(super) fn narrows_after(&self, levels: Level) -> bool {
+        self.retires && usize::from(levels) == self.scan.levels().len()
+    }
 }
 
 /// What the block statistics say about all the blocks of the scan, read or not.
@@ -91,6 +106,7 @@ impl Estimator {
         let rows = RowDesign {
             scan: plan.scan.clone(),
             shares,
+            retires: plan.planner.retires,
             weight: plan.weight,
             unscaled_chunks: Vec::new(),
             ranges: OnceLock::new(),
@@ -118,6 +134,23 @@ impl Estimator {
             self.has_whole_rows |= !rows.unscaled_chunks.is_empty();
         }
         self
+    }
+
+    /// How many times as many rows as `coverage` has must be read to divide an estimate's variance by `excess_variance`,
+    /// and to multiply its sampled rows by `more_sampled_rows`. With a kept sample, that is at most the whole scan.
+    pub fn rows_needed(&self, coverage: &Coverage, excess_variance: f64, more_sampled_rows: f64) -> f64 {
+        let levels = self.rows.as_ref().map(|rows| (rows, rows.whole_levels(&coverage.cut)));
+        let Some((rows, levels @ 1..)) = levels else { return excess_variance.max(more_sampled_rows) };
+        let (sampled, deepest) = (rows.shares[usize::from(levels) - 1], rows.shares[rows.shares.len() - 1]);
+        let read = if rows.narrows_after(levels) { coverage.weight as f64 / rows.weight as f64 } else { sampled };
+        // A variance is proportional to the share that is unread, over the share that is sampled.
+        let wanted = (1.0 - read) / sampled / excess_variance;
+        let needed = match (1.0 / (1.0 + wanted)).max(sampled * more_sampled_rows) {
+            in_sample if in_sample <= deepest => in_sample,
+            _ if rows.retires && sampled * more_sampled_rows <= deepest => 1.0 - wanted * deepest,
+            _ => 1.0,
+        };
+        (needed / read).max(1.0)
     }
 
     /// The range of each call's argument, for a sample of rows.

@@ -4,7 +4,7 @@
 //! effects are added in quadrature. Invariant: every cell gets either a finite interval or a [`Reason`].
 
 use arrow::array::{Array, ArrayRef, Float64Array, UInt64Array};
-use firstlight_compute::aggregate::{Aggregation, Observations};
+use firstlight_compute::aggregate::{Aggregation, Observations, RETIRED};
 use firstlight_compute::{Page, Result};
 
 use super::cell::{CellEstimate, OutputColumn, Quantity};
@@ -38,7 +38,7 @@ pub struct ColumnIntervals {
     pub high: Float64Array,
     /// Why some or all of the cells have none.
     pub reason: Option<Reason>,
-    /// The same intervals with their estimates, for comparing two samples.
+    /// The same intervals with their estimates.
     pub(super) cells: Vec<Option<CellEstimate>>,
 }
 
@@ -64,7 +64,10 @@ impl CutSample<'_> {
         selection: &Selection,
     ) -> Result<Intervals> {
         let (keys, values) = self.evaluate(aggregation, page)?;
-        let sampled = aggregation.retain_observations(page, |number| self.is_sampled_unit(number))?;
+        let sampled = match self.whole_levels {
+            Some(_) => page.clone(),
+            None => aggregation.retain_observations(page, |it| self.read_take_all.binary_search(&it).is_err())?,
+        };
         let groups = self.groups(aggregation, page, aggregation.observations(&sampled), &keys)?;
         let (rows, percentiles) = (page.rows(), self.percentiles(aggregation, page));
         let shown =
@@ -104,10 +107,13 @@ impl CutSample<'_> {
             return Ok(Err(Reason::ExtremeBlocks));
         }
         let frames = self.frames(keys, page.rows())?;
-        let MeasureTotals { weighted: totals, sampled: sampled_totals } = self.totals(aggregation, page, &frames);
-        let moments = self.whole_levels.zip(aggregation.observations(page)).map(|(levels, all)| {
-            Vec::from_iter((0..page.rows()).map(|row| aggregation.moments().sum(all.of(row), levels)))
-        });
+        let MeasureTotals { weighted: totals, sampled: sampled_totals, unscaled: unscaled_totals } =
+            self.totals(aggregation, page, &frames);
+        let moments_of = |row: usize, levels| aggregation.moments().sum(observations.of(row), levels);
+        let moments =
+            self.whole_levels.map(|levels| Vec::from_iter((0..page.rows()).map(|row| moments_of(row, 0..levels))));
+        let narrowed = moments.iter().filter(|_| self.is_narrowing).flatten().enumerate();
+        let active = narrowed.map(|(row, all)| all.without(&moments_of(row, RETIRED..RETIRED + 1))).collect();
         // The stratified and unstratified estimates of the row count should roughly agree. Until they do, the strata
         // have been read too unevenly for the sample to represent the table.
         let by_strata: f64 = totals[0].iter().zip(&frames).map(|(rows, frame)| rows * frame.scale()).sum();
@@ -117,7 +123,18 @@ impl CutSample<'_> {
             return Ok(Err(Reason::FewBlocks));
         }
         let (totals_so_far, are_known) = (aggregation.totals(page), self.knows_groups(keys.len()));
-        Ok(Ok(Groups { sample: self, frames, totals, sampled_totals, totals_so_far, are_known, observations, moments }))
+        Ok(Ok(Groups {
+            sample: self,
+            frames,
+            totals,
+            sampled_totals,
+            unscaled_totals,
+            totals_so_far,
+            are_known,
+            observations,
+            moments,
+            active,
+        }))
     }
 }
 

@@ -2,10 +2,10 @@
 //!
 //! A cut is seen as one of three kinds of sample:
 //!
-//! - **Rows**, if the scan starts with the table's kept sample. Its whole levels have textbook variances.
+//! - **Rows**, if the scan starts with the table's kept sample. Its whole levels have textbook variances. After them,
+//!   the blocks that have been read count exactly, and only the rest are estimated.
 //! - **Keys**, if that sample was drawn by a column. Each key is then a cluster of rows.
-//! - **Blocks**, if there is no kept sample. Intervals come from the variation between blocks. After a kept sample the
-//!   table's own blocks are a second opinion, which takes over only where it is narrower and agrees.
+//! - **Blocks**, if there is no kept sample. Intervals come from the variation between blocks.
 //!
 //! Some rows are *read whole* before the first interval: the sample's extreme rows, files that it does not cover yet, the
 //! other branches of a `UNION ALL`, and take-all blocks. They count only for themselves, and add no variance.
@@ -30,14 +30,14 @@
 //! | Design of a sample of blocks | Stratification, a take-all stratum | `strata`, `stratum_keys`, `take_all`, `scan_order` |
 //! | Point estimates | Ratio estimation within a sampling frame | `frame`, `cut_sample` |
 //! | A call as a linear function of measures | Taylor linearisation | `linearisation` |
-//! | Variances from rows | Horvitz-Thompson, and the handover to blocks | `row_sample` |
+//! | Variances from rows | Horvitz-Thompson, over the rows that are not retired | `row_sample` |
 //! | Variances from blocks | Successive differences | `residuals` |
-//! | Samples of keys | Allowances for heavy hitters | `key_sample` |
+//! | Samples of keys | Allowances for heavy hitters | `key_sample`, `large_keys` |
 //! | Percentiles from rows | Woodruff's intervals | `percentiles` |
 //! | What the sample missed | The rule of three, at true bounds | `unseen`, `outlying_keys` |
 //! | Intervals | Student's t, widened for skew and selection bias | `margin`, `selection_bias`, `intervals` |
 //! | When to stop | A grade for each row, and limits for the hidden ones | `precision`, `limits` |
-//! | Shared types | Columns and cells, why a cell has no interval, conversions | `cell`, `reason`, `floats` |
+//! | Shared types | Columns and cells, why a cell has no interval, conversions | `cell`, `sampling_error`, `reason`, `floats` |
 
 mod block_statistics;
 mod cell;
@@ -47,6 +47,7 @@ mod floats;
 mod frame;
 mod intervals;
 mod key_sample;
+mod large_keys;
 mod limits;
 mod linearisation;
 mod margin;
@@ -56,6 +57,7 @@ mod precision;
 mod reason;
 mod residuals;
 mod row_sample;
+mod sampling_error;
 mod scan_order;
 mod selection_bias;
 mod strata;
@@ -67,15 +69,14 @@ mod trials;
 mod unseen;
 
 pub use self::block_statistics::{ArgumentBounds, BlockStatistics, ExpressionBounds, Role, RowBounds, ValueRange};
-pub use self::cell::{OutputColumn, Quantity};
-pub use self::cut_sample::{CutSample, CutSamples};
+pub use self::cell::{MIN_GROUP_SHARE, OutputColumn, Quantity};
+pub use self::cut_sample::CutSample;
 pub use self::estimator::{Estimator, observed_ranks};
 pub use self::intervals::{ColumnIntervals, Intervals};
 pub use self::key_sample::{InnerGroups, KeyDesign};
 pub use self::limits::Limits;
-pub use self::percentiles::is_inner_percentile;
-pub use self::precision::{MIN_GROUP_SHARE, has_few_loose_rows, precision, shortfall};
+pub use self::precision::{has_few_loose_rows, precision, shortfall};
 pub use self::reason::{Reason, is_estimable_from_rows};
-pub use self::row_sample::{MIN_ROWS_FOR_ALL_GROUPS, blocks_take_over, unseen_share};
+pub use self::row_sample::{MIN_ROWS_FOR_ALL_GROUPS, unseen_share};
 pub use self::scan_order::prioritize_scan;
 pub use self::selection_bias::Selection;

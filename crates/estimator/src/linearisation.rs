@@ -27,6 +27,8 @@ pub(super) struct Groups<'a> {
     pub(super) totals: Vec<Vec<f64>>,
     /// The same totals, over the sampled blocks only.
     pub(super) sampled_totals: Vec<Vec<f64>>,
+    /// The part of `totals` that was read whole before the first interval.
+    pub(super) unscaled_totals: Vec<Vec<f64>>,
     /// The same totals over all that has been read, unweighted.
     pub(super) totals_so_far: Vec<Vec<f64>>,
     /// Whether the index shows which groups there are: there are no keys, or they are all of the table's time.
@@ -35,9 +37,16 @@ pub(super) struct Groups<'a> {
     pub(super) observations: Observations<'a>,
     /// Each group's moments, if the sample is of rows. Variances then come from these, and `observations` are of levels.
     pub(super) moments: Option<Vec<Moments<'a>>>,
+    /// The same without the retired rows. It is empty unless the estimate is [narrowing](super::row_sample).
+    pub(super) active: Vec<Moments<'a>>,
 }
 
 impl Groups<'_> {
+    /// The share of a group's sampled rows that have not been retired.
+    fn active_share(&self, row: usize) -> f64 {
+        self.active.get(row).zip(self.moments.as_ref()).map_or(1.0, |(active, all)| active.total(0) / all[row].total(0))
+    }
+
     /// Whether a group is known to have all the rows of its frame.
     pub(super) fn has_every_row(&self, row: usize) -> bool {
         let RowBounds { keeps_every_row, rows_per_weight, .. } = self.sample.row_bounds;
@@ -102,7 +111,7 @@ impl<'a> CallEstimate<'a> {
             None => entries().all(is_count_like),
         };
         // The rows that count only for themselves were chosen for being unlike the sampled ones, so they are checked too.
-        let unscaled = |measure: usize, row: usize| groups.totals[measure][row] - groups.sampled_totals[measure][row];
+        let unscaled = |measure: usize, row: usize| groups.unscaled_totals[measure][row];
         let is_unscaled_below = |sign: f64, limit: &dyn Fn(usize) -> f64| {
             (0..values.len()).all(|row| sign * unscaled(sum, row) <= limit(row) + ROUNDING * groups.totals[count][row])
         };
@@ -145,7 +154,7 @@ impl<'a> CallEstimate<'a> {
 
     /// The part of [`rows`](Self::rows) that counts only for itself, in units of sampled rows.
     pub(super) fn unscaled_rows(&self, row: usize) -> f64 {
-        self.rows(row) - self.groups.sampled_totals[self.count][row]
+        self.groups.unscaled_totals[self.count][row]
     }
 
     /// How many of a group's rows stem from one sampled row, on average.
@@ -181,7 +190,7 @@ impl<'a> CallEstimate<'a> {
     /// A model of the estimate's variance for independent rows, up to a factor common to all groups. Dividing by it
     /// makes the variances of different groups comparable.
     pub(super) fn unit_variance(&self, row: usize) -> f64 {
-        let (value, unread) = (self.value(row), self.groups.frames[row].unread());
+        let (value, unread) = (self.value(row), self.groups.frames[row].unread() * self.groups.active_share(row));
         match self.formula {
             Formula::Mean { .. } if self.is_indicator => unread * value * (1.0 - value) / self.rows(row),
             Formula::Sum { .. } if self.is_indicator => unread * value * value / self.groups.totals[self.sum][row],
@@ -236,6 +245,9 @@ impl<'a> CallEstimate<'a> {
     /// Clamps a limit to the values that the exact answer could have. A count, for example, is at least the count so
     /// far.
     pub(super) fn clamp_to_feasible(&self, row: usize, value: f64) -> f64 {
+        if let Some(least) = self.least_possible(row).filter(|_| self.groups.sample.is_narrowing) {
+            return value.max(least.min(self.value(row)));
+        }
         match self.formula {
             Formula::Count { .. } => value.max(self.rows(row).min(self.value(row))),
             Formula::Variance { .. } => value.max(0.0),

@@ -9,8 +9,9 @@ use super::floats::round_to_bits;
 use super::frame::SamplingFrame;
 use super::linearisation::{CallEstimate, Groups};
 use super::reason::Reason;
-use super::residuals::{Residuals, SamplingError, Slots};
+use super::residuals::{Residuals, Slots};
 use super::row_sample;
+use super::sampling_error::{ErrorComponent, SamplingError};
 
 /// With fewer observed blocks, the sample could well miss a tenth of the table that differs from the rest.
 pub(super) const MIN_BLOCKS_FOR_INTERVALS: usize = 16;
@@ -37,13 +38,6 @@ const MARGIN_BITS: u32 = 16;
 pub(super) struct Margin {
     pub(super) down: Vec<f64>,
     pub(super) up: Vec<f64>,
-}
-
-/// The error of one call's estimate that the calls before it do not explain.
-pub(super) struct ErrorComponent {
-    pub(super) error: SamplingError,
-    /// Each call's regression slope on this component.
-    pub(super) slopes: Vec<f64>,
 }
 
 /// For each group, one error component for each estimate. `allow_rare` admits events that have hardly been seen.
@@ -165,7 +159,7 @@ pub(super) fn margins(
         margins.push(Margin::along(totals, scale_error, scale_error));
         let [estimate] = estimates else { return Ok(margins) };
         let mut margin = Margin::joined(&margins);
-        // A sample of rows is not improved by the blocks that follow it, but those may already have added up to more.
+        // Blocks that retire no rows do not improve an estimate, but they may already have added up to more.
         let excess = estimate.least_possible(row).map_or(0.0, |least| least - estimate.value(row));
         if excess > margin.up[0] {
             margin.up[0] = round_to_bits(margin.up[0] + excess, MARGIN_BITS);

@@ -12,8 +12,8 @@ use firstlight_compute::Result;
 use firstlight_model::{BlockId, ChunkId, Cut, Scan};
 
 use super::block_statistics::{ExpressionBounds, Role};
+use super::cell::MIN_GROUP_SHARE;
 use super::floats::failure;
-use super::precision::MIN_GROUP_SHARE;
 
 /// A key with more distinct bounds than this is a measurement or an id, whose extremes are not groups of any size.
 const MAX_DISTINCT_BOUNDS: usize = 16;

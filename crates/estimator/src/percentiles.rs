@@ -8,14 +8,14 @@ use std::collections::BTreeMap;
 
 use arrow::array::{ArrayRef, BooleanArray, Float64Array};
 use arrow::compute::kernels::zip::zip;
-use firstlight_compute::aggregate::{Aggregation, Distributions, Function};
+use firstlight_compute::aggregate::{Aggregation, Distributions};
 use firstlight_compute::{Page, Result};
 
 use super::cell::{CellEstimate, OutputColumn};
 use super::cut_sample::CutSample;
 use super::floats::{failure, floats, from_floats};
 use super::linearisation::{Groups, UNSEEN_ROWS};
-use super::reason::Reason;
+use super::reason::{Reason, is_inner_percentile};
 use super::trials::{TRIAL_SHARES, turns};
 
 /// The standard errors on each side of a 95% interval.
@@ -25,11 +25,6 @@ const FAR_LIMIT: f64 = 1.35;
 
 /// The sampled values of every percentile call that can be estimated, by the call's position.
 pub(super) type Percentiles<'a> = BTreeMap<usize, Distributions<'a>>;
-
-/// Whether a function is a percentile that a sample can estimate. The 0th and 100th are a minimum and a maximum.
-pub fn is_inner_percentile(function: Function) -> bool {
-    matches!(function, Function::Percentile { fraction, .. } if 0.0 < fraction && fraction < 1.0)
-}
 
 impl CutSample<'_> {
     /// What the whole levels hold of each percentile call. A sample of blocks has nothing.
@@ -129,7 +124,8 @@ impl PercentileEstimate<'_> {
         // Rows that were read whole have no error, so counting them as if they had been sampled errs on the safe side.
         // That does not hold for the groups of heavy hitters, which are not scaled up but are themselves estimates.
         let is_of_inner_groups = self.groups.sample.keys.is_some_and(|keys| keys.inner_groups.is_some());
-        let values = if is_of_inner_groups { moments.total(count) } else { self.groups.totals[count][row] };
+        let values =
+            moments.total(count) + if is_of_inner_groups { 0.0 } else { self.groups.unscaled_totals[count][row] };
         // Values that were drawn together may all be alike, so they count as one.
         let in_large_key = self.groups.sample.keys.map_or(0.0, |keys| keys.rows_in_a_large_key(self.groups, row));
         let thinning = self.sampled.thinning[row] as f64;

@@ -6,13 +6,11 @@
 use arrow::array::UInt64Array;
 use firstlight_compute::{Precision, ProgramAnswer};
 
-use super::cell::{CellEstimate, OutputColumn};
+use super::cell::{CellEstimate, MIN_GROUP_SHARE, OutputColumn};
 use super::linearisation::Groups;
 use super::reason::Reason;
 use super::unseen::unseen_blocks;
 
-/// A group counts toward the verdict if it has this share of the rows.
-pub const MIN_GROUP_SHARE: f64 = 0.001;
 /// An estimate is usable once all but a tenth of its cells are within 5%, both in their intervals and in truth.
 const USABLE_ERROR: f64 = 0.05;
 /// The share of cells that may be outside [`USABLE_ERROR`] in a usable estimate.
@@ -152,11 +150,6 @@ impl Grade {
             has_loose_cell: false,
             is_group_set_stable,
         }
-    }
-
-    /// The estimated rows of the group.
-    pub(super) fn rows(self) -> f64 {
-        self.rows.into()
     }
 
     /// Counts one of the row's cells.

@@ -3,8 +3,6 @@
 use firstlight_compute::aggregate::Function;
 use serde::{Deserialize, Serialize};
 
-use super::percentiles::is_inner_percentile;
-
 /// Why a cell has no interval, as a sentence for an analyst. If several apply to a column, the first in this order is
 /// shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, thiserror::Error)]
@@ -38,6 +36,11 @@ pub enum Reason {
     RareGroup,
     #[error("The value so far is NULL, infinite or not a number.")]
     NoValue,
+}
+
+/// Whether a function is a percentile that a sample can estimate. The 0th and 100th are a minimum and a maximum.
+pub(super) fn is_inner_percentile(function: Function) -> bool {
+    matches!(function, Function::Percentile { fraction, .. } if 0.0 < fraction && fraction < 1.0)
 }
 
 /// Whether a function can have an interval, given a sample of rows.

@@ -9,6 +9,7 @@ use firstlight_compute::aggregate::Observation;
 
 use super::frame::SamplingFrame;
 use super::linearisation::Gradient;
+use super::sampling_error::SamplingError;
 
 /// With fewer observed blocks, adjacent ones are too far apart to be correlated, so successive differences are not
 /// used.
@@ -37,21 +38,6 @@ pub(super) struct Residuals {
     residuals: Vec<f64>,
     /// The observed blocks' total contribution, less what the whole cut leads one to expect of them.
     excess: f64,
-}
-
-/// The estimated distribution of an estimate's sampling error.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct SamplingError {
-    pub(super) variance: f64,
-    /// The degrees of freedom in `variance`.
-    pub(super) degrees_of_freedom: f64,
-    /// The skewness of the error. A value near one means that a single block dominates.
-    pub(super) skew: f64,
-}
-
-impl SamplingError {
-    /// The error of an exact value.
-    pub(super) const NONE: SamplingError = SamplingError { variance: 0.0, degrees_of_freedom: f64::MAX, skew: 0.0 };
 }
 
 impl Slots {

@@ -10,8 +10,8 @@
 use firstlight_model::{BlockId, Chunk, Scan};
 
 use super::block_statistics::{BlockStatistics, Role};
+use super::cell::MIN_GROUP_SHARE;
 use super::margin::MIN_BLOCKS_FOR_INTERVALS;
-use super::precision::MIN_GROUP_SHARE;
 use super::strata::Strata;
 use super::take_all::extreme_blocks;
 

@@ -5,8 +5,9 @@
 //! where their density falls by a factor of e every `gap`, Tweedie's formula puts it at `error² / gap`.
 
 use super::linearisation::{CallEstimate, Groups};
-use super::margin::{self, ErrorComponent, Margin};
+use super::margin::{self, Margin};
 use super::reason::Reason;
+use super::sampling_error::ErrorComponent;
 
 /// Where selection can only have raised an estimate, its upper limit is lowered by this share of the bias. It is not
 /// all of it, because the bias is itself an estimate.

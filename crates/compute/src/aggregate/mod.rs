@@ -57,7 +57,7 @@ pub use self::grouper::Grouper;
 use self::layout::Layout;
 pub use self::measures::{Formula, Measure, Observation, Observations, Observe};
 pub use self::moments::{
-    MomentLayout, Moments, READ_WHOLE, independent_rows, is_level_number, is_level_totals, is_replicate_in,
+    MomentLayout, Moments, READ_WHOLE, RETIRED, independent_rows, is_level_totals, is_replicate_in, is_retired,
     level_number, replicate_number, single_row_number,
 };
 pub use self::percentile::Percentile;

@@ -9,8 +9,9 @@
 //! [random groups](super::replicates) in their place. [`Moments`] reads either kind.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use firstlight_model::{BlockId, Level};
+use firstlight_model::{BlockId, EXTREME_LEVEL, Level};
 
 use super::measures::Observation;
 use super::replicates::{self, REPLICATES, ReplicateTotals};
@@ -33,6 +34,15 @@ const TILE_ROWS: usize = 256;
 
 /// The number under which rows are observed that were not sampled at all, but read whole before the first answer.
 pub const READ_WHOLE: BlockId = FIRST_LEVEL_NUMBER - 1;
+
+/// The level under which one of the table's own blocks observes its sampled rows once more. With that block read, they
+/// stand for no other rows. They are already in the state, so an observation of this level adds nothing to it.
+pub const RETIRED: Level = EXTREME_LEVEL - 1;
+
+/// Whether an observation with this number is of [`RETIRED`] rows.
+pub fn is_retired(number: BlockId) -> bool {
+    (level_number(RETIRED)..level_number(RETIRED + 1)).contains(&number)
+}
 
 /// The number under which the random group is observed that `hash` picks among those of a level.
 pub fn replicate_number(level: Level, hash: u64) -> BlockId {
@@ -82,7 +92,7 @@ pub fn level_number(level: Level) -> BlockId {
 }
 
 /// Whether an observation with this number is of a level, rather than of one of the table's blocks.
-pub fn is_level_number(number: BlockId) -> bool {
+pub(super) fn is_level_number(number: BlockId) -> bool {
     number >= FIRST_LEVEL_NUMBER
 }
 
@@ -190,12 +200,13 @@ impl MomentLayout {
         (level_number(level)..).zip(std::iter::once(totals).chain(parts)).collect()
     }
 
-    /// Adds up what one group's observations hold of the levels below `levels`.
-    pub fn sum<'a>(&self, observations: impl Iterator<Item = Observation<'a>>, levels: Level) -> Moments<'_> {
+    /// Adds up what one group's observations hold of some `levels`.
+    pub fn sum<'a>(&self, observations: impl Iterator<Item = Observation<'a>>, levels: Range<Level>) -> Moments<'_> {
         let mut totals = vec![0.0; self.measures];
         let mut recorded = vec![0.0; self.recorded.len()];
         let (mut replicates, mut clusters_seen) = (Vec::new(), 0);
-        for observation in observations.filter(|it| (FIRST_LEVEL_NUMBER..level_number(levels)).contains(&it.block)) {
+        let numbers = level_number(levels.start)..level_number(levels.end);
+        for observation in observations.filter(|it| numbers.contains(&it.block)) {
             if let Some((_, place)) = replicate_of(observation.block) {
                 replicates.resize(self.measures, [0.0; REPLICATES]);
                 replicates.iter_mut().zip(observation.measures).for_each(|(totals, amount)| totals[place] += amount);
@@ -236,6 +247,20 @@ fn sum_by_group(products: &[Vec<&[f64]>], rows: &GroupedRows) -> Vec<Vec<f64>> {
 }
 
 impl Moments<'_> {
+    /// The moments of these rows without the `retired` ones, which must be among them.
+    pub fn without(&self, retired: &Moments<'_>) -> Self {
+        // Once no row is left, all that is left of a sum is its rounding.
+        let is_any_left = self.totals[0] > retired.totals[0];
+        let subtract = |sums: &mut [f64], parts: &[f64]| {
+            sums.iter_mut().zip(parts).for_each(|(sum, part)| *sum = if is_any_left { *sum - part } else { 0.0 });
+        };
+        let mut left = self.clone();
+        subtract(&mut left.totals, &retired.totals);
+        subtract(&mut left.recorded, &retired.recorded);
+        subtract(left.replicates.as_flattened_mut(), retired.replicates.as_flattened());
+        left
+    }
+
     /// The sum of a measure over the group's rows.
     pub fn total(&self, measure: usize) -> f64 {
         self.totals[measure]
@@ -257,15 +282,15 @@ impl Moments<'_> {
         self.get(self.layout.cubes[measure])
     }
 
-    /// The sums of the squares and of the cubes of the deviations from a mean, given the measures behind it.
-    pub fn central_moments(&self, count: usize, sum: usize) -> (f64, f64) {
-        let (rows, mean) = (self.total(count), self.total(sum) / self.total(count));
+    /// The sums of the squares and of the cubes of the deviations from `mean`, given the measures behind it.
+    pub fn moments_about(&self, mean: f64, count: usize, sum: usize) -> (f64, f64) {
         if self.is_replicated() {
             let deviations = std::array::from_fn(|it| self.replicates[sum][it] - mean * self.replicates[count][it]);
             return (replicates::sum_of_products(&deviations, &deviations), replicates::sum_of_cubes(&deviations));
         }
-        let squares = self.product(sum, sum);
-        (squares - rows * mean * mean, self.cube(sum) - 3.0 * mean * squares + 2.0 * rows * mean.powi(3))
+        let (rows, total, squares) = (self.total(count), self.total(sum), self.product(sum, sum));
+        let cubes = self.cube(sum) - mean * (3.0 * squares - mean * (3.0 * total - mean * rows));
+        (squares - mean * (2.0 * total - mean * rows), cubes)
     }
 
     /// How many of the rows that a measure counts were drawn together, on average. It is one unless a join repeats rows,

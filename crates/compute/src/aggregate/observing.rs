@@ -2,12 +2,15 @@
 //!
 //! Invariant: nothing here changes a value that [`Aggregation::evaluate`] gives.
 
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray, BooleanArray};
+use arrow::compute::filter_record_batch;
+use arrow::datatypes::Int64Type;
 use firstlight_model::BlockId;
 
 use super::Aggregation;
+use super::error::failure;
 use super::measures::{self, Formula, Measure, Observations, Observe};
-use super::moments::{self, MomentLayout, READ_WHOLE, level_number};
+use super::moments::{self, MomentLayout, READ_WHOLE, is_retired, level_number};
 use super::state::{GroupedRows, State, sampled_values};
 use crate::error::Result;
 use crate::page::Page;
@@ -59,6 +62,15 @@ impl Aggregation {
         self.page(columns)
     }
 
+    /// The same page without the groups that have only [retired](moments::RETIRED) rows. A cut has such groups if it holds
+    /// one of the table's blocks, but not yet all of the sample.
+    pub fn without_empty_groups(&self, page: Page) -> Result<Page> {
+        let rows = self.layout.measured_columns(self.states(&page)).next().map(|it| it.1.as_primitive::<Int64Type>());
+        let Some(rows) = rows.filter(|rows| rows.values().contains(&0)) else { return Ok(page) };
+        let has_rows = BooleanArray::from_unary(rows, |rows| rows > 0);
+        filter_record_batch(page.batch(), &has_rows).map(Page::new).map_err(failure)
+    }
+
     /// Completes a chunk's page, given its hashes and keys and then its states. `units` are as
     /// [`Grouper::assign_units`] collects them.
     pub(super) fn first_page(
@@ -99,6 +111,11 @@ impl Aggregation {
                 }
                 None => measures::unobserved(rows.groups),
             });
+        }
+        if level.is_some_and(is_retired) {
+            for (column, state) in columns[1 + self.keys.len()..].iter_mut().zip(&self.layout.states) {
+                *column = state.of_no_rows(rows.groups)?;
+            }
         }
         self.page(columns)
     }

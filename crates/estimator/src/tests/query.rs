@@ -112,7 +112,7 @@ impl TestQuery {
         top: Option<usize>,
     ) -> (Evaluated, Intervals) {
         let (estimator, coverage, mut state) = self.run(job, chunks);
-        let (sample, mut selection) = (estimator.at(&coverage).unwrap().primary, Selection::default());
+        let (sample, mut selection) = (estimator.at(&coverage).unwrap(), Selection::default());
         if let Some(top) = top {
             let counts = Evaluated::new(sample.evaluate(&self.aggregation, &state).unwrap(), &[]).rows;
             let mut rows: Vec<usize> = (0..counts.len()).collect();

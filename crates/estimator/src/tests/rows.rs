@@ -2,7 +2,7 @@
 //! seed draws a new sample. Run with `--nocapture` to see the figures.
 
 use arrow::array::Array;
-use firstlight_compute::aggregate::Observe;
+use firstlight_compute::aggregate::{Observe, RETIRED};
 use firstlight_compute::{Coverage, Page, Precision};
 use firstlight_model::{BlockId, Chunk, Cut, Level, SampleLevel, Scan, mix};
 
@@ -11,8 +11,7 @@ use super::log::{Rng, Row, log};
 use super::query::{
     self, COUNT, Evaluated, JOB, Job, LATE_RATE, MAPS, MEAN, MEDIAN, P99, STDDEV, SUM, TestQuery, formula, plain,
 };
-use crate::{CutSample, Estimator, Intervals, OutputColumn, Selection};
-use crate::{blocks_take_over, precision, prioritize_scan};
+use crate::{Estimator, Intervals, OutputColumn, Selection, precision, prioritize_scan};
 
 const SEEDS: u64 = 60;
 const BLOCKS: [u64; 400] = [2000; 400];
@@ -21,7 +20,7 @@ const SHARES: [f64; 5] = [1.0 / 256.0, 1.0 / 128.0, 1.0 / 64.0, 1.0 / 32.0, 1.0 
 const BLOCKS_PER_LEVEL: usize = 4;
 const SAMPLE_CHUNKS: usize = SHARES.len() * BLOCKS_PER_LEVEL;
 /// How many chunks are in each answer: whole levels, parts of levels, and then more and more of the table's own blocks.
-const CUTS: [usize; 14] = [2, 4, 6, 8, 12, 15, 16, 20, 30, 60, 90, 150, 250, 380];
+const CUTS: [usize; 15] = [2, 4, 6, 8, 12, 15, 16, 20, 30, 60, 90, 150, 250, 380, 416];
 
 type Answer = (Evaluated, Intervals);
 
@@ -38,6 +37,7 @@ impl<'a> SampledJob<'a> {
     fn new(query: &'a TestQuery, job: Job) -> SampledJob<'a> {
         // The rows of the table's own blocks, and then of the sample's. Every row passes the filter.
         let mut blocks = vec![Vec::new(); query.blocks.len() + SAMPLE_CHUNKS];
+        let mut drawn = vec![Vec::new(); query.blocks.len()];
         let mut rng = Rng(mix(7, job.seed) >> 1);
         for (number, block) in query.blocks.iter().enumerate() {
             for &row in &block.rows {
@@ -45,6 +45,7 @@ impl<'a> SampledJob<'a> {
                 let stretch = number * BLOCKS_PER_LEVEL / query.blocks.len();
                 let level = SHARES.iter().position(|&share| rank < share);
                 blocks[level.map_or(number, |level| query.blocks.len() + level * BLOCKS_PER_LEVEL + stretch)].push(row);
+                drawn[number].extend(level.map(|_| row));
             }
         }
         let weights = Vec::from_iter(blocks.iter().map(|rows| rows.len() as u64));
@@ -53,15 +54,19 @@ impl<'a> SampledJob<'a> {
         let starts = (query.blocks()..blocks.len() as BlockId).step_by(BLOCKS_PER_LEVEL);
         let levels = Vec::from_iter(starts.map(|start| SampleLevel::whole(start..start + BLOCKS_PER_LEVEL as u32, 0)));
         let scan = prioritize_scan(own, |block| weights[block as usize], &statistics).starting_with_sample(&levels);
-        let plan = query::plan(job, scan, weights.iter().sum(), query.blocks());
+        let mut plan = query::plan(job, scan, weights.iter().sum(), 0);
+        plan.planner.retires = true;
 
         let chunks = plan.scan.in_order().map(|chunk| {
-            let observe = match chunk.block.checked_sub(query.blocks()) {
-                Some(in_sample) => Observe::Level((in_sample as usize / BLOCKS_PER_LEVEL) as Level),
-                None => Observe::Block(chunk.block),
+            let page_of = |rows, level: Option<Level>| {
+                query::page(&query.aggregation, rows, query.by_day, level.map(Observe::Level))
             };
-            let rows = &blocks[chunk.block as usize];
-            (chunk, rows.len() as u64, query::page(&query.aggregation, rows, query.by_day, Some(observe)))
+            let rows = &blocks[chunk.block as usize][..];
+            let pages = match chunk.block.checked_sub(query.blocks()) {
+                Some(in_sample) => vec![page_of(rows, Some((in_sample as usize / BLOCKS_PER_LEVEL) as Level))],
+                None => vec![page_of(rows, None), page_of(&drawn[chunk.block as usize], Some(RETIRED))],
+            };
+            (chunk, rows.len() as u64, query.aggregation.combine(&pages).unwrap())
         });
         let chunks = chunks.collect();
         let estimator = Estimator::new(&plan, move |block| weights[block as usize], statistics);
@@ -73,45 +78,38 @@ impl<'a> SampledJob<'a> {
         }
     }
 
-    /// The answer after so many chunks, and whether the table's own blocks have taken over.
-    fn answer(&self, chunks: usize, outputs: &[OutputColumn<'_>]) -> (Answer, bool) {
+    /// The answer after so many chunks.
+    fn answer(&self, chunks: usize, outputs: &[OutputColumn<'_>]) -> Answer {
         let (aggregation, read) = (&self.query.aggregation, &self.chunks[..chunks]);
         let mut prefixes = vec![0; self.maps as usize];
         read.iter().for_each(|(chunk, ..)| prefixes[chunk.id.map as usize] += 1);
         let weight = read.iter().map(|(_, weight, _)| weight).sum();
         let coverage = Coverage { cut: Cut::from(prefixes), weight, complete: false, windows: 0..0 };
         let state = aggregation.combine(&Vec::from_iter(read.iter().map(|(.., page)| page.clone()))).unwrap();
-        let answer_of = |sample: &CutSample<'_>| {
-            let values = Evaluated::new(sample.evaluate(aggregation, &state).unwrap(), outputs);
-            (values, sample.intervals(aggregation, &state, outputs, &Selection::default()).unwrap())
-        };
-        let samples = self.estimator.at(&coverage).unwrap();
-        let by_rows = answer_of(&samples.primary);
-        match samples.challenger.as_ref().map(answer_of) {
-            Some(by_blocks) if blocks_take_over(&by_rows.1, &by_blocks.1) => (by_blocks, true),
-            _ => (by_rows, false),
-        }
+        let sample = self.estimator.at(&coverage).unwrap();
+        let values = Evaluated::new(sample.evaluate(aggregation, &state).unwrap(), outputs);
+        (values, sample.intervals(aggregation, &state, outputs, &Selection::default()).unwrap())
     }
 }
 
 /// What [`check`] found, as medians over the seeds.
 struct Outcome {
     usable_at: usize,
-    blocks_took_over: bool,
+    /// The width of the intervals with 90% read, against their width after the sample.
+    narrowed_to: f64,
 }
 
-/// Holds the first intervals, the first usable answer, the stopped answer and all answers together to the gate. It also
-/// demands that no answer from the table's own blocks is much less precise than the whole sample's.
+/// Holds the first intervals, the first usable answer, the stopped answer, all answers together, and each of the last three
+/// by itself to the gate. It also demands that no answer after the sample is much less precise than the sample's.
 fn check(name: &str, query: &TestQuery, job: Job, outputs: &[OutputColumn<'_>]) -> Outcome {
     let exact = query.exact(outputs);
-    let mut misses: [Misses; 4] = Default::default();
-    let (mut waits, mut handovers) = (Vec::new(), 0);
+    let mut misses: [Misses; 7] = Default::default();
+    let (mut waits, mut ratios) = (Vec::new(), Vec::new());
     for seed in 0..SEEDS {
         let job = SampledJob::new(query, Job { seed, until_error: Some("8%"), ..job });
-        let (answers, took_over): (Vec<Answer>, Vec<bool>) = CUTS.iter().map(|&cut| job.answer(cut, outputs)).unzip();
+        let answers = CUTS.map(|cut| job.answer(cut, outputs));
         let usable = answers.iter().rposition(|answer| !is_usable(outputs, &exact, answer)).map_or(0, |at| at + 1);
         waits.push(CUTS.get(usable).copied().unwrap_or(job.chunks.len()));
-        handovers += u64::from(took_over.contains(&true));
 
         let of = |answer| Misses::of(&exact, answer).0;
         let stopped = answers.iter().find(|(_, it)| precision(&it.grades, false) == Precision::Sufficient);
@@ -119,20 +117,24 @@ fn check(name: &str, query: &TestQuery, job: Job, outputs: &[OutputColumn<'_>]) 
         misses[1].0.extend(answers.get(usable).into_iter().flat_map(of));
         misses[2].0.extend(stopped.into_iter().flat_map(of));
         misses[3].0.extend(answers.iter().flat_map(of));
+        misses[4..].iter_mut().zip(&answers[CUTS.len() - 3..]).for_each(|(misses, answer)| misses.0.extend(of(answer)));
 
         let whole_sample = CUTS.iter().position(|&cut| cut == SAMPLE_CHUNKS).unwrap();
+        ratios.push(median_width_ratio(&answers[CUTS.len() - 2], &answers[whole_sample]));
         for later in &answers[whole_sample + 1..] {
             let ratio = median_width_ratio(later, &answers[whole_sample]);
             assert!(ratio <= 1.01, "{name}, seed {seed}: intervals grew {ratio} times once the table's blocks began");
         }
     }
     waits.sort_unstable();
+    ratios.sort_unstable_by(f64::total_cmp);
+    let narrowed_to = ratios[ratios.len() / 2];
     let shares = misses.each_ref().map(Misses::covered_and_far_off);
     let shown = shares.map(|(covered, far_off)| format!("{:5.1} {:3.1}", 100.0 * covered, 100.0 * far_off)).join(" | ");
-    println!("{name:28} usable at {:3} | {shown} | blocks took over in {handovers}", waits[waits.len() / 2]);
+    println!("{name:28} usable at {:3} | {shown} | narrowed to {narrowed_to:.2}", waits[waits.len() / 2]);
     assert!(!misses[0].0.is_empty(), "{name} never had an interval");
     assert!(!shares.iter().any(|&(covered, far_off)| covered < 0.9 || far_off > 0.01), "{name} fails the gate");
-    Outcome { usable_at: waits[waits.len() / 2], blocks_took_over: 2 * handovers > SEEDS }
+    Outcome { usable_at: waits[waits.len() / 2], narrowed_to }
 }
 
 /// The median, over the cells that had an interval `before`, of how many times wider it has become.
@@ -159,7 +161,7 @@ fn a_low_level_forecasts_the_rows_that_a_usable_estimate_needs() {
     for groups in [10, 40] {
         let query = table(|rng, _| rng.row(groups));
         let needed = 1537.0 * groups as f64 / (BLOCKS.iter().sum::<u64>() as f64 * SHARES[1]);
-        let ((_, intervals), _) = SampledJob::new(&query, JOB).answer(2 * BLOCKS_PER_LEVEL, &[plain("n", COUNT)]);
+        let (_, intervals) = SampledJob::new(&query, JOB).answer(2 * BLOCKS_PER_LEVEL, &[plain("n", COUNT)]);
         let forecast = crate::shortfall(&intervals.grades, false);
         assert!((0.9..1.6).contains(&(forecast / needed)), "{forecast} times as many rows, and not {needed}");
     }
@@ -176,12 +178,14 @@ fn a_table_that_is_sorted_by_the_key_needs_no_more_rows_than_a_mixed_one() {
 }
 
 #[test]
-fn the_tables_blocks_take_over_only_where_they_are_well_mixed() {
+fn intervals_narrow_after_the_sample_however_the_table_is_sorted() {
     let outputs = [plain("n", COUNT), plain("sum", SUM)];
-    check("60 groups, mixed", &table(|rng, _| rng.row(60)), JOB, &outputs);
-    assert!(check("2 groups, mixed", &table(|rng, _| rng.row(2)), JOB, &outputs[..1]).blocks_took_over);
     let sorted = table(|rng, at| Row { key: (at * 60.0) as i64, ..rng.row(1) });
-    assert!(!check("60 groups, sorted", &sorted, JOB, &outputs).blocks_took_over);
+    for (name, query) in [("60 groups, mixed", table(|rng, _| rng.row(60))), ("60 groups, sorted", sorted)] {
+        assert!(check(name, &query, JOB, &outputs).narrowed_to < 0.6);
+    }
+    // Theory gives the square root of a tenth, where the room for unseen rows is negligible.
+    assert!(check("2 groups, mixed", &table(|rng, _| rng.row(2)), JOB, &outputs[..1]).narrowed_to < 0.34);
 }
 
 /// A few unread blocks could hold much of a small group, so blocks alone make such groups usable only near the end.
@@ -208,7 +212,7 @@ fn small_groups_are_usable_from_a_sample_of_200_000_rows() {
     for (name, row, outputs) in cases {
         let query = TestQuery::new(log(&[8000; 400], 1, |rng, at| Some(row(rng, at))), name == "by day");
         let exact = query.exact(&outputs);
-        let answers = (0..9).map(|seed| SampledJob::new(&query, Job { seed, ..JOB }).answer(SAMPLE_CHUNKS, &outputs).0);
+        let answers = (0..9).map(|seed| SampledJob::new(&query, Job { seed, ..JOB }).answer(SAMPLE_CHUNKS, &outputs));
         let usable = answers.filter(|answer| is_usable(&outputs, &exact, answer)).take(5).count();
         assert_eq!(usable, 5, "{name} is not usable from most samples");
     }
@@ -224,7 +228,7 @@ fn one_group_that_the_blocks_have_missed_keeps_the_estimate_of_its_rows() {
     let exact = query.exact(&outputs);
     for seed in 0..10 {
         let job = SampledJob::new(&query, Job { seed, ..JOB });
-        let misses = CUTS.iter().flat_map(|&cut| Misses::of(&exact, &job.answer(cut, &outputs).0).0);
+        let misses = CUTS.iter().flat_map(|&cut| Misses::of(&exact, &job.answer(cut, &outputs)).0);
         assert!(misses.fold(0.0, f64::max) <= 3.0, "seed {seed}");
     }
 }
@@ -289,9 +293,9 @@ fn a_mean_that_dwarfs_its_spread_gets_no_false_precision() {
 fn part_of_a_level_changes_no_estimate_and_alone_gives_no_interval() {
     let query = table(|rng, at| Row { amount: 1.0 + 9.0 * at, ..rng.row(3) });
     let (job, outputs) = (SampledJob::new(&query, JOB), [plain("n", COUNT), plain("mean", MEAN)]);
-    assert!(job.answer(3, &outputs).0.1.columns.iter().all(|column| column.low.null_count() == column.low.len()));
-    assert_eq!(job.answer(8, &outputs).0.0.values, job.answer(11, &outputs).0.0.values);
-    assert_ne!(job.answer(8, &outputs).0.0.values, job.answer(12, &outputs).0.0.values);
+    assert!(job.answer(3, &outputs).1.columns.iter().all(|column| column.low.null_count() == column.low.len()));
+    assert_eq!(job.answer(8, &outputs).0.values, job.answer(11, &outputs).0.values);
+    assert_ne!(job.answer(8, &outputs).0.values, job.answer(12, &outputs).0.values);
 }
 
 /// A smaller table than the others, since every value is kept and sorted.
@@ -307,7 +311,7 @@ fn check_percentiles(name: &str, query: &TestQuery, outputs: &[OutputColumn<'_>]
         let job = SampledJob::new(query, Job { seed, ..JOB });
         for (level, misses) in misses.iter_mut().enumerate() {
             // Part of the next level, or a few of the table's own blocks, are in the cut too.
-            let (answer, _) = job.answer((level + 1) * BLOCKS_PER_LEVEL + 2, outputs);
+            let answer = job.answer((level + 1) * BLOCKS_PER_LEVEL + 2, outputs);
             misses.0.extend(Misses::of(&exact, &answer).0);
             let cell = answer.1.columns[0].cells[0].filter(|_| level + 1 == SHARES.len());
             widths.extend(cell.map(|cell| (cell.high - cell.low) / 2.0 / cell.value));

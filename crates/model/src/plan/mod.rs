@@ -44,7 +44,8 @@ pub struct Plan {
     pub stage_graph: StageGraph,
     /// What the planner chose for those stages.
     pub planner: PlannerFlags,
-    /// Chunks of a lower rank also record what they added to each group. Intervals are computed from those records.
+    /// Chunks of a lower rank also record what they added to each group. Intervals are computed from those records,
+    /// unless the scan starts with a sample.
     pub observed_ranks: u32,
     /// The stream and the windows, if the job never ends. Its scan then has the stream's maps, and no chunks.
     pub continuous: Option<Continuous>,
@@ -65,6 +66,11 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Whether chunks record anything for the estimator.
+    pub fn is_observed(&self) -> bool {
+        self.scan.has_sample() || self.observed_ranks > 0
+    }
+
     /// Every table that the job has pinned. One that is both sampled and read whole comes twice.
     pub fn tables(&self) -> impl Iterator<Item = &PinnedTable> {
         self.sampled.iter().chain(&self.whole)

@@ -17,6 +17,9 @@ pub struct PlannerFlags {
     /// Whether the scan may list blocks that their statistics rule out, so that mappers should look before they read.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub mappers_prune: bool,
+    /// Whether each chunk of the table's own blocks retires that block's sampled rows, so that estimates keep narrowing.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub retires: bool,
 }
 
 /// A meaning of SQL. A stored query is always planned in its own edition, so that an upgrade changes neither its answers

@@ -179,11 +179,6 @@ impl Scan {
             |level: &&ScanLevel| level.maps.clone().map(|map| cut.prefix(map)).sum::<u32>() == level.ranks.len() as u32;
         self.levels.iter().take_while(is_whole).count() as Level
     }
-
-    /// What `cut` holds of the table's own blocks, as a cut of [`Scan::without_sample`].
-    pub fn own_part_of(&self, cut: &Cut) -> Cut {
-        cut.prefixes()[..self.maps as usize].to_vec().into()
-    }
 }
 
 #[cfg(test)]
@@ -221,7 +216,6 @@ mod tests {
         let own = scan.without_sample();
         assert_eq!(chunks[8..], Vec::from_iter(own.in_order().map(|it| Chunk { rank: it.rank + 8, ..it })));
         assert_eq!(scan.chunks_in(&scan.end().label()), chunks);
-        assert_eq!(scan.own_part_of(&scan.end()), own.end());
     }
 
     #[test]

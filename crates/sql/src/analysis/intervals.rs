@@ -207,18 +207,6 @@ impl IntervalAnalysis {
         Ok((carried, reasons))
     }
 
-    /// Whether the table's own blocks now estimate the groups of `page` better than its sample of rows does.
-    pub(crate) fn blocks_take_over(
-        &self,
-        [rows, blocks]: [&CutSample<'_>; 2],
-        aggregation: &Aggregation,
-        page: &Page,
-    ) -> Result<bool> {
-        let outputs = self.outputs(&self.estimated)?;
-        let intervals = |sample: &CutSample<'_>| sample.intervals(aggregation, page, &outputs, &Selection::default());
-        Ok(firstlight_estimator::blocks_take_over(&intervals(rows)?, &intervals(blocks)?))
-    }
-
     /// The `columns` as the estimator takes them. It is not asked about one that uses no call in some branch.
     fn outputs<'a>(&self, columns: &'a [EstimatedColumn]) -> Result<Vec<OutputColumn<'a>>> {
         // In a top-k query, only the columns that set the ranking decide whether the answer is precise enough.

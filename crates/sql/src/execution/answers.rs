@@ -165,10 +165,11 @@ impl AnswerBuilder {
                 &None,
             )?);
         }
-        Ok(self.early_answer(grouping, &partials)?)
+        Ok(self.early_answer(grouping, &partials, coverage)?)
     }
 
-    fn partial(&self, grouping: &Grouping, mut state: Pages<'_>, coverage: &Coverage) -> Result<PartialResult> {
+    fn partial(&self, grouping: &Grouping, state: Pages<'_>, coverage: &Coverage) -> Result<PartialResult> {
+        let mut state: Pages<'_> = Box::new(state.map(|page| grouping.aggregation.without_empty_groups(page?)));
         if let Some(large_result) = self.large_result.as_ref().filter(|_| coverage.complete) {
             let mut groups = 0;
             let plain = large_result.collect_candidates(|sink| {
@@ -202,7 +203,12 @@ impl AnswerBuilder {
     }
 
     /// Assembles an estimate: its rows, their intervals, and the reasons for any that are missing.
-    fn early_answer(&self, grouping: &Grouping, partials: &[PartialResult]) -> Result<ProgramAnswer> {
+    fn early_answer(
+        &self,
+        grouping: &Grouping,
+        partials: &[PartialResult],
+        coverage: &Coverage,
+    ) -> Result<ProgramAnswer> {
         let plain = || self.merge(grouping, partials, |partial| &partial.plain, false);
         let unscaled_rows = self.receipt.then(|| encoded(&self.columns, &plain()?.rows)).transpose()?;
         if let Some(count) = self.known_count.filter(|_| self.estimator.is_some()) {
@@ -237,9 +243,7 @@ impl AnswerBuilder {
             .has_sample
             .then(|| partials.iter().map(|partial| partial.sampled_rows).sum::<u64>() / grouping.sets() as u64);
         // Narrow intervals on the groups that are shown say nothing of a group that the sample has not met yet.
-        let may_lack_groups = self.has_keys
-            && sampled_rows.is_some_and(|rows| rows < MIN_ROWS_FOR_ALL_GROUPS)
-            && !partials.iter().any(|partial| partial.blocks_took_over);
+        let may_lack_groups = self.has_keys && sampled_rows.is_some_and(|rows| rows < MIN_ROWS_FOR_ALL_GROUPS);
         let for_all_groups =
             sampled_rows.filter(|_| may_lack_groups).map_or(1.0, |rows| MIN_ROWS_FOR_ALL_GROUPS as f64 / rows as f64);
         let undecided = self.reducer.membership.as_ref().map_or_else(Undecided::default, |membership| {
@@ -264,8 +268,10 @@ impl AnswerBuilder {
         let is_usable = precision > Precision::Imprecise
             && without_intervals.is_empty()
             && self.analysis.has_few_loose_rows(&shown.rows);
+        let excess_variance = self.analysis.shortfall(&shown.rows);
+        let forecast = |estimator: &Estimator| estimator.rows_needed(coverage, excess_variance, for_all_groups);
         Ok(ProgramAnswer {
-            shortfall: self.analysis.shortfall(&shown.rows).max(for_all_groups),
+            shortfall: self.estimator.as_ref().map_or(excess_variance, forecast),
             // Without `GROUP BY` there is no group that could be missing.
             unseen_share: sampled_rows.map(|rows| if self.has_keys { unseen_share(rows) } else { 0.0 }),
             intervals: Some(ArrowRows::intervals(&bounds, shown.rows.count)?),

@@ -9,7 +9,7 @@ use firstlight_model::{BlockId, Chunk, Plan};
 use super::scan_filter::ScanFilter;
 use super::scan_reader::ScanReader;
 use super::top_k::TopK;
-use super::units::{needs_replicates, read_with_units, units_of};
+use super::units::{aggregate_chunk, needs_replicates};
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
@@ -31,7 +31,7 @@ impl Mapper {
         let keys = KeyUse::of(split).filter(|_| plan.scan.has_sample()).map(|it| it.design).unwrap_or_default();
         let (grouping, limit) = match &split.grouping {
             Some(node) => {
-                let grouping = Grouping::new(node, plan.observed_ranks > 0 || keys.counts_keys())?;
+                let grouping = Grouping::new(node, plan.is_observed())?;
                 (grouping.with_key_counts(&keys.key_counts).with_joint_calls(&split.joint_calls()), None)
             }
             None => (Grouping::of_rows(split.mapped_schema())?, Some(TopK::new(split)?).filter(TopK::is_limited)),
@@ -39,7 +39,8 @@ impl Mapper {
         // Column pruning runs backwards: from what the aggregate reads, through the pipeline, to the scan.
         let live = grouping.inputs(split.mapped_schema().fields().len());
         let pipeline = Pipeline::feeding(ScanFilter::operators_after(&split.path), live)?;
-        let reader = ScanReader::new(&split.path, plan, &pipeline.inputs)?;
+        let reader = ScanReader::new(&split.path, plan, &pipeline.inputs)?
+            .assigning_units(needs_replicates(&grouping, pipeline.may_repeat_rows()));
         Ok(Mapper { reader, pipeline, limit, grouping, is_nested: keys.inner_groups.is_some() })
     }
 
@@ -54,18 +55,9 @@ impl Mapper {
 
     pub(crate) fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let (observe, weight) = (self.reader.observation(chunk), self.reader.weight(chunk.block));
-        let mut grouper = self.grouping.aggregation.grouper();
-        let skipped_records =
-            if needs_replicates(&self.reader, observe, &self.grouping, self.pipeline.may_repeat_rows()) {
-                self.pass(|sink| read_with_units(&self.reader, chunk, sink), &mut |rows| {
-                    self.grouping.update(&mut grouper, &rows)?;
-                    grouper.assign_units(units_of(&rows)?.values());
-                    Ok(())
-                })?
-            } else {
-                self.read(chunk.block, &mut |rows| self.grouping.update(&mut grouper, &rows))?
-            };
-        let mut page = grouper.finish_observing(observe)?;
+        let (mut page, skipped_records) = aggregate_chunk(&self.grouping, observe, |sink, retired| {
+            self.pass(|sink| self.reader.read(chunk.block, sink, &mut |rows| self.pipeline.run(rows, retired)), sink)
+        })?;
         if self.is_nested {
             // The groups of whole keys are not scaled up, and their observations would double the state.
             page = self.grouping.aggregation.retain_single_rows(&page)?;
@@ -88,7 +80,7 @@ impl Mapper {
 
     /// Sends `sink` the rows of a block that reach the aggregate. Returns how many malformed records were skipped.
     pub(crate) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<u64> {
-        self.pass(|sink| self.reader.read(block, sink), sink)
+        self.pass(|sink| self.reader.read(block, sink, &mut |_| Ok(())), sink)
     }
 
     /// Passes the rows that `scan` produces through the operators, and returns what `scan` does.

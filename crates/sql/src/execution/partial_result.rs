@@ -24,8 +24,6 @@ pub(crate) struct PartialResult {
     pub reasons: Vec<Option<Reason>>,
     /// How many qualifying rows the partition has in the whole levels of the table's kept sample.
     pub sampled_rows: u64,
-    /// Whether `scaled` is estimated from the table's own blocks, although the job began with that sample.
-    pub blocks_took_over: bool,
     /// If estimates decide which groups are shown, those that are or could be.
     pub contenders: Vec<Contender>,
     /// An error at this cut that may not recur at the final one, such as a division by a count that is still zero.

@@ -10,7 +10,7 @@ use arrow::datatypes::UInt32Type;
 use arrow::error::ArrowError;
 use firstlight_compute::aggregate::Aggregation;
 use firstlight_compute::{Page, Pages};
-use firstlight_estimator::{CutSamples, is_inner_percentile};
+use firstlight_estimator::CutSample;
 
 use super::partial_result::{CandidateRows, PartialResult};
 use super::top_k::{TopK, TopKBuffer};
@@ -77,33 +77,23 @@ impl Reducer {
         &self,
         grouping: &Grouping,
         state: Pages<'_>,
-        (analysis, samples): (&IntervalAnalysis, &CutSamples<'_>),
+        (analysis, sample): (&IntervalAnalysis, &CutSample<'_>),
         receipt: bool,
     ) -> Result<PartialResult> {
         let aggregation = &grouping.aggregation;
-        // Which sample is the better is known only at the end, and the state can be read only once. So each ranks the
-        // groups by its own estimates.
-        let mut by_primary = self.top_k.start(false);
-        // Blocks give no intervals for percentiles, so a query that has any stays with the rows.
-        let challenger = samples.challenger.as_ref();
-        let challenger = challenger.filter(|_| !aggregation.functions().iter().copied().any(is_inner_percentile));
-        let mut by_challenger = challenger.map(|sample| (sample, self.top_k.start(false)));
+        let mut best = self.top_k.start(false);
         let mut largest = self.membership.as_ref().map(|it| (it, LargestGroups::new(aggregation, it, self.reducers)));
         let (mut groups, mut sampled_rows, mut best_plain) = (0, 0, self.top_k.start(false));
         for page in state {
             let page = page?;
             groups += page.rows();
-            sampled_rows += samples.primary.sampled_rows(aggregation, &page).unwrap_or(0);
-            let challenger = by_challenger.as_mut().map(|(sample, best)| (*sample, best));
-            let mut is_filtered_out = vec![false; page.rows()];
-            for (sample, best) in [(&samples.primary, &mut by_primary)].into_iter().chain(challenger) {
-                let (keys, values) = sample.evaluate(aggregation, &page)?;
-                let passed = self.offer_with_state(RowBatch::new([keys, values].concat(), page.rows()), &page, best)?;
-                is_filtered_out.iter_mut().zip(passed).for_each(|(is_out, passed)| *is_out |= !passed);
-                self.check_size(best.held_bytes)?;
-            }
+            sampled_rows += sample.sampled_rows(aggregation, &page).unwrap_or(0);
+            let (keys, values) = sample.evaluate(aggregation, &page)?;
+            let passed =
+                self.offer_with_state(RowBatch::new([keys, values].concat(), page.rows()), &page, &mut best)?;
+            self.check_size(best.held_bytes)?;
             if let Some((membership, largest)) = &mut largest {
-                largest.offer(&page, |row| is_filtered_out[row] || membership.ranking.is_some())?;
+                largest.offer(&page, |row| !passed[row] || membership.ranking.is_some())?;
             }
             if receipt {
                 self.pipeline.run(grouping.evaluate(&page)?, &mut |rows| best_plain.offer(rows, Ok))?;
@@ -111,17 +101,9 @@ impl Reducer {
         }
 
         // Intervals are costly, so they are computed only for the groups that survived the top-k.
-        let (mut sample, mut survivors) = (&samples.primary, Survivors::of(by_primary, aggregation)?);
-        let mut blocks_took_over = false;
-        if let Some(((challenger, best), shown)) = by_challenger.zip(survivors.as_ref())
-            && analysis.blocks_take_over([sample, challenger], aggregation, &shown.state)?
-        {
-            sample = challenger;
-            survivors = Survivors::of(best, aggregation)?;
-            blocks_took_over = true;
-        }
+        let survivors = Survivors::of(best, aggregation)?;
         let plain = CandidateRows::new(best_plain.offered, best_plain.into_rows()?)?;
-        let mut partial = PartialResult { groups, plain, sampled_rows, blocks_took_over, ..PartialResult::default() };
+        let mut partial = PartialResult { groups, plain, sampled_rows, ..PartialResult::default() };
         if let Some((membership, largest)) = largest {
             let judge = Judge { membership, sample, aggregation, pipeline: &self.pipeline };
             let shown = survivors.as_ref().map(|survivors| &survivors.state);

@@ -5,17 +5,18 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, UInt32Array};
-use arrow::compute::filter_record_batch;
-use firstlight_compute::aggregate::{Observe, READ_WHOLE, replicate_number, single_row_number};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
+use arrow::compute::{cast, filter_record_batch};
+use arrow::datatypes::{DataType, Int64Type};
+use firstlight_compute::aggregate::{Observe, READ_WHOLE, RETIRED, replicate_number, single_row_number};
 use firstlight_compute::{Fetch, budget};
-use firstlight_model::{BlockId, EXTREME_LEVEL, Scan, mix};
-use firstlight_storage::tables::{Sample, UnsampledRows};
+use firstlight_model::{BlockId, EXTREME_LEVEL, Level, Scan, mix};
+use firstlight_storage::tables::{DrawnRows, Sample, UnsampledRows};
 
 use super::sampled_scan::SampledScan;
-use super::scan_filter::ScanFilter;
+use super::scan_filter::{BlockFilter, ScanFilter};
 use crate::error::Result;
-use crate::operators::{ScanPath, Sink};
+use crate::operators::{RowBatch, ScanPath, Sink};
 
 pub(crate) struct SampleReader {
     pub scan: SampledScan,
@@ -24,6 +25,8 @@ pub(crate) struct SampleReader {
     /// The table's blocks that are wholly in the sample, and that statistics rule out. The plan lists no block of that
     /// kind, needed or not, so their rows count as covered. But they must not reach a filter that could fail on them.
     pruned: Vec<BlockId>,
+    /// Whether drawn rows carry their random groups, as their [sampling units](super::units).
+    pub assigns_units: bool,
 }
 
 impl SampleReader {
@@ -35,7 +38,10 @@ impl SampleReader {
             let needed = path.needed_blocks();
             pruned.retain(|&block| !needed.contains(block));
         }
-        Ok(Some(SampleReader { scan_filter: ScanFilter::new(&over_sample(path, &scan.sample), live)?, scan, pruned }))
+        let scan_filter = ScanFilter::new(&over_sample(path, &scan.sample), live)?;
+        // The rows of one key were drawn together.
+        let assigns_units = scan.sample.design().key.is_some();
+        Ok(Some(SampleReader { scan, scan_filter, pruned, assigns_units }))
     }
 
     /// What a chunk of the sample records for the estimator. Extreme rows count only for themselves.
@@ -51,14 +57,37 @@ impl SampleReader {
         Ok(self.scan.sample.unsampled_rows(&self.scan.table, own_block)?)
     }
 
+    /// The rows of one of the table's own blocks that the sample's levels hold.
+    pub(crate) fn drawn_rows(&self, own_block: BlockId) -> Result<DrawnRows> {
+        Ok(self.scan.sample.drawn_rows(&self.scan.table, own_block)?)
+    }
+
+    /// The `drawn` rows of a block's next `batch` that pass its `filter`, in the random groups that the sample gave them.
+    pub(crate) fn retire(
+        &self,
+        (own_block, drawn): (BlockId, &mut DrawnRows),
+        batch: &RecordBatch,
+        is_unsampled: &BooleanArray,
+        filter: &BlockFilter,
+    ) -> Result<RowBatch> {
+        let is_drawn = drawn.next_rows(is_unsampled);
+        let units = self.assigns_units.then(|| {
+            let unit = |(position, key_byte)| unit_of(RETIRED, own_block, position, key_byte, self.key_column());
+            Arc::new(UInt32Array::from_iter_values(drawn.identify(&is_drawn).map(unit))) as ArrayRef
+        });
+        filter.apply_carrying(filter_record_batch(batch, &is_drawn)?, Vec::from_iter(units), None)
+    }
+
     /// The columns that the query decodes from one of the sample's blocks.
     pub(crate) fn columns_of(&self, sample_block: BlockId) -> Vec<usize> {
         self.scan_filter.for_block(sample_block).columns
     }
 
-    /// The prefetch of any of the scan's blocks: these columns, and the sample's key, which is read whatever the query needs.
+    /// The prefetch of any of the scan's blocks: these columns, and those that decide a row's rank and its unit.
     pub(crate) fn fetch(&self, block: BlockId, mut columns: Vec<usize>) -> Option<Fetch> {
         columns.extend(self.key_column().filter(|key| !columns.contains(key)));
+        let reads_positions = self.assigns_units && self.scan.locate(block).is_some();
+        columns.extend(reads_positions.then(|| self.scan.sample.position_column()));
         self.scan.sample.fetch_in_scan(&self.scan.table, block, &columns)
     }
 
@@ -67,13 +96,12 @@ impl SampleReader {
         self.scan.sample.design().key.as_ref().map(|key| key.column)
     }
 
-    /// Gives `sink` the rows of one of the sample's blocks that pass the scan filter. In a sample of keys, they carry
-    /// their sampling units.
+    /// Gives `sink` the rows of one of the sample's blocks that pass the scan filter.
     pub(crate) fn read(&self, sample_block: BlockId, sink: Sink<'_>) -> Result<()> {
         let filter = self.scan_filter.for_block(sample_block);
         let batches = self.scan.sample.read(&self.scan.table, sample_block, &filter.columns, &budget::check)?;
         let (wanted, mut first_row) = (self.scan.needed_rows(sample_block, &self.pruned), 0);
-        let units = self.units_by_key(sample_block)?;
+        let units = self.units(sample_block)?;
         for mut batch in batches {
             let rows = batch.num_rows();
             let mut carried = units.as_ref().map(|all| all.slice(first_row, rows));
@@ -90,18 +118,42 @@ impl SampleReader {
         Ok(())
     }
 
-    /// The [sampling unit](super::units) of each row of a block, if the sample is of keys.
-    fn units_by_key(&self, sample_block: BlockId) -> Result<Option<ArrayRef>> {
-        let Some(key_bytes) = self.scan.sample.key_bytes(&self.scan.table, sample_block, &budget::check)? else {
+    /// The unit of each row of a block, if those are assigned here.
+    fn units(&self, sample_block: BlockId) -> Result<Option<ArrayRef>> {
+        let SampledScan { table, sample, .. } = &self.scan;
+        let level = sample.level_of(sample_block);
+        if !self.assigns_units || level == EXTREME_LEVEL {
             return Ok(None);
-        };
-        let level = self.scan.sample.level_of(sample_block);
+        }
+        let key_bytes = sample.key_bytes(table, sample_block, &budget::check)?;
+        let mut key_bytes = key_bytes.iter().flatten();
+        let mut sources = sample.sources(sample_block).flat_map(|(it, rows)| std::iter::repeat_n(it, rows as usize));
+        let (mut units, key_column) = (Vec::new(), self.key_column());
+        for batch in sample.read(table, sample_block, &[sample.position_column()], &budget::check)? {
+            let positions = cast(batch.column(0), &DataType::Int64)?;
+            for (&position, source) in positions.as_primitive::<Int64Type>().values().iter().zip(&mut sources) {
+                units.push(unit_of(level, source, position as u64, key_bytes.next().flatten(), key_column));
+            }
+        }
+        Ok(Some(Arc::new(UInt32Array::from(units))))
+    }
+}
+
+/// The number of a drawn row's random group in `level`. The group follows from the row's whole key if it has one, and
+/// otherwise from its address, so it is the same whether the row is read from the sample or from the table.
+fn unit_of(
+    level: Level,
+    own_block: BlockId,
+    position: u64,
+    key_byte: Option<u8>,
+    key_column: Option<usize>,
+) -> BlockId {
+    let of_address = mix(mix(0, own_block.into()), position);
+    match (key_byte, key_column) {
         // A rank's high bits decide its level, so its low ones are free to pick a random group.
-        let units = key_bytes.iter().zip(0..).map(|(key_byte, row)| match key_byte {
-            Some(byte) => replicate_number(level, byte.into()),
-            None => single_row_number(level, mix(sample_block.into(), row)),
-        });
-        Ok(Some(Arc::new(UInt32Array::from_iter_values(units))))
+        (Some(byte), _) => replicate_number(level, byte.into()),
+        (None, Some(_)) => single_row_number(level, of_address),
+        (None, None) => replicate_number(level, of_address),
     }
 }
 

@@ -27,6 +27,7 @@ pub(crate) struct ScanReader {
     sample_len: u32,
     /// Chunks of a lower rank than this also record their own block's contribution, for the estimator's variances.
     observed_ranks: u32,
+    retires: bool,
 }
 
 impl ScanReader {
@@ -41,8 +42,15 @@ impl ScanReader {
             scan_filter: ScanFilter::new(path, live)?,
             sample: SampleReader::new(path, &plan.scan, live)?,
             sample_len: plan.scan.sample_len(),
-            observed_ranks: plan.scan.sample_len() + plan.observed_ranks,
+            observed_ranks: if plan.scan.has_sample() { 0 } else { plan.observed_ranks },
+            retires: plan.planner.retires,
         })
+    }
+
+    /// Has the sample's rows carry their random groups, if that `is_needed`. Those of a sample of keys always do.
+    pub(crate) fn assigning_units(mut self, is_needed: bool) -> ScanReader {
+        self.sample.iter_mut().for_each(|sample| sample.assigns_units |= is_needed);
+        self
     }
 
     /// Describes the read-ahead for `block`, covering only the columns that will be decoded.
@@ -60,7 +68,9 @@ impl ScanReader {
     }
 
     /// Sends `sink` the rows of a block that pass the scan filter. Returns how many malformed records were skipped.
-    pub(crate) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<u64> {
+    ///
+    /// `retired` gets the rows that the sample's levels hold of one of the table's own blocks, if the plan retires those.
+    pub(crate) fn read(&self, block: BlockId, sink: Sink<'_>, retired: Sink<'_>) -> Result<u64> {
         if self.is_ruled_out(block) {
             return Ok(0);
         }
@@ -70,17 +80,17 @@ impl ScanReader {
         let filter = self.scan_filter.for_block(block);
         let mut batches = self.table.dictionary_batches(block, &filter.columns)?;
         let mut unsampled = self.sample.as_ref().map(|sample| sample.unsampled_rows(block)).transpose()?;
+        let retiring = self.sample.as_ref().filter(|_| self.retires);
+        let mut drawn = retiring.map(|sample| sample.drawn_rows(block)).transpose()?;
         for batch in batches.by_ref() {
             let batch = batch?;
             let wanted = unsampled.as_mut().map(|rows| rows.next_rows(batch.num_rows())).transpose()?;
+            if let (Some(sample), Some(drawn), Some(wanted)) = (retiring, &mut drawn, &wanted) {
+                retired(sample.retire((block, drawn), &batch, wanted, &filter)?)?;
+            }
             sink(filter.apply(batch, wanted)?)?;
         }
         Ok(batches.skipped_records())
-    }
-
-    /// Whether the scan starts with a sample of keys, whose rows carry their sampling units as they are read.
-    pub(crate) fn is_sampled_by_key(&self) -> bool {
-        self.sample.as_ref().is_some_and(|sample| sample.key_column().is_some())
     }
 
     /// What a block adds to a cut's coverage.

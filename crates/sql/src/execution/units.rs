@@ -1,8 +1,8 @@
 //! Rows that carry their *sampling unit* through joins and shuffles, so that an aggregate further on can record what each
 //! unit added to each group.
 //!
-//! A unit is named by its observation's number. It is an observed block, a random group of a sample's level, or
-//! [`READ_WHOLE`]. The rows of a block that is not observed carry NULL.
+//! A unit is named by its observation's number. It is an observed block, a random group of a sample's level or of
+//! the retired rows, or [`READ_WHOLE`]. The rows of a block that is not observed carry NULL.
 //!
 //! Invariant: a row gets its unit before any join, so all the copies that a join makes of it have the same one.
 
@@ -12,10 +12,9 @@ use std::sync::Arc;
 use arrow::array::{AsArray, BooleanArray, UInt32Array};
 use arrow::datatypes::UInt32Type;
 use firstlight_compute::Page;
-use firstlight_compute::aggregate::{Grouper, Observe, READ_WHOLE, is_replicate_in, replicate_number};
-use firstlight_model::{BlockId, Chunk, Level, mix};
+use firstlight_compute::aggregate::{Grouper, Observe, READ_WHOLE, RETIRED, is_replicate_in, is_retired};
+use firstlight_model::{BlockId, Level};
 
-use super::scan_reader::ScanReader;
 use crate::error::{Error, Result};
 use crate::operators::{Grouping, RowBatch, Sink};
 
@@ -28,48 +27,31 @@ pub(crate) fn of_lowest_levels(rows: &RowBatch) -> Result<RowBatch> {
     Ok(rows.filter(&BooleanArray::from_unary(units_of(rows)?, is_wanted))?)
 }
 
-/// Whether a chunk that is aggregated where it is read must record random groups, rather than the moments of its rows.
-/// Those moments hold only if each aggregated row was drawn independently, which the copies of one row are not,
-/// nor the rows of one key in a sample of keys.
-pub(crate) fn needs_replicates(
-    reader: &ScanReader,
-    observe: Option<Observe>,
-    grouping: &Grouping,
-    may_repeat_rows: bool,
-) -> bool {
-    let has_clusters = may_repeat_rows || reader.is_sampled_by_key();
-    matches!(observe, Some(Observe::Level(_))) && (has_clusters || !grouping.aggregation.moments().is_recorded())
+/// The rows that count toward the exact answer. A retired row is a second copy of one that the sample has given.
+pub(crate) fn without_retired(rows: &RowBatch) -> Result<RowBatch> {
+    Ok(rows.filter(&units_of(rows)?.iter().map(|unit| !unit.is_some_and(is_retired)).collect::<Vec<_>>().into())?)
 }
 
-/// Like [`ScanReader::read`], with each row carrying its unit.
-pub(crate) fn read_with_units(reader: &ScanReader, chunk: &Chunk, sink: Sink<'_>) -> Result<u64> {
-    read_block_with_units(reader, chunk, chunk.block, sink)
+/// Whether chunks that are aggregated where they are read must record random groups, rather than the moments of their
+/// rows. Those moments hold only if each aggregated row was drawn independently, which the copies of one row are not.
+pub(crate) fn needs_replicates(grouping: &Grouping, may_repeat_rows: bool) -> bool {
+    let aggregation = &grouping.aggregation;
+    !aggregation.measures().is_empty() && (may_repeat_rows || !aggregation.moments().is_recorded())
 }
 
-/// Like [`read_with_units`], for a scan in which the chunk's `block` has another number than in its table.
-pub(crate) fn read_block_with_units(reader: &ScanReader, chunk: &Chunk, block: BlockId, sink: Sink<'_>) -> Result<u64> {
-    let (observe, mut rows_before) = (reader.observation(chunk), 0);
-    reader.read(block, &mut |rows| {
-        let places = rows_before..rows_before + rows.count as u64;
-        rows_before = places.end;
-        let units = match observe {
-            // A key's rows span chunks, so they can only get one unit from the key itself. The reader has seen to that.
-            Some(Observe::Level(_)) if reader.is_sampled_by_key() => return sink(rows),
-            Some(Observe::Level(level)) => {
-                let seed = mix(0, chunk.block.into());
-                UInt32Array::from_iter_values(places.map(|place| replicate_number(level, mix(seed, place))))
-            }
-            Some(Observe::Block(block)) => UInt32Array::from_value(block, rows.count),
-            None => UInt32Array::new_null(rows.count),
-        };
-        sink(carrying(rows, units))
-    })
+/// Gives their unit to the `rows` of a chunk that is to `observe` this. The reader has given a level's rows theirs.
+pub(crate) fn with_units(rows: RowBatch, observe: Option<Observe>) -> RowBatch {
+    let units = match observe {
+        Some(Observe::Level(_)) => return rows,
+        Some(Observe::Block(block)) => UInt32Array::from_value(block, rows.count),
+        None => UInt32Array::new_null(rows.count),
+    };
+    carrying(rows, units)
 }
 
 /// Marks rows that are in every answer from the first, and so must not be scaled up.
 pub(crate) fn as_read_whole(rows: RowBatch) -> RowBatch {
-    let units = UInt32Array::from_value(READ_WHOLE, rows.count);
-    carrying(rows, units)
+    with_units(rows, Some(Observe::Block(READ_WHOLE)))
 }
 
 /// The units that `rows` carry.
@@ -80,6 +62,27 @@ pub(crate) fn units_of(rows: &RowBatch) -> Result<&UInt32Array> {
 
 pub(crate) fn carrying(rows: RowBatch, units: UInt32Array) -> RowBatch {
     RowBatch { carried: vec![Arc::new(units)], ..rows }
+}
+
+/// Aggregates a chunk where it is read. `read` is given a sink for the chunk's own rows, and one for those that it retires.
+pub(crate) fn aggregate_chunk<T>(
+    grouping: &Grouping,
+    observe: Option<Observe>,
+    read: impl FnOnce(Sink<'_>, Sink<'_>) -> Result<T>,
+) -> Result<(Page, T)> {
+    let add = |grouper: &mut Grouper<'_>, rows: RowBatch| {
+        grouping.update(grouper, &rows)?;
+        if !rows.carried.is_empty() {
+            grouper.assign_units(units_of(&rows)?.values());
+        }
+        Ok(())
+    };
+    let (mut own, mut retired) = (grouping.aggregation.grouper(), grouping.aggregation.grouper());
+    let has_measures = !grouping.aggregation.measures().is_empty();
+    let retire: Sink<'_> = &mut |rows| if has_measures { add(&mut retired, rows) } else { Ok(()) };
+    let outcome = read(&mut |rows| add(&mut own, rows), retire)?;
+    let pages = [own.finish_observing(observe)?, retired.finish_observing(Some(Observe::Level(RETIRED)))?];
+    Ok((grouping.aggregation.combine(&pages)?, outcome))
 }
 
 /// Aggregates each unit's rows separately, so that the page records every unit's own contribution.

@@ -175,7 +175,7 @@ impl OuterAggregate {
         coverage: &Coverage,
         holdings: impl Fn(&ArrayRef) -> firstlight_compute::Result<Vec<Holding>>,
     ) -> Result<OuterState<CandidateRows>> {
-        let sample = self.estimator.at(coverage)?.primary;
+        let sample = self.estimator.at(coverage)?;
         let mut pages = OuterState::<Vec<Page>>::default();
         for page in state {
             let page = page?;

@@ -68,7 +68,7 @@ fn early_answers(split: &PlanSplit, analysis: &IntervalAnalysis, caveats: &Cavea
     }
     let mut lines = Vec::new();
     let estimated: Vec<&str> = analysis.estimated().collect();
-    let is_scaled = split.is_estimated() && (plan.observed_ranks > 0 || plan.scan.has_sample());
+    let is_scaled = split.is_estimated() && plan.is_observed();
     if is_scaled && !estimated.is_empty() {
         lines.push(format!("  Estimated, with intervals wherever honest ones exist: {}", estimated.join(", ")));
     } else if is_scaled {

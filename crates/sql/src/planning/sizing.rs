@@ -76,7 +76,7 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     }
     plan.reducers = options.reducers.unwrap_or(wanted.min(request.threads).min(MAX_REDUCERS)).max(1);
     if !options.blocking && KeyUse::of(&split).is_some_and(|it| it.design.counts_keys()) {
-        // Blocks split keys, so the table's own can never take over, and none is observed.
+        // Blocks split keys, so the table's own retire none.
         if let Some(with_sample) = starting_with_sample(&plan, request, &split.path, 1.0) {
             return Ok(with_sample);
         }
@@ -98,13 +98,15 @@ pub(crate) fn with_estimates(
     let forecast = forecast.unwrap_or(&StateForecast::DEFAULT);
     // A job that is to stop early has no exact answer to delay.
     let share = if request.options.until_error.is_some() { 1.0 } else { forecast.affordable_share(split) };
-    let mut plan = starting_with_sample(&plan, request, &split.path, share).unwrap_or_else(|| {
-        // Only estimates that start from blocks need the extreme and the rare ones early.
-        let weight = |block| split.path.table.weight(block);
-        Plan { scan: firstlight_estimator::prioritize_scan(plan.scan, weight, &block_statistics(split)), ..plan }
-    });
-    plan.observed_ranks = observed_ranks(&plan.scan, forecast);
-    plan
+    if let Some(mut plan) = starting_with_sample(&plan, request, &split.path, share) {
+        // Stages that sort long lists estimate from the lowest levels alone.
+        plan.planner.retires = share >= 1.0 && !plan.planner.has_long_lists;
+        return plan;
+    }
+    // Only estimates that start from blocks need the extreme and the rare ones early.
+    let weight = |block| split.path.table.weight(block);
+    let scan = firstlight_estimator::prioritize_scan(plan.scan, weight, &block_statistics(split));
+    Plan { observed_ranks: observed_ranks(&scan, forecast), scan, ..plan }
 }
 
 /// Like [`with_estimates`], for a scan of several branches of a union.

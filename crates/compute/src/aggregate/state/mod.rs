@@ -13,7 +13,7 @@ mod terms;
 mod union;
 pub(super) mod values;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayData, ArrayRef, AsArray, make_array};
 use arrow::datatypes::{DataType, Int64Type};
 
 pub(super) use self::rows::{GroupedRows, Selection};
@@ -21,6 +21,7 @@ pub(super) use self::sum::{Addend, Sum};
 use super::alignment::Alignment;
 use super::column::{Column, for_each_null};
 use super::encoding::Encoding;
+use super::error::failure;
 use crate::error::Result;
 
 /// One column of state. Calls that need equal states share one.
@@ -98,6 +99,16 @@ impl State {
             State::Sum(_) | State::Extreme { .. } => 8,
             State::Sketch(_) | State::Values { counted: false, .. } => 24,
             State::Values { counted: true, .. } => 32,
+        }
+    }
+
+    /// The column for so many `groups` that have no rows, which changes nothing that it is merged with.
+    pub fn of_no_rows(&self, groups: usize) -> Result<ArrayRef> {
+        let nulls = ArrayData::new_null(&self.stored_type(), groups);
+        match self {
+            State::Extreme { .. } => Ok(make_array(nulls)),
+            // Under the NULLs are zeros, empty lists and empty strings.
+            _ => nulls.into_builder().nulls(None).build().map(make_array).map_err(failure),
         }
     }
 

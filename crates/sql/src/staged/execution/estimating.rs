@@ -47,8 +47,8 @@ impl EstimatingStage {
         columns: Vec<Column>,
         result_spill: &ResultSpill,
     ) -> Result<Arc<EstimatingStage>> {
-        let grouping = Grouping::new(&aggregate.node, plan.observed_ranks > 0)?
-            .with_joint_calls(&aggregate.split()?.joint_calls());
+        let grouping =
+            Grouping::new(&aggregate.node, plan.is_observed())?.with_joint_calls(&aggregate.split()?.joint_calls());
         Ok(Arc::new(EstimatingStage {
             aggregate,
             union_scan,

@@ -10,13 +10,13 @@ use firstlight_model::{BlockId, Chunk, Plan, mix};
 
 use super::broadcast::fill_broadcasts;
 use super::chain::{self, OperatorChain, PreparedSegment};
-use super::page_builder::{PageBuilder, group};
+use super::page_builder::PageBuilder;
 use super::placement::Placement;
 use crate::analysis::union_scan::UnionScan;
 use crate::error::{Error, Result};
 use crate::execution::scan_filter::ScanFilter;
 use crate::execution::scan_reader::ScanReader;
-use crate::execution::units::{UnitGrouper, as_read_whole, needs_replicates, read_block_with_units};
+use crate::execution::units::{aggregate_chunk, as_read_whole, needs_replicates, with_units};
 use crate::operators::{RowBatch, ScanPath, Sink, page_of};
 use crate::staged::physical_plan::{Branch, BranchSource, OutputMode};
 
@@ -42,16 +42,19 @@ struct MappedTable {
 }
 
 impl MappedTable {
-    fn new(branch: &Branch, plan: &Plan) -> Result<MappedTable> {
+    fn new(branch: &Branch, plan: &Plan, page_builder: &PageBuilder) -> Result<MappedTable> {
         let mut path = path_of(branch)?;
         let in_scan_filter = path.row_wise().len() - ScanFilter::operators_after(&path).len();
         for filter in &mut path.operators[..in_scan_filter] {
             filter.plan = fill_broadcasts(&filter.plan, None)?;
         }
-        Ok(MappedTable {
-            reader: ScanReader::new(&path, plan, &vec![true; path.columns.len()])?,
-            segments: OperatorChain::new(&branch.operators[in_scan_filter..])?.prepare(None)?,
-        })
+        let segments = OperatorChain::new(&branch.operators[in_scan_filter..])?.prepare(None)?;
+        let needs_units = match page_builder {
+            PageBuilder::Group(grouping) => needs_replicates(grouping, chain::may_repeat_rows(&segments)),
+            _ => true,
+        };
+        let reader = ScanReader::new(&path, plan, &vec![true; path.columns.len()])?.assigning_units(needs_units);
+        Ok(MappedTable { reader, segments })
     }
 }
 
@@ -61,17 +64,21 @@ impl StagedMapper {
             BranchSource::Union(scan, branches) => (Some(scan.clone()), &branches[..], &branch.operators[..]),
             _ => (None, std::slice::from_ref(branch), &[][..]),
         };
-        let observes = plan.observed_ranks > 0;
+        let observes = plan.is_observed();
+        let page_builder = PageBuilder::new(output_mode, observes, None)?;
         let no_rows = match shared.last().or(branches[0].operators.last()) {
             Some(last) => RowBatch::empty(last.plan.schema()),
             None => RowBatch::empty(&path_of(&branches[0])?.schema),
         };
         Ok(StagedMapper {
-            tables: branches.iter().map(|branch| MappedTable::new(branch, plan)).collect::<Result<_>>()?,
+            tables: branches
+                .iter()
+                .map(|branch| MappedTable::new(branch, plan, &page_builder))
+                .collect::<Result<_>>()?,
             repeated_blocks: union_scan.as_ref().map(|scan| scan.repeated_blocks(&plan.scan)).unwrap_or_default(),
             union_scan,
             shared_segments: OperatorChain::new(shared)?.prepare(None)?,
-            page_builder: PageBuilder::new(output_mode, observes, None)?,
+            page_builder,
             // With no rows any unit will do. It is there to give the page the same columns as the others.
             no_rows: page_of(Vec::new(), if observes { as_read_whole(no_rows) } else { no_rows })?,
             partitions: plan.reducers,
@@ -85,26 +92,20 @@ impl StagedMapper {
     }
 
     pub(super) fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
-        let (MappedTable { reader, segments }, _) = self.locate(chunk.block);
-        let observe = reader.observation(chunk).filter(|_| self.observes);
-        let carries_units = match &self.page_builder {
+        let reader = &self.locate(chunk.block).0.reader;
+        let observe = reader.observation(chunk);
+        let (page, skipped_records) = match &self.page_builder {
             PageBuilder::Group(grouping) => {
-                needs_replicates(reader, observe, grouping, chain::may_repeat_rows(segments))
+                aggregate_chunk(grouping, observe, |sink, retired| self.read(chunk, |rows| rows, sink, retired))?
             }
-            _ => self.observes,
-        };
-        let (batches, skipped_records) = self.read(chunk, carries_units)?;
-        let page = match &self.page_builder {
-            PageBuilder::Group(grouping) if carries_units => {
-                let mut grouper = UnitGrouper::new(grouping);
-                batches.iter().try_for_each(|rows| grouper.update(rows))?;
-                grouper.finish()?
-            }
-            PageBuilder::Group(grouping) => group(grouping, &batches, observe)?,
             page_builder => {
+                let mark = |rows| if self.observes { with_units(rows, observe) } else { rows };
+                let (mut batches, mut retired) = (Vec::new(), Vec::new());
+                let skipped_records = self.read(chunk, mark, &mut keep_in(&mut batches), &mut keep_in(&mut retired))?;
+                batches.append(&mut retired);
                 let seed = mix(0, chunk.block.into());
                 let placement = Placement { partitions: self.partitions, own_range: HashRange::ALL, seed };
-                page_builder.page(&batches, &placement)?.unwrap_or_else(|| self.no_rows.clone())
+                (page_builder.page(&batches, &placement)?.unwrap_or_else(|| self.no_rows.clone()), skipped_records)
             }
         };
         let weight = self.union_scan.as_ref().map_or_else(|| reader.weight(chunk.block), |it| it.weight(chunk.block));
@@ -126,22 +127,25 @@ impl StagedMapper {
         (&self.tables[branch], block)
     }
 
-    /// A chunk's rows after the operators, and how many malformed records were skipped.
-    fn read(&self, chunk: &Chunk, with_units: bool) -> Result<(Vec<RowBatch>, u64)> {
+    /// Like [`ScanReader::read`], with the operators applied. The chunk's own rows go through `mark` before those.
+    fn read(
+        &self,
+        chunk: &Chunk,
+        mark: impl Fn(RowBatch) -> RowBatch,
+        sink: Sink<'_>,
+        retired: Sink<'_>,
+    ) -> Result<u64> {
         let (table, block) = self.locate(chunk.block);
-        let (segments, mut batches) = ([&table.segments[..], &self.shared_segments].concat(), Vec::new());
-        let sink: Sink<'_> = &mut |rows| {
-            chain::pass(&segments, rows, &mut |rows| {
-                batches.push(rows);
-                Ok(())
-            })
-        };
-        let skipped_records = if with_units {
-            read_block_with_units(&table.reader, chunk, block, sink)?
-        } else {
-            table.reader.read(block, sink)?
-        };
-        Ok((batches, skipped_records))
+        let segments = [&table.segments[..], &self.shared_segments].concat();
+        let own: Sink<'_> = &mut |rows| chain::pass(&segments, mark(rows), sink);
+        table.reader.read(block, own, &mut |rows| chain::pass(&segments, rows, retired))
+    }
+}
+
+fn keep_in(batches: &mut Vec<RowBatch>) -> impl FnMut(RowBatch) -> Result<()> {
+    |rows| {
+        batches.push(rows);
+        Ok(())
     }
 }
 

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, BooleanArray};
 use firstlight_compute::Page;
-use firstlight_compute::aggregate::{Observe, hash_keys};
+use firstlight_compute::aggregate::hash_keys;
 
 use super::broadcast::fill_broadcasts;
 use super::context::StageContext;
 use super::placement::{Placement, scatter};
 use crate::error::Result;
-use crate::execution::units::UnitGrouper;
+use crate::execution::units::{UnitGrouper, without_retired};
 use crate::operators::{Expression, Grouping, Order, RowBatch, any_null, local, page_of};
 use crate::staged::physical_plan::{NullKeys, OutputMode};
 
@@ -19,6 +19,8 @@ pub(super) enum PageBuilder {
     Group(Box<Grouping>),
     /// Partial aggregation for early answers, of rows that carry their sampling unit.
     GroupByUnit(Box<Grouping>),
+    /// The same aggregation for the exact answer, which needs the units only to leave retired rows out.
+    GroupUnretired(Box<Grouping>),
     Shuffle(Vec<Expression>, NullKeys),
     Keep,
     /// Range partitioning, with the rows that are the boundaries between ranges.
@@ -31,8 +33,13 @@ impl PageBuilder {
     pub(super) fn new(output_mode: &OutputMode, observes: bool, context: Option<&StageContext>) -> Result<PageBuilder> {
         Ok(match output_mode {
             OutputMode::Group(node) => PageBuilder::Group(Box::new(Grouping::new(node, false)?)),
-            OutputMode::Observe(node, _) if observes && context.is_some_and(|context| !context.is_exact()) => {
-                PageBuilder::GroupByUnit(Box::new(Grouping::new(node, true)?))
+            OutputMode::Observe(node, _) if observes && let Some(context) = context => {
+                let grouping = Box::new(Grouping::new(node, true)?);
+                if context.is_exact() {
+                    PageBuilder::GroupUnretired(grouping)
+                } else {
+                    PageBuilder::GroupByUnit(grouping)
+                }
             }
             OutputMode::Observe(node, joint) => {
                 PageBuilder::Group(Box::new(Grouping::new(node, observes)?.with_joint_calls(joint)))
@@ -52,8 +59,12 @@ impl PageBuilder {
 
     /// Builds one page from all of `batches`. May return `None` if there are none.
     pub(super) fn page(&self, batches: &[RowBatch], placement: &Placement) -> Result<Option<Page>> {
-        if let PageBuilder::Group(grouping) = self {
-            return group(grouping, batches, None).map(Some);
+        match self {
+            PageBuilder::Group(grouping) => return group(grouping, batches.iter().cloned().map(Ok)).map(Some),
+            PageBuilder::GroupUnretired(grouping) => {
+                return group(grouping, batches.iter().map(without_retired)).map(Some);
+            }
+            _ => {}
         }
         let decoded = batches.iter().map(RowBatch::decoded).collect::<Result<Vec<_>, _>>()?;
         let Some(rows) = RowBatch::concat(&decoded)? else { return Ok(None) };
@@ -65,16 +76,18 @@ impl PageBuilder {
             }
             PageBuilder::Keep => scatter(&rows, |row| Some(placement.anywhere(row))),
             PageBuilder::Range(order, boundaries) => range(rows, order, boundaries),
-            PageBuilder::InOrder | PageBuilder::Group(_) => Ok(page_of(vec![0; rows.count], rows)?),
+            PageBuilder::InOrder | PageBuilder::Group(_) | PageBuilder::GroupUnretired(_) => {
+                Ok(page_of(vec![0; rows.count], rows)?)
+            }
         };
         page.map(Some)
     }
 }
 
-pub(super) fn group(grouping: &Grouping, batches: &[RowBatch], observe: Option<Observe>) -> Result<Page> {
+fn group(grouping: &Grouping, mut batches: impl Iterator<Item = Result<RowBatch>>) -> Result<Page> {
     let mut grouper = grouping.aggregation.grouper();
-    batches.iter().try_for_each(|rows| grouping.update(&mut grouper, rows))?;
-    Ok(grouper.finish_observing(observe)?)
+    batches.try_for_each(|rows| grouping.update(&mut grouper, &rows?))?;
+    Ok(grouper.finish(None)?)
 }
 
 fn shuffle(rows: &RowBatch, keys: &[Expression], nulls: NullKeys, placement: &Placement) -> Result<Page> {

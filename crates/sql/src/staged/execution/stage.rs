@@ -41,7 +41,7 @@ pub(super) struct SqlStage {
 
 impl SqlStage {
     pub(super) fn new(stage_plan: StagePlan, stage: StageId, plan: &Plan) -> Result<SqlStage> {
-        let observes = plan.observed_ranks > 0;
+        let observes = plan.is_observed();
         let chains =
             stage_plan.branches.iter().map(|branch| OperatorChain::new(&branch.operators)).collect::<Result<_>>()?;
         let grouping = match &stage_plan.output_mode {

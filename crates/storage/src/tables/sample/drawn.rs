@@ -1,0 +1,56 @@
+//! Which rows of one of the table's own blocks their ranks have drawn into the sample.
+//!
+//! Invariant: they are just the rows that the sample's levels hold of that block. Its extreme rows are not among them.
+
+use std::collections::VecDeque;
+
+use arrow::array::BooleanArray;
+use arrow::compute::filter;
+use firstlight_model::{BlockId, Failure};
+
+use super::Sample;
+use super::extremes::ExtremeCursor;
+use super::key::unhashable;
+use crate::tables::Table;
+
+/// A cursor over one block's rows, from its first.
+pub struct DrawnRows {
+    extremes: ExtremeCursor,
+    next_position: u64,
+    /// For each drawn row that is still to come, what [`Sample::key_bytes`] gives. It is empty if the design has no key.
+    key_bytes: VecDeque<Option<u8>>,
+}
+
+impl Sample {
+    /// The drawn rows of one of `table`'s own blocks, which this sample must cover.
+    pub fn drawn_rows(&self, table: &Table, block: BlockId) -> Result<DrawnRows, Failure> {
+        let next_position = table.index.layout.blocks[block as usize].start;
+        let cursor = |key_bytes| DrawnRows { extremes: self.extreme_cursor(block), next_position, key_bytes };
+        let mut key_bytes = VecDeque::new();
+        if let Some(key) = &self.design().key {
+            let (mut unsampled, mut drawn) = (self.unsampled_rows(table, block)?, cursor(VecDeque::new()));
+            for batch in table.dictionary_batches(block, &[key.column])? {
+                let batch = batch?;
+                let is_drawn = drawn.next_rows(&unsampled.next_rows(batch.num_rows())?);
+                let ranks = self.design().ranks_of_keys(&filter(batch.column(0), &is_drawn).map_err(unhashable)?)?;
+                key_bytes.extend(ranks.into_iter().map(|rank| rank.map(|rank| rank as u8)));
+            }
+        }
+        Ok(cursor(key_bytes))
+    }
+}
+
+impl DrawnRows {
+    /// For each of the next rows, whether it was drawn, given whether the sample [lacks it](super::UnsampledRows).
+    pub fn next_rows(&mut self, is_unsampled: &BooleanArray) -> BooleanArray {
+        self.next_position += is_unsampled.len() as u64;
+        (!&(is_unsampled.values() | &self.extremes.next_rows(is_unsampled.len()))).into()
+    }
+
+    /// The position and the key's byte of each row that `is_drawn`, which [`DrawnRows::next_rows`] must have just given.
+    /// Call this after every call of that, or never.
+    pub fn identify(&mut self, is_drawn: &BooleanArray) -> impl Iterator<Item = (u64, Option<u8>)> {
+        let first = self.next_position - is_drawn.len() as u64;
+        is_drawn.values().set_indices().map(move |place| (first + place as u64, self.key_bytes.pop_front().flatten()))
+    }
+}
