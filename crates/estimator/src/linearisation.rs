@@ -198,10 +198,20 @@ impl<'a> CallEstimate<'a> {
         }
     }
 
-    /// How far a few more or fewer typical rows would move the estimate. This keeps a count of few rows from seeming
-    /// certain.
-    pub(super) fn unseen_rows(&self, row: usize) -> f64 {
-        UNSEEN_ROWS * self.groups.frames[row].unread() * self.effect_of_one_row(row) * self.cluster_size(row)
+    /// How far down and up a few more or fewer typical rows would move the estimate. This keeps a count of few rows from
+    /// seeming certain.
+    pub(super) fn unseen_rows(&self, row: usize) -> (f64, f64) {
+        // Events that have been counted exactly cannot turn out to be fewer.
+        let active = self.groups.active.get(row).filter(|_| self.is_zero_or_one() && self.mean_of(row) < 0.5);
+        let fewer = active.map_or(UNSEEN_ROWS, |active| active.total(self.sum).min(UNSEEN_ROWS));
+        let one_row = self.groups.frames[row].unread() * self.effect_of_one_row(row) * self.cluster_size(row);
+        (fewer * one_row, UNSEEN_ROWS * one_row)
+    }
+
+    /// [`rows`](Self::rows), or what the sample alone made of them if that is more. Allowances that are a share of the
+    /// group use this, so that reading on never widens them.
+    pub(super) fn most_rows(&self, row: usize) -> f64 {
+        self.rows(row).max(self.groups.sampled_totals[self.count][row] + self.unscaled_rows(row))
     }
 
     /// How far one more sampled row could move the estimate.
@@ -209,7 +219,7 @@ impl<'a> CallEstimate<'a> {
         let frame = self.groups.frames[row];
         let one_row = match self.formula {
             Formula::Count { .. } | Formula::Sum { .. } if self.is_indicator => frame.scale(),
-            Formula::Mean { .. } if self.is_indicator => 1.0 / self.rows(row),
+            Formula::Mean { .. } if self.is_indicator => 1.0 / self.most_rows(row),
             // Any value that the sample has missed is taken to be like the only ones that are known, if bounds allow it.
             _ if self.is_all_extreme(row) => {
                 let greatest = self.range.greatest_size();
@@ -219,7 +229,7 @@ impl<'a> CallEstimate<'a> {
                     Formula::Variance { .. } => f64::INFINITY,
                 })
             }
-            _ => self.value(row).abs() / self.rows(row),
+            _ => self.value(row).abs() / self.most_rows(row),
         };
         // If a group's rows were mostly read whole, they say nothing of its unread ones. The other groups' may.
         let typical_row = match self.formula {

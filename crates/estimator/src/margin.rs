@@ -148,9 +148,9 @@ pub(super) fn margins(
             let bias = groups.sample.keys.map_or((0.0, 0.0), |keys| keys.bias(groups, estimate, row));
             margins.push(Margin::along(component.slopes.iter().copied(), down + bias.0, up + bias.1));
             let alone = (0..estimates.len()).map(|other| f64::from(other == place));
-            let (room_down, room_up) = estimate.room_for_unseen(row);
-            let [down, up] =
-                [room_down, room_up].map(|room| room.max(estimate.unseen_rows(row)).hypot(estimate.rounding(row)));
+            let (at_bounds, typical) = (estimate.room_for_unseen(row), estimate.unseen_rows(row));
+            let rooms = [at_bounds.0.max(typical.0), at_bounds.1.max(typical.1)];
+            let [down, up] = rooms.map(|room| room.hypot(estimate.rounding(row)));
             margins.push(Margin::along(alone, down, up));
         }
         // The last margin is the error of the expansion factor, which moves all totals in proportion.

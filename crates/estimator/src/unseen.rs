@@ -34,7 +34,7 @@ impl CallEstimate<'_> {
         if frame.is_complete {
             return (0.0, 0.0);
         }
-        let (rows, value) = (self.rows(row) * frame.scale(), self.value(row));
+        let (rows, value) = (self.most_rows(row) * frame.scale(), self.value(row));
         let (unseen, expected) = self.unseen_and_expected_rows(row);
         let mean = if rows > 0.0 { self.mean_of(row) } else { 0.0 };
         // The share of the group that the unseen rows would be. They take the place of those that were expected.
