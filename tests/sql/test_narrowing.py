@@ -74,3 +74,29 @@ def test_intervals_narrow_with_the_unread_share_and_pass_the_gate(cluster, table
     assert all(gate.honest for gate in gates.values()), gates
     # The room for unseen rows does not shrink. Widths that stayed the same would be twice the theory's.
     assert 0.9 < median(against_theory) < 1.35
+
+
+def test_blocks_so_small_that_the_sample_takes_them_whole_do_not_bias_the_last_estimates(cluster, tmp_path):
+    table = data.write_parquet_folder(tmp_path, data.select("SELECT i % 7 AS v FROM range(3000) r(i)"), 1)
+    cluster.add_sampled_table("t", table, "1/4")
+    events = cluster.api.run(f"SELECT sum(v) AS total FROM t {between_cuts(10)}", every="10ms")
+    low, high = estimates(events)[-1]["intervals"][0]["total"]
+    assert low - (high - low) <= final(events)["rows"][0]["total"] <= high + (high - low)
+
+
+def test_a_job_takes_the_levels_that_its_question_needs_and_keeps_the_lowest(cluster, tmp_path):
+    rows = 24_000_000
+    table = data.select(f"SELECT (i % 500)::SMALLINT AS k, (i // 4000 % 8)::TINYINT AS stripe FROM range({rows}) r(i)")
+    cluster.add_sampled_table("t", data.write_parquet_folder(tmp_path, table, 4000), "1/2")
+
+    def share_taken(sql: str, **options) -> float:
+        maps = cluster.api.run(sql, receipt=True, **options)[0]["plan"]["maps"]
+        return sum(it["rows"] for chunks in maps for chunk in chunks for it in chunk if "sample" in it) / rows
+
+    easy = "SELECT k % 2, sum(k) FROM t GROUP BY 1"
+    assert share_taken(easy) == pytest.approx(1 / 8, rel=0.05)
+    assert share_taken(easy, until_error="5%") == pytest.approx(1 / 2, rel=0.05)
+    assert share_taken("SELECT k, sum(k) FROM t WHERE stripe % 4 = 0 GROUP BY 1") == pytest.approx(1 / 2, rel=0.05)
+    assert share_taken("SELECT sum(stripe) FROM t WHERE k % 500 = 7") == pytest.approx(1 / 2, rel=0.05)
+    # This needs an eighth of the table's blocks, and every block of each level that it takes.
+    assert 0 < share_taken("SELECT k, sum(k) FROM t WHERE stripe = 3 GROUP BY 1") < 1 / 8

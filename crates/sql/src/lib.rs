@@ -196,7 +196,8 @@ pub fn start_with_sample(plan: Plan, request: &Request, table: &Arc<Table>) -> P
     }
     let (name, table, schema) = (String::new(), Arc::new(table.without_extreme_level()), Arc::new(DFSchema::empty()));
     let path = ScanPath { name, table, columns: Vec::new(), schema, operators: Vec::new() };
-    sizing::starting_with_sample(&plan, request, &path, 1.0).unwrap_or(plan)
+    let share = planning::depth::share_to_take(None, path.table_rows());
+    sizing::starting_with_sample(&plan, request, &path, share).unwrap_or(plan)
 }
 
 /// Compiles a stored plan into its program. `tables` must hold the tables that the plan pins, at the pinned versions.

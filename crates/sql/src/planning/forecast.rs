@@ -10,7 +10,8 @@ use firstlight_compute::Page;
 use firstlight_estimator::Role;
 use firstlight_model::{BlockId, Plan, mix};
 
-use super::kept_sample::{NeededSample, affordable_share};
+use super::depth::{USUAL_SHARE, affordable_share, rows_for_usable};
+use super::kept_sample::NeededSample;
 use super::sizing::STATE_BYTES_FOR_A_REDUCER;
 use crate::analysis::block_statistics::block_statistics;
 use crate::analysis::split::PlanSplit;
@@ -33,6 +34,8 @@ pub(crate) struct StateForecast {
     pub(super) group_bytes: f64,
     /// The rows that will reach the aggregate, if the planning sample was random enough to tell.
     rows: Option<f64>,
+    /// The share of them that a usable estimate needs, likewise.
+    pub(super) needed_share: Option<f64>,
 }
 
 impl StateForecast {
@@ -42,8 +45,10 @@ impl StateForecast {
         state_bytes: 8.0 * STATE_BYTES_FOR_A_REDUCER,
         group_bytes: 0.0,
         rows: None,
+        needed_share: None,
     };
-    const TINY: StateForecast = StateForecast { groups_in_a_block: 1, state_bytes: 0.0, group_bytes: 0.0, rows: None };
+    const TINY: StateForecast =
+        StateForecast { groups_in_a_block: 1, state_bytes: 0.0, group_bytes: 0.0, rows: None, needed_share: None };
 
     /// The forecast without a planning sample, for a job of at most this many `rows`. Most queries have few groups, and
     /// each needless reducer slows every estimate. So the state is taken to be small unless there is a sign that it is not.
@@ -76,12 +81,12 @@ impl StateForecast {
         kept: Option<&NeededSample<'_>>,
     ) -> Result<StateForecast> {
         let Some(first) = plan.scan.in_order().next() else { return Ok(StateForecast::TINY) };
-        if split.grouping.as_ref().is_some_and(|node| node.group_expr.is_empty()) {
-            return Ok(StateForecast::TINY);
-        }
+        let has_keys = split.grouping.as_ref().is_none_or(|node| !node.group_expr.is_empty());
+        let is_deep = split.path.table.sample().is_some_and(|it| f64::from(it.design().one_in) * USUAL_SHARE < 1.0);
         match kept {
-            Some(kept) => of_random_rows(mapper, split, plan, kept),
-            None => of_a_block(mapper, split, plan, first.block),
+            Some(kept) if has_keys || is_deep => of_random_rows(mapper, split, plan, kept, has_keys),
+            None if has_keys => of_a_block(mapper, split, plan, first.block),
+            _ => Ok(StateForecast::TINY),
         }
     }
 }
@@ -143,22 +148,36 @@ fn of_a_block(mapper: &Mapper, split: &PlanSplit, plan: &Plan, block: BlockId) -
         state_bytes,
         group_bytes: state_bytes / extrapolate(groups, to_job),
         rows: None,
+        needed_share: None,
     })
 }
 
 /// Among random rows nearly every group looks new, even if there are only thousands. So what is extrapolated is not the
 /// groups seen, but the number of equally likely groups that would repeat as often (capture-recapture). That number stays
 /// level if the groups are few, and grows if they have a long tail.
-fn of_random_rows(mapper: &Mapper, split: &PlanSplit, plan: &Plan, kept: &NeededSample<'_>) -> Result<StateForecast> {
+fn of_random_rows(
+    mapper: &Mapper,
+    split: &PlanSplit,
+    plan: &Plan,
+    kept: &NeededSample<'_>,
+    has_keys: bool,
+) -> Result<StateForecast> {
     let (blocks, share) = kept.lowest_level();
     let (mut passed, mut read) = (PassedRows::default(), 0);
-    while read < blocks.len() && passed.count < SAMPLE_ROWS {
+    while read < blocks.len() && passed.count < if has_keys { SAMPLE_ROWS } else { MIN_RANDOM_ROWS } {
         passed.read(mapper, blocks[read])?;
         read += 1;
     }
     let rows_in_job = (passed.count + 1) as f64 * blocks.len() as f64 / read.max(1) as f64 / share;
+    let share_for = |group_sizes: &[f64]| Some(rows_for_usable(group_sizes) / rows_in_job);
+    if !has_keys {
+        return Ok(StateForecast { needed_share: share_for(&[rows_in_job]), ..StateForecast::TINY });
+    }
     if passed.count < MIN_RANDOM_ROWS {
-        return Ok(StateForecast::from_statistics(split, rows_in_job));
+        return Ok(StateForecast {
+            needed_share: share_for(&[]),
+            ..StateForecast::from_statistics(split, rows_in_job)
+        });
     }
     let all = passed.state_of(mapper, |_| true)?;
     let quarter = passed.state_of(mapper, |row| mix(0, row as u64).is_multiple_of(4))?;
@@ -170,6 +189,7 @@ fn of_random_rows(mapper: &Mapper, split: &PlanSplit, plan: &Plan, kept: &Needed
         state_bytes: group_bytes * extrapolate(implied, to_job).min(rows_in_job),
         group_bytes,
         rows: Some(rows_in_job),
+        needed_share: mapper.grouping.aggregation.totals(&all.0).first().and_then(|sizes| share_for(sizes)),
     })
 }
 

@@ -6,16 +6,10 @@ use std::f64::consts::SQRT_2;
 
 use firstlight_model::{BlockId, BlockSet, Level, Plan, SampleLevel};
 
+use super::depth::USUAL_SHARE;
 use crate::execution::sample_reader::over_sample;
 use crate::execution::sampled_scan::SampledScan;
 use crate::operators::ScanPath;
-
-/// With this many groups, the moments that each level records for each group cost several times the state itself.
-const MANY_GROUPS: f64 = (1 << 18) as f64;
-/// A query with that many starts with only enough levels to give it this many rows,
-const ROWS_FOR_MANY_GROUPS: f64 = (8 << 20) as f64;
-/// or this share of its rows if that is more. Its exact answer is then little slower than without a sample.
-const SHARE_FOR_MANY_GROUPS: f64 = 1.0 / 64.0;
 
 /// So few rows are read in milliseconds. A young stream's table nearly always has more outside its sample than in it.
 const FEW_UNCOVERED_ROWS: u64 = 1 << 20;
@@ -23,12 +17,6 @@ const FEW_UNCOVERED_ROWS: u64 = 1 << 20;
 /// A plan lists at most so many stretches of each level, and so many of the blocks that the sample does not cover.
 const LEVEL_RANGES_MAX: usize = 256;
 const UNCOVERED_RANGES_MAX: usize = 8192;
-
-/// The largest share of the table's rows that is worth reading from the sample, for a query that will aggregate about so
-/// many `rows` into so many `groups`.
-pub(super) fn affordable_share(groups: f64, rows: f64) -> f64 {
-    if groups < MANY_GROUPS { 1.0 } else { (ROWS_FOR_MANY_GROUPS / rows).max(SHARE_FOR_MANY_GROUPS) }
-}
 
 /// The part of a table's sample that a query needs.
 pub(super) struct NeededSample<'a> {
@@ -46,8 +34,9 @@ impl<'a> NeededSample<'a> {
     /// The levels that hold about `share` of the table's rows, or all of them if they hold less. `plan` must scan just the
     /// table's own needed blocks.
     ///
-    /// `None` if the table has no sound sample, or the query needs less of the table than of the sample.
-    /// That happens when a filter picks a stretch of the table that is shorter than the sample's blocks span.
+    /// A filter may pick a stretch of the table that is shorter than the sample's blocks span. The highest levels are
+    /// then dropped, until the query needs less of the sample than of the table. The result is `None` if even the lowest
+    /// is too much, or the table has no sound sample.
     ///
     /// It is also `None` if the query needs many rows of the files that the sample lacks, and more than of the sample.
     /// Reading those first would then put estimates off for longer than sampling by block is likely to.
@@ -56,8 +45,14 @@ impl<'a> NeededSample<'a> {
             path.table.sample().filter(|sample| !sample.is_damaged() && !sample.is_out_of_reach(&path.table))?.design();
         // Levels double, so this picks the one that is nearest.
         let is_affordable = |level: &Level| design.share_through(*level) < share * SQRT_2;
-        let sample =
-            path.table.sample_with_levels((0..design.levels).take_while(is_affordable).count().max(1) as Level)?;
+        let most = (0..design.levels).take_while(is_affordable).count().max(1) as Level;
+        // Uncovered files may be as large as the levels that a job usually takes, however few this one needs.
+        let usual_share = design.share_through(design.levels - 1).min(USUAL_SHARE);
+        (1..=most).rev().find_map(|levels| NeededSample::with_levels(path, plan, levels, usual_share))
+    }
+
+    fn with_levels(path: &'a ScanPath, plan: &Plan, levels: Level, usual_share: f64) -> Option<NeededSample<'a>> {
+        let sample = path.table.sample_with_levels(levels)?;
         let own_blocks = plan.scan.needed().flatten();
         let uncovered = BlockSet::from_iter(own_blocks.filter(|&block| !path.table.is_covered_by_sample(block)));
         // A sample by key promises all the rows of each of its keys, and the uncovered blocks may hold more of them.
@@ -76,7 +71,8 @@ impl<'a> NeededSample<'a> {
         }
         let is_coarse = levels.iter_mut().fold(false, |any, level| level.needed.coarsen(LEVEL_RANGES_MAX) | any);
         let uncovered_weight = path.table.weight_of(&uncovered);
-        let is_quick = uncovered_weight <= weight || path.rows_in(&uncovered) <= FEW_UNCOVERED_ROWS;
+        let usual_weight = weight as f64 * (usual_share * f64::from(sample.design().one_in)).max(1.0);
+        let is_quick = uncovered_weight as f64 <= usual_weight || path.rows_in(&uncovered) <= FEW_UNCOVERED_ROWS;
         let is_worthwhile =
             is_quick && uncovered.ranges().len() <= UNCOVERED_RANGES_MAX && weight + uncovered_weight < plan.weight;
         is_worthwhile.then_some(NeededSample { path, scan, levels, uncovered, is_coarse })

@@ -3,6 +3,7 @@
 //! [`sizing`] chooses the blocks and the numbers of maps and reducers. It measures a [`sample`] of the data by running
 //! the query's own mapper, which is why this module builds on [`execution`](crate::execution).
 
+pub(crate) mod depth;
 mod forecast;
 mod kept_sample;
 pub(crate) mod sample;

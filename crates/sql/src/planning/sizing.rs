@@ -8,6 +8,7 @@ use datafusion::logical_expr::LogicalPlan;
 use firstlight_compute::Request;
 use firstlight_model::{BlockId, BlockSet, Plan, PlannerFlags, Scan, SqlEdition, StageGraph, Work};
 
+use super::depth::share_to_take;
 use super::forecast::{StateForecast, max_groups};
 use super::kept_sample::NeededSample;
 use super::sample;
@@ -29,6 +30,12 @@ const REDUCERS_FOR_RECURRING_KEYS: u32 = 32;
 
 /// A plan lists at most so many stretches of its table, in about 20 KB. Mappers prune the blocks that lie between more.
 const RANGES_MAX: usize = 2048;
+
+/// A block that is wholly in the sample has no chunk, so its rows are never retired, and stay scaled up to the end. The
+/// room for unseen rows covers so many.
+const UNRETIRED_ROWS_MAX: u64 = 3;
+/// A larger block is wholly in the sample only if its rows are extreme, and those are not scaled.
+const WHOLLY_DRAWN_ROWS_MAX: u64 = 32;
 
 /// Plans a single-stage query.
 pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Plan> {
@@ -97,16 +104,29 @@ pub(crate) fn with_estimates(
 ) -> Plan {
     let forecast = forecast.unwrap_or(&StateForecast::DEFAULT);
     // A job that is to stop early has no exact answer to delay.
-    let share = if request.options.until_error.is_some() { 1.0 } else { forecast.affordable_share(split) };
-    if let Some(mut plan) = starting_with_sample(&plan, request, &split.path, share) {
+    let (affordable, needed) = match request.options.until_error {
+        Some(_) => (1.0, 1.0),
+        None => (forecast.affordable_share(split), share_to_take(forecast.needed_share, split.path.table_rows())),
+    };
+    if let Some(mut sampled) = starting_with_sample(&plan, request, &split.path, needed.min(affordable)) {
         // Stages that sort long lists estimate from the lowest levels alone.
-        plan.planner.retires = share >= 1.0 && !plan.planner.has_long_lists;
-        return plan;
+        sampled.planner.retires = affordable >= 1.0
+            && !plan.planner.has_long_lists
+            && unretired_rows(&split.path, &plan.scan, &sampled.scan) <= UNRETIRED_ROWS_MAX;
+        return sampled;
     }
     // Only estimates that start from blocks need the extreme and the rare ones early.
     let weight = |block| split.path.table.weight(block);
     let scan = firstlight_estimator::prioritize_scan(plan.scan, weight, &block_statistics(split));
     Plan { observed_ranks: observed_ranks(&scan, forecast), scan, ..plan }
+}
+
+/// The drawn rows of the blocks that a `plain` scan needs, and that have no chunk once it is `sampled`.
+fn unretired_rows(path: &ScanPath, plain: &Scan, sampled: &Scan) -> u64 {
+    let left_out = BlockSet::from_iter(plain.needed()).minus(&sampled.needed().collect());
+    let rows =
+        left_out.iter().filter(|&block| path.table.is_covered_by_sample(block)).map(|it| path.rows_in_block(it).max(1));
+    rows.filter(|&rows| rows <= WHOLLY_DRAWN_ROWS_MAX).sum()
 }
 
 /// Like [`with_estimates`], for a scan of several branches of a union.

@@ -173,7 +173,7 @@ impl SampleRecord {
 fn design_for(table: &Table, options: &SampleOptions) -> SampleDesign {
     let one_in = match options.sample {
         Some(SampleShare::OneIn(one_in)) => Some(one_in),
-        Some(SampleShare::Off) | None => None,
+        Some(SampleShare::Off) | None => options.sample_by.as_ref().map(|_| SampleDesign::default_one_in_by_key(table)),
     };
     SampleDesign::for_table(table, options.sample_seed.unwrap_or_default(), one_in)
 }

@@ -43,9 +43,14 @@ impl SampleDesign {
     /// The design for a table. Without `one_in`, the sample is as dense as its size limits allow.
     pub fn for_table(table: &Table, seed: u64, one_in: Option<u32>) -> SampleDesign {
         let rows = approximate_rows(table);
-        let one_in = one_in.unwrap_or_else(|| default_one_in(table)).max(2);
+        let one_in = one_in.unwrap_or_else(|| default_one_in(table, false)).max(2);
         let halvings = (rows / u64::from(one_in) / LOWEST_LEVEL_ROWS).max(1).ilog2();
         SampleDesign { seed, one_in, levels: 1 + halvings as Level, key: None }
+    }
+
+    /// The default `one_in` for a sample of `table` by a key.
+    pub fn default_one_in_by_key(table: &Table) -> u32 {
+        default_one_in(table, true)
     }
 
     /// The chance that a row is in `level` or a lower one.

@@ -1,13 +1,27 @@
-//! The default share of a sample: the densest that keeps within an eighth of the table's rows, and within 6% of its
-//! bytes or 2 GB, whichever is more. A question that outruns the sample waits for the whole table, so denser is better.
+//! The default share of a sample: the densest that keeps within a [`Budget`], or within 6% of the table's bytes.
+//!
+//! A question that outruns the sample must read most of the table, so denser is better, as long as the other questions
+//! can leave the higher levels out. `journal/171-a-deeper-sample.md` has the trade-off.
+
+use firstlight_model::stream::TIMING_COLUMN;
 
 use crate::tables::names::Suffix;
 use crate::tables::{Format, Table};
 
 const BYTES_SHARE_MAX: f64 = 0.06;
-const BYTES_ALWAYS_ALLOWED: f64 = 2e9;
-/// A draw of one row in eight would exceed an eighth half of the time, and leave no room for the extreme rows.
-const ONE_IN_MIN: u32 = 9;
+
+/// The limits on a sample's size.
+struct Budget {
+    one_in_min: u32,
+    /// So many bytes are allowed even if they are more than [`BYTES_SHARE_MAX`] of the table's.
+    bytes: f64,
+}
+
+const DEEP: Budget = Budget { one_in_min: 2, bytes: 32e9 };
+/// For a sample that every job must read whole, that is rewritten all day, or whose table is quick to read anyway.
+const SHALLOW: Budget = Budget { one_in_min: 9, bytes: 2e9 };
+/// The whole of a table of fewer rows is no more than a large table's hardest questions read of its sample.
+const DEEP_ROWS_MIN: u64 = 32 << 20;
 
 /// Sampled rows lie far apart, so they compress worse than the table's own: by about this factor...
 const COMPRESSED_GROWTH: f64 = 1.25;
@@ -19,7 +33,7 @@ const ADDRESS_BYTES: f64 = 1.0;
 const PLAIN_TEXT_GROWTH: f64 = 0.75;
 
 /// The default sample of `table` holds one row in this many.
-pub(super) fn default_one_in(table: &Table) -> u32 {
+pub(super) fn default_one_in(table: &Table, is_by_key: bool) -> u32 {
     let (mut bytes, mut copy_bytes) = (0.0, 0.0);
     for file in &table.index.layout.files {
         let is_compressed = table.format() == Format::Parquet || Suffix::of(&file.path).compression.is_some();
@@ -30,17 +44,20 @@ pub(super) fn default_one_in(table: &Table) -> u32 {
         let values = table.schema().fields().len() as f64;
         copy_bytes += table.total_weight() as f64 * (ADDRESS_BYTES + BYTES_PER_VALUE * values);
     }
-    one_in_for(bytes, copy_bytes)
+    let is_divisible = table.format() == Format::Parquet && !is_by_key;
+    let is_stream = table.schema().column_with_name(TIMING_COLUMN).is_some();
+    let is_deep = is_divisible && !is_stream && table.total_weight() >= DEEP_ROWS_MIN;
+    one_in_for(if is_deep { &DEEP } else { &SHALLOW }, bytes, copy_bytes)
 }
 
 /// The share for a table of `bytes`, if a sample of all its rows would take `copy_bytes`.
-fn one_in_for(bytes: f64, copy_bytes: f64) -> u32 {
-    let needed = (copy_bytes / BYTES_ALWAYS_ALLOWED.max(BYTES_SHARE_MAX * bytes)).ceil() as u32;
-    if needed <= ONE_IN_MIN {
-        return ONE_IN_MIN;
+fn one_in_for(budget: &Budget, bytes: f64, copy_bytes: f64) -> u32 {
+    let needed = (copy_bytes / budget.bytes.max(BYTES_SHARE_MAX * bytes)).ceil() as u32;
+    if needed <= budget.one_in_min {
+        return budget.one_in_min;
     }
     // Another share means another build, so there are only four to each doubling: 10, 12, 14, 16, 20, 24 and so on.
-    needed.next_multiple_of(1 << (needed.ilog2() - 2))
+    needed.next_multiple_of(1 << needed.ilog2().saturating_sub(2))
 }
 
 #[cfg(test)]
@@ -49,7 +66,9 @@ mod tests {
 
     #[test]
     fn the_default_is_nearly_the_densest_share_within_the_limit() {
-        let one_in = |gigabytes: f64| one_in_for(gigabytes * 1e9, gigabytes * 1.6e9);
-        assert_eq!([0.0, 0.1, 9.2, 12.0, 20.0, 37.0, 30_000.0].map(one_in), [9, 9, 9, 10, 16, 28, 28]);
+        let gigabytes = [0.0, 9.2, 12.0, 20.0, 37.0, 55.0, 150.0, 30_000.0];
+        let one_in = |budget| gigabytes.map(|gigabytes| one_in_for(budget, gigabytes * 1e9, gigabytes * 1.6e9));
+        assert_eq!(one_in(&SHALLOW), [9, 9, 10, 16, 28, 28, 28, 28]);
+        assert_eq!(one_in(&DEEP), [2, 2, 2, 2, 2, 3, 8, 28]);
     }
 }
