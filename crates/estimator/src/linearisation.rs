@@ -181,7 +181,7 @@ impl<'a> CallEstimate<'a> {
             Formula::Mean { count, sum } => [(sum, 1.0 / rows), (count, -mean / rows), NONE],
             Formula::Variance { count, sum, squares, sqrt, .. } => {
                 let variance = self.groups.totals[squares][row] / rows - mean * mean;
-                let factor = if sqrt { 0.5 / self.value(row) } else { 1.0 } / rows;
+                let factor = if sqrt { 0.5 / self.value(row) } else { 1.0 } / self.most_rows(row);
                 [(squares, factor), (sum, -2.0 * mean * factor), (count, (mean * mean - variance) * factor)]
             }
         }

@@ -86,9 +86,9 @@ pub(super) fn components(
             _ => 0.0,
         };
         let slopes = (0..estimates.len()).map(slope).collect();
-        let skew = skew(active, moments, estimate.formula);
+        let [skew, skew_of_all] = [active, moments].map(|rows| skew(rows, moments, estimate.formula));
         // A few large rows decide a skewed variance, so it has about as many degrees of freedom as there are of those.
-        let degrees_of_freedom = moments.degrees_of_freedom().min(2.0 / (skew * skew)).max(2.0);
+        let degrees_of_freedom = moments.degrees_of_freedom().min(2.0 / skew_of_all.powi(2)).max(2.0);
         if !variance.is_finite() {
             return Err(Reason::NoValue);
         }
