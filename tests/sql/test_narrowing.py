@@ -70,8 +70,9 @@ def test_intervals_narrow_with_the_unread_share_and_pass_the_gate(cluster, table
             if 0.6 < estimate["coverage"] < 0.95:
                 ratio = median(widths(estimate)[cell] / width for cell, width in widths(first).items())
                 against_theory.append(ratio / ((1 - estimate["coverage"]) / (1 - first["coverage"])) ** 0.5)
-    print(*gates.items(), median(against_theory))
-    assert all(gate.honest for gate in gates.values()), gates
+    report = "\n".join(f"quarter {quarter}: {gate}" for quarter, gate in sorted(gates.items()))
+    print(f"{report}\nwidths against the theory's: {median(against_theory):.2f}")
+    assert all(gate.honest for gate in gates.values()), report
     # The room for unseen rows does not shrink. Widths that stayed the same would be twice the theory's.
     assert 0.9 < median(against_theory) < 1.35
 

@@ -123,7 +123,8 @@ fn check(name: &str, query: &TestQuery, job: Job, outputs: &[OutputColumn<'_>]) 
         ratios.push(median_width_ratio(&answers[CUTS.len() - 2], &answers[whole_sample]));
         for later in &answers[whole_sample + 1..] {
             let ratio = median_width_ratio(later, &answers[whole_sample]);
-            assert!(ratio <= 1.01, "{name}, seed {seed}: intervals grew {ratio} times once the table's blocks began");
+            // An interval that is nearly all room for unseen rows does not narrow, and it moves with its estimate.
+            assert!(ratio <= 1.05, "{name}, seed {seed}: intervals grew {ratio} times once the table's blocks began");
         }
     }
     waits.sort_unstable();
@@ -132,6 +133,7 @@ fn check(name: &str, query: &TestQuery, job: Job, outputs: &[OutputColumn<'_>]) 
     let shares = misses.each_ref().map(Misses::covered_and_far_off);
     let shown = shares.map(|(covered, far_off)| format!("{:5.1} {:3.1}", 100.0 * covered, 100.0 * far_off)).join(" | ");
     println!("{name:28} usable at {:3} | {shown} | narrowed to {narrowed_to:.2}", waits[waits.len() / 2]);
+    assert!(narrowed_to <= 1.0, "{name} is no narrower near the end");
     assert!(!misses[0].0.is_empty(), "{name} never had an interval");
     assert!(!shares.iter().any(|&(covered, far_off)| covered < 0.9 || far_off > 0.01), "{name} fails the gate");
     Outcome { usable_at: waits[waits.len() / 2], narrowed_to }
