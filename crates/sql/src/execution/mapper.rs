@@ -8,6 +8,7 @@ use firstlight_model::{BlockId, Chunk, Plan};
 
 use super::scan_filter::ScanFilter;
 use super::scan_reader::ScanReader;
+use super::thinning::WHOLE;
 use super::top_k::TopK;
 use super::units::{aggregate_chunk, needs_replicates};
 use crate::analysis::sample_key::KeyUse;
@@ -56,7 +57,10 @@ impl Mapper {
     pub(crate) fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
         let (observe, weight) = (self.reader.observation(chunk), self.reader.weight(chunk.block));
         let (mut page, skipped_records) = aggregate_chunk(&self.grouping, observe, |sink, retired| {
-            self.pass(|sink| self.reader.read(chunk.block, sink, &mut |rows| self.pipeline.run(rows, retired)), sink)
+            self.pass(
+                |sink| self.reader.read(chunk.block, &WHOLE, sink, &mut |rows| self.pipeline.run(rows, retired)),
+                sink,
+            )
         })?;
         if self.is_nested {
             // The groups of whole keys are not scaled up, and their observations would double the state.
@@ -80,7 +84,7 @@ impl Mapper {
 
     /// Sends `sink` the rows of a block that reach the aggregate. Returns how many malformed records were skipped.
     pub(crate) fn read(&self, block: BlockId, sink: Sink<'_>) -> Result<u64> {
-        self.pass(|sink| self.reader.read(block, sink, &mut |_| Ok(())), sink)
+        self.pass(|sink| self.reader.read(block, &WHOLE, sink, &mut |_| Ok(())), sink)
     }
 
     /// Passes the rows that `scan` produces through the operators, and returns what `scan` does.

@@ -3,15 +3,16 @@
 //! Invariant: a job whose scan starts with the sample leaves the sampled rows out of every block of the table, so each
 //! record is mapped once. In a scan, the sample's blocks are numbered after the table's.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
 use arrow::compute::{cast, filter_record_batch};
 use arrow::datatypes::{DataType, Int64Type};
-use firstlight_compute::aggregate::{Observe, READ_WHOLE, RETIRED, replicate_number, single_row_number};
+use firstlight_compute::aggregate::{Observe, READ_WHOLE, replicate_number, single_row_number};
 use firstlight_compute::{Fetch, budget};
-use firstlight_model::{BlockId, EXTREME_LEVEL, Level, Scan, mix};
-use firstlight_storage::tables::{DrawnRows, Sample, UnsampledRows};
+use firstlight_model::{BlockId, EXTREME_LEVEL, Scan, mix};
+use firstlight_storage::tables::{DrawnRows, Sample, SampleDesign, UnsampledRows};
 
 use super::sampled_scan::SampledScan;
 use super::scan_filter::{BlockFilter, ScanFilter};
@@ -72,7 +73,7 @@ impl SampleReader {
     ) -> Result<RowBatch> {
         let is_drawn = drawn.next_rows(is_unsampled);
         let units = self.assigns_units.then(|| {
-            let unit = |(position, key_byte)| unit_of(RETIRED, own_block, position, key_byte, self.key_column());
+            let unit = |(position, key_byte)| unit_of(self.scan.sample.design(), own_block, position, key_byte);
             Arc::new(UInt32Array::from_iter_values(drawn.identify(&is_drawn).map(unit))) as ArrayRef
         });
         filter.apply_carrying(filter_record_batch(batch, &is_drawn)?, Vec::from_iter(units), None)
@@ -96,11 +97,12 @@ impl SampleReader {
         self.scan.sample.design().key.as_ref().map(|key| key.column)
     }
 
-    /// Gives `sink` the rows of one of the sample's blocks that pass the scan filter.
-    pub(crate) fn read(&self, sample_block: BlockId, sink: Sink<'_>) -> Result<()> {
+    /// Gives `sink` the rows of a part of one of the sample's blocks that pass the scan filter.
+    pub(crate) fn read(&self, sample_block: BlockId, fractions: &Range<f64>, sink: Sink<'_>) -> Result<()> {
         let filter = self.scan_filter.for_block(sample_block);
         let batches = self.scan.sample.read(&self.scan.table, sample_block, &filter.columns, &budget::check)?;
-        let (wanted, mut first_row) = (self.scan.needed_rows(sample_block, &self.pruned), 0);
+        let needed = self.scan.needed_rows(sample_block, &self.pruned);
+        let (wanted, mut first_row) = (self.scan.rows_of_part(sample_block, fractions, needed), 0);
         let units = self.units(sample_block)?;
         for mut batch in batches {
             let rows = batch.num_rows();
@@ -121,39 +123,32 @@ impl SampleReader {
     /// The unit of each row of a block, if those are assigned here.
     fn units(&self, sample_block: BlockId) -> Result<Option<ArrayRef>> {
         let SampledScan { table, sample, .. } = &self.scan;
-        let level = sample.level_of(sample_block);
-        if !self.assigns_units || level == EXTREME_LEVEL {
+        if !self.assigns_units || sample.level_of(sample_block) == EXTREME_LEVEL {
             return Ok(None);
         }
         let key_bytes = sample.key_bytes(table, sample_block, &budget::check)?;
         let mut key_bytes = key_bytes.iter().flatten();
         let mut sources = sample.sources(sample_block).flat_map(|(it, rows)| std::iter::repeat_n(it, rows as usize));
-        let (mut units, key_column) = (Vec::new(), self.key_column());
+        let mut units = Vec::new();
         for batch in sample.read(table, sample_block, &[sample.position_column()], &budget::check)? {
             let positions = cast(batch.column(0), &DataType::Int64)?;
             for (&position, source) in positions.as_primitive::<Int64Type>().values().iter().zip(&mut sources) {
-                units.push(unit_of(level, source, position as u64, key_bytes.next().flatten(), key_column));
+                units.push(unit_of(sample.design(), source, position as u64, key_bytes.next().flatten()));
             }
         }
         Ok(Some(Arc::new(UInt32Array::from(units))))
     }
 }
 
-/// The number of a drawn row's random group in `level`. The group follows from the row's whole key if it has one, and
-/// otherwise from its address, so it is the same whether the row is read from the sample or from the table.
-fn unit_of(
-    level: Level,
-    own_block: BlockId,
-    position: u64,
-    key_byte: Option<u8>,
-    key_column: Option<usize>,
-) -> BlockId {
-    let of_address = mix(mix(0, own_block.into()), position);
-    match (key_byte, key_column) {
+/// The number that a drawn row's random group has in the lowest level. It follows from the row's whole key if it has one,
+/// and otherwise from its address, so it is the same whether the row is read from the sample or from the table.
+fn unit_of(design: &SampleDesign, own_block: BlockId, position: u64, key_byte: Option<u8>) -> BlockId {
+    let of_address = mix(mix(design.seed, own_block.into()), position);
+    match key_byte {
         // A rank's high bits decide its level, so its low ones are free to pick a random group.
-        (Some(byte), _) => replicate_number(level, byte.into()),
-        (None, Some(_)) => single_row_number(level, of_address),
-        (None, None) => replicate_number(level, of_address),
+        Some(byte) => replicate_number(0, byte.into()),
+        None if design.key.is_some() => single_row_number(0, of_address),
+        None => replicate_number(0, of_address),
     }
 }
 

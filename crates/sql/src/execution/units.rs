@@ -12,7 +12,7 @@ use std::sync::Arc;
 use arrow::array::{AsArray, BooleanArray, UInt32Array};
 use arrow::datatypes::UInt32Type;
 use firstlight_compute::Page;
-use firstlight_compute::aggregate::{Grouper, Observe, READ_WHOLE, RETIRED, is_replicate_in, is_retired};
+use firstlight_compute::aggregate::{Grouper, Observe, READ_WHOLE, RETIRED, is_replicate_in, is_retired, level_number};
 use firstlight_model::{BlockId, Level};
 
 use crate::error::{Error, Result};
@@ -20,6 +20,9 @@ use crate::operators::{Grouping, RowBatch, Sink};
 
 /// How many of a sample's levels can be relied on to fit in one group's list of values. They have 2 to 4 million rows.
 pub(crate) const LEVELS_FOR_LISTS: Level = 5;
+
+/// What a chunk records of the rows that it retires.
+pub(crate) const AS_RETIRED: Option<Observe> = Some(Observe::Level(RETIRED));
 
 /// The rows that are from the first [`LEVELS_FOR_LISTS`] levels, or are the sample's extreme rows.
 pub(crate) fn of_lowest_levels(rows: &RowBatch) -> Result<RowBatch> {
@@ -39,10 +42,14 @@ pub(crate) fn needs_replicates(grouping: &Grouping, may_repeat_rows: bool) -> bo
     !aggregation.measures().is_empty() && (may_repeat_rows || !aggregation.moments().is_recorded())
 }
 
-/// Gives their unit to the `rows` of a chunk that is to `observe` this. The reader has given a level's rows theirs.
+/// Gives their unit to the `rows` of a chunk that is to `observe` this. A level's rows must carry their random
+/// groups, as a reader gives them.
 pub(crate) fn with_units(rows: RowBatch, observe: Option<Observe>) -> RowBatch {
     let units = match observe {
-        Some(Observe::Level(_)) => return rows,
+        Some(Observe::Level(level)) => {
+            let offset = level_number(level) - level_number(0);
+            rows.carried[0].as_primitive::<UInt32Type>().unary(|in_lowest| in_lowest + offset)
+        }
         Some(Observe::Block(block)) => UInt32Array::from_value(block, rows.count),
         None => UInt32Array::new_null(rows.count),
     };
@@ -70,18 +77,18 @@ pub(crate) fn aggregate_chunk<T>(
     observe: Option<Observe>,
     read: impl FnOnce(Sink<'_>, Sink<'_>) -> Result<T>,
 ) -> Result<(Page, T)> {
-    let add = |grouper: &mut Grouper<'_>, rows: RowBatch| {
+    let add = |grouper: &mut Grouper<'_>, rows: RowBatch, observe| {
         grouping.update(grouper, &rows)?;
         if !rows.carried.is_empty() {
-            grouper.assign_units(units_of(&rows)?.values());
+            grouper.assign_units(units_of(&with_units(rows, observe))?.values());
         }
         Ok(())
     };
     let (mut own, mut retired) = (grouping.aggregation.grouper(), grouping.aggregation.grouper());
     let has_measures = !grouping.aggregation.measures().is_empty();
-    let retire: Sink<'_> = &mut |rows| if has_measures { add(&mut retired, rows) } else { Ok(()) };
-    let outcome = read(&mut |rows| add(&mut own, rows), retire)?;
-    let pages = [own.finish_observing(observe)?, retired.finish_observing(Some(Observe::Level(RETIRED)))?];
+    let retire: Sink<'_> = &mut |rows| if has_measures { add(&mut retired, rows, AS_RETIRED) } else { Ok(()) };
+    let outcome = read(&mut |rows| add(&mut own, rows, observe), retire)?;
+    let pages = [own.finish_observing(observe)?, retired.finish_observing(AS_RETIRED)?];
     Ok((grouping.aggregation.combine(&pages)?, outcome))
 }
 

@@ -15,8 +15,8 @@ use crate::operators::ScanPath;
 const FEW_UNCOVERED_ROWS: u64 = 1 << 20;
 
 /// A plan lists at most so many stretches of each level, and so many of the blocks that the sample does not cover.
-const LEVEL_RANGES_MAX: usize = 256;
-const UNCOVERED_RANGES_MAX: usize = 8192;
+pub(super) const LEVEL_RANGES_MAX: usize = 256;
+pub(super) const UNCOVERED_RANGES_MAX: usize = 8192;
 
 /// The part of a table's sample that a query needs.
 pub(super) struct NeededSample<'a> {

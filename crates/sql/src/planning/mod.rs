@@ -8,3 +8,4 @@ mod forecast;
 mod kept_sample;
 pub(crate) mod sample;
 pub(crate) mod sizing;
+mod union_sample;
