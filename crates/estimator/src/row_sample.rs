@@ -92,7 +92,9 @@ pub(super) fn components(
         if !variance.is_finite() {
             return Err(Reason::NoValue);
         }
-        let error = SamplingError { variance, degrees_of_freedom, skew };
+        // The allowance for rounding has no skew.
+        let of_sampling = if variance > 0.0 { unexplained(place).max(0.0) / variance } else { 0.0 };
+        let error = SamplingError { variance, degrees_of_freedom, skew: skew * of_sampling.powf(1.5) };
         components.push(ErrorComponent { error, slopes });
     }
     Ok(components)
