@@ -22,6 +22,7 @@ BENCHMARKS = {
     "cost": Benchmark("cost", "the CPU for each row behind a usable estimate and an exact answer, on two tables"),
     "reference": Benchmark("reference", "each reference query alone, beside DuckDB"),
     "layouts": Benchmark("layouts", "the wait, the cost of a sample and the honesty gate, on each of five layouts"),
+    "narrowing": Benchmark("narrowing", "how intervals narrow after the sample, and what that costs exact answers"),
     "analysts": Benchmark("analysts", "80 analysts who think, ask, stop and rush, beside heavy jobs"),
     "lookups": Benchmark("lookups", "exact lookups of one customer, beside a rush and four heavy jobs"),
     "interfaces": Benchmark("interfaces", "a small result, an estimate and a million rows, through each interface"),

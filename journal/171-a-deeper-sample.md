@@ -1,0 +1,32 @@
+# 171. A deeper sample
+
+[Narrowing](170-narrowing.md) goes with the square root of the unread share, so it does little for the wait: a question that ideally needs 8% of
+a table is usable at 65% with a sample of 1/28. One question in ten outran the sample on tables of 0.6 to 2.5 billion rows.
+
+## Options
+
+From a simulation of 600 million rows, the % read until usable, for four questions whose ideals are 8, 17, 28 and 40:
+
+| Method | `compacted` | `by_depot` | `in_order` |
+| --- | --- | --- | --- |
+| Narrowing, in random order | 65, 94, 100, 100 | 85, 90, 92, 92 | 65, 92, 100, 100 |
+| The neediest of 16 key ranges first | 15, 31, 40, 48 | 33, 43, 46, 51 | 65, 92, 100, 100 |
+| The blocks with most sampled variance first | 17, 29, 38, 50 | 26, 39, 40, 47 | 69, 90, 100, 100 |
+
+The last is dishonest: for one customer, no interval held. Key ranges cost no storage, but help only if the table is clustered by the group's key,
+and their order must be fixed in the plan, before any estimate exists. **They were only simulated, and are not built in the engine.**
+
+| A deeper sample of 100 million rows | 1/28 | 1/9 | 1/2 |
+| --- | --- | --- | --- |
+| Storage | 4.7% | 14% | 59% |
+| Build, CPU-seconds | 11 | 18 | 40 |
+
+At 1/2, the questions that had frozen were usable at 1.65 times their ideal on any layout. Exact answers took 27 to 49% more, since every job read every level.
+
+## Choice
+
+The default is up to 1/2 within 32 GB, and each job takes only the levels that it needs (`planning/depth.rs`). At 30 TB it is still 1/28, within 6%
+of the bytes, which for 2 trillion rows is 71 billion rows in 20 levels. Text, streams and samples by key keep 1/9: their levels cannot be left out, or are
+rewritten all day. So do tables of under 34 million rows.
+
+A filter that needs less of the table than of the sample used to drop the whole sample, so a denser one made `depot = 'D003'` 60 times wider. It now drops top levels.
