@@ -31,7 +31,7 @@ def widths(query: Query, estimate: Event) -> dict[tuple, float]:
 
 def main() -> None:
     with set_stage(common_options(__doc__).parse_args()) as stage:
-        api, judge, gate = stage.cluster.api, Judge(), Gate()
+        api, judge, gate = stage.cluster.api, Judge(stage.peer), Gate()
         asked = questions(stage.random, QUESTIONS)
         ratios: dict[float, list[float]] = {coverage: [] for coverage in COVERAGES}
         usable_at = []

@@ -35,7 +35,7 @@ The last row is the room for 3.7 unseen rows at the bound, which does not shrink
 - I expected widths to be monotonic. Three things made them grow, and are mended: degrees of freedom taken from the few active rows, a
   downward allowance for events that had been counted exactly, and skew applied to the allowance for rounding (10%). What is left is 2%.
 - "Any order that ignores a block's sampled rows" was already false in one place. A tiny block that the sample takes whole gets no chunk, so
-  its rows would stay scaled to the end, and a table of one-row blocks would be estimated at nearly twice its size. A job with over three such rows does not retire.
+  its rows would stay scaled to the end, and by calculation a table of one-row blocks would be estimated at nearly twice its size. A job with over three such rows does not retire.
 
 ## Left to do
 

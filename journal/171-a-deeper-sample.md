@@ -5,7 +5,7 @@ a table is usable at 65% with a sample of 1/28. One question in ten outran the s
 
 ## Options
 
-From a simulation of 600 million rows, the % read until usable, for four questions whose ideals are 8, 17, 28 and 40:
+Both tables are from a study of commit 0d75ffb4. From its simulation of 600 million rows, the % read until usable, for four questions whose ideals are 8, 17, 28 and 40:
 
 | Method | `compacted` | `by_depot` | `in_order` |
 | --- | --- | --- | --- |
