@@ -21,6 +21,7 @@ BENCHMARKS = {
     "rush": Benchmark("rush", "80 different queries sent at once: the number that matters most"),
     "cost": Benchmark("cost", "the CPU for each row behind a usable estimate and an exact answer, on two tables"),
     "reference": Benchmark("reference", "each reference query alone, beside DuckDB"),
+    "peers": Benchmark("peers", "the CPU for exact answers, beside DuckDB and ClickHouse", ("install-clickhouse",)),
     "layouts": Benchmark("layouts", "the wait, the cost of a sample and the honesty gate, on each of five layouts"),
     "analysts": Benchmark("analysts", "80 analysts who think, ask, stop and rush, beside heavy jobs"),
     "lookups": Benchmark("lookups", "exact lookups of one customer, beside a rush and four heavy jobs"),

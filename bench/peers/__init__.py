@@ -1,0 +1,1 @@
+"""The CPU that exact answers cost, beside DuckDB and ClickHouse."""
