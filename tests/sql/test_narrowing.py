@@ -17,7 +17,7 @@ from support.workload import Query
 
 ROWS = 400_000
 COLUMNS = f"""i // 4 AS id, floor(8 * i / {ROWS})::INT AS sorted, floor(8 * unit(i, 0))::INT AS mixed,
-    (10 * unit(i, 1) + 20 * i / {ROWS})::INT AS v, (unit(i, 2) < CASE WHEN i // 2000 = 77 THEN 0.95 ELSE 0.05 END) AS late,
+    (10 * unit(i, 1) + 20 * i / {ROWS})::INT AS v, unit(i, 2) < if(i // 2000 = 77, 0.95, 0.05) AS late,
     CASE WHEN i % 9973 = 0 THEN 1e6 ELSE unit(i, 3) END AS spiky"""
 CALLS = "count(*) AS n, sum(v) AS total, avg(late::INT) AS late_rate, sum(spiky) AS spikes"
 REPEATED = "t JOIN (VALUES (0), (0), (1)) r(parity) ON parity = id % 2"
