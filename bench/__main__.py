@@ -33,7 +33,7 @@ BENCHMARKS = {
     "crowd": Benchmark("scale.crowd", "6,000 maps and 200 reducers on 200 local nodes, through a kill", SERVERS),
     "large-table": Benchmark("scale.large_table", "30 TB in a mock S3: its index, its plans, and one new file"),
     "stores": Benchmark("stores", "a slow object store, cold and warm, and a table of 200,000 files", SERVERS),
-    "lakes": Benchmark("lakes", "the main job on Delta Lake, on Iceberg, and on history with a live stream"),
+    "lakes": Benchmark("lakes", "a usable estimate on Delta Lake, on Iceberg, and on history with a live stream"),
     "overload": Benchmark("overload", "warm queries while the object store is overloaded, or away", SERVERS),
     "windows": Benchmark("streams.live", "200,000 scans a second through Kafka, and the delay of windows", SERVERS),
     "flink": Benchmark("streams.drain", "a backlog in Kafka, by turns with Flink", (*SERVERS, "install-flink")),

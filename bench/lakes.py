@@ -1,4 +1,4 @@
-"""The main job on the same files as a folder, as Delta Lake and as Iceberg, and with their last days in a stream."""
+"""A late rate over the same files as a folder, as Delta Lake and as Iceberg, and with their last days in a stream."""
 
 import os
 import shutil
@@ -21,10 +21,13 @@ from support.binary import Firstlight
 from support.cluster import Cluster, running_cluster
 from support.lakes import Iceberg
 from support.tables import Table
-from support.workload import LATE_BY_DEPOT
+from support.workload import LATE_BY_DEPOT, Query
 
+# By depot, as in the main job, a table of this size would outrun its sample.
+QUESTION = Query("late_by_service", "estimate", ("service",), LATE_BY_DEPOT.sql.replace("depot", "service"))
 QUERIES_A_RUN = 20
-LIVE_SCHEMA = "scan_time TIMESTAMP, promised_time TIMESTAMP, depot VARCHAR, event VARCHAR"
+BY_BLOCKS = "continued_by_blocks"
+LIVE_SCHEMA = "scan_time TIMESTAMP, promised_time TIMESTAMP, service VARCHAR, event VARCHAR"
 
 
 def as_lakes(scans: Path, scratch: Path) -> dict[str, Path]:
@@ -43,7 +46,7 @@ def stream_last_days(cluster: Cluster, scans: Path) -> str:
     cluster.run("stream", "create", "live", schema=LIVE_SCHEMA, time="scan_time", lateness="1d", partitions=4)
     send = [cluster.firstlight.path, "stream", "send", "live", "--cluster", cluster.folder]
     with subprocess.Popen(send, stdin=subprocess.PIPE) as sender:
-        rows = f"SELECT scan_time, promised_time, depot, event FROM {source} WHERE scan_time >= '{start}'"
+        rows = f"SELECT scan_time, promised_time, service, event FROM {source} WHERE scan_time >= '{start}'"
         pipe = f"'/dev/fd/{sender.stdin.fileno()}' (FORMAT json, USE_TMP_FILE false)"
         [(sent,)] = duckdb.execute(f"COPY ({rows}) TO {pipe}").fetchall()
     streams.wait_for_records(cluster, "live", sent)
@@ -52,10 +55,10 @@ def stream_last_days(cluster: Cluster, scans: Path) -> str:
 
 
 def measure(cluster: Cluster, judge: Judge, name: str, **options) -> list[str]:
-    sql = LATE_BY_DEPOT.sql.replace("FROM scans", f"FROM {name}")
+    sql = QUESTION.sql.replace("FROM scans", f"FROM {name}")
     with metered([node.pid for node in cluster.nodes]) as usage:
         recordings = [cluster.api.record(sql, until_error="5%", **options) for _ in range(QUERIES_A_RUN)]
-    truth = Truth(LATE_BY_DEPOT, judge.peer)
+    truth = Truth(QUESTION, judge.peer)
     outcomes = [judge.score(recording, truth, name) for recording in recordings]
     wait_s, coverage = median(it.usable_s for it in outcomes), median(it.usable_coverage for it in outcomes)
     return [f"{wait_s:.3f}", f"{coverage:.1%}", f"{usage.cpu_s / QUERIES_A_RUN:.3f}"]
@@ -71,18 +74,20 @@ def main() -> None:
         scratch = Path(folder)
         tables = prepare_tables(firstlight, scratch, options)
         scans = tables["scans"].path
-        paths = {"folder": scans, **as_lakes(scans, scratch), "continued": scans}
+        paths = {"folder": scans, **as_lakes(scans, scratch), "continued": scans, BY_BLOCKS: scans}
         with Peer(tables) as peer, running_cluster(firstlight, scratch, options.store, nodes=options.nodes) as cluster:
             judge = Judge(peer)
             for name, path in paths.items():
-                add_with_sample(cluster, name, Table(path), options.sample, options.seed)
-            cluster.run("table", "add", "continued", scans, stream="live", cut_over=stream_last_days(cluster, scans))
+                add_with_sample(
+                    cluster, name, Table(path), "off" if name == BY_BLOCKS else options.sample, options.seed
+                )
+            cut_over = stream_last_days(cluster, scans)
+            for name in ("continued", BY_BLOCKS):
+                cluster.run("table", "add", name, scans, stream="live", cut_over=cut_over)
             for name in paths:
                 measure(cluster, judge, name)
             for _ in range(options.runs):
                 lines += [[name, *measure(cluster, judge, name)] for name in paths]
-                # A union that gives receipts does without its samples.
-                lines.append(["continued, by blocks", *measure(cluster, judge, "continued", receipt=True)])
     print_table(["table", "usable, s", "read by then", "CPU s"], sorted(lines, key=lambda line: line[0]), labels=1)
     judge.conclude([])
 

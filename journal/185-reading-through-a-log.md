@@ -43,4 +43,3 @@ that has been cleaned past the known commit. Iceberg's is one listing of `metada
 - Each new commit replays the whole log, or reads all the manifests, and an equality delete is joined again when a later one applies to the same file.
 - Bitmaps are in the index: 1% of 300 billion rows, scattered, would take 6 GB (calculated).
 - Iceberg's initial defaults, `variant`, credentials from a catalog, and signed requests.
-- The kernel reads a log's own files itself. So a checkpoint's sidecar with a presigned URL is fetched, and a link inside `_delta_log` is followed without the check for the cluster's secrets. Data files and deletion vectors go through our reader.

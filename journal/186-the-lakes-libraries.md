@@ -17,6 +17,7 @@ The second Arrow was expected to be the cost. Unoptimised, it is less than `iceb
 | Part | Used? | Why |
 | --- | --- | --- |
 | The kernel's replay of a log | yes | Checkpoints, sidecars and the refusal of unknown features are most of the protocol. |
+| Its default engine | behind a check | It fetches any presigned URL that a log names, and follows a commit's link to any file. |
 | Its visitor of files | no | It hides where a deletion vector is, so every vector would be read for every version. The same rows are read as JSON instead. |
 | Its reader of vectors | only for inline ones | Iceberg's have the same bytes, and that crate's reader is private, so one decoder serves both. |
 | `iceberg`'s parsers of metadata and manifests | yes | |

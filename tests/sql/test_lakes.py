@@ -3,6 +3,7 @@
 import json
 import shutil
 import struct
+import uuid
 import zlib
 from datetime import UTC, date, datetime
 from decimal import Decimal
@@ -215,6 +216,22 @@ def test_a_delta_feature_that_is_not_known_stops_the_tables_queries(cluster, tmp
     cluster.add_table("t", lake.root)
     folder_of(lake.root, {f"_delta_log/{2:020}.json": json.dumps(needing("fromTheFuture"))})
     assert "fromTheFuture" in cluster.fail("sql", "SELECT * FROM t")
+
+
+def test_a_delta_log_leads_a_node_to_no_secret_and_no_other_server(cluster, rest, tmp_path):
+    lake = with_numbers(Delta, tmp_path, 1)
+    commit = lake.root / f"_delta_log/{2:020}.json"
+    commit.symlink_to(folder_of(cluster.folder / "secrets", {"decoy": "{}"}) / "decoy")
+    assert "secrets, which no job" in cluster.fail("table", "add", "refused", lake.root)
+
+    commit.unlink()
+    commit.write_text(json.dumps(needing("v2Checkpoint")))
+    first = map(json.loads, (lake.root / f"_delta_log/{0:020}.json").read_text().splitlines())
+    sidecar = {"path": f"{rest.properties['uri']}/a.parquet?sp=r", "sizeInBytes": 9, "modificationTime": 0}
+    actions = [{"checkpointMetadata": {"version": 2}}, {"sidecar": sidecar}, needing("v2Checkpoint")]
+    checkpoint = "\n".join(map(json.dumps, actions + [action for action in first if "metaData" in action]))
+    folder_of(lake.root, {f"_delta_log/{2:020}.checkpoint.{uuid.UUID(int=1)}.json": checkpoint})
+    assert "in another store" in cluster.fail("table", "add", "refused", lake.root)
 
 
 def test_a_folder_that_is_converted_to_delta_is_followed_once_it_is_added_again(cluster, tmp_path):

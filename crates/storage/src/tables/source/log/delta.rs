@@ -26,6 +26,7 @@ use serde::Deserialize;
 use tokio::runtime::Handle;
 use url::Url;
 
+use super::confinement::ConfinedEngine;
 use super::{Commit, DataFile, Deletes, Root, deletion_vector, digest, places, refusal};
 use crate::objects::{self, Address};
 use crate::tables::TIMESTAMP;
@@ -41,7 +42,7 @@ pub(super) const LOG_FOLDER: &str = "_delta_log";
 struct Log {
     place: String,
     url: Url,
-    engine: Box<dyn Engine>,
+    engine: ConfinedEngine,
 }
 
 /// A file that the replay of the log has left in the table.
@@ -94,7 +95,7 @@ pub(super) fn read(definition: &TableDefinition) -> Result<Commit, Failure> {
         let unnumbered = |_| refusal(&log.place, format!("--snapshot must be a version's number, and is {name:?}"));
         builder = builder.at_version(name.parse().map_err(unnumbered)?);
     }
-    let snapshot = builder.build(&*log.engine).map_err(|error| match (log.failure(error), &definition.snapshot) {
+    let snapshot = builder.build(&log.engine).map_err(|error| match (log.failure(error), &definition.snapshot) {
         (Failure::Permanent(why), Some(name)) => Failure::Permanent(format!("--snapshot {name}: {why}")),
         (failure, _) => failure,
     })?;
@@ -127,7 +128,7 @@ pub(super) fn read(definition: &TableDefinition) -> Result<Commit, Failure> {
         schema: Arc::new(LogSchema { format: LogFormat::Delta, columns }),
     };
     let deletes = Box::new(DeletionVectors { log, by_file });
-    Ok(Commit { name: snapshot.version().to_string(), state, root, files, deletes })
+    Ok(Commit { name: snapshot.version().to_string(), state, polled_files: 0, root, files, deletes })
 }
 
 impl Log {
@@ -145,13 +146,13 @@ impl Log {
         // A store's connections belong to the runtime that opened them, so the kernel must not bring its own.
         let executor = TokioMultiThreadExecutor::new(objects::wait(async { Ok(Handle::current()) })?);
         let engine = DefaultEngineBuilder::new(store).with_task_executor(Arc::new(executor)).build();
-        Ok(Log { place, url, engine: Box::new(engine) })
+        Ok(Log { place, url: url.clone(), engine: ConfinedEngine { inner: Arc::new(engine), root: url } })
     }
 
     fn replay(&self, snapshot: Arc<Snapshot>) -> KernelResult<Vec<ScanFile>> {
         let scan = snapshot.scan_builder().with_stats(StatsOptions::none()).without_row_transforms().build()?;
         let mut files = Vec::new();
-        for batch in scan.scan_metadata(&*self.engine)? {
+        for batch in scan.scan_metadata(&self.engine)? {
             // The kernel's visitor of these rows hides where a deletion vector is, and so whether it has changed.
             let rows = ArrowEngineData::try_from_engine_data(batch?.scan_files.apply_selection_vector()?)?;
             let mut json = LineDelimitedWriter::new(Vec::new());

@@ -5,6 +5,7 @@
 //!
 //! Invariant: a snapshot has exactly the rows of the one commit that it names, or else it fails.
 
+mod confinement;
 mod deletion_vector;
 mod delta;
 mod iceberg;
@@ -43,6 +44,8 @@ struct Commit {
     /// What the format's own tools call it.
     name: String,
     state: SourceState,
+    /// How many files a poll lists.
+    polled_files: usize,
     root: Root,
     files: Vec<DataFile>,
     deletes: Box<dyn Deletes>,
@@ -130,7 +133,7 @@ impl SnapshotSource for LogSource {
 
 impl LogSource {
     fn try_snapshot(&self, previous: Option<&Table>) -> Result<Snapshot, Failure> {
-        let Commit { name, state, root, files, deletes } = match self.format {
+        let Commit { name, state, polled_files, root, files, deletes } = match self.format {
             LogFormat::Delta => delta::read(&self.definition)?,
             LogFormat::Iceberg => iceberg::read(&self.definition)?,
         };
@@ -139,8 +142,8 @@ impl LogSource {
             has_same_columns && previous.definition().reads_like(&self.definition) && !previous.is_outdated()
         });
         let entries = root.entries(files, &*deletes, previous)?;
-        // A poll is quick whatever the size, but a query that finds a change must wait for the new version.
-        let is_cheap_to_poll = entries.len() <= CHEAP_FILES_MAX;
+        // A poll lists no data file, but a query that finds a change must wait for the new version.
+        let is_cheap_to_poll = entries.len().max(polled_files) <= CHEAP_FILES_MAX;
         let table = root.index(&self.definition, entries, previous)?;
         Ok(Snapshot { table, commit: Some(name), state: Some(state), is_cheap_to_poll, warnings: Vec::new() })
     }

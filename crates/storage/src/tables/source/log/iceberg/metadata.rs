@@ -28,6 +28,7 @@ pub(super) struct Metadata {
     /// Where the table is now, which is not where `table` says if it has been moved.
     pub root: String,
     pub state: SourceState,
+    pub polled_files: usize,
 }
 
 /// The parts of a metadata file that are wanted by themselves, or that [`TableMetadata`] keeps private.
@@ -72,7 +73,7 @@ impl Metadata {
         }
         let listing = Listing::of(path)?;
         let (latest, json) = listing.read_latest(path)?;
-        Metadata::parse(latest, &json, listing.state())
+        Ok(Metadata { polled_files: listing.0.len(), ..Metadata::parse(latest, &json, listing.state())? })
     }
 
     fn parse(place: &str, json: &[u8], state: SourceState) -> Result<Metadata, Failure> {
@@ -80,7 +81,7 @@ impl Metadata {
         let branches = outline.refs.into_iter().flatten().filter(|(_, it)| it.is_branch()).map(|(name, _)| name);
         let found_in = place.rsplit_once('/').and_then(|(folder, _)| folder.strip_suffix(FOLDER)?.strip_suffix('/'));
         let root = places::of_uri(found_in.unwrap_or(table.location()));
-        Ok(Metadata { table, branches: branches.collect(), root, state })
+        Ok(Metadata { table, branches: branches.collect(), root, state, polled_files: 0 })
     }
 }
 

@@ -30,7 +30,8 @@ pub(super) fn read(definition: &TableDefinition) -> Result<Commit, Failure> {
         Some(name) => named_snapshot(&metadata, name).map(|(snapshot, schema)| (Some(snapshot), schema))?,
         None => (metadata.table.current_snapshot().cloned(), metadata.table.current_schema().clone()),
     };
-    let (state, files) = (metadata.state, Files::new(metadata, schema)?);
+    let Metadata { state, polled_files, .. } = metadata;
+    let files = Files::new(metadata, schema)?;
     let root = files.root_with(files.schema.as_struct().fields())?;
     let entries = snapshot.as_ref().map_or(Ok(Vec::new()), |snapshot| files.entries_of(snapshot))?;
     let (data, deletes) = entries.into_iter().partition(|entry| entry.content == DataContentType::Data);
@@ -44,7 +45,7 @@ pub(super) fn read(definition: &TableDefinition) -> Result<Commit, Failure> {
     });
     // Iceberg itself writes -1 for a table that has no snapshot yet.
     let name = snapshot.map_or(-1, |snapshot| snapshot.snapshot_id()).to_string();
-    Ok(Commit { name, state, root, files: files.collect(), deletes: Box::new(deletes) })
+    Ok(Commit { name, state, polled_files, root, files: files.collect(), deletes: Box::new(deletes) })
 }
 
 /// The snapshot that has this id, tag or branch, and its schema. Only a branch has the table's current one.
