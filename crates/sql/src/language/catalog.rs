@@ -17,8 +17,8 @@ use firstlight_storage::tables::Table;
 use super::continued::ContinuedTable;
 use super::hidden_columns::is_hidden;
 use super::{
-    aggregates, arithmetic, common_type, early_types, formats, generators, group_by_all, instants, long_decimals,
-    match_count, members, numeric, plan_limits, times, unknown_names, untyped_text,
+    aggregates, arithmetic, common_type, early_types, formats, generators, group_by_all, instants, interval_product,
+    long_decimals, match_count, members, numeric, plan_limits, times, unknown_names, untyped_text,
 };
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable};
@@ -66,6 +66,8 @@ impl Functions {
             Arc::new(arithmetic::Division),
             Arc::new(aggregates::NameCasts),
             Arc::new(instants::Instants),
+            Arc::new(formats::TemplateParsing),
+            Arc::new(interval_product::IntervalProduct),
             Arc::new(untyped_text::StandIns),
             Arc::new(unknown_names::Locator),
             Arc::new(members::Members),
