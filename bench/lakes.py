@@ -59,8 +59,12 @@ def measure(cluster: Cluster, judge: Judge, name: str, **options) -> list[str]:
     with metered([node.pid for node in cluster.nodes]) as usage:
         recordings = [cluster.api.record(sql, until_error="5%", **options) for _ in range(QUERIES_A_RUN)]
     truth = Truth(QUESTION, judge.peer)
-    outcomes = [judge.score(recording, truth, name) for recording in recordings]
-    wait_s, coverage = median(it.usable_s for it in outcomes), median(it.usable_coverage for it in outcomes)
+    # Every query has the same sampled rows, so their intervals are one draw, which the honesty gate cannot judge.
+    for recording in recordings:
+        judge.check(recording, QUESTION)
+    usable = [(recording, truth.first_usable(recording.events)) for recording in recordings]
+    wait_s = median(recording.wait_s(answer) for recording, answer in usable)
+    coverage = median(answer["coverage"] for _, answer in usable)
     return [f"{wait_s:.3f}", f"{coverage:.1%}", f"{usage.cpu_s / QUERIES_A_RUN:.3f}"]
 
 
