@@ -60,11 +60,11 @@ def run(cluster: Cluster, peer: Peer, case: str, random: Random) -> None:
     costly = "levenshtein(depot || customer_id::VARCHAR, service) > 6"
     match case:
         case "narrow":
-            exactly(40, 1, "scan_time < TIMESTAMP '1990-01-01 00:00:00'")
+            exactly(15, 1, "scan_time < TIMESTAMP '1990-01-01 00:00:00'")
         case "wide":
-            exactly(40, 1, "customer_id % 7 = 1")
+            exactly(15, 1, "customer_id % 7 = 1")
         case "crowd":
-            exactly(8, 8, costly)
+            exactly(4, 4, costly)
         case "straggler":
             with slowed(cluster.nodes[-1:], 8):
                 exactly(3, 1, costly)
