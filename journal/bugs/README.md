@@ -6,8 +6,8 @@
 | Wrong answers | 194 | 0 |
 | Crashes and hangs | 49 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 103 | 32 |
-| **All** | 403 | 33 |
+| Other broken promises | 106 | 29 |
+| **All** | 406 | 30 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -355,7 +355,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A damaged large result is retried for minutes and then blamed on the connection, and a damaged index takes a minute to be named](clients-damaged-result-blames-connection.md) | fixed | tables, seen once |
 | [A command whose output is redirected dies at a hang-up without cleaning up](clients-hang-up-unheard.md) | fixed | new |
 | [A reader that resumes a job by its id in capitals gets 409](clients-id-in-capitals-gets-409.md) | fixed | new |
-| [JDBC's `getObject` fails on a column of intervals](clients-jdbc-interval-is-refused.md) | **open** | new |
+| [JDBC's `getObject` fails on a column of intervals](clients-jdbc-interval-is-refused.md) | fixed | new |
 | [A long run of short bad lines stops a send, and stops it again at every resume](clients-many-bad-lines.md) | fixed | new |
 | [A stopped cluster with TLS cannot start once its folder has been moved](clients-moved-cluster-keeps-old-paths.md) | fixed | new |
 | [A client that runs for long dies once the nodes that it first knew have been replaced](clients-new-members.md) | fixed | clients 1 |
@@ -379,10 +379,10 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A cancelled job gives up its last estimate while that is still being recomputed](jobs-cancel-gives-up-on-a-slow-recovery.md) | fixed | new |
 | [A client waits 2 s for each node on the smaller side of a partition](jobs-client-tries-cut-off-nodes.md) | fixed | batch 9 |
 | [If the store loses a table's index, an ended job's `started` silently lacks the plan of its receipt](jobs-ended-job-loses-its-plan.md) | fixed | new |
-| [A query that fits a node's memory alone can fail with "ran out of memory" beside other large queries](jobs-fits-alone-fails-beside-others.md) | **open** | new |
+| [A query that fits a node's memory alone can fail with "ran out of memory" beside other large queries](jobs-fits-alone-fails-beside-others.md) | fixed | new |
 | [A job with a large result fails if the shared store stays full for 20 s](jobs-full-store-fails-a-large-result.md) | **open** | new |
 | [One very large block is begun again by each speculative run that overtakes its neighbours](jobs-huge-block-restarts.md) | fixed | new |
-| [A large distinct count keeps its thread for seconds, so other jobs wait, and a refresh can take over 10 s](jobs-large-distinct-count-keeps-its-thread.md) | **open** | new |
+| [A large distinct count keeps its thread for seconds, so other jobs wait, and a refresh can take over 10 s](jobs-large-distinct-count-keeps-its-thread.md) | fixed | new |
 | [A job can crawl for minutes on a node that other jobs keep busy, with late refreshes, while the other nodes are idle](jobs-last-maps-wait-for-a-busy-node.md) | fixed | new |
 | [A client hears nothing while an answer takes over 10 s, or while cuts have no answer](jobs-late-answer-is-not-announced.md) | fixed | protocol (by reading) |
 | [With the embedded store, a node that is paused can take away a healthy node's lease](jobs-live-node-loses-its-lease.md) | fixed | suite 2 |

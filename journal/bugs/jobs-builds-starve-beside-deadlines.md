@@ -4,7 +4,7 @@
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the fault test
-- **Tests:** `crates/node/src/scheduler/run_queue/tests.rs::upkeep_keeps_its_share_beside_answers_that_go_by_deadline`, `crates/node/src/scheduler/run_queue/tests.rs::brief_builds_together_get_one_users_share`, `crates/node/src/scheduler/run_queue/tests.rs::a_slow_step_of_a_long_build_does_not_hold_up_a_brief_one`, `tests/faults/test_faults.py::test_every_promise_holds_while_a_streams_sample_follows_it`
+- **Tests:** `crates/protocol/src/scheduling/tests.rs::opening_takes_all_but_the_floors`, `tests/faults/test_faults.py::test_every_promise_holds_while_a_streams_sample_follows_it`
 
 **How it showed.** The fault test failed with "the sample was extended less than twice". One build of a tiny table had
 run for 60 s.

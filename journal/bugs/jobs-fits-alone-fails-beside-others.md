@@ -1,6 +1,6 @@
 # A query that fits a node's memory alone can fail with "ran out of memory" beside other large queries
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** not recorded
@@ -12,8 +12,8 @@ though it runs alone. The guarantees had listed this as an aim. No answer is wro
 **Cause.** When a node's heap would pass its budget, the query with the most working memory fails for good
 (`compute/src/budget/mod.rs`). Jobs' state spills to make room, but other queries' working memory cannot.
 
-**Tried.** Nothing was built. [A continuous query](windows-memory-ends-query.md) waits and tries again. A batch job would have to do so
-without using up its retries, and must still fail if it is the one that can never fit, which is known only once it has had the node to
-itself. So each greedy query would wait for all others to end, and fill the node again at each try.
+**Fix.** A large task that finds the node short, while other queries hold an eighth of it, gives way: it frees its memory and is tried
+again, without using up its retries (`compute/src/budget/contention.rs`). Programs are loaded in order of age, so nobody on a node waits
+in a circle. A query that holds three quarters of the node by itself still fails at once.
 
-**Cost.** None.
+**Cost.** A query that can never fit may wait for others before it fails. A circle across nodes is broken only after an hour.

@@ -1,6 +1,6 @@
 # A large distinct count keeps its thread for seconds, so other jobs wait, and a refresh can take over 10 s
 
-- **Status:** open
+- **Status:** fixed
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the eighth auditor
@@ -23,7 +23,10 @@ all that the task holds, which could fail a query that fits today. So they only 
 longest wait was then 2.8 s of processor time and most were under 1 s. Without them, on the optimised build, nearly every wait
 that met a sort was of 2 to 8 s. What remained seemed to be the search for hash collisions, which had no yield point inside.
 
-The change was left out. It did not meet the test's limit, and a task that pauses in mid-sort holds its largest buffers while
-other chunks start, whose cost in memory was not measured. The next step is to yield in `collisions` too, and to measure that.
+That change was left out, since it did not meet the test's limit.
 
-**Cost.** None.
+**Fix.** While every thread is in a step that does not yield, a spare thread runs cheap queries that are opening
+(`node/src/scheduler/extra_threads.rs`). That covers any such step, not only this one. The sort itself still does not yield, so
+other jobs that are past their opening wait for it.
+
+**Cost.** One more chunk may be in memory, so a node of under 512 MiB has no such thread.

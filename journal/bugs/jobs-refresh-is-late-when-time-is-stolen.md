@@ -4,7 +4,7 @@
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the test suite, on a busy machine
-- **Tests:** `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load`, `crates/node/src/scheduler/pool.rs::a_task_that_is_preempted_on_top_of_another_inherits_its_priority`, `crates/node/src/scheduler/pool.rs::a_task_that_keeps_yielding_is_still_preempted`, `crates/node/src/scheduler/run_queue/tests.rs::an_answer_does_not_become_costly_because_its_node_is_short_of_processor_time`
+- **Tests:** `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load`, `crates/node/src/scheduler/pool.rs::a_task_that_is_preempted_on_top_of_another_inherits_its_priority`, `crates/node/src/scheduler/pool.rs::a_task_that_keeps_yielding_is_still_preempted`, `crates/protocol/src/scheduling/tests.rs::a_costly_refresh_gives_way_to_cheap_ones_and_then_loses_its_claim_until_the_next_cut`
 
 **How it showed.** That test failed three times, with the builds of two commits, while the kernel reported 10 to 22% of its time
 as stolen. In the two runs that were examined, one or two jobs of 84 were late; the wait that was printed is 11.5 s. No answer was wrong.

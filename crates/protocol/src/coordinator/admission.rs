@@ -3,7 +3,8 @@
 //! Only the coordinator decides that an opening is over, and by processor time over all the job's nodes. So a job has
 //! the same standing everywhere, and a slow or crowded node cannot cost it its place.
 //!
-//! Invariant: a job that has stopped opening does not widen until it has been given a place.
+//! Invariants: no job is queued before its first estimate. A job that has stopped opening does not widen until it has
+//! been given a place.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use crate::{JobSpec, JobState, Need, Phase, REFRESH_MAX, Time};
 
 /// A job opens only while its first useful answer would take no longer than this, with the cluster to itself,
 const OPENING_COST_MAX: Duration = Duration::from_secs(2);
-/// and only until a first estimate is promised. Under overload, the costliest openings so join the queue.
+/// and for no longer than this. Under overload, the costliest openings so join the queue.
 const OPENING_AGE_MAX: Duration = REFRESH_MAX.saturating_mul(2);
 
 /// Large output is merged, sent and merged again, so it costs about this many times its mapping.
@@ -163,7 +164,7 @@ impl Admission {
         // Most of what a large exact answer costs comes after its chunks, where no forecast from them can see it.
         let is_large_and_exact = forecast.has_large_output && self.goal >= self.spec.scan.len();
         let is_cheap = !is_large_and_exact && forecast.time_for(self.goal.into()) <= OPENING_COST_MAX;
-        now - self.started < OPENING_AGE_MAX && (awaits_first_estimate || is_cheap)
+        awaits_first_estimate || is_cheap && now - self.started < OPENING_AGE_MAX
     }
 }
 
