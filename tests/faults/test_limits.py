@@ -13,7 +13,6 @@ from pathlib import Path
 import pytest
 
 from support import data, endless
-from support.api import RefusedError
 from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.events import estimates, final
