@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use firstlight_compute::runs::Limits;
 use firstlight_protocol::Timeouts;
+use firstlight_storage::tables::DecodedColumns;
 
 /// How to run one node.
 #[derive(Clone, clap::Args)]
@@ -117,7 +118,7 @@ pub struct Settings {
     #[arg(long, value_name = "SIZE", default_value_t = DEFAULT_KEPT_RECORDS)]
     pub kept_records: ByteSize,
 
-    /// How much of this node's folder may hold copies of what it has read of tables on S3 or HDFS.
+    /// How much of this node's folder may hold packed columns, and copies of what it has read from S3 or HDFS.
     #[arg(long, default_value_t = DEFAULT_CACHE)]
     pub cache: ByteSize,
 
@@ -219,7 +220,8 @@ impl Settings {
         let memory_bytes = self.memory.as_u64();
         let free_bytes = memory_bytes.saturating_sub(BASE_BYTES);
         let threads = self.threads.map_or(cores, u64::from).min(free_bytes / 2 / THREAD_BYTES).max(1);
-        let left_bytes = free_bytes.saturating_sub(threads * THREAD_BYTES);
+        let left_bytes =
+            free_bytes.saturating_sub(threads * THREAD_BYTES + DecodedColumns::protected_bytes(self.decoded_bytes()));
         // The last quarter is for gaps between allocations, and for pages on their way through the network.
         let memory_bytes = (left_bytes / 4 * 3).max(memory_bytes / 8);
         Limits { memory_bytes, disk_bytes: self.disk.as_u64(), threads: threads as usize }
@@ -234,6 +236,11 @@ impl Settings {
     /// How much of the memory may hold decoded columns, while state does not need it. A small node has none to spare.
     pub(crate) fn decoded_bytes(&self) -> u64 {
         self.memory.as_u64().saturating_sub(ByteSize::gib(1).as_u64()) / 3
+    }
+
+    /// An empty cache of columns. It gives way before the heap is so large that the allocator stops keeping freed memory.
+    pub(crate) fn column_cache(&self) -> DecodedColumns {
+        DecodedColumns::new(self.decoded_bytes()).within_heap_of(self.memory.as_u64() / 3 * 2)
     }
 
     /// How much of the memory may hold tables' indexes. Samples' indexes, and Parquet footers, each get half as much.

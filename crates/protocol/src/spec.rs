@@ -79,9 +79,9 @@ impl JobSpec {
     }
 
     /// The rank below which chunks may be mapped ahead of `horizon`. Without a sample, only a large cluster has a
-    /// horizon, and most of its nodes are waiting anyway.
+    /// horizon, and most of its nodes are waiting anyway. A job that stops early would throw such chunks away.
     pub(crate) fn run_ahead_limit(&self, horizon: u32) -> u32 {
-        if self.opens_with_sample() { horizon.saturating_mul(RUN_AHEAD) } else { horizon }
+        if self.opens_with_sample() && !self.stops_early { horizon.saturating_mul(RUN_AHEAD) } else { horizon }
     }
 
     /// Whether the partial results at this cut come from stages. A blocking job runs them only at its last.

@@ -13,7 +13,7 @@ use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::arrays::binary_of_values;
-use super::dictionary::{DictionaryEncoded, look_up};
+use super::dictionary::{DictionaryEncoded, logical_nulls, look_up};
 use super::encoding::{Encoding, cast};
 use super::error::failure;
 use crate::error::Result;
@@ -152,11 +152,11 @@ fn trimmed(batch: &ArrayRef, chunk_rows: usize) -> Result<ArrayRef> {
 /// The NULLs of several batches, end to end, if there are any.
 pub(super) fn nulls_of(batches: &[ArrayRef]) -> Option<NullBuffer> {
     if let [only] = batches {
-        return only.logical_nulls().filter(|nulls| nulls.null_count() > 0);
+        return logical_nulls(only).filter(|nulls| nulls.null_count() > 0);
     }
     let mut nulls = NullBufferBuilder::new(batches.iter().map(|batch| batch.len()).sum());
     for batch in batches {
-        match batch.logical_nulls() {
+        match logical_nulls(batch) {
             Some(some) => nulls.append_buffer(&some),
             None => nulls.append_n_non_nulls(batch.len()),
         }

@@ -3,8 +3,9 @@
 //! Work that depends only on the value is done once for each entry, and a row then costs one look-up.
 
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::buffer::ScalarBuffer;
+use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::UInt16Type;
+use firstlight_storage::tables::gather_bits;
 
 /// One column of a chunk, whose batches all share one dictionary.
 pub(super) struct DictionaryEncoded {
@@ -38,4 +39,12 @@ impl DictionaryEncoded {
 /// For each code, its entry.
 pub(super) fn look_up<'a, T: Copy>(entries: &'a [T], codes: &'a [u16]) -> impl Iterator<Item = T> + Clone + 'a {
     codes.iter().map(|&code| entries[usize::from(code)])
+}
+
+/// [`Array::logical_nulls`], which visits every row of a dictionary whose entries have a bitmap, even one with no NULL.
+pub(super) fn logical_nulls(array: &ArrayRef) -> Option<NullBuffer> {
+    let Some(dictionary) = array.as_dictionary_opt::<UInt16Type>() else { return array.logical_nulls() };
+    let of_entries = dictionary.values().logical_nulls().filter(|nulls| nulls.null_count() > 0);
+    let of_entries = of_entries.map(|nulls| NullBuffer::new(gather_bits(nulls.inner(), dictionary.keys().values())));
+    NullBuffer::union(of_entries.as_ref(), dictionary.keys().nulls())
 }

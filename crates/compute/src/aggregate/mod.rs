@@ -35,8 +35,10 @@ mod moments;
 mod numbers;
 mod observing;
 mod percentile;
+mod products;
 mod replicate_totals;
 mod replicates;
+mod scatter;
 mod state;
 #[cfg(test)]
 mod tests;

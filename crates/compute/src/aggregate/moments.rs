@@ -13,6 +13,7 @@ use std::collections::BTreeSet;
 use firstlight_model::{BlockId, Level};
 
 use super::measures::Observation;
+use super::products;
 use super::replicates::{self, REPLICATES, ReplicateTotals};
 use super::state::{GroupedRows, State};
 
@@ -25,11 +26,6 @@ const FIRST_REPLICATE_PART: BlockId = 0x80;
 
 /// Each moment takes a pass over the rows. With more than this many for each measure, random groups cost less.
 const MAX_MOMENTS_PER_MEASURE: usize = 16;
-
-/// Adding to a group's sum waits for the last addition to it, so a pass over the rows adds up this many side by side.
-const PRODUCTS_PER_PASS: usize = 4;
-/// A pass multiplies out this many rows at a time, which stay in the processor's nearest cache.
-const TILE_ROWS: usize = 256;
 
 /// The number under which rows are observed that were not sampled at all, but read whole before the first answer.
 pub const READ_WHOLE: BlockId = FIRST_LEVEL_NUMBER - 1;
@@ -175,12 +171,7 @@ impl MomentLayout {
         rows: &GroupedRows,
         totals: Vec<Vec<f64>>,
     ) -> Vec<(BlockId, Vec<Vec<f64>>)> {
-        let is_factor = |measure: usize| self.recorded.iter().any(|factors| factors.contains(&measure));
-        let amounts = Vec::from_iter((0..self.measures).map(|it| is_factor(it).then(|| states[it].amounts(rows))));
-        let factors_of =
-            |measures: &Vec<usize>| Vec::from_iter(measures.iter().filter_map(|&it| amounts[it].as_deref()));
-        let products = Vec::from_iter(self.recorded.iter().map(factors_of));
-        let mut sums = products.chunks(PRODUCTS_PER_PASS).flat_map(|products| sum_by_group(products, rows));
+        let mut sums = products::sums(&self.recorded, states, rows, &totals).into_iter();
         // Every observation is as wide as the totals, so the moments are stored that many at a time, padded with zeros.
         let width = totals.len();
         let parts = self
@@ -214,25 +205,6 @@ impl MomentLayout {
         }
         Moments { layout: self, totals, recorded, replicates, clusters_seen }
     }
-}
-
-/// For each of at most [`PRODUCTS_PER_PASS`] `products`, given as columns of factors, its sum over each group's rows.
-fn sum_by_group(products: &[Vec<&[f64]>], rows: &GroupedRows) -> Vec<Vec<f64>> {
-    let mut sums = vec![[0.0; PRODUCTS_PER_PASS]; rows.groups];
-    let mut tile = [[0.0; TILE_ROWS]; PRODUCTS_PER_PASS];
-    for (groups, first_row) in rows.group_of_row.chunks(TILE_ROWS).zip((0..).step_by(TILE_ROWS)) {
-        for (terms, factors) in tile.iter_mut().zip(products) {
-            terms.fill(1.0);
-            for factor in factors {
-                terms.iter_mut().zip(&factor[first_row..]).for_each(|(term, amount)| *term *= amount);
-            }
-        }
-        for (row, &group) in (0..TILE_ROWS).zip(groups) {
-            let sums = &mut sums[group as usize];
-            *sums = std::array::from_fn(|product| sums[product] + tile[product][row]);
-        }
-    }
-    (0..products.len()).map(|product| sums.iter().map(|of_group| of_group[product]).collect()).collect()
 }
 
 impl Moments<'_> {

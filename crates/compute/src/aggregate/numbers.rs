@@ -21,6 +21,17 @@ pub(super) fn scale(data_type: &DataType) -> i8 {
     }
 }
 
+/// The conversion from 64 bits is one instruction. That from 128 is a call, which the compiler must not hoist.
+#[inline]
+pub(super) fn to_double(integer: i128) -> f64 {
+    #[cold]
+    #[inline(never)]
+    fn from_wide(integer: i128) -> f64 {
+        integer as f64
+    }
+    i64::try_from(integer).map_or_else(|_| from_wide(integer), |narrow| narrow as f64)
+}
+
 /// Divides by a positive number, rounding halves away from zero.
 pub(super) fn divide_rounding(dividend: i256, divisor: i256) -> Option<i256> {
     let half = divisor >> 1;

@@ -62,7 +62,8 @@ fn count(bytes: isize) {
     });
 }
 
-pub(super) fn process_bytes() -> u64 {
+/// The bytes that the process has allocated and not freed.
+pub fn process_bytes() -> u64 {
     PROCESS_BYTES.load(Relaxed).max(0) as u64
 }
 

@@ -37,8 +37,8 @@ pub use self::alarm::{Alarm, Cause, HOLD_MAX, Owner, on_fault};
 use self::continuous::Spender;
 pub use self::continuous::for_one_window;
 pub use self::cpu_limit::{thread_time, within, within_time_and_memory};
-pub use self::heap::Counting;
 pub(crate) use self::heap::disown;
+pub use self::heap::{Counting, process_bytes as heap_bytes};
 pub use self::task::{
     Pause, check, check_or_unwind, handed_over, node_limit_bytes, reserve, reserve_if_large, suspended,
 };

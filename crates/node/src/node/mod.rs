@@ -162,10 +162,9 @@ impl Node {
 
         let stream_listings = retry_transient(|| streams.watch()).await?;
         let clock = MonotonicClock::start();
-        let (decoded_bytes, index_bytes) = (settings.decoded_bytes(), settings.index_bytes());
+        let (columns, index_bytes) = (settings.column_cache(), settings.index_bytes());
         limit_cached_footers(index_bytes / 2);
-        let catalog =
-            Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), decoded_bytes, index_bytes, cache));
+        let catalog = Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), columns, index_bytes, cache));
         let record_quota = RecordQuota::new(settings.kept_records.as_u64(), settings.retention);
         let records = Arc::new(JobRecords::open(meta, store.clone(), membership.id(), record_quota).await?);
         let pool = Pool::start(limits.threads, budget.clone()).context("cannot start the compute threads")?;

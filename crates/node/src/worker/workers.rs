@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use firstlight_compute::runs::Purpose;
+use firstlight_compute::budget;
 use firstlight_model::{JobId, NodeId, Plan};
 use firstlight_protocol::{Assignment, Gathered, Pull, Slice, TICK};
 use firstlight_transport::Call;
@@ -61,12 +61,11 @@ impl Workers {
     /// Gives every worker the time, for as long as the node runs. One timer serves them all, so that a job which is
     /// waiting here wakes no thread of its own.
     pub(crate) async fn tick(self: Arc<Self>) {
-        let WorkerServices { run_store, catalog, health, .. } = &*self.services;
+        let WorkerServices { catalog, health, .. } = &*self.services;
         loop {
             sleep(TICK).await;
             // Jobs' state matters more than the cache of decoded blocks, which makes room for it.
-            let state_bytes = Purpose::ALL.iter().map(|&purpose| run_store.usage(purpose).memory_bytes).sum();
-            catalog.decoded().resize_for_job_state(state_bytes);
+            catalog.decoded().resize_for(budget::heap_bytes());
             let verdicts = health.current();
             health.set_queued_jobs(self.all().iter().filter(|driver| driver.tick(&verdicts)).count());
         }

@@ -22,6 +22,7 @@ pub(crate) mod program;
 mod reducer;
 pub(crate) mod sample_reader;
 pub(crate) mod sampled_scan;
+mod scan_condition;
 pub(crate) mod scan_filter;
 pub(crate) mod scan_reader;
 pub(crate) mod top_k;

@@ -71,7 +71,7 @@ impl SampleReader {
     /// their sampling units.
     pub(crate) fn read(&self, sample_block: BlockId, sink: Sink<'_>) -> Result<()> {
         let filter = self.scan_filter.for_block(sample_block);
-        let batches = self.scan.sample.read(&self.scan.table, sample_block, &filter.columns, &budget::check)?;
+        let batches = self.scan.sample.read_packed(&self.scan.table, sample_block, &filter.columns, &budget::check)?;
         let (wanted, mut first_row) = (self.scan.needed_rows(sample_block, &self.pruned), 0);
         let units = self.units_by_key(sample_block)?;
         for mut batch in batches {
@@ -81,7 +81,7 @@ impl SampleReader {
             // The filter would reject the rows of skipped blocks, but might first fail on one, as a cast does on a value
             // from before a column was cleaned up. A query that succeeds without the sample must succeed with it.
             if let Some(wanted) = wanted.take_if(|_| filter.can_fail()) {
-                batch = filter_record_batch(&batch, &wanted)?;
+                batch = filter_record_batch(&batch.unpack()?, &wanted)?.into();
                 carried = carried.map(|it| arrow::compute::filter(&it, &wanted)).transpose()?;
             }
             first_row += rows;

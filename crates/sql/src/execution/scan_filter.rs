@@ -5,21 +5,22 @@
 //!
 //! The remaining conditions run in two steps. Plain comparisons are cheap and cannot fail, so each is tested on every row
 //! and their bitmaps are joined, with no copying in between. The others see only the rows that passed those.
+//! A cached column is tested while it is packed, where that is possible, and only the rows that pass are unpacked.
 //!
 //! Invariant: a condition is skipped only in a block whose statistics prove that every row meets it.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, BooleanArray, NullArray, RecordBatch};
+use arrow::array::{ArrayRef, BooleanArray, NullArray};
 use arrow::buffer::BooleanBuffer;
-use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, LogicalPlan, Operator as Op};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use firstlight_model::BlockId;
+use firstlight_storage::tables::{ScanBatch, ScanColumn, Selection};
 
+use super::scan_condition::Condition;
 use crate::error::Result;
-use crate::operators::{BoundsProof, Expression, Operator, RowBatch, ScanPath};
-use crate::semantics::unguarded;
+use crate::operators::{BoundsProof, Operator, RowBatch, ScanPath, is_comparison};
 
 pub(crate) struct ScanFilter {
     /// The filter with all its conditions, which is correct for any block.
@@ -39,18 +40,11 @@ pub(crate) struct BlockFilter {
     decoded: Vec<bool>,
     comparisons: Vec<Condition>,
     /// The conjunction of the conditions that are not plain comparisons.
-    rest: Option<Expression>,
+    rest: Option<Condition>,
     /// For each of the scan's columns, whether `rest` or a later operator reads it.
     live_for_rest: Vec<bool>,
     /// For each of the scan's columns, whether a later operator reads it. The others need not be filtered.
     live: Vec<bool>,
-}
-
-#[derive(Clone)]
-struct Condition {
-    expression: Expression,
-    /// Marks the scan's columns that it reads.
-    inputs: Arc<[bool]>,
 }
 
 impl ScanFilter {
@@ -61,16 +55,12 @@ impl ScanFilter {
 
     /// Compiles the filter of `path`. `live` marks the columns that later operators read.
     pub(crate) fn new(path: &ScanPath, live: &[bool]) -> Result<ScanFilter> {
-        let (comparisons, rest): (Vec<&Expr>, Vec<&Expr>) = conditions_of(path).into_iter().partition(is_comparison);
-        let compile = |condition: &&Expr| {
-            let (expression, mut inputs) = (Expression::compile(condition, &path.schema)?, vec![false; live.len()]);
-            expression.mark_inputs(&mut inputs);
-            Ok(Condition { expression, inputs: inputs.into() })
-        };
-        let rest = conjunction(rest.into_iter().cloned());
-        let rest = rest.map(|condition| Expression::compile(&condition, &path.schema)).transpose()?;
+        let (comparisons, rest): (Vec<&Expr>, Vec<&Expr>) =
+            conditions_of(path).into_iter().partition(|it| is_comparison(it));
+        let compile = |condition: &&Expr| Condition::compile(condition, &path.schema);
+        let rest = conjunction(rest.into_iter().cloned()).map(|condition| compile(&&condition)).transpose()?;
         let mut live_for_rest = live.to_vec();
-        rest.iter().for_each(|condition| condition.mark_inputs(&mut live_for_rest));
+        rest.iter().for_each(|condition| condition.expression.mark_inputs(&mut live_for_rest));
         let full = BlockFilter {
             columns: Vec::new(),
             decoded: Vec::new(),
@@ -106,7 +96,7 @@ impl BlockFilter {
     /// Filters a batch of [`BlockFilter::columns`]. The result has all the scan's columns, with NULLs for unread ones.
     ///
     /// With `wanted`, only the rows that it marks may pass.
-    pub(crate) fn apply(&self, batch: RecordBatch, wanted: Option<BooleanArray>) -> Result<RowBatch> {
+    pub(crate) fn apply(&self, batch: impl Into<ScanBatch>, wanted: Option<BooleanArray>) -> Result<RowBatch> {
         self.apply_carrying(batch, Vec::new(), wanted)
     }
 
@@ -118,58 +108,94 @@ impl BlockFilter {
     /// Like [`BlockFilter::apply`], with hidden columns for the rows to carry.
     pub(crate) fn apply_carrying(
         &self,
-        batch: RecordBatch,
+        batch: impl Into<ScanBatch>,
         carried: Vec<ArrayRef>,
         wanted: Option<BooleanArray>,
     ) -> Result<RowBatch> {
-        let (_, columns, count) = batch.into_parts();
-        let mut columns = columns.into_iter();
-        let unread = || Arc::new(NullArray::new(count)) as ArrayRef;
+        let batch: ScanBatch = batch.into();
+        let (count, mut columns) = (batch.num_rows(), batch.columns.into_iter());
+        let unread = || ScanColumn::Decoded(Arc::new(NullArray::new(count)));
         let placed =
             self.decoded.iter().map(|decoded| decoded.then(|| columns.next()).flatten().unwrap_or_else(unread));
-        let mut rows = RowBatch { columns: placed.collect(), carried, count };
-
-        let mut passed = wanted.map(|wanted| wanted.values().clone());
+        let passed = wanted.map(|wanted| wanted.values().clone());
+        let mut rows = Candidates { columns: placed.collect(), carried, count, passed };
         for comparison in &self.comparisons {
-            if passed.as_ref().is_none_or(BooleanBuffer::has_true) {
-                passed = Some(both(passed, &comparison.expression.test(&rows)?));
+            if rows.passed.as_ref().is_none_or(BooleanBuffer::has_true) {
+                rows.test_all(comparison)?;
             }
         }
-        if let Some(rest) = &self.rest {
+        let left = || rows.passed.as_ref().map_or(count, BooleanBuffer::count_set_bits);
+        match &self.rest {
+            None => {}
             // With no comparison before it, few rows would be saved, and the columns would be copied twice.
-            if let Some(passed) = passed.take_if(|_| !self.comparisons.is_empty()) {
-                rows = rows.keep(&self.live_for_rest).filter(&passed.into())?;
-            }
-            if rows.count > 0 {
-                passed = Some(both(passed, &rest.test(&rows)?));
-            }
+            Some(rest) if self.comparisons.is_empty() && count > 0 => rows.test_all(rest)?,
+            Some(rest) => match rest.test_packed(&rows.columns, left()) {
+                Some(passed) => rows.narrow_to(passed),
+                None => {
+                    let rows = rows.into_passed(&self.live_for_rest)?;
+                    let passed =
+                        if rows.count > 0 { rest.expression.passes(&rows)? } else { BooleanBuffer::new_unset(0) };
+                    return Ok(rows.keep(&self.live).filter(&passed.into())?);
+                }
+            },
         }
-        match passed {
-            Some(passed) => Ok(rows.keep(&self.live).filter(&passed.into())?),
-            None => Ok(rows),
-        }
+        rows.into_passed(&self.live)
     }
 }
 
-/// The rows that have `passed` so far, and for which `outcome` is true rather than false or NULL.
-fn both(passed: Option<BooleanBuffer>, outcome: &BooleanArray) -> BooleanBuffer {
-    let known = outcome.nulls().map(|nulls| nulls.inner());
-    passed.iter().chain(known).fold(outcome.values().clone(), |all, mask| &all & mask)
+/// A batch with all the scan's columns, and the rows of it that have passed the conditions so far.
+struct Candidates {
+    columns: Vec<ScanColumn>,
+    carried: Vec<ArrayRef>,
+    count: usize,
+    /// `None` stands for every row.
+    passed: Option<BooleanBuffer>,
 }
 
-/// Whether a condition only compares columns and constants, and so is cheap and cannot fail.
-fn is_comparison(condition: &&Expr) -> bool {
-    let is_other = |node: &Expr| {
-        Ok(match node {
-            Expr::Column(_) | Expr::Literal(..) | Expr::InList(_) => false,
-            Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::Not(_) => false,
-            Expr::BinaryExpr(binary) => {
-                !matches!(binary.op, Op::Eq | Op::NotEq | Op::Lt | Op::LtEq | Op::Gt | Op::GtEq | Op::And | Op::Or)
+impl Candidates {
+    /// Tests a condition on every row, even those that have already failed another.
+    fn test_all(&mut self, condition: &Condition) -> Result<()> {
+        let passed = match condition.test_packed(&self.columns, self.count) {
+            Some(passed) => passed,
+            None => {
+                for (column, _) in self.columns.iter_mut().zip(&*condition.inputs).filter(|(_, is_read)| **is_read) {
+                    *column = ScanColumn::Decoded(column.unpack()?);
+                }
+                condition.expression.passes(&self.decoded_columns())?
             }
-            _ => true,
-        })
-    };
-    unguarded((*condition).clone()).is_ok_and(|bare| matches!(bare.exists(is_other), Ok(false)))
+        };
+        self.narrow_to(passed);
+        Ok(())
+    }
+
+    fn narrow_to(&mut self, passed: BooleanBuffer) {
+        self.passed = Some(self.passed.as_ref().map_or_else(|| passed.clone(), |earlier| earlier & &passed));
+    }
+
+    /// Every row, with NULLs in place of the packed columns.
+    fn decoded_columns(&self) -> RowBatch {
+        let array = |column: &ScanColumn| match column {
+            ScanColumn::Decoded(array) => array.clone(),
+            ScanColumn::Packed(_) => Arc::new(NullArray::new(self.count)) as ArrayRef,
+        };
+        RowBatch { columns: self.columns.iter().map(array).collect(), carried: self.carried.clone(), count: self.count }
+    }
+
+    /// The `live` columns of the rows that have passed.
+    fn into_passed(self, live: &[bool]) -> Result<RowBatch> {
+        let mut rows = self.decoded_columns().keep(live);
+        if let Some(passed) = &self.passed {
+            rows = rows.filter(&passed.clone().into())?;
+        }
+        let mut selection = None;
+        for (place, column) in self.columns.iter().enumerate().filter(|&(place, _)| live[place]) {
+            if let ScanColumn::Packed(column) = column {
+                let selection = selection.get_or_insert_with(|| self.passed.as_ref().map(Selection::new));
+                rows.columns[place] = column.unpack(selection.as_ref())?;
+            }
+        }
+        Ok(rows)
+    }
 }
 
 fn conditions_of(path: &ScanPath) -> Vec<&Expr> {

@@ -70,7 +70,7 @@ impl ScanReader {
         let filter = self.scan_filter.for_block(block);
         let mut batches = self.table.dictionary_batches(block, &filter.columns)?;
         let mut unsampled = self.sample.as_ref().map(|sample| sample.unsampled_rows(block)).transpose()?;
-        for batch in batches.by_ref() {
+        while let Some(batch) = batches.next_packed() {
             let batch = batch?;
             let wanted = unsampled.as_mut().map(|rows| rows.next_rows(batch.num_rows())).transpose()?;
             sink(filter.apply(batch, wanted)?)?;

@@ -60,6 +60,9 @@ impl RowBatch {
 
     /// The rows for which `mask` is true.
     pub(crate) fn filter(&self, mask: &BooleanArray) -> Result<RowBatch> {
+        if self.columns.iter().chain(&self.carried).all(|column| column.data_type().is_null()) {
+            return Ok(self.slice(0, mask.true_count()));
+        }
         if is_dense_and_scattered(mask) {
             let mut kept = Vec::with_capacity(self.count);
             mask.values().set_indices_u32().for_each(|row| kept.push(row));

@@ -18,15 +18,16 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
-use datafusion::logical_expr::{ColumnarValue, Expr};
+use datafusion::logical_expr::{ColumnarValue, Expr, Operator as Op};
 use datafusion::physical_expr::expressions::{BinaryExpr, Column};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExpr, create_physical_expr};
+use firstlight_storage::tables::gather_bits;
 
 use super::batch::{RowBatch, decode, may_be_dictionary};
 use super::metered::meter;
 use super::sizes::{reserve, scalar_bytes, take};
-use crate::semantics::CONFIG;
+use crate::semantics::{CONFIG, unguarded};
 
 type Physical = Arc<dyn PhysicalExpr>;
 
@@ -76,6 +77,27 @@ impl Expression {
             _ => as_boolean_array(&value).cloned(),
         }
     }
+
+    /// Marks the rows for which a predicate is true, rather than false or NULL.
+    pub(crate) fn passes(&self, rows: &RowBatch) -> Result<BooleanBuffer> {
+        let (outcomes, nulls) = self.test(rows)?.into_parts();
+        Ok(nulls.map_or_else(|| outcomes.clone(), |nulls| &outcomes & nulls.inner()))
+    }
+}
+
+/// Whether a condition only compares columns and constants, and so is cheap and cannot fail.
+pub(crate) fn is_comparison(condition: &Expr) -> bool {
+    let is_other = |node: &Expr| {
+        Ok(match node {
+            Expr::Column(_) | Expr::Literal(..) | Expr::InList(_) => false,
+            Expr::IsNull(_) | Expr::IsNotNull(_) | Expr::Not(_) => false,
+            Expr::BinaryExpr(binary) => {
+                !matches!(binary.op, Op::Eq | Op::NotEq | Op::Lt | Op::LtEq | Op::Gt | Op::GtEq | Op::And | Op::Or)
+            }
+            _ => true,
+        })
+    };
+    unguarded(condition.clone()).is_ok_and(|bare| matches!(bare.exists(is_other), Ok(false)))
 }
 
 fn column_of(value: ColumnarValue, rows: usize) -> Result<ArrayRef> {
@@ -167,34 +189,6 @@ pub(super) fn expand_dictionary<K: ArrowDictionaryKeyType>(dictionary: &Dictiona
     let nulls = nulls.map(|nulls| NullBuffer::new(gather_bits(nulls.inner(), codes)));
     let nulls = NullBuffer::union(nulls.as_ref(), dictionary.keys().nulls());
     Ok(Arc::new(BooleanArray::new(gather_bits(outcomes.values(), codes), nulls)))
-}
-
-/// Looks up each code's bit in `bits`, with shortcuts for when none, all or just one of them is set.
-fn gather_bits<Code: ArrowNativeType>(bits: &BooleanBuffer, codes: &[Code]) -> BooleanBuffer {
-    let mut chosen = bits.set_indices();
-    match (chosen.next().and_then(Code::from_usize), chosen.next()) {
-        (None, _) => BooleanBuffer::new_unset(codes.len()),
-        _ if bits.count_set_bits() == bits.len() => BooleanBuffer::new_set(codes.len()),
-        (Some(only), None) => pack(codes, |code| u8::from(code == only)),
-        _ => {
-            let table: Vec<u8> = bits.iter().map(u8::from).collect();
-            pack(codes, |code| table.get(code.as_usize()).copied().unwrap_or(0))
-        }
-    }
-}
-
-/// Packs `bit` of each code into a bitmap. It first computes a byte for each code, which the compiler vectorises, and
-/// then gathers each eight bytes into eight bits with one multiplication.
-fn pack<Code: Copy + Default>(codes: &[Code], bit: impl Fn(Code) -> u8) -> BooleanBuffer {
-    let word = |codes: &[Code; 64]| {
-        let bytes: [u8; 64] = std::array::from_fn(|row| bit(codes[row]));
-        let eights = bytes.as_chunks::<8>().0.iter().map(|&eight| u64::from_le_bytes(eight));
-        eights.rfold(0, |word, eight| word << 8 | eight.wrapping_mul(0x0102_0408_1020_4080) >> 56)
-    };
-    let (whole, rest) = codes.as_chunks::<64>();
-    let last = std::array::from_fn(|row| rest.get(row).copied().unwrap_or_default());
-    let words: Vec<u64> = whole.iter().chain([&last]).map(word).collect();
-    BooleanBuffer::new(words.into(), 0, codes.len())
 }
 
 impl PhysicalExpr for OfOneColumn {

@@ -10,6 +10,7 @@ use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, GroupingSet};
 use firstlight_compute::Page;
 use firstlight_compute::aggregate::{Aggregation, Argument, Call, Function, Grouper};
 
+use super::choice::AggregateInput;
 use super::limits::{MAX_ROWS, too_many_rows};
 use super::sizes::{decoded_bytes, reserve};
 use super::{Expression, RowBatch};
@@ -19,8 +20,8 @@ use crate::semantics::function_of;
 /// An aggregation, and the expressions that compute its keys, arguments and `FILTER`s from input rows.
 pub(crate) struct Grouping {
     pub aggregation: Aggregation,
-    keys: Vec<Expression>,
-    arguments: Vec<Expression>,
+    keys: Vec<AggregateInput>,
+    arguments: Vec<AggregateInput>,
     filters: Vec<Expression>,
     mode: Mode,
 }
@@ -81,7 +82,7 @@ impl Grouping {
             aggregation: if observed { aggregation } else { aggregation.without_observations() },
             keys: compile_all(&keys, input)?,
             arguments: compile_all(&arguments, input)?,
-            filters: compile_all(&filters, input)?,
+            filters: filters.iter().map(|filter| Expression::compile(filter, input)).collect::<Result<_, _>>()?,
             mode,
         })
     }
@@ -117,13 +118,14 @@ impl Grouping {
     /// Marks which of the `width` input columns are read.
     pub(crate) fn inputs(&self, width: usize) -> Vec<bool> {
         let mut live = vec![false; width];
-        self.keys.iter().chain(&self.arguments).chain(&self.filters).for_each(|input| input.mark_inputs(&mut live));
+        self.keys.iter().chain(&self.arguments).for_each(|input| input.mark_inputs(&mut live));
+        self.filters.iter().for_each(|filter| filter.mark_inputs(&mut live));
         live
     }
 
     pub(crate) fn update(&self, grouper: &mut Grouper<'_>, rows: &RowBatch) -> Result<()> {
         let evaluate =
-            |inputs: &[Expression]| inputs.iter().map(|input| input.evaluate(rows)).collect::<Result<Vec<_>, _>>();
+            |inputs: &[AggregateInput]| inputs.iter().map(|input| input.evaluate(rows)).collect::<Result<Vec<_>, _>>();
         let (keys, arguments) = (evaluate(&self.keys)?, evaluate(&self.arguments)?);
         let filters = self.filters.iter().map(|filter| filter.test(rows)).collect::<Result<Vec<_>, _>>()?;
         // At worst each row is a new group, and every value is kept.
@@ -232,6 +234,6 @@ fn place_in(list: &mut Vec<Expr>, expr: &Expr) -> usize {
     })
 }
 
-fn compile_all(exprs: &[Expr], schema: &DFSchema) -> Result<Vec<Expression>> {
-    Ok(exprs.iter().map(|expr| Expression::compile(expr, schema)).collect::<Result<_, _>>()?)
+fn compile_all(exprs: &[Expr], schema: &DFSchema) -> Result<Vec<AggregateInput>> {
+    Ok(exprs.iter().map(|expr| AggregateInput::compile(expr, schema)).collect::<Result<_, _>>()?)
 }

@@ -9,6 +9,7 @@
 mod batch;
 mod bounds_proof;
 mod broadcast_join;
+mod choice;
 mod delegate;
 mod embedded;
 mod exact_window;
@@ -38,7 +39,7 @@ use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, Projection};
 
 pub(super) use self::batch::{RowBatch, page_of, rows_of};
 pub(super) use self::bounds_proof::BoundsProof;
-pub(super) use self::expression::Expression;
+pub(super) use self::expression::{Expression, is_comparison};
 pub(super) use self::grouping::Grouping;
 pub(super) use self::join_index::any_null;
 pub(super) use self::metered::is_cheap_call;

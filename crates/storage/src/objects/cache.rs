@@ -1,4 +1,4 @@
-//! A node's cache of byte ranges of objects, on its own disk.
+//! A node's cache on its own disk, of byte ranges of objects and of packed columns.
 //!
 //! Invariant: a read returns exactly the bytes that were stored under its key, or nothing. Each range is one file,
 //! named by its key and ending in a checksum seeded with that key. So nothing is ever synced, locked or repaired: a
@@ -79,6 +79,11 @@ impl DiskCache {
         self.sizes.weight()
     }
 
+    /// The most disk space that the cache may use.
+    pub fn capacity_bytes(&self) -> u64 {
+        self.sizes.capacity()
+    }
+
     /// The total bytes read from the cache.
     pub fn read_bytes(&self) -> u64 {
         self.read_bytes.load(Relaxed)
@@ -87,6 +92,30 @@ impl DiskCache {
     /// The total bytes fetched from object stores to fill the cache.
     pub fn fetched_bytes(&self) -> u64 {
         self.fetched_bytes.load(Relaxed)
+    }
+
+    /// Whether the disk has four times as much free as the cache takes. What only saves CPU must not crowd out spills.
+    pub(crate) fn has_room_to_spare(&self) -> bool {
+        let disk = self.folder.ancestors().find_map(|folder| rustix::fs::statvfs(folder).ok());
+        disk.is_some_and(|disk| disk.f_bavail.saturating_mul(disk.f_frsize) / 4 > self.bytes())
+    }
+
+    pub(crate) fn contains(&self, key: RangeKey) -> bool {
+        self.sizes.contains_key(&key)
+    }
+
+    /// Reads what was [inserted](DiskCache::insert) under a key, which counts as a use.
+    pub(crate) fn get(&self, key: RangeKey) -> Option<Bytes> {
+        self.sizes.get(&key).and_then(|_| self.read(key))
+    }
+
+    /// Stores bytes that the node has made itself, unless the key is there already.
+    pub(crate) fn insert(&self, key: RangeKey, bytes: &[u8]) {
+        if let GuardResult::Guard(guard) = self.sizes.get_value_or_guard(&key, None)
+            && self.write(key, bytes)
+        {
+            guard.insert((bytes.len() + CHECKSUM_BYTES) as u64).ok();
+        }
     }
 
     /// Reads a range, and evicts it if it is damaged.

@@ -3,22 +3,22 @@
 
 use std::sync::Arc;
 
-use arrow::array::{
-    ArrayRef, AsArray, BooleanArray, DictionaryArray, Int32Array, RecordBatch, RecordBatchOptions, new_null_array,
-};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, DictionaryArray, Int32Array, RecordBatch, new_null_array};
 use arrow::compute::{concat, filter_record_batch, take};
-use arrow::datatypes::{DataType, Field, FieldRef, Int32Type, Schema, UInt16Type};
+use arrow::datatypes::{DataType, Field, FieldRef, Int32Type, UInt16Type};
 use arrow::error::ArrowError;
 use firstlight_model::{BlockId, Failure};
 
 use super::conversion::{cast_strictly, check_integers_kept};
-use super::decoded::{ColumnKey, DecodedColumns, Lookup};
+use super::decoded::{BlockKind, ColumnKey, DecodedColumns, Lookup};
 use super::decoder::{BATCH_ROWS, Decoder};
 use super::files::OpenFile;
+use super::packed::dictionary_of;
+use super::scan_batch::{ScanBatch, ScanColumn};
 use super::{Format, Table, fetching, parquet, partitions, seal, text};
 
 /// The batch size for [`Form::Dictionary`], if every column has a small fixed width. Most blocks are then one batch.
-const DICTIONARY_BATCH_ROWS: usize = 1 << 17;
+const DICTIONARY_BATCH_ROWS: usize = 3 << 16;
 
 /// How to return the columns that a file stores dictionary-encoded.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,6 +51,7 @@ pub struct BlockBatches {
 /// A column that is being collected for the cache of decoded columns.
 struct CacheFill {
     key: ColumnKey,
+    kind: BlockKind,
     /// The column's position among the requested ones.
     place: usize,
     /// The batches decoded so far. Empty if the column was read in one piece.
@@ -59,8 +60,8 @@ struct CacheFill {
 
 /// Where a requested column's values come from.
 enum ColumnSource {
-    /// All of the block's rows in one array, from the cache or from the dictionary reader.
-    Whole(ArrayRef),
+    /// All of the block's rows, from the cache or from the dictionary reader. It is packed only if they are one batch.
+    Whole(ScanColumn),
     /// The decoder's column at this position.
     Decoded(usize),
     /// A full batch of one repeated value, for a column that the file lacks.
@@ -70,7 +71,8 @@ enum ColumnSource {
 impl BlockBatches {
     pub(super) fn open(table: &Table, id: BlockId, columns: &[usize], form: Form) -> Result<BlockBatches, Failure> {
         let layout = &table.index.layout;
-        BlockBatches::open_verified(table, id, columns, form, |file, columns| match layout.folder.is_managed() {
+        let kind = if layout.folder.is_managed() { BlockKind::Stream } else { BlockKind::Table };
+        BlockBatches::open_verified(table, id, columns, form, kind, |file, columns| match layout.folder.is_managed() {
             true => seal::verify(file, layout.blocks[id as usize], columns),
             false => Ok(()),
         })
@@ -82,6 +84,7 @@ impl BlockBatches {
         id: BlockId,
         columns: &[usize],
         form: Form,
+        kind: BlockKind,
         verify: impl FnOnce(&OpenFile, &[usize]) -> Result<(), Failure>,
     ) -> Result<BlockBatches, Failure> {
         table.refuse_lost(id..id + 1)?;
@@ -96,15 +99,18 @@ impl BlockBatches {
         // Take what the cache already has, and note which other columns it would now admit.
         let (mut wanted, mut fills) = (Vec::new(), Vec::new());
         let cache = table.caches.decoded.as_ref().map(|decoded| (decoded, table.block_name(id)));
-        let look_up = if table.caches.is_read_once { DecodedColumns::peek } else { DecodedColumns::look_up };
         for (place, &column) in columns.iter().enumerate() {
             let (field, mut whole) = (&index.schema.fields()[column], None);
             // A table that starts below a partition folder may have cached the file's own column of the same name.
             if let Some((decoded, name)) = cache.filter(|_| !is_in_folder(field)) {
                 let key = (name, table.caches.column_digests[column]);
-                match look_up(decoded, key) {
-                    Lookup::Hit(held) => whole = Some(held),
-                    Lookup::Admitted => fills.push(CacheFill { key, place, batches: Vec::new() }),
+                let found = match table.caches.is_read_once {
+                    true => decoded.peek(key),
+                    false => decoded.look_up(key, kind, field.data_type()),
+                };
+                match found {
+                    Lookup::Hit(held) => whole = Some(ScanColumn::Packed(held)),
+                    Lookup::Admitted => fills.push(CacheFill { key, kind, place, batches: Vec::new() }),
                     Lookup::NotAdmitted => {}
                 }
             }
@@ -121,7 +127,7 @@ impl BlockBatches {
                 // The dictionary reader is the fast path. The library decodes whatever that declines.
                 for (field, whole) in wanted.iter_mut().filter(|(field, whole)| whole.is_none() && !is_in_folder(field))
                 {
-                    *whole = parquet::read_dictionary(&file, block, field)?;
+                    *whole = parquet::read_dictionary(&file, block, field)?.map(ScanColumn::Decoded);
                 }
                 if form == Form::Dictionary && wanted.iter().all(|(field, whole)| is_narrow(field, whole.as_ref())) {
                     batch_rows = DICTIONARY_BATCH_ROWS.min(block.weight as usize);
@@ -134,18 +140,25 @@ impl BlockBatches {
                     batch_rows = rows_max;
                     fills.clear();
                 }
+                if cache.is_some_and(|(decoded, _)| !decoded.takes_wide_columns()) {
+                    fills.retain(|fill| is_narrow(&wanted[fill.place].0, wanted[fill.place].1.as_ref()));
+                }
                 parquet::open(&file, block, &lacking(&wanted), batch_rows)?
             }
             Format::Csv | Format::JsonLines => text::open(&file, index, block, columns)?,
             Format::Lines => text::lines::open(&file, block)?,
         };
-        let with_source = |(field, whole): (FieldRef, Option<ArrayRef>)| {
+        let is_one_batch = form == Form::Dictionary && block.weight <= batch_rows as u64;
+        let with_source = |(field, whole): (FieldRef, Option<ScanColumn>)| {
             let source = match (whole, decoder.position(field.name()).filter(|_| !is_in_folder(&field))) {
-                (Some(whole), _) => ColumnSource::Whole(whole),
+                (Some(whole), _) if is_one_batch => ColumnSource::Whole(whole),
+                (Some(whole), _) => {
+                    ColumnSource::Whole(ScanColumn::Decoded(whole.unpack().map_err(|error| file.failure(error))?))
+                }
                 (None, Some(position)) => ColumnSource::Decoded(position),
                 (None, None) => {
                     let value = partitions::constant(entry, &field)?;
-                    ColumnSource::Constant(repeat(value, batch_rows).map_err(|error| file.failure(error))?)
+                    ColumnSource::Constant(repeat(value, batch_rows, form).map_err(|error| file.failure(error))?)
                 }
             };
             Ok((field, source))
@@ -171,57 +184,61 @@ impl BlockBatches {
         self.decoder.skipped_records()
     }
 
-    fn next_batch(&mut self) -> Result<Option<RecordBatch>, Failure> {
+    /// The next batch, with its cached columns still packed.
+    pub fn next_packed(&mut self) -> Option<Result<ScanBatch, Failure>> {
+        while !self.has_ended {
+            let next = self.next_batch().transpose();
+            self.has_ended = !matches!(next, Some(Ok(_)));
+            if !matches!(&next, Some(Ok(batch)) if batch.num_rows() == 0) {
+                return next;
+            }
+        }
+        None
+    }
+
+    fn next_batch(&mut self) -> Result<Option<ScanBatch>, Failure> {
         let Some((rows, decoded)) = self.decoder.next_rows()? else {
             // Only a read of an unchanged file may fill the cache.
             self.file.check_unchanged()?;
             self.fill_cache();
             return Ok(None);
         };
-        let (mut fields, mut arrays) = (Vec::new(), Vec::new());
-        for (field, source) in &self.columns {
-            let array = match source {
-                ColumnSource::Whole(column) if self.form == Form::Dictionary => column.slice(self.rows_read, rows),
-                ColumnSource::Whole(column) => {
-                    plain(column.slice(self.rows_read, rows)).map_err(|error| self.file.failure(error))?
+        let (first_row, failure) = (self.rows_read, |error| self.file.failure(error));
+        let column = |(field, source): &(FieldRef, ColumnSource)| {
+            Ok(ScanColumn::Decoded(match source {
+                ColumnSource::Whole(packed @ ScanColumn::Packed(_)) => return Ok(packed.clone()),
+                ColumnSource::Whole(ScanColumn::Decoded(all)) if self.form == Form::Dictionary => {
+                    all.slice(first_row, rows)
                 }
+                ColumnSource::Whole(ScanColumn::Decoded(all)) => plain(all.slice(first_row, rows)).map_err(failure)?,
                 ColumnSource::Decoded(position) => self.conform(&decoded[*position], field)?,
                 ColumnSource::Constant(values) => values.slice(0, rows),
-            };
-            // A dictionary-encoded array has a different Arrow type from the table's column.
-            fields.push(if array.data_type() == field.data_type() {
-                field.clone()
-            } else {
-                Arc::new(Field::new(field.name(), array.data_type().clone(), true))
-            });
-            arrays.push(array);
-        }
+            }))
+        };
+        let columns = self.columns.iter().map(column).collect::<Result<Vec<_>, Failure>>()?;
         self.rows_read += rows;
-        for column in self.cache_fills.iter_mut().flat_map(|(_, fills)| fills) {
-            if let (_, ColumnSource::Decoded(_)) = self.columns[column.place] {
-                column.batches.push(arrays[column.place].clone());
+        for fill in self.cache_fills.iter_mut().flat_map(|(_, fills)| fills) {
+            if let (_, ColumnSource::Decoded(_)) = self.columns[fill.place] {
+                fill.batches.push(columns[fill.place].unpack().map_err(failure)?);
             }
         }
-        let options = RecordBatchOptions::new().with_row_count(Some(rows));
-        let batch = RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), arrays, &options);
-        let batch = match &self.live_rows {
-            Some(live) => batch.and_then(|all| filter_record_batch(&all, &live.slice(self.rows_read - rows, rows))),
-            None => batch,
-        };
-        batch.map(Some).map_err(|error| self.file.failure(error))
+        let batch = ScanBatch { fields: self.columns.iter().map(|(field, _)| field.clone()).collect(), columns, rows };
+        let Some(live) = &self.live_rows else { return Ok(Some(batch)) };
+        let live = batch.unpack().and_then(|all| filter_record_batch(&all, &live.slice(first_row, rows)));
+        Ok(Some(live.map_err(failure)?.into()))
     }
 
     /// Inserts the collected columns into the cache of decoded columns.
     fn fill_cache(&mut self) {
         let Some((cache, fills)) = self.cache_fills.take() else { return };
-        for CacheFill { key, place, batches } in fills {
+        for CacheFill { key, kind, place, batches } in fills {
             let whole = match &self.columns[place].1 {
-                ColumnSource::Whole(whole) => Some(whole.clone()),
+                ColumnSource::Whole(whole) => whole.unpack().ok(),
                 // A column that is too large for one array is not cached.
                 ColumnSource::Decoded(_) => concat(&Vec::from_iter(batches.iter().map(AsRef::as_ref))).ok(),
                 ColumnSource::Constant(_) => None,
             };
-            whole.into_iter().for_each(|whole| cache.insert(key, whole));
+            whole.into_iter().for_each(|whole| cache.insert(key, kind, &whole));
         }
     }
 
@@ -249,26 +266,22 @@ impl Iterator for BlockBatches {
     type Item = Result<RecordBatch, Failure>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        while !self.has_ended {
-            let next = self.next_batch().transpose();
-            self.has_ended = !matches!(next, Some(Ok(_)));
-            if !matches!(&next, Some(Ok(batch)) if batch.num_rows() == 0) {
-                return next;
-            }
-        }
-        None
+        Some(self.next_packed()?.and_then(|batch| batch.unpack().map_err(|error| self.file.failure(error))))
     }
 }
 
 /// The requested columns that still have to be decoded.
-fn lacking(wanted: &[(FieldRef, Option<ArrayRef>)]) -> Vec<FieldRef> {
+fn lacking(wanted: &[(FieldRef, Option<ScanColumn>)]) -> Vec<FieldRef> {
     wanted.iter().filter(|(_, whole)| whole.is_none()).map(|(field, _)| field.clone()).collect()
 }
 
 /// Whether a row of this column takes only a few bytes. The result is the same whether or not the column came from the
 /// cache, so batch boundaries are the same on every node.
-fn is_narrow(field: &Field, whole: Option<&ArrayRef>) -> bool {
-    let is_dictionary = whole.is_some_and(|whole| whole.as_any_dictionary_opt().is_some());
+fn is_narrow(field: &Field, whole: Option<&ScanColumn>) -> bool {
+    let is_dictionary = whole.is_some_and(|whole| match whole {
+        ScanColumn::Decoded(array) => array.as_any_dictionary_opt().is_some(),
+        ScanColumn::Packed(column) => column.is_dictionary(),
+    });
     is_dictionary || field.data_type().is_primitive() || field.data_type() == &DataType::Boolean
 }
 
@@ -284,12 +297,15 @@ fn plain(array: ArrayRef) -> Result<ArrayRef, ArrowError> {
     }
 }
 
-/// An array of `rows` copies of `value`. A string is dictionary-encoded, so that it is stored once.
-fn repeat(value: ArrayRef, rows: usize) -> Result<ArrayRef, ArrowError> {
-    let zeros = Int32Array::from_value(0, rows);
+/// An array of `rows` copies of `value`. It is dictionary-encoded if the `form` allows.
+fn repeat(value: ArrayRef, rows: usize, form: Form) -> Result<ArrayRef, ArrowError> {
+    let zeros = || Int32Array::from_value(0, rows);
     match value.data_type() {
         data_type if value.logical_null_count() > 0 => Ok(new_null_array(data_type, rows)),
-        DataType::Utf8 => Ok(Arc::new(DictionaryArray::try_new(zeros, value)?)),
-        _ => take(&value, &zeros, None),
+        flat if form == Form::Dictionary && (flat.is_primitive() || flat == &DataType::Utf8) => {
+            Ok(Arc::new(dictionary_of(vec![0; rows].into(), value)?))
+        }
+        DataType::Utf8 => Ok(Arc::new(DictionaryArray::try_new(zeros(), value)?)),
+        _ => take(&value, &zeros(), None),
     }
 }

@@ -74,6 +74,13 @@ impl Table {
         self.caches.decoded.as_deref().map(|cache| (cache, (self.block_name(block), digest(inputs))))
     }
 
+    /// Those of a block's `columns` that a read would now have to decode.
+    pub(super) fn uncached(&self, block: BlockId, columns: &[usize]) -> Vec<usize> {
+        let Some(cache) = &self.caches.decoded else { return columns.to_vec() };
+        let name = self.block_name(block);
+        columns.iter().copied().filter(|&column| !cache.contains((name, self.caches.column_digests[column]))).collect()
+    }
+
     fn column_digests(&self) -> Arc<[u128]> {
         // The whole definition is taken, so that a new reading option cannot be forgotten here.
         let options = format!("{:?}", TableDefinition { path: String::new(), ..self.definition().clone() });
@@ -83,8 +90,8 @@ impl Table {
     }
 }
 
-/// A digest for use within this process: [`Hash`] may differ between builds.
-fn digest(value: impl Hash) -> u128 {
+/// A digest for use by this build alone: [`Hash`] may differ between builds.
+pub(super) fn digest(value: impl Hash) -> u128 {
     let mut hasher = Xxh3Default::new();
     value.hash(&mut hasher);
     hasher.digest128()

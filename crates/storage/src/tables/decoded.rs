@@ -1,66 +1,124 @@
-//! A cache of decoded columns that a node's jobs share, so that a block which many of them need is decoded once.
+//! A cache of [packed](super::packed) columns that a node's jobs share, so that a block is decoded once for all of them.
 //!
 //! Invariant: an entry holds exactly what [`BlockBatches`](super::BlockBatches) would decode, or a mask or key bytes of
 //! a sample. Only a successful read inserts one, and `caches.rs` says what its key covers. A read still checks that its
 //! file is unchanged, even on a hit.
 //!
-//! The admission policy is to cache a column on its *second* miss. Caching costs page faults for fresh memory, which a
-//! single scan would never earn back. While several jobs run, the first miss is enough: they mostly ask about the same
-//! recent days. `journal/41-fresh-memory.md` has the other thresholds that were tried.
+//! | Part | Holds | Admits a column | Evicts for |
+//! | --- | --- | --- | --- |
+//! | Two protected tiers | samples' lowest levels, and their next few | on its first miss | others of the same tier |
+//! | The rest of the memory | all else, and what a full tier cannot | on its second, or its first among many jobs | any column; a shortage of memory |
+//! | The node's disk | whatever was admitted | | its own bound |
+//!
+//! Packing costs time and fresh memory, which a single scan would never earn back. `journal/151-the-packed-cache.md` and
+//! `journal/41-fresh-memory.md` have what else was tried.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
+use firstlight_model::Level;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use super::BlockName;
+use super::column_files::ColumnFiles;
+use super::packed::PackedColumn;
+use crate::objects::DiskCache;
 
-/// The approximate overhead of an entry, without its arrays.
-const ENTRY_BYTES: u64 = 256;
+/// The approximate overhead of an entry, without its column.
+const ENTRY_BYTES: u64 = 128;
 const USUAL_COLUMN_BYTES: u64 = 1 << 18;
 
 /// With this many jobs, a column that one of them decodes is likely to be wanted by another.
 const SHARING_JOBS_MIN: usize = 8;
 
 /// The capacity changes in this many steps, so that most calls to resize the cache do nothing.
-const STEPS: u64 = 16;
+const STEPS: u64 = 32;
+
+/// Each protected tier holds the levels below its bound: the first 2 to 4 million rows of a sample, and then up to 16
+/// times as many. Every exact scan reads all the levels, so in one tier the higher would evict the lower.
+const TIER_ENDS: [Level; 2] = [5, 9];
+
+/// Each protected tier has one part in this many of the capacity.
+const TIER_SHARE: u64 = 8;
+
+/// How many first misses are remembered, at the least.
+const MISSES_MIN: usize = 1 << 15;
 
 /// A block, and a digest of which column is meant and of how it is decoded.
 pub(super) type ColumnKey = (BlockName, u128);
 
+type Columns = Cache<ColumnKey, Arc<PackedColumn>, Size>;
+
 /// A bounded cache of decoded Parquet columns. Nothing in it depends on a query.
 pub struct DecodedColumns {
-    /// A `None` is a ghost entry: it records a first miss.
-    columns: Cache<ColumnKey, Option<ArrayRef>, Size>,
+    tiers: [Columns; TIER_ENDS.len()],
+    unprotected: Columns,
+    files: Option<ColumnFiles>,
+    /// Digests of the keys that have been missed lately.
+    missed: Cache<u64, ()>,
     capacity_bytes: u64,
-    /// How far below `capacity_bytes` the cache is currently limited.
-    released_bytes: AtomicU64,
+    heap_bytes_max: u64,
+    /// What `unprotected` is now limited to.
+    limit_bytes: AtomicU64,
     is_shared: AtomicBool,
     hits: AtomicU64,
     misses: AtomicU64,
 }
 
+/// What a block is of, which decides where its columns are kept.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum BlockKind {
+    Table,
+    /// A stream's files are soon compacted into others, so their columns are not worth writing to the disk.
+    Stream,
+    Sample(Level),
+}
+
 /// The outcome of a lookup.
 pub(super) enum Lookup {
-    Hit(ArrayRef),
+    Hit(Arc<PackedColumn>),
     /// The column is likely to be wanted again, so the caller should insert it once it is decoded.
     Admitted,
     NotAdmitted,
 }
 
 impl DecodedColumns {
-    /// An empty cache of this size.
+    /// An empty cache that takes at most this much memory.
     pub fn new(capacity_bytes: u64) -> DecodedColumns {
-        let columns = Cache::with_weighter((capacity_bytes / USUAL_COLUMN_BYTES) as usize + 1, capacity_bytes, Size);
+        let columns_in = |bytes: u64| (bytes / USUAL_COLUMN_BYTES) as usize + 1;
+        let part = |bytes: u64| Cache::with_weighter(columns_in(bytes), bytes, Size);
+        let limit_bytes = capacity_bytes - DecodedColumns::protected_bytes(capacity_bytes);
         DecodedColumns {
-            columns,
+            tiers: TIER_ENDS.map(|_| part(capacity_bytes / TIER_SHARE)),
+            unprotected: part(limit_bytes),
+            files: None,
+            missed: Cache::new(MISSES_MIN.max(8 * columns_in(capacity_bytes))),
             capacity_bytes,
-            released_bytes: AtomicU64::new(0),
+            heap_bytes_max: u64::MAX,
+            limit_bytes: AtomicU64::new(limit_bytes),
             is_shared: AtomicBool::new(false),
             hits: AtomicU64::new(0),
             misses: AtomicU64::new(0),
         }
+    }
+
+    /// Has the cache give way once the process's heap, of which it is a part, is larger than this.
+    pub fn within_heap_of(self, heap_bytes_max: u64) -> DecodedColumns {
+        DecodedColumns { heap_bytes_max, ..self }
+    }
+
+    /// Keeps columns on `disk` too, where they serve this `build` after a restart as well.
+    pub fn backed_by(self, disk: Arc<DiskCache>, build: &'static str) -> DecodedColumns {
+        let has_room = disk.capacity_bytes() >= USUAL_COLUMN_BYTES;
+        DecodedColumns { files: has_room.then(|| ColumnFiles::start(disk, build)), ..self }
+    }
+
+    /// How much of a cache of this size is never given up for jobs' state.
+    pub fn protected_bytes(capacity_bytes: u64) -> u64 {
+        capacity_bytes / TIER_SHARE * TIER_ENDS.len() as u64
     }
 
     /// Tells the admission policy how many jobs the node works on.
@@ -68,24 +126,24 @@ impl DecodedColumns {
         self.is_shared.store(jobs >= SHARING_JOBS_MIN, Relaxed);
     }
 
-    /// Shrinks the cache, or lets it grow back, to make room for `state_bytes` of jobs' state.
-    ///
-    /// State that does not fit must be spilled, while an evicted column is only decoded again. So once state exceeds a
-    /// quarter of the cache's capacity, the cache gives up two bytes for each further byte of state.
-    pub fn resize_for_job_state(&self, state_bytes: u64) {
-        let wanted_bytes = (2 * state_bytes).saturating_sub(self.capacity_bytes / 2);
-        let bytes = wanted_bytes.next_multiple_of(self.capacity_bytes / STEPS + 1).min(self.capacity_bytes);
-        if self.released_bytes.swap(bytes, Relaxed) != bytes {
-            self.columns.set_capacity(self.capacity_bytes - bytes);
+    /// Shrinks the cache, or lets it grow back, given that the heap now has `heap_bytes`.
+    /// State that does not fit must be spilled, while an evicted column is only read again.
+    pub fn resize_for(&self, heap_bytes: u64) {
+        let room_bytes = self.heap_bytes_max.saturating_sub(heap_bytes.saturating_sub(self.unprotected.weight()));
+        let unprotected_bytes = self.capacity_bytes.saturating_sub(self.tiers.iter().map(Cache::weight).sum());
+        let step_bytes = (self.capacity_bytes / STEPS).max(1);
+        let bytes = room_bytes.min(unprotected_bytes) / step_bytes * step_bytes;
+        if self.limit_bytes.swap(bytes, Relaxed) != bytes {
+            self.unprotected.set_capacity(bytes);
         }
     }
 
     /// The memory that the cache now uses.
     pub fn bytes(&self) -> u64 {
-        self.columns.weight()
+        self.tiers.iter().chain([&self.unprotected]).map(Cache::weight).sum()
     }
 
-    /// How many lookups have found their column.
+    /// How many lookups have found their column, in memory or on the disk.
     pub fn hits(&self) -> u64 {
         self.hits.load(Relaxed)
     }
@@ -95,60 +153,138 @@ impl DecodedColumns {
         self.misses.load(Relaxed)
     }
 
-    pub(super) fn look_up(&self, key: ColumnKey) -> Lookup {
-        let entry = self.columns.get(&key);
-        let counter = if matches!(entry, Some(Some(_))) { &self.hits } else { &self.misses };
-        counter.fetch_add(1, Relaxed);
-        match entry {
-            Some(Some(column)) => Lookup::Hit(column),
-            Some(None) => Lookup::Admitted,
-            // A full cache would evict a column that has proved itself for one that has not.
-            None if self.is_shared.load(Relaxed) && self.bytes() < self.columns.capacity() / 4 * 3 => Lookup::Admitted,
-            None => {
-                self.columns.insert(key, None);
-                Lookup::NotAdmitted
-            }
+    pub(super) fn look_up(&self, key: ColumnKey, kind: BlockKind, data_type: &DataType) -> Lookup {
+        let from_disk = || {
+            let column = self.files_for(kind)?.read(key, data_type)?;
+            self.hold(key, kind, column.clone());
+            Some(column)
+        };
+        if let Some(column) = self.in_memory(key, kind).or_else(from_disk) {
+            self.hits.fetch_add(1, Relaxed);
+            return Lookup::Hit(column);
+        }
+        self.misses.fetch_add(1, Relaxed);
+        if self.admits(key, kind) { Lookup::Admitted } else { Lookup::NotAdmitted }
+    }
+
+    /// Like [`DecodedColumns::look_up`], but it changes nothing, and never asks for an insert.
+    pub(super) fn peek(&self, key: ColumnKey) -> Lookup {
+        self.unprotected.peek(&key).map_or(Lookup::NotAdmitted, Lookup::Hit)
+    }
+
+    /// Whether a lookup would now find the column.
+    pub(super) fn contains(&self, key: ColumnKey) -> bool {
+        let is_in_memory = self.tiers.iter().chain([&self.unprotected]).any(|part| part.contains_key(&key));
+        is_in_memory || self.files.as_ref().is_some_and(|files| files.contains(key))
+    }
+
+    /// Whether the node can spare the memory to collect a column whose values may be long.
+    pub(super) fn takes_wide_columns(&self) -> bool {
+        self.capacity_bytes > 0
+    }
+
+    pub(super) fn insert(&self, key: ColumnKey, kind: BlockKind, column: &ArrayRef) {
+        let column = Arc::new(PackedColumn::pack(column));
+        self.files_for(kind).into_iter().for_each(|files| files.offer(key, &column));
+        self.hold(key, kind, column);
+    }
+
+    /// A mask or key bytes. Those are quick to work out again, so they are kept only in memory.
+    pub(super) fn derived(&self, key: ColumnKey, kind: BlockKind) -> Option<ArrayRef> {
+        self.in_memory(key, kind)?.unpack(None).ok()
+    }
+
+    pub(super) fn insert_derived(&self, key: ColumnKey, kind: BlockKind, column: ArrayRef) {
+        self.hold(key, kind, Arc::new(PackedColumn::pack(&column)));
+    }
+
+    fn admits(&self, key: ColumnKey, kind: BlockKind) -> bool {
+        let has_disk = self.files_for(kind).is_some();
+        // A full cache would evict a column that has proved itself for one that has not.
+        let has_room = self.unprotected.weight() < self.unprotected.capacity() / 4 * 3;
+        if self.capacity_bytes == 0 && !has_disk {
+            return false;
+        }
+        if self.tier_of(kind).is_some() || self.is_shared.load(Relaxed) && has_room {
+            return true;
+        }
+        let digest = (key.0.0 ^ key.1) as u64;
+        let was_missed = self.missed.remove(&digest).is_some();
+        if !was_missed {
+            self.missed.insert(digest, ());
+        }
+        was_missed
+    }
+
+    fn in_memory(&self, key: ColumnKey, kind: BlockKind) -> Option<Arc<PackedColumn>> {
+        self.tier_of(kind).and_then(|tier| tier.get(&key)).or_else(|| self.unprotected.get(&key))
+    }
+
+    fn hold(&self, key: ColumnKey, kind: BlockKind, column: Arc<PackedColumn>) {
+        let tier = self.tier_of(kind);
+        tier.into_iter().for_each(|tier| tier.insert(key, column.clone()));
+        if tier.is_none_or(|tier| tier.weight() >= tier.capacity() / 8 * 7 || !tier.contains_key(&key)) {
+            self.unprotected.insert(key, column);
         }
     }
 
-    /// Like [`DecodedColumns::look_up`], but a miss is not recorded, and never asks for an insert.
-    pub(super) fn peek(&self, key: ColumnKey) -> Lookup {
-        self.columns.peek(&key).flatten().map_or(Lookup::NotAdmitted, Lookup::Hit)
+    fn tier_of(&self, kind: BlockKind) -> Option<&Columns> {
+        let BlockKind::Sample(level) = kind else { return None };
+        self.tiers
+            .iter()
+            .zip(TIER_ENDS)
+            .find_map(|(tier, end)| (level < end && self.capacity_bytes > 0).then_some(tier))
     }
 
-    pub(super) fn insert(&self, key: ColumnKey, column: ArrayRef) {
-        self.columns.insert(key, Some(column));
+    fn files_for(&self, kind: BlockKind) -> Option<&ColumnFiles> {
+        self.files.as_ref().filter(|_| kind != BlockKind::Stream)
     }
 }
 
 #[derive(Clone)]
 struct Size;
 
-impl Weighter<ColumnKey, Option<ArrayRef>> for Size {
-    fn weight(&self, _: &ColumnKey, column: &Option<ArrayRef>) -> u64 {
-        ENTRY_BYTES + column.as_ref().map_or(0, |column| column.get_array_memory_size() as u64)
+impl Weighter<ColumnKey, Arc<PackedColumn>> for Size {
+    fn weight(&self, _: &ColumnKey, column: &Arc<PackedColumn>) -> u64 {
+        ENTRY_BYTES + column.bytes() as u64
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use arrow::array::Int64Array;
+    use firstlight_model::mix;
 
+    use super::BlockKind::{Sample, Table};
     use super::*;
 
-    #[test]
-    fn a_column_is_admitted_on_its_second_miss_and_evicted_for_job_state() {
-        let (cache, key) = (DecodedColumns::new(1 << 30), (BlockName(1), 0));
-        assert!(matches!(cache.look_up(key), Lookup::NotAdmitted));
-        assert!(matches!(cache.look_up(key), Lookup::Admitted));
-        cache.insert(key, Arc::new(Int64Array::from_value(1, 8192)));
-        assert!(matches!(cache.look_up((BlockName(2), 0)), Lookup::NotAdmitted));
+    /// About 8 KiB, even when packed.
+    fn column() -> ArrayRef {
+        Arc::new(Int64Array::from_iter_values((0..1024).map(|row| mix(1, row) as i64)))
+    }
 
-        cache.resize_for_job_state(1 << 28);
-        assert!(matches!(cache.look_up(key), Lookup::Hit(_)));
-        cache.resize_for_job_state(1 << 30);
+    /// Looks a block's column up as a reader would, and inserts it if it is admitted.
+    fn read(cache: &DecodedColumns, block: u128, kind: BlockKind) -> &'static str {
+        match cache.look_up((BlockName(block), 0), kind, &DataType::Int64) {
+            Lookup::Hit(found) => {
+                assert_eq!(&found.unpack(None).unwrap(), &column());
+                "hit"
+            }
+            Lookup::Admitted => {
+                cache.insert((BlockName(block), 0), kind, &column());
+                "admitted"
+            }
+            Lookup::NotAdmitted => "missed",
+        }
+    }
+
+    #[test]
+    fn a_column_is_admitted_on_its_second_miss_and_evicted_only_when_memory_is_short() {
+        let cache = DecodedColumns::new(1 << 30).within_heap_of(8 << 30);
+        assert_eq!([1, 1, 2, 1].map(|block| read(&cache, block, Table)), ["missed", "admitted", "missed", "hit"]);
+        cache.resize_for(7 << 30);
+        assert_eq!(read(&cache, 1, Table), "hit");
+        cache.resize_for(9 << 30);
         assert_eq!(cache.bytes(), 0);
     }
 
@@ -156,11 +292,30 @@ mod tests {
     fn among_many_jobs_the_first_miss_is_enough_while_there_is_room() {
         let cache = DecodedColumns::new(1 << 22);
         cache.set_running_jobs(SHARING_JOBS_MIN);
-        let is_admitted = |block: &u128| {
-            let is_admitted = matches!(cache.look_up((BlockName(*block), 0)), Lookup::Admitted);
-            cache.insert((BlockName(*block), 0), Arc::new(Int64Array::from_value(1, 1024)));
-            is_admitted
-        };
-        assert!((300..450).contains(&(0..1000).take_while(is_admitted).count()));
+        assert!((200..350).contains(&(0..1000).take_while(|&block| read(&cache, block, Table) == "admitted").count()));
+    }
+
+    #[test]
+    fn neither_scans_nor_higher_levels_nor_state_evict_a_samples_lowest_levels() {
+        let cache = DecodedColumns::new(1 << 22).within_heap_of(1 << 30);
+        assert!((0..20).all(|block| read(&cache, block, Sample(2)) == "admitted"));
+        for (kind, first) in [(Table, 1000), (Sample(6), 2000), (Sample(12), 3000)] {
+            (3 * first..3 * first + 3000).for_each(|thrice| _ = read(&cache, thrice / 3, kind));
+        }
+        cache.resize_for(2 << 30);
+        assert!((0..20).all(|block| read(&cache, block, Sample(2)) == "hit"));
+    }
+
+    #[test]
+    fn a_node_with_no_memory_to_spare_reads_its_own_builds_columns_from_its_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = DiskCache::open(folder.path(), 1 << 20);
+        let cache = DecodedColumns::new(0).backed_by(disk.clone(), "this");
+        assert_eq!([1, 1].map(|block| read(&cache, block, Table)), ["missed", "admitted"]);
+        while !cache.contains((BlockName(1), 0)) {
+            std::thread::yield_now();
+        }
+        assert_eq!((read(&cache, 1, Table), cache.bytes()), ("hit", 0));
+        assert_eq!(read(&DecodedColumns::new(0).backed_by(disk, "another"), 1, Table), "missed");
     }
 }

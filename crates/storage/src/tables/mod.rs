@@ -14,6 +14,7 @@
 mod batches;
 mod build;
 mod caches;
+mod column_files;
 mod column_names;
 mod conversion;
 mod decoded;
@@ -28,12 +29,14 @@ mod join;
 mod listing;
 mod logged;
 mod names;
+mod packed;
 mod parquet;
 mod partitions;
 mod reader;
 mod refresh;
 mod remote;
 mod sample;
+mod scan_batch;
 mod seal;
 mod snapshot;
 mod source;
@@ -51,12 +54,14 @@ pub use self::decoded::DecodedColumns;
 pub use self::decoder::BATCH_ROWS;
 pub use self::fetching::Fetch;
 pub use self::names::Format;
+pub use self::packed::{PackedColumn, Selection, count_marks, dictionary_of, gather_bits};
 pub use self::parquet::limit_cached_footers;
 pub use self::reader::{BlockRows, CopyReader};
 pub use self::sample::{
     Census, EXAMINED_ROWS, Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen,
     Segment, SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows, decoded_bytes,
 };
+pub use self::scan_batch::{ScanBatch, ScanColumn};
 pub use self::seal::finish_sealed;
 pub(crate) use self::seal::{DETACHED_SEAL_SUFFIX, SealedFooter, make_detached_seal};
 pub use self::snapshot::Table;

@@ -5,6 +5,7 @@
 
 mod count;
 mod extreme;
+mod limbs;
 mod rows;
 pub(super) mod sampled_values;
 pub(super) mod sketch;
@@ -78,6 +79,14 @@ impl State {
         };
         for_each_null(rows.mask(selection).as_ref(), |row| amounts[row] = 0.0);
         amounts
+    }
+
+    /// Whether this is the sum behind a rate, as far as its argument's dictionary shows.
+    pub fn adds_only_zero_or_one(&self, rows: &GroupedRows) -> bool {
+        // With more decimals, the total as a double need not be the count of ones.
+        const SCALE_MAX: i8 = 6;
+        let State::Sum(Sum { argument, addend, .. }) = self else { return false };
+        !matches!(addend, Addend::Product(_)) && addend.scale() <= SCALE_MAX && rows.is_zero_or_one(*argument)
     }
 
     pub fn stored_type(&self) -> DataType {

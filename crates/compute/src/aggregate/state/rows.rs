@@ -8,12 +8,13 @@ use std::borrow::Cow;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::concat;
-use arrow::datatypes::{DataType, Float64Type};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 
 use crate::aggregate::column::{for_each_null, nulls_of};
 use crate::aggregate::dictionary::{DictionaryEncoded, look_up};
-use crate::aggregate::encoding::cast;
+use crate::aggregate::encoding::{cast, plain};
 use crate::aggregate::error::failure;
+use crate::aggregate::numbers::to_double;
 use crate::error::Result;
 
 /// The rows that pass a filter, and in which none of some arguments is NULL. By default, all of them.
@@ -62,13 +63,22 @@ impl<'a> GroupedRows<'a> {
 
     /// An argument as a double for each row. The value under a NULL is arbitrary.
     pub(super) fn doubles(&self, argument: usize) -> Result<Vec<f64>> {
-        let values = |array: ArrayRef| array.as_primitive::<Float64Type>().values().clone();
-        match DictionaryEncoded::of(self.batches(argument)) {
-            Some(DictionaryEncoded { entries, codes }) => {
-                Ok(look_up(&values(cast(&entries, &DataType::Float64)?), &codes).collect())
-            }
-            None => Ok(values(self.whole(argument, &DataType::Float64)?).into()),
+        match (DictionaryEncoded::of(self.batches(argument)), self.batches(argument)) {
+            (Some(DictionaryEncoded { entries, codes }), _) => Ok(look_up(&doubles(&entries)?, &codes).collect()),
+            (None, [only]) => doubles(only),
+            (None, batches) => Ok(batches.iter().map(doubles).collect::<Result<Vec<_>>>()?.concat()),
         }
+    }
+
+    /// Whether an argument comes from small dictionaries that have no value but zero and one.
+    pub(super) fn is_zero_or_one(&self, argument: usize) -> bool {
+        const ENTRIES_MAX: usize = 64;
+        self.batches(argument).iter().all(|batch| {
+            let entries = batch.as_any_dictionary_opt().map(|it| it.values()).filter(|it| it.len() <= ENTRIES_MAX);
+            entries
+                .and_then(|it| doubles(it).ok())
+                .is_some_and(|it| it.iter().all(|&value| value == 0.0 || value == 1.0))
+        })
     }
 
     /// Which rows are selected, unless all are.
@@ -121,4 +131,14 @@ impl<'a> GroupedRows<'a> {
             start = end as usize;
         }
     }
+}
+
+/// Arrow's own cast of decimals takes a call for each value, and would cast a dictionary's unused entries.
+fn doubles(array: &ArrayRef) -> Result<Vec<f64>> {
+    let array = cast(array, plain(array.data_type()))?;
+    let Some(decimals) = array.as_primitive_opt::<Decimal128Type>() else {
+        return Ok(cast(&array, &DataType::Float64)?.as_primitive::<Float64Type>().values().to_vec());
+    };
+    let unit = libm::pow(10.0, decimals.scale().into());
+    Ok(decimals.values().iter().map(|&digits| to_double(digits) / unit).collect())
 }

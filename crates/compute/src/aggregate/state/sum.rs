@@ -12,10 +12,11 @@ use arrow::datatypes::{DataType, Decimal128Type, Decimal256Type, Float64Type, In
 use super::{GroupedRows, Selection, terms};
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::{binary_of, binary_rows};
-use crate::aggregate::dictionary::{DictionaryEncoded, look_up};
+use crate::aggregate::dictionary::DictionaryEncoded;
 use crate::aggregate::encoding::{cast, plain};
 use crate::aggregate::exact::{Adder, ExactNumber};
 use crate::aggregate::numbers;
+use crate::aggregate::scatter::sum_by_group;
 use crate::error::Result;
 
 /// 10¹⁹ × 2⁶³ is less than 2¹²⁷.
@@ -72,10 +73,8 @@ impl Addend {
     pub fn to_floats(&self, column: &ArrayRef, divisor: impl Fn(usize) -> f64) -> Vec<f64> {
         let unit = libm::pow(10.0, self.scale().into());
         if let Addend::Narrow(_) = self {
-            // The conversion from 64 bits is one instruction, and that from 128 is a call.
-            let to_float = |sum: i128| i64::try_from(sum).map_or_else(|_| sum as f64, |sum| sum as f64);
             let sums = column.as_primitive::<Decimal128Type>().values().iter().enumerate();
-            return sums.map(|(group, &sum)| to_float(sum) / (unit * divisor(group))).collect();
+            return sums.map(|(group, &sum)| numbers::to_double(sum) / (unit * divisor(group))).collect();
         }
         let sums = binary_rows(&[column]).into_iter().enumerate();
         let to_float = |(group, sum)| match self.without_padding(sum) {
@@ -150,17 +149,23 @@ impl Sum {
     where
         T: ArrowPrimitiveType<Native: Into<i128>>,
     {
-        let mut sums = vec![0i128; rows.groups + 1];
-        for batch in rows.batches(self.argument) {
-            match DictionaryEncoded::of(std::slice::from_ref(batch)) {
-                Some(DictionaryEncoded { entries, codes }) => {
-                    add_to(&mut sums, routes, look_up(cast(&entries, data_type)?.as_primitive::<T>().values(), &codes));
-                }
-                None => add_to(&mut sums, routes, cast(batch, data_type)?.as_primitive::<T>().values().iter().copied()),
+        let mut sums = vec![0i128; rows.groups];
+        // Each batch has sums of its own, so where those outnumber its rows the batches are joined.
+        let batches = match rows.batches(self.argument) {
+            batches if batches.len() > 1 && batches.len() * rows.groups > routes.len() => {
+                &[rows.whole(self.argument, data_type)?]
             }
+            batches => batches,
+        };
+        for batch in batches {
+            let (values, codes) = match DictionaryEncoded::of(std::slice::from_ref(batch)) {
+                Some(DictionaryEncoded { entries, codes }) => (cast(&entries, data_type)?, Some(codes)),
+                None => (cast(batch, data_type)?, None),
+            };
+            let of_batch = add_integers(values.as_primitive::<T>().values(), codes.as_deref(), routes, rows.groups + 1);
+            sums.iter_mut().zip(of_batch).for_each(|(sum, part)| *sum += part);
             routes = &routes[batch.len()..];
         }
-        sums.pop();
         Ok(narrow_column(sums))
     }
 
@@ -190,12 +195,17 @@ impl Sum {
     }
 }
 
-fn add_to(sums: &mut [i128], routes: &[u32], values: impl Iterator<Item = impl Into<i128>>) {
-    for (&group, value) in routes.iter().zip(values) {
-        // Only the discard group's sum can wrap, since any value may lie under a NULL.
-        let sum = &mut sums[group as usize];
-        *sum = sum.wrapping_add(value.into());
+/// Each group's sum. With `codes`, `values` is a dictionary; without, it has a value for each row.
+fn add_integers<V: Copy + Into<i128>>(values: &[V], codes: Option<&[u16]>, routes: &[u32], groups: usize) -> Vec<i128> {
+    // Only the discard group's sum can wrap, since any value may lie under a NULL.
+    let Some(codes) = codes else { return sum_by_group(routes, values, groups, V::into, i128::wrapping_add) };
+    let small = Vec::from_iter(values.iter().map(|&value| value.into() as i32));
+    if values.iter().zip(&small).any(|(&value, &small)| value.into() != i128::from(small)) {
+        return sum_by_group(routes, codes, groups, |code| values[usize::from(code)].into(), i128::wrapping_add);
     }
+    // A chunk has under 2³¹ rows, so these cannot overflow 64 bits.
+    let sums = sum_by_group(routes, codes, groups, |code| i64::from(small[usize::from(code)]), |a, b| a + b);
+    sums.into_iter().map(i128::from).collect()
 }
 
 fn values_of(floats: &ArrayRef) -> ScalarBuffer<f64> {

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use arrow::array::ArrayRef;
 use arrow::datatypes::i256;
 
+use super::limbs;
 use crate::aggregate::arrays::binary_of;
 use crate::aggregate::dictionary::look_up;
 use crate::aggregate::exact::{self, DIGIT_BITS, UNIT_PLACE, special};
@@ -17,15 +18,20 @@ use crate::error::Result;
 const MAX_CELLS_PER_ROW: usize = 4;
 const MIN_CELLS: usize = 1 << 12;
 
-const FRACTION_BITS: u32 = 52;
+pub(super) const FRACTION_BITS: u32 = 52;
 /// A double is its significand times two to the power of its exponent field less this.
-const EXPONENT_BIAS: usize = 1075;
-const UNIT_BIT: usize = UNIT_PLACE * DIGIT_BITS;
+pub(super) const EXPONENT_BIAS: usize = 1075;
+pub(super) const UNIT_BIT: usize = UNIT_PLACE * DIGIT_BITS;
 
 /// Each group's exact sum of floats. With `codes`, `values` is a dictionary; without, it has a value for each row.
 pub(super) fn add_floats(values: &[f64], codes: Option<&[u16]>, routes: &[u32], groups: usize) -> Result<ArrayRef> {
     let bit = |exponent| exponent + UNIT_BIT - EXPONENT_BIAS;
     let range = ExponentRange::of(values);
+    if let Some(sums) =
+        range.finite.then(|| limbs::add(values, codes, range.least..=range.greatest, routes, groups)).flatten()
+    {
+        return sums;
+    }
     let specials = specials(range.finite, values.iter().map(|&value| special::of(value)), codes, routes, groups);
     let terms = values.iter().map(|&value| {
         let (significand, exponent) = split(value);

@@ -114,7 +114,7 @@ impl Catalog {
         meta: MetaStore,
         store: SharedStore,
         streams: Arc<Streams>,
-        decoded_bytes: u64,
+        decoded: DecodedColumns,
         index_bytes: u64,
         cache: Arc<DiskCache>,
     ) -> Catalog {
@@ -126,7 +126,7 @@ impl Catalog {
             segments: IndexSize(index_bytes / 2).cache(),
             lost_segments: Mutex::default(),
             copied_segments: Cache::new(COPIED_SEGMENTS),
-            decoded: Arc::new(DecodedColumns::new(decoded_bytes)),
+            decoded: Arc::new(decoded.backed_by(cache.clone(), super::versions::BUILD)),
             checks: Checks::default(),
             cache,
         }

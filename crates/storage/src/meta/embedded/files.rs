@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
-use super::value_file::ValueFile;
+use super::value_file::{ValueFile, in_turn};
 use crate::durable::{create_folder, sync_folder};
 use crate::meta::{Entry, Listing, Put, Version};
 
@@ -181,10 +181,10 @@ impl KeyFiles {
     fn create(&self, key: &str, version: Version) -> io::Result<bool> {
         let folder = self.key_folder(key);
         fs::create_dir_all(self.root.join("keys").join(group_of(key)))?;
-        let prepared = tempfile::tempdir_in(self.root.join("values"))?;
+        let prepared = in_turn(|| tempfile::tempdir_in(self.root.join("values")))?;
         File::create(head_path(prepared.path(), version))?;
         loop {
-            match fs::rename(prepared.path(), &folder) {
+            match in_turn(|| fs::rename(prepared.path(), &folder)) {
                 Ok(()) => break,
                 Err(error) if !is_occupied(&error) => return Err(error),
                 Err(_) if self.get(key)?.is_some() => return Ok(false),
@@ -277,7 +277,9 @@ fn names_in(folder: &Path) -> io::Result<Vec<String>> {
 
 /// Deletes a value that no head refers to. A failure only wastes space.
 fn discard(path: &Path) {
-    let _ = fs::remove_file(path);
+    // While the file is open, removing its name does not wait for its blocks to be freed.
+    let _open = File::open(path);
+    let _ = in_turn(|| fs::remove_file(path));
 }
 
 fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {

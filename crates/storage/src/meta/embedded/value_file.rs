@@ -9,6 +9,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
+use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::meta::Version;
@@ -16,6 +17,14 @@ use crate::meta::Version;
 const UNSTAMPED: u64 = 0;
 const NO_TTL: u64 = u64::MAX;
 const HEADER_BYTES: usize = 24;
+
+/// Runs a call that adds a name to the folder of values, or removes one. The kernel takes those in turn anyway, but its
+/// waiters spin, which took a tenth of a node's CPU in a rush. These sleep.
+pub(super) fn in_turn<T>(call: impl FnOnce() -> T) -> T {
+    static TURN: Mutex<()> = Mutex::new(());
+    let _turn = TURN.lock();
+    call()
+}
 
 pub(super) struct ValueFile {
     stamp_ms: u64,
@@ -43,7 +52,7 @@ impl ValueFile {
         contents.put_u64_le(UNSTAMPED);
         contents.put_u64_le(xxh3_64_with_seed(&checked, version.0));
         contents.put_slice(&checked);
-        let mut file = File::create_new(path)?;
+        let mut file = in_turn(|| File::create_new(path))?;
         file.lock_shared()?;
         file.write_all(&contents)?;
         file.sync_data().map(|()| WriterLock(file))

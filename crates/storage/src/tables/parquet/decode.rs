@@ -26,7 +26,14 @@ pub fn read_dictionary(file: &OpenFile, block: Block, field: &Field) -> Result<O
         };
         let (group, first_row) = footer::group_of(footer.metadata(), block)?;
         let chunk = footer.metadata().row_group(group).column(leaf);
-        dictionary::read(file, chunk, field.data_type(), first_row..first_row + block.weight as usize)
+        let mut page_locations = None;
+        if first_row > 0 {
+            let with_index = footer::for_decoding(file, true)?;
+            let page_index = with_index.metadata().page_index_for_row_group(group);
+            page_locations =
+                page_index.page_locations(leaf).filter(|pages| !pages.is_empty()).map(|pages| pages.to_vec());
+        }
+        dictionary::read(file, chunk, page_locations, field.data_type(), first_row..first_row + block.weight as usize)
     })
 }
 

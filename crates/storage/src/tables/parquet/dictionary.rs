@@ -8,32 +8,37 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayData, ArrayRef, AsArray, BinaryBuilder, Decimal128Array, DictionaryArray, StringArray, UInt16Array, make_array,
+    ArrayData, ArrayRef, AsArray, BinaryBuilder, Decimal128Array, StringArray, UInt16Array, make_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
-use parquet::basic::{Encoding, Type};
+use parquet::basic::{Compression, Encoding, Type};
 use parquet::column::page::{Page, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::file::page_index::offset_index::PageLocation;
 use parquet::file::serialized_reader::SerializedPageReader;
 
 use super::rle::{self, corrupt};
 use crate::tables::files::OpenFile;
+use crate::tables::packed::dictionary_of;
 
 /// Reads `rows` of a flat column chunk, or returns `None` unless all of it is dictionary-encoded in a supported way.
-/// `data_type` is the Arrow type that the `parquet` crate gives the column.
+/// `data_type` is the Arrow type that the `parquet` crate gives the column. With `page_locations`, no byte of a page
+/// before `rows` is read, which in an object store would be a request for each.
 pub(super) fn read(
     file: &OpenFile,
     chunk: &ColumnChunkMetaData,
+    page_locations: Option<Vec<PageLocation>>,
     data_type: &DataType,
     rows: Range<usize>,
 ) -> Result<Option<ArrayRef>> {
-    if !is_all_dictionary(chunk) || !is_stored_plainly(data_type, chunk.column_type()) {
+    if !is_all_dictionary(chunk) || !is_stored_plainly(data_type, chunk.column_type()) || has_many_entries(file, chunk)?
+    {
         return Ok(None);
     }
     let group_rows = usize::try_from(chunk.num_values())?;
-    let mut pages = SerializedPageReader::new(Arc::new(file.clone()), chunk, group_rows, None)?;
+    let mut pages = SerializedPageReader::new(Arc::new(file.clone()), chunk, group_rows, page_locations)?;
     let entries = match pages.get_next_page()? {
         Some(Page::DictionaryPage { buf, num_values: count @ 1..=0xffff, .. }) => {
             entries(&buf, count as usize, chunk.column_type(), data_type)?
@@ -44,7 +49,7 @@ pub(super) fn read(
     // Skip the pages that end before the block starts, without decompressing them.
     let mut first_row = 0;
     while first_row < rows.start
-        && let Some(page_rows) = pages.peek_next_page()?.and_then(|page| page.num_levels)
+        && let Some(page_rows) = pages.peek_next_page()?.and_then(|page| page.num_levels.or(page.num_rows))
         && first_row + page_rows <= rows.start
     {
         pages.skip_next_page()?;
@@ -60,7 +65,20 @@ pub(super) fn read(
         let Some((levels, codes)) = parts_of(&page, chunk.column_descr().max_def_level() > 0)? else { return Ok(None) };
         column.append(levels, codes, page.num_values() as usize - page_end.saturating_sub(rows.end))?;
     }
-    Ok(Some(Arc::new(DictionaryArray::try_new(column.without_first(rows.start - first_row), entries)?)))
+    Ok(Some(Arc::new(dictionary_of(column.without_first(rows.start - first_row), entries)?)))
+}
+
+/// Whether the dictionary is too large for 16-bit codes. Its page is read as if it were not compressed, since only the
+/// header is wanted: the `parquet` crate will decompress a large one itself.
+fn has_many_entries(file: &OpenFile, chunk: &ColumnChunkMetaData) -> Result<bool> {
+    // So many entries take four bytes each, and their codes two more.
+    if chunk.uncompressed_size() < 6 << 16 {
+        return Ok(false);
+    }
+    let as_stored = chunk.clone().into_builder().set_compression(Compression::UNCOMPRESSED).build()?;
+    let mut pages =
+        SerializedPageReader::new(Arc::new(file.clone()), &as_stored, usize::try_from(chunk.num_values())?, None)?;
+    Ok(matches!(pages.get_next_page()?, Some(Page::DictionaryPage { num_values: 0x10000.., .. })))
 }
 
 /// Whether every data page is dictionary-encoded. Writers fall back to plain pages when a dictionary grows too large.

@@ -10,7 +10,7 @@ use firstlight_model::{BlockId, Failure};
 
 use super::Sample;
 use crate::tables::Table;
-use crate::tables::decoded::Lookup;
+use crate::tables::decoded::BlockKind;
 
 impl Sample {
     /// A byte for each row of one of the sample's blocks, or NULL where the row's key is not whole. `None` if the design
@@ -25,7 +25,8 @@ impl Sample {
         let gone = self.stored_sources(block).enumerate().filter(|(_, (source, _))| source.is_none());
         let gone = Vec::from_iter(gone.map(|(place, _)| place));
         let entry = self.files.derived_entry(block, ("key bytes", self.design(), gone));
-        if let Some(Lookup::Hit(bytes)) = entry.map(|(cache, cache_key)| cache.look_up(cache_key)) {
+        let kind = BlockKind::Sample(self.scan_level_of(block));
+        if let Some(bytes) = entry.and_then(|(cache, cache_key)| cache.derived(cache_key, kind)) {
             return Ok(Some(bytes.as_primitive().clone()));
         }
         let mut ranks = Vec::new();
@@ -33,7 +34,7 @@ impl Sample {
             ranks.extend(self.design().ranks_of_keys(batch.column(0))?);
         }
         let bytes = UInt8Array::from_iter(ranks.into_iter().map(|rank| rank.map(|rank| rank as u8)));
-        entry.into_iter().for_each(|(cache, cache_key)| cache.insert(cache_key, Arc::new(bytes.clone())));
+        entry.into_iter().for_each(|(cache, cache_key)| cache.insert_derived(cache_key, kind, Arc::new(bytes.clone())));
         Ok(Some(bytes))
     }
 }

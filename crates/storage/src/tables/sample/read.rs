@@ -18,7 +18,8 @@ use super::writer::ROW_COLUMN;
 use super::{Sample, SampledRow};
 use crate::objects::{Address, without_waiting_for_outages};
 use crate::tables::batches::{BlockBatches, Form};
-use crate::tables::{Fetch, Table};
+use crate::tables::decoded::BlockKind;
+use crate::tables::{Fetch, ScanBatch, Table};
 
 impl Sample {
     /// These columns of a block, as [`Table::dictionary_batches`] gives them. `table` is the one that was sampled. The
@@ -33,12 +34,24 @@ impl Sample {
         columns: &[usize],
         check: &dyn Fn() -> Result<(), Failure>,
     ) -> Result<Vec<RecordBatch>, Failure> {
+        self.read_packed(table, block, columns, check)?.iter().map(|batch| batch.unpack().map_err(unpickable)).collect()
+    }
+
+    /// Like [`Sample::read`], with cached columns still packed.
+    pub fn read_packed(
+        &self,
+        table: &Table,
+        block: BlockId,
+        columns: &[usize],
+        check: &dyn Fn() -> Result<(), Failure>,
+    ) -> Result<Vec<ScanBatch>, Failure> {
+        let kind = BlockKind::Sample(self.scan_level_of(block));
         let read_file = || {
             let batches =
-                BlockBatches::open_verified(&self.files, block, columns, Form::Dictionary, |file, columns| {
+                BlockBatches::open_verified(&self.files, block, columns, Form::Dictionary, kind, |file, columns| {
                     self.group(block).checksums.verify(file, columns)
                 });
-            batches.and_then(Iterator::collect)
+            batches.and_then(|mut batches| std::iter::from_fn(|| batches.next_packed()).collect())
         };
         let is_apart = self.store_apart_from(table).is_some();
         loop {
@@ -98,16 +111,17 @@ impl Sample {
         self.files.schema().fields().len() - 1
     }
 
-    fn without_gone_rows(&self, block: BlockId, batches: Vec<RecordBatch>) -> Result<Vec<RecordBatch>, ArrowError> {
+    fn without_gone_rows(&self, block: BlockId, batches: Vec<ScanBatch>) -> Result<Vec<ScanBatch>, ArrowError> {
         if self.stored_sources(block).all(|(source, _)| source.is_some()) {
             return Ok(batches);
         }
         let mut remains = BooleanBufferBuilder::new(0);
         self.stored_sources(block).for_each(|(source, rows)| remains.append_n(rows as usize, source.is_some()));
         let (remains, mut first_row) = (BooleanArray::from(remains.finish()), 0);
-        let filter = |batch: &RecordBatch| {
+        let filter = |batch: &ScanBatch| {
             first_row += batch.num_rows();
-            filter_record_batch(batch, &remains.slice(first_row - batch.num_rows(), batch.num_rows()))
+            let remains = remains.slice(first_row - batch.num_rows(), batch.num_rows());
+            Ok(filter_record_batch(&batch.unpack()?, &remains)?.into())
         };
         batches.iter().map(filter).collect()
     }
@@ -120,7 +134,7 @@ impl Sample {
         block: BlockId,
         columns: &[usize],
         check: &dyn Fn() -> Result<(), Failure>,
-    ) -> Result<Vec<RecordBatch>, Failure> {
+    ) -> Result<Vec<ScanBatch>, Failure> {
         let own_columns = columns.strip_suffix(&[self.position_column()]).unwrap_or(columns);
         let (level, mut rows_before) = (self.level_of(block), self.group(block).rows_before);
         let mut batches = Vec::new();
@@ -142,7 +156,8 @@ impl Sample {
                     is_of_level && wanted.contains(&(seen - 1))
                 });
                 if !rows.is_empty() {
-                    batches.push(take_rows(&batch, &rows, own_columns.len() < columns.len()).map_err(unpickable)?);
+                    batches
+                        .push(take_rows(&batch, &rows, own_columns.len() < columns.len()).map_err(unpickable)?.into());
                 }
             }
             if seen < wanted.end {

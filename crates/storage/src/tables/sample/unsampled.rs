@@ -11,7 +11,7 @@ use firstlight_model::{BlockId, Failure};
 
 use super::extremes::ExtremeCursor;
 use super::{Ranks, Sample};
-use crate::tables::decoded::Lookup;
+use crate::tables::decoded::BlockKind;
 use crate::tables::{Format, Table};
 
 /// A cursor over one block's rows, from its first.
@@ -54,11 +54,11 @@ impl Sample {
         let extremes = self.index.extreme_sources.get(&block).map(|&(segment, _)| self.index.segments[segment].id());
         let inputs = ("unsampled", self.design(), path, key_column, extremes, leaves_extremes_in_table);
         let entry = table.derived_entry(block, inputs);
-        if let Some(Lookup::Hit(mask)) = entry.map(|(cache, key)| cache.look_up(key)) {
+        if let Some(mask) = entry.and_then(|(cache, key)| cache.derived(key, BlockKind::Table)) {
             return Ok(UnsampledRows(Mask::Whole(mask.as_boolean().clone())));
         }
         let mask = draw()?.next_unsampled(table.weight(block) as usize);
-        entry.into_iter().for_each(|(cache, key)| cache.insert(key, Arc::new(mask.clone())));
+        entry.into_iter().for_each(|(cache, key)| cache.insert_derived(key, BlockKind::Table, Arc::new(mask.clone())));
         Ok(UnsampledRows(Mask::Whole(mask)))
     }
 }

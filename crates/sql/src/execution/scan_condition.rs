@@ -1,0 +1,73 @@
+//! One condition of a scan's filter, and the ways to test it on a packed column without unpacking that.
+//!
+//! Invariant: a test on a packed column marks the rows that evaluating the condition would, or declines.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, NullArray, new_null_array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::concat;
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator as Op};
+use firstlight_storage::tables::{PackedColumn, ScanColumn};
+
+use crate::error::Result;
+use crate::operators::{Expression, RowBatch};
+
+#[derive(Clone)]
+pub(super) struct Condition {
+    pub expression: Expression,
+    /// Marks the scan's columns that it reads.
+    pub inputs: Arc<[bool]>,
+    /// The stored integers that pass, if the condition compares a column of those with a constant.
+    range: Option<RangeInclusive<i64>>,
+}
+
+impl Condition {
+    pub(super) fn compile(condition: &Expr, schema: &DFSchema) -> Result<Condition> {
+        let (expression, mut inputs) = (Expression::compile(condition, schema)?, vec![false; schema.fields().len()]);
+        expression.mark_inputs(&mut inputs);
+        Ok(Condition { expression, inputs: inputs.into(), range: integer_range(condition, schema) })
+    }
+
+    /// Marks the rows that pass, if the condition reads just one of `columns`, and that can be tested as it is packed. A
+    /// dictionary is used only if it has fewer entries than the `rows` that would otherwise be tested.
+    pub(super) fn test_packed(&self, columns: &[ScanColumn], rows: usize) -> Option<BooleanBuffer> {
+        let mut read = columns.iter().zip(&*self.inputs).filter(|(_, is_read)| **is_read);
+        let (Some((ScanColumn::Packed(column), _)), None) = (read.next(), read.next()) else { return None };
+        self.range.clone().and_then(|range| column.rows_within(range)).or_else(|| self.test_entries(column, rows))
+    }
+
+    /// Tests each entry of the dictionary, and NULL. It declines if any fails, since no wanted row may have that one.
+    fn test_entries(&self, column: &PackedColumn, rows: usize) -> Option<BooleanBuffer> {
+        let entries = column.entries().filter(|entries| entries.rows() < rows)?.unpack(None).ok()?;
+        let values = concat(&[&entries, &new_null_array(entries.data_type(), 1)]).ok()?;
+        let unread: ArrayRef = Arc::new(NullArray::new(values.len()));
+        let columns = self.inputs.iter().map(|&is_read| if is_read { &values } else { &unread }).cloned();
+        let passed = self.expression.passes(&RowBatch::new(columns.collect(), values.len())).ok()?;
+        column.rows_with_entries(&passed.slice(0, entries.len()), passed.value(entries.len()))
+    }
+}
+
+fn integer_range(condition: &Expr, schema: &DFSchema) -> Option<RangeInclusive<i64>> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return None };
+    let (Expr::Column(_), Expr::Literal(constant, _)) = (&**left, &**right) else { return None };
+    let integer = match *constant {
+        _ if left.get_type(schema).ok()? != constant.data_type() => return None,
+        ScalarValue::Int32(value) | ScalarValue::Date32(value) => value?.into(),
+        ScalarValue::Int64(value)
+        | ScalarValue::TimestampMicrosecond(value, _)
+        | ScalarValue::TimestampNanosecond(value, _) => value?,
+        ScalarValue::Decimal128(value, ..) => value?.try_into().ok()?,
+        _ => return None,
+    };
+    match op {
+        Op::Eq => Some(integer..=integer),
+        Op::Lt => Some(i64::MIN..=integer.checked_sub(1)?),
+        Op::LtEq => Some(i64::MIN..=integer),
+        Op::Gt => Some(integer.checked_add(1)?..=i64::MAX),
+        Op::GtEq => Some(integer..=i64::MAX),
+        _ => None,
+    }
+}

@@ -1,0 +1,54 @@
+//! Kernels over dictionary codes, where Arrow's own take a branch for each row.
+
+use arrow::array::{Array, ArrayRef, DictionaryArray, UInt16Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::{ArrowNativeType, UInt16Type};
+use arrow::error::ArrowError;
+
+use super::tiles::test_64;
+
+/// [`DictionaryArray::try_new`], with a check of the codes that the compiler vectorises.
+#[expect(unsafe_code, reason = "Arrow's own check takes longer than unpacking the codes")]
+pub fn dictionary_of(codes: UInt16Array, entries: ArrayRef) -> Result<DictionaryArray<UInt16Type>, ArrowError> {
+    if usize::from(codes.values().iter().copied().fold(0, u16::max)) >= entries.len() {
+        return DictionaryArray::try_new(codes, entries);
+    }
+    // SAFETY: every code names an entry.
+    Ok(unsafe { DictionaryArray::new_unchecked(codes, entries) })
+}
+
+/// Looks up each code's bit in `bits`, with shortcuts for when none, all or just one of them is set.
+pub fn gather_bits<Code: ArrowNativeType>(bits: &BooleanBuffer, codes: &[Code]) -> BooleanBuffer {
+    let mut chosen = bits.set_indices();
+    match (chosen.next().and_then(Code::from_usize), chosen.next()) {
+        (None, _) => BooleanBuffer::new_unset(codes.len()),
+        _ if bits.count_set_bits() == bits.len() => BooleanBuffer::new_set(codes.len()),
+        (Some(only), None) => test_each(codes, |code| code == only),
+        _ => {
+            let table = Vec::from_iter(bits);
+            test_each(codes, |code| table.get(code.as_usize()).copied().unwrap_or(false))
+        }
+    }
+}
+
+fn test_each<Code: Copy + Default>(codes: &[Code], passes: impl Fn(Code) -> bool) -> BooleanBuffer {
+    let (whole, rest) = codes.as_chunks::<64>();
+    let last = std::array::from_fn(|row| rest.get(row).copied().unwrap_or_default());
+    let words: Vec<u64> = whole.iter().chain([&last]).map(|codes| test_64(codes, &passes)).collect();
+    BooleanBuffer::new(words.into(), 0, codes.len())
+}
+
+/// For each of `rows` rows, how many of the `masks` mark it.
+pub fn count_marks(masks: &[BooleanBuffer], rows: usize) -> UInt16Array {
+    let mut counts = vec![0_u16; rows.next_multiple_of(64)];
+    for mask in masks {
+        for (counts, word) in counts.as_chunks_mut::<64>().0.iter_mut().zip(mask.bit_chunks().iter_padded()) {
+            for (quarter, counts) in counts.as_chunks_mut::<16>().0.iter_mut().enumerate() {
+                let bits = (word >> (16 * quarter)) as u16;
+                *counts = std::array::from_fn(|row| counts[row] + u16::from(bits & 1 << row != 0));
+            }
+        }
+    }
+    counts.truncate(rows);
+    counts.into()
+}

@@ -1,0 +1,148 @@
+//! A block's column in the form in which nodes cache it, in memory and on their disks.
+//!
+//! It is about as small as compressed Parquet, but a filter can test it as it is, and only the rows that pass are unpacked.
+//!
+//! Invariant: unpacking gives an array that equals the one that was packed, with the same dictionary if it had one.
+
+mod codes;
+mod file;
+mod numbers;
+mod selection;
+#[cfg(test)]
+mod tests;
+mod tiles;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayData, ArrayRef, AsArray, UInt16Array, make_array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::datatypes::{DataType, UInt16Type};
+use arrow::error::ArrowError;
+
+pub use self::codes::{count_marks, dictionary_of, gather_bits};
+use self::numbers::{Numbers, without_nulls};
+pub use self::selection::Selection;
+use self::tiles::Tiles;
+
+/// One column of one block.
+pub struct PackedColumn {
+    /// The type of the values, whether or not they are in a dictionary.
+    data_type: DataType,
+    rows: usize,
+    /// `None` for [`Values::Unpacked`], which has its own.
+    nulls: Option<NullBuffer>,
+    values: Values,
+}
+
+enum Values {
+    Numbers(Numbers),
+    Dictionary {
+        codes: Tiles<u16>,
+        entries: Box<PackedColumn>,
+    },
+    /// Strings, booleans, very small or very large numbers, and nested values.
+    Unpacked(ArrayRef),
+}
+
+impl PackedColumn {
+    /// Packs an array of any type. A dictionary must have no NULL entry.
+    pub(super) fn pack(array: &ArrayRef) -> PackedColumn {
+        let (rows, nulls) = (array.len(), array.nulls().filter(|nulls| nulls.null_count() > 0).cloned());
+        if let Some(dictionary) = array.as_dictionary_opt::<UInt16Type>() {
+            let codes = Tiles::pack(&without_nulls(dictionary.keys().values(), nulls.as_ref()));
+            let entries = Box::new(PackedColumn::pack(dictionary.values()));
+            let data_type = entries.data_type.clone();
+            return PackedColumn { data_type, rows, nulls, values: Values::Dictionary { codes, entries } };
+        }
+        let data_type = array.data_type().clone();
+        match Numbers::pack(array) {
+            Some(numbers) => PackedColumn { data_type, rows, nulls, values: Values::Numbers(numbers) },
+            None => PackedColumn { data_type, rows, nulls: None, values: Values::Unpacked(array.clone()) },
+        }
+    }
+
+    /// The memory that the column takes.
+    pub(super) fn bytes(&self) -> usize {
+        let values = match &self.values {
+            Values::Numbers(numbers) => numbers.bytes(),
+            Values::Dictionary { codes, entries } => codes.bytes() + entries.bytes(),
+            Values::Unpacked(array) => array.get_array_memory_size(),
+        };
+        size_of::<PackedColumn>() + values + self.nulls.as_ref().map_or(0, |nulls| nulls.buffer().len())
+    }
+
+    pub(super) fn is_dictionary(&self) -> bool {
+        self.entries().is_some() || matches!(self.data_type, DataType::Dictionary(..))
+    }
+
+    /// How many rows the column has.
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    /// The selected rows, or every row.
+    pub fn unpack(&self, selection: Option<&Selection>) -> Result<ArrayRef, ArrowError> {
+        let selection = selection.filter(|selection| selection.count() < self.rows);
+        let rows = selection.map_or(self.rows, Selection::count);
+        let nulls = match selection {
+            Some(_) if rows == 0 => None,
+            Some(selection) => selection.predicate.filter_nulls(self.nulls.as_ref()),
+            None => self.nulls.clone(),
+        };
+        match &self.values {
+            Values::Numbers(numbers) => {
+                let data = ArrayData::builder(self.data_type.clone()).len(rows).nulls(nulls);
+                data.add_buffer(numbers.unpack(selection)).build().map(make_array)
+            }
+            Values::Dictionary { codes, entries } => {
+                let codes = UInt16Array::new(codes.unpack(selection, |code| code).into(), nulls);
+                Ok(Arc::new(dictionary_of(codes, entries.unpack(None)?)?))
+            }
+            Values::Unpacked(array) => selection.map_or_else(|| Ok(array.clone()), |it| it.predicate.filter(array)),
+        }
+    }
+
+    /// The entries of the column's dictionary, if it has one. None of them is NULL.
+    pub fn entries(&self) -> Option<&PackedColumn> {
+        if let Values::Dictionary { entries, .. } = &self.values { Some(entries) } else { None }
+    }
+
+    /// Marks the rows whose entry is `chosen`, and the NULLs if `with_nulls`. `None` if the column has no dictionary.
+    pub fn rows_with_entries(&self, chosen: &BooleanBuffer, with_nulls: bool) -> Option<BooleanBuffer> {
+        let Values::Dictionary { codes, .. } = &self.values else { return None };
+        // Comparing codes is vectorised, and looking them up is not.
+        let as_range = |bits: &BooleanBuffer| {
+            let mut runs = bits.set_slices();
+            let (start, end) = runs.next().unwrap_or_default();
+            runs.next().is_none().then(|| codes.within(start as i128..=end as i128 - 1))
+        };
+        let marked = as_range(chosen).or_else(|| as_range(&!chosen).map(|others| !&others)).unwrap_or_else(|| {
+            let mut table = [false; 1 << 16];
+            chosen.set_indices().for_each(|code| table[code] = true);
+            let passes = |code: u16| table[usize::from(code)];
+            codes.test(|min, max| (min == max).then(|| passes(min)), passes)
+        });
+        Some(self.with_nulls_as(marked, with_nulls))
+    }
+
+    /// Marks the rows whose value is in `range`. `None` unless the column is stored as signed integers, as times and
+    /// decimals are too. A NULL is in no range.
+    pub fn rows_within(&self, range: RangeInclusive<i64>) -> Option<BooleanBuffer> {
+        let is_signed =
+            self.data_type.is_signed_integer() || self.data_type.is_temporal() || self.data_type.is_decimal();
+        match &self.values {
+            Values::Numbers(numbers) if is_signed => Some(self.with_nulls_as(numbers.within(range), false)),
+            Values::Dictionary { entries, .. } => self.rows_with_entries(&entries.rows_within(range)?, false),
+            _ => None,
+        }
+    }
+
+    fn with_nulls_as(&self, marked: BooleanBuffer, is_marked: bool) -> BooleanBuffer {
+        match &self.nulls {
+            Some(nulls) if is_marked => &marked | &!nulls.inner(),
+            Some(nulls) => &marked & nulls.inner(),
+            None => marked,
+        }
+    }
+}

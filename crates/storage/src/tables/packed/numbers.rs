@@ -1,0 +1,157 @@
+//! Packs numbers of a fixed width by way of 64-bit integers.
+//!
+//! Invariant: every value that is not NULL comes back bit for bit. A float is scaled to an integer only if dividing gives
+//! it back, and is otherwise stored as its bits.
+
+use std::ops::RangeInclusive;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
+use serde::{Deserialize, Serialize};
+
+use super::selection::Selection;
+use super::tiles::Tiles;
+
+/// The scales at which floats that people wrote as decimals are whole.
+const FLOAT_SCALES: [f64; 6] = [1.0, 1e1, 1e2, 1e3, 1e4, 1e6];
+
+pub(super) struct Numbers {
+    pub frame: Frame,
+    pub offsets: Offsets,
+}
+
+/// An offset stands for the integer `base + step * offset`. Times in whole seconds have a step of a million.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Frame {
+    base: i64,
+    step: u32,
+    native: Native,
+}
+
+/// How an integer becomes the bytes of an Arrow value.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Native {
+    Bits32,
+    Bits64,
+    Bits128,
+    Float { scale: f64 },
+}
+
+/// Narrow lanes unpack twice as fast as wide ones.
+pub(super) enum Offsets {
+    Narrow(Tiles<u32>),
+    Wide(Tiles<u64>),
+}
+
+impl Numbers {
+    /// `None` unless every value of the array fits in 64 bits.
+    pub fn pack(array: &ArrayRef) -> Option<Numbers> {
+        let (mut integers, native) = to_integers(array)?;
+        let base = *integers.iter().min()?;
+        integers.iter_mut().for_each(|integer| *integer = integer.wrapping_sub(base));
+        let step = common_step(&integers);
+        if step > 1 {
+            integers.iter_mut().for_each(|offset| *offset = (*offset as u64 / u64::from(step)) as i64);
+        }
+        let offsets = match integers.iter().fold(0, |bits, offset| bits | offset) >> 32 {
+            0 => Offsets::Narrow(Tiles::pack(&Vec::from_iter(integers.iter().map(|&offset| offset as u32)))),
+            _ => Offsets::Wide(Tiles::pack(&Vec::from_iter(integers.into_iter().map(|offset| offset as u64)))),
+        };
+        Some(Numbers { frame: Frame { base, step, native }, offsets })
+    }
+
+    pub fn bytes(&self) -> usize {
+        match &self.offsets {
+            Offsets::Narrow(tiles) => tiles.bytes(),
+            Offsets::Wide(tiles) => tiles.bytes(),
+        }
+    }
+
+    /// The buffer of an Arrow array of the selected rows, or of every row.
+    pub fn unpack(&self, selection: Option<&Selection>) -> Buffer {
+        match self.frame.native {
+            Native::Bits32 => self.unpack_as(selection, |integer| integer as i32).into(),
+            Native::Bits64 => self.unpack_as(selection, |integer| integer).into(),
+            Native::Bits128 => self.unpack_as(selection, i128::from).into(),
+            Native::Float { scale } => self.unpack_as(selection, move |integer| integer as f64 / scale).into(),
+        }
+    }
+
+    /// Marks the rows whose integer is in `range`.
+    pub fn within(&self, range: RangeInclusive<i64>) -> BooleanBuffer {
+        let (base, step) = (i128::from(self.frame.base), i128::from(self.frame.step));
+        let (low, high) = (i128::from(*range.start()) - base, i128::from(*range.end()) - base);
+        let offsets = (low + step - 1).div_euclid(step)..=high.div_euclid(step);
+        match &self.offsets {
+            Offsets::Narrow(tiles) => tiles.within(offsets),
+            Offsets::Wide(tiles) => tiles.within(offsets),
+        }
+    }
+
+    fn unpack_as<T>(&self, selection: Option<&Selection>, convert: impl Fn(i64) -> T) -> Vec<T> {
+        let (base, step) = (self.frame.base, u64::from(self.frame.step));
+        let above_base = move |distance: u64| convert(base.wrapping_add_unsigned(distance));
+        match &self.offsets {
+            Offsets::Narrow(tiles) if step == 1 => tiles.unpack(selection, move |offset| above_base(offset.into())),
+            Offsets::Narrow(tiles) => tiles.unpack(selection, move |offset| above_base(step * u64::from(offset))),
+            Offsets::Wide(tiles) => tiles.unpack(selection, move |offset| above_base(step * offset)),
+        }
+    }
+}
+
+fn to_integers(array: &ArrayRef) -> Option<(Vec<i64>, Native)> {
+    let (data, nulls) = (array.to_data(), array.nulls());
+    Some(match (array.data_type(), array.data_type().primitive_width()?) {
+        (DataType::Float64, _) => {
+            let floats = without_nulls(array.as_primitive::<Float64Type>().values(), nulls);
+            let bits = || (floats.iter().map(|float| float.to_bits() as i64).collect(), Native::Bits64);
+            FLOAT_SCALES.into_iter().find_map(|scale| scaled(&floats, scale)).unwrap_or_else(bits)
+        }
+        (DataType::Decimal128(..), _) => {
+            let decimals = without_nulls(array.as_primitive::<Decimal128Type>().values(), nulls);
+            (decimals.into_iter().map(i64::try_from).collect::<Result<_, _>>().ok()?, Native::Bits128)
+        }
+        (DataType::Interval(_), _) => return None,
+        (_, 8) => (without_nulls(&data.buffer::<i64>(0)[..array.len()], nulls), Native::Bits64),
+        (_, 4) => {
+            let narrow = without_nulls(&data.buffer::<i32>(0)[..array.len()], nulls);
+            (narrow.into_iter().map(i64::from).collect(), Native::Bits32)
+        }
+        _ => return None,
+    })
+}
+
+fn scaled(floats: &[f64], scale: f64) -> Option<(Vec<i64>, Native)> {
+    let whole = |&float: &f64| {
+        let integer = (float * scale + 0.5_f64.copysign(float)) as i64;
+        ((integer as f64 / scale).to_bits() == float.to_bits()).then_some(integer)
+    };
+    Some((floats.iter().map(whole).collect::<Option<_>>()?, Native::Float { scale }))
+}
+
+/// A copy with a neighbour's value under each NULL, so that no NULL widens its tile.
+pub(super) fn without_nulls<T: Copy + Default>(values: &[T], nulls: Option<&NullBuffer>) -> Vec<T> {
+    let mut filled = values.to_vec();
+    if let Some(nulls) = nulls {
+        let first = nulls.valid_indices().next().map_or_else(T::default, |row| values[row]);
+        (!nulls.inner()).set_indices().for_each(|row| filled[row] = if row == 0 { first } else { filled[row - 1] });
+    }
+    filled
+}
+
+/// The greatest common divisor of some unsigned offsets, or 1 if that has over 32 bits.
+fn common_step(offsets: &[i64]) -> u32 {
+    let mut divisor = 0;
+    for &offset in offsets {
+        let mut next = offset as u64;
+        while divisor != 0 {
+            (next, divisor) = (divisor, next % divisor);
+        }
+        divisor = next;
+        if divisor == 1 {
+            break;
+        }
+    }
+    u32::try_from(divisor).unwrap_or(1).max(1)
+}
