@@ -5,7 +5,7 @@
 use std::cell::OnceCell;
 
 use super::scatter::sum_by_group;
-use super::state::{GroupedRows, State};
+use super::state::{Addends, GroupedRows, State};
 
 /// For each of the `products`, given as the measures that are its factors, its sum over each group's rows. `states` and
 /// `totals` are by measure.
@@ -17,11 +17,7 @@ pub(super) fn sums(
 ) -> Vec<Vec<f64>> {
     let (amounts, powers) = (vec![OnceCell::new(); states.len()], vec![OnceCell::new(); states.len()]);
     let amounts_of = |measure: usize| amounts[measure].get_or_init(|| states[measure].amounts(rows));
-    // A measure's square and its cube take one pass between them.
-    let powers_of = |measure: usize| {
-        let (term, add) = (|x: f64| [x * x, x * x * x], |a: [f64; 2], b: [f64; 2]| [a[0] + b[0], a[1] + b[1]]);
-        powers[measure].get_or_init(|| sum_by_group(&rows.group_of_row, amounts_of(measure), rows.groups, term, add))
-    };
+    let powers_of = |measure: usize| powers[measure].get_or_init(|| squares_and_cubes(states[measure], rows));
     let sum_of = |factors: &Vec<usize>| {
         let first = factors[0];
         let is_power = matches!(factors.len(), 2 | 3) && factors.iter().all(|&factor| factor == first);
@@ -38,4 +34,16 @@ pub(super) fn sums(
         sum_by_group(&rows.group_of_row, &terms, rows.groups, |term| term, |a, b| a + b)
     };
     products.iter().map(sum_of).collect()
+}
+
+/// Each group's sums of a measure's square and of its cube, in one pass. A dictionary is not expanded for that.
+fn squares_and_cubes(state: &State, rows: &GroupedRows) -> Vec<[f64; 2]> {
+    let (term, add) = (|x: f64| [x * x, x * x * x], |a: [f64; 2], b: [f64; 2]| [a[0] + b[0], a[1] + b[1]]);
+    let Addends { routes, values, codes } = state.addends(rows);
+    let mut sums = match codes {
+        Some(codes) => sum_by_group(&routes, &codes, rows.groups + 1, |code| term(values[usize::from(code)]), add),
+        None => sum_by_group(&routes, &values, rows.groups + 1, term, add),
+    };
+    sums.pop();
+    sums
 }

@@ -159,12 +159,11 @@ impl DecodedColumns {
             self.hold(key, kind, column.clone());
             Some(column)
         };
-        if let Some(column) = self.in_memory(key, kind).or_else(from_disk) {
-            self.hits.fetch_add(1, Relaxed);
-            return Lookup::Hit(column);
+        match self.counted(self.in_memory(key, kind).or_else(from_disk)) {
+            Some(column) => Lookup::Hit(column),
+            None if self.admits(key, kind) => Lookup::Admitted,
+            None => Lookup::NotAdmitted,
         }
-        self.misses.fetch_add(1, Relaxed);
-        if self.admits(key, kind) { Lookup::Admitted } else { Lookup::NotAdmitted }
     }
 
     /// Like [`DecodedColumns::look_up`], but it changes nothing, and never asks for an insert.
@@ -191,11 +190,17 @@ impl DecodedColumns {
 
     /// A mask or key bytes. Those are quick to work out again, so they are kept only in memory.
     pub(super) fn derived(&self, key: ColumnKey, kind: BlockKind) -> Option<ArrayRef> {
-        self.in_memory(key, kind)?.unpack(None).ok()
+        self.counted(self.in_memory(key, kind))?.unpack(None).ok()
     }
 
     pub(super) fn insert_derived(&self, key: ColumnKey, kind: BlockKind, column: ArrayRef) {
         self.hold(key, kind, Arc::new(PackedColumn::pack(&column)));
+    }
+
+    fn counted(&self, found: Option<Arc<PackedColumn>>) -> Option<Arc<PackedColumn>> {
+        let counter = if found.is_some() { &self.hits } else { &self.misses };
+        counter.fetch_add(1, Relaxed);
+        found
     }
 
     fn admits(&self, key: ColumnKey, kind: BlockKind) -> bool {

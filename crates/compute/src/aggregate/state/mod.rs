@@ -14,7 +14,10 @@ mod terms;
 mod union;
 pub(super) mod values;
 
+use std::borrow::Cow;
+
 use arrow::array::{ArrayRef, AsArray};
+use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Int64Type};
 
 pub(super) use self::rows::{GroupedRows, Selection};
@@ -49,6 +52,15 @@ pub(super) struct ComparedArgument {
     pub selection: Selection,
 }
 
+/// What the rows add to a measure, as doubles.
+pub(super) struct Addends<'a> {
+    /// Each row's group, or the discard group.
+    pub routes: Cow<'a, [u32]>,
+    /// With `codes`, a dictionary. Without, a value for each row.
+    pub values: ScalarBuffer<f64>,
+    pub codes: Option<ScalarBuffer<u16>>,
+}
+
 impl ComparedArgument {
     fn column(&self, rows: &GroupedRows) -> Result<Column> {
         Column::new(&self.encoding, rows.batches(self.argument))
@@ -79,6 +91,17 @@ impl State {
         };
         for_each_null(rows.mask(selection).as_ref(), |row| amounts[row] = 0.0);
         amounts
+    }
+
+    /// Like [`State::amounts`], without a copy for each row where that can be helped.
+    pub fn addends<'a>(&self, rows: &'a GroupedRows) -> Addends<'a> {
+        if let State::Sum(Sum { argument, addend, selection }) = self
+            && !matches!(addend, Addend::Product(_))
+            && let Ok((values, codes)) = rows.encoded_doubles(*argument)
+        {
+            return Addends { routes: rows.route(selection), values, codes };
+        }
+        Addends { routes: rows.route(&Selection::default()), values: self.amounts(rows).into(), codes: None }
     }
 
     /// Whether this is the sum behind a rate, as far as its argument's dictionary shows.

@@ -63,11 +63,19 @@ impl<'a> GroupedRows<'a> {
 
     /// An argument as a double for each row. The value under a NULL is arbitrary.
     pub(super) fn doubles(&self, argument: usize) -> Result<Vec<f64>> {
-        match (DictionaryEncoded::of(self.batches(argument)), self.batches(argument)) {
-            (Some(DictionaryEncoded { entries, codes }), _) => Ok(look_up(&doubles(&entries)?, &codes).collect()),
-            (None, [only]) => doubles(only),
-            (None, batches) => Ok(batches.iter().map(doubles).collect::<Result<Vec<_>>>()?.concat()),
-        }
+        let (values, codes) = self.encoded_doubles(argument)?;
+        Ok(codes.map_or_else(|| values.to_vec(), |codes| look_up(&values, &codes).collect()))
+    }
+
+    /// The same as a dictionary with its codes, if the argument has one.
+    pub(super) fn encoded_doubles(&self, argument: usize) -> Result<(ScalarBuffer<f64>, Option<ScalarBuffer<u16>>)> {
+        Ok(match (DictionaryEncoded::of(self.batches(argument)), self.batches(argument)) {
+            (Some(DictionaryEncoded { entries, codes }), _) => (doubles(&entries)?, Some(codes)),
+            (None, [only]) => (doubles(only)?, None),
+            (None, batches) => {
+                (batches.iter().map(doubles).collect::<Result<Vec<_>>>()?.iter().flatten().copied().collect(), None)
+            }
+        })
     }
 
     /// Whether an argument comes from small dictionaries that have no value but zero and one.
@@ -134,10 +142,10 @@ impl<'a> GroupedRows<'a> {
 }
 
 /// Arrow's own cast of decimals takes a call for each value, and would cast a dictionary's unused entries.
-fn doubles(array: &ArrayRef) -> Result<Vec<f64>> {
+fn doubles(array: &ArrayRef) -> Result<ScalarBuffer<f64>> {
     let array = cast(array, plain(array.data_type()))?;
     let Some(decimals) = array.as_primitive_opt::<Decimal128Type>() else {
-        return Ok(cast(&array, &DataType::Float64)?.as_primitive::<Float64Type>().values().to_vec());
+        return Ok(cast(&array, &DataType::Float64)?.as_primitive::<Float64Type>().values().clone());
     };
     let unit = libm::pow(10.0, decimals.scale().into());
     Ok(decimals.values().iter().map(|&digits| to_double(digits) / unit).collect())

@@ -8,7 +8,7 @@
 use std::ops::RangeInclusive;
 
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use arrow::datatypes::ArrowNativeType;
+use arrow::datatypes::ArrowNativeTypeOp;
 use fastlanes::FoR;
 
 use super::selection::Selection;
@@ -16,7 +16,7 @@ use super::selection::Selection;
 pub(super) const TILE_ROWS: usize = 1024;
 
 /// An unsigned integer that tiles unpack to.
-pub(super) trait Lane: FoR + ArrowNativeType + Into<u64> {}
+pub(super) trait Lane: FoR + ArrowNativeTypeOp + Into<u64> {}
 impl Lane for u16 {}
 impl Lane for u32 {}
 impl Lane for u64 {}
@@ -87,7 +87,10 @@ impl<L: Lane> Tiles<L> {
         let (low, high) = (L::usize_as(low as usize), L::usize_as(high as usize));
         let of_bounds =
             |min, max| (max < low || high < min || low <= min && max <= high).then_some(low <= min && max <= high);
-        self.test(of_bounds, |value| (low <= value) & (value <= high))
+        if low == high {
+            return self.test(of_bounds, |value| value == low);
+        }
+        self.test(of_bounds, move |value| value.sub_wrapping(low) <= high - low)
     }
 
     /// Marks the rows whose value `passes`. A tile is not read if `of_bounds` can tell from its minimum and maximum.

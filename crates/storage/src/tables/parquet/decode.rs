@@ -15,7 +15,7 @@ use crate::tables::decoder::Decoder;
 use crate::tables::files::OpenFile;
 use crate::tables::index::Block;
 
-/// Reads one column of a block as a dictionary array. `None` unless the file stores it that way, in the table's type.
+/// Reads one column of a block in one piece. `None` unless the file stores it with a dictionary, in the table's type.
 pub fn read_dictionary(file: &OpenFile, block: Block, field: &Field) -> Result<Option<ArrayRef>, Failure> {
     guarded(file, || {
         let footer = footer::for_decoding(file, false)?;

@@ -11,6 +11,7 @@ use arrow::array::{
     ArrayData, ArrayRef, AsArray, BinaryBuilder, Decimal128Array, StringArray, UInt16Array, make_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::compute::take;
 use arrow::datatypes::{DataType, Int32Type, Int64Type};
 use parquet::basic::{Compression, Encoding, Type};
 use parquet::column::page::{Page, PageReader};
@@ -22,6 +23,13 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use super::rle::{self, corrupt};
 use crate::tables::files::OpenFile;
 use crate::tables::packed::dictionary_of;
+
+/// Numbers that repeat less often than this are expanded. Every query would work through all their entries, however few
+/// rows it selects.
+const ROWS_PER_ENTRY_MIN: usize = 8;
+
+/// A dictionary of up to this many entries costs little, and is always kept.
+const KEPT_ENTRIES_MIN: usize = 4096;
 
 /// Reads `rows` of a flat column chunk, or returns `None` unless all of it is dictionary-encoded in a supported way.
 /// `data_type` is the Arrow type that the `parquet` crate gives the column. With `page_locations`, no byte of a page
@@ -65,7 +73,13 @@ pub(super) fn read(
         let Some((levels, codes)) = parts_of(&page, chunk.column_descr().max_def_level() > 0)? else { return Ok(None) };
         column.append(levels, codes, page.num_values() as usize - page_end.saturating_sub(rows.end))?;
     }
-    Ok(Some(Arc::new(dictionary_of(column.without_first(rows.start - first_row), entries)?)))
+    let codes = column.without_first(rows.start - first_row);
+    let dictionary = dictionary_of(codes, entries)?;
+    let entries = dictionary.values();
+    if data_type.is_primitive() && entries.len() > KEPT_ENTRIES_MIN.max(rows.len() / ROWS_PER_ENTRY_MIN) {
+        return Ok(Some(take(entries, dictionary.keys(), None)?));
+    }
+    Ok(Some(Arc::new(dictionary)))
 }
 
 /// Whether the dictionary is too large for 16-bit codes. Its page is read as if it were not compressed, since only the
