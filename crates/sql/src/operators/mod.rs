@@ -9,6 +9,7 @@
 mod batch;
 mod bounds_proof;
 mod broadcast_join;
+mod byte_order;
 mod choice;
 mod delegate;
 mod embedded;
