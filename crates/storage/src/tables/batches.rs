@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, DictionaryArray, Int32Array, RecordBatch, new_null_array};
-use arrow::compute::{concat, filter_record_batch, take};
+use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, Field, FieldRef, Int32Type, UInt16Type};
 use arrow::error::ArrowError;
 use firstlight_model::{BlockId, Failure};
@@ -224,8 +224,7 @@ impl BlockBatches {
         }
         let batch = ScanBatch { fields: self.columns.iter().map(|(field, _)| field.clone()).collect(), columns, rows };
         let Some(live) = &self.live_rows else { return Ok(Some(batch)) };
-        let live = batch.unpack().and_then(|all| filter_record_batch(&all, &live.slice(first_row, rows)));
-        Ok(Some(live.map_err(failure)?.into()))
+        batch.filter(&live.values().slice(first_row, rows)).map(Some).map_err(failure)
     }
 
     /// Inserts the collected columns into the cache of decoded columns.

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{Field, Fields, Schema};
 use arrow::error::ArrowError;
 
-use super::packed::PackedColumn;
+use super::packed::{PackedColumn, Selection};
 
 /// Some of a block's rows, as they come from its file or from the cache. Clones share the columns.
 #[derive(Clone)]
@@ -30,6 +31,17 @@ impl ScanBatch {
     /// How many rows the batch has.
     pub fn num_rows(&self) -> usize {
         self.rows
+    }
+
+    /// The rows that `mask` marks. No others are unpacked.
+    pub fn filter(&self, mask: &BooleanBuffer) -> Result<ScanBatch, ArrowError> {
+        let selection = Selection::new(mask);
+        let select = |column: &ScanColumn| match column {
+            ScanColumn::Decoded(array) => selection.predicate.filter(array).map(ScanColumn::Decoded),
+            ScanColumn::Packed(column) => column.unpack(Some(&selection)).map(ScanColumn::Decoded),
+        };
+        let columns = self.columns.iter().map(select).collect::<Result<_, _>>()?;
+        Ok(ScanBatch { fields: self.fields.clone(), columns, rows: selection.count() })
     }
 
     /// Unpacks every row of every column.

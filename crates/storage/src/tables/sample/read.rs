@@ -5,10 +5,8 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use arrow::array::{
-    ArrayRef, BooleanArray, BooleanBufferBuilder, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array,
-};
-use arrow::compute::{filter_record_batch, take_arrays};
+use arrow::array::{ArrayRef, BooleanBufferBuilder, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::compute::take_arrays;
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 use firstlight_model::{BlockId, EXTREME_LEVEL, Failure};
@@ -117,11 +115,10 @@ impl Sample {
         }
         let mut remains = BooleanBufferBuilder::new(0);
         self.stored_sources(block).for_each(|(source, rows)| remains.append_n(rows as usize, source.is_some()));
-        let (remains, mut first_row) = (BooleanArray::from(remains.finish()), 0);
+        let (remains, mut first_row) = (remains.finish(), 0);
         let filter = |batch: &ScanBatch| {
             first_row += batch.num_rows();
-            let remains = remains.slice(first_row - batch.num_rows(), batch.num_rows());
-            Ok(filter_record_batch(&batch.unpack()?, &remains)?.into())
+            batch.filter(&remains.slice(first_row - batch.num_rows(), batch.num_rows()))
         };
         batches.iter().map(filter).collect()
     }
