@@ -23,7 +23,7 @@ static SET_BITS: ([[u16; 8]; 256], [u8; 256]) = {
 /// Some of a batch's rows. It is built once, and serves every column.
 pub struct Selection {
     /// The same rows, for what is not packed.
-    pub(super) predicate: FilterPredicate,
+    pub(in crate::tables) predicate: FilterPredicate,
     /// Each selected row's position in its tile.
     places: Vec<u16>,
     /// Where each tile's rows start in `places`, and then where the last tile's end.
