@@ -5,20 +5,19 @@
 
 use std::sync::Arc;
 
-use firstlight_compute::aggregate::Observe;
 use firstlight_compute::{Fetch, HashRange, MapOutput, Page};
 use firstlight_model::{BlockId, Chunk, Plan, Scan, mix};
 
 use super::broadcast::fill_broadcasts;
 use super::chain::{self, OperatorChain, PreparedSegment};
-use super::page_builder::{PageBuilder, group};
+use super::page_builder::PageBuilder;
 use super::placement::Placement;
 use crate::analysis::union_scan::UnionScan;
 use crate::error::{Error, Result};
 use crate::execution::scan_filter::ScanFilter;
 use crate::execution::scan_reader::ScanReader;
 use crate::execution::union_sample::{BranchBlock, UnionSample};
-use crate::execution::units::{UnitGrouper, as_read_whole, needs_replicates, read_block_with_units};
+use crate::execution::units::{AS_RETIRED, aggregate_chunk, as_read_whole, needs_replicates, with_units};
 use crate::operators::{RowBatch, ScanPath, Sink, page_of};
 use crate::staged::physical_plan::{Branch, BranchSource, OutputMode};
 
@@ -27,8 +26,6 @@ pub(super) struct StagedMapper {
     tables: Vec<MappedTable>,
     union_scan: Option<UnionScan>,
     union_sample: Option<UnionSample>,
-    /// The operators above that union.
-    shared_segments: Vec<Arc<PreparedSegment>>,
     /// The blocks whose bad records an earlier branch counts, in rising order.
     repeated_blocks: Vec<BlockId>,
     page_builder: PageBuilder,
@@ -38,23 +35,32 @@ pub(super) struct StagedMapper {
     observes: bool,
 }
 
-/// A scan, and the operators that only its rows pass.
+/// A scan, and the operators that its rows pass, including any above a union.
 struct MappedTable {
     reader: ScanReader,
     segments: Vec<Arc<PreparedSegment>>,
 }
 
 impl MappedTable {
-    fn new(branch: &Branch, plan: &Plan, scan: &Scan) -> Result<MappedTable> {
+    fn new(
+        branch: &Branch,
+        plan: &Plan,
+        scan: &Scan,
+        page_builder: &PageBuilder,
+        shared: &[Arc<PreparedSegment>],
+    ) -> Result<MappedTable> {
         let mut path = path_of(branch)?;
         let in_scan_filter = path.row_wise().len() - ScanFilter::operators_after(&path).len();
         for filter in &mut path.operators[..in_scan_filter] {
             filter.plan = fill_broadcasts(&filter.plan, None)?;
         }
-        Ok(MappedTable {
-            reader: ScanReader::of_branch(&path, plan, scan, &vec![true; path.columns.len()])?,
-            segments: OperatorChain::new(&branch.operators[in_scan_filter..])?.prepare(None)?,
-        })
+        let segments = [&OperatorChain::new(&branch.operators[in_scan_filter..])?.prepare(None)?, shared].concat();
+        let needs_units = match page_builder {
+            PageBuilder::Group(grouping) => needs_replicates(grouping, chain::may_repeat_rows(&segments)),
+            _ => true,
+        };
+        let reader = ScanReader::of_branch(&path, plan, scan, &vec![true; path.columns.len()])?;
+        Ok(MappedTable { reader: reader.assigning_units(needs_units), segments })
     }
 }
 
@@ -64,21 +70,25 @@ impl StagedMapper {
             BranchSource::Union(scan, branches) => (Some(scan.clone()), &branches[..], &branch.operators[..]),
             _ => (None, std::slice::from_ref(branch), &[][..]),
         };
-        let observes = plan.observed_ranks > 0;
+        let observes = plan.is_observed();
         let no_rows = match shared.last().or(branches[0].operators.last()) {
             Some(last) => RowBatch::empty(last.plan.schema()),
             None => RowBatch::empty(&path_of(&branches[0])?.schema),
         };
         let union_sample = union_scan.as_ref().and_then(|union| UnionSample::of(union, &plan.scan));
         let scan_of = |branch: usize| union_sample.as_ref().map_or(&plan.scan, |sample| &sample.branches[branch].0);
-        let tables = branches.iter().enumerate().map(|(place, branch)| MappedTable::new(branch, plan, scan_of(place)));
+        let (page_builder, shared) =
+            (PageBuilder::new(output_mode, observes, None)?, OperatorChain::new(shared)?.prepare(None)?);
+        let tables = branches
+            .iter()
+            .enumerate()
+            .map(|(place, branch)| MappedTable::new(branch, plan, scan_of(place), &page_builder, &shared));
         Ok(StagedMapper {
             tables: tables.collect::<Result<_>>()?,
             union_sample,
             repeated_blocks: union_scan.as_ref().map(|scan| scan.repeated_blocks(&plan.scan)).unwrap_or_default(),
             union_scan,
-            shared_segments: OperatorChain::new(shared)?.prepare(None)?,
-            page_builder: PageBuilder::new(output_mode, observes, None)?,
+            page_builder,
             // With no rows any unit will do. It is there to give the page the same columns as the others.
             no_rows: page_of(Vec::new(), if observes { as_read_whole(no_rows) } else { no_rows })?,
             partitions: plan.reducers,
@@ -92,7 +102,7 @@ impl StagedMapper {
     }
 
     pub(super) fn map(&self, chunk: &Chunk) -> Result<MapOutput> {
-        let (MappedTable { reader, segments }, _) = self.locate(chunk.block);
+        let (MappedTable { reader, segments }, part) = self.locate(chunk.block);
         let (observe, weight) = match (&self.union_sample, &self.union_scan) {
             (Some(sample), _) => {
                 (sample.observation(chunk).or(reader.observation_of_own(chunk)), sample.weight(chunk.block))
@@ -100,26 +110,25 @@ impl StagedMapper {
             (None, Some(union)) => (reader.observation_of_own(chunk), union.weight(chunk.block)),
             (None, None) => (reader.observation(chunk), reader.weight(chunk.block)),
         };
-        let observe = observe.filter(|_| self.observes);
-        let carries_units = match &self.page_builder {
-            PageBuilder::Group(grouping) => {
-                let may_repeat_rows = chain::may_repeat_rows(segments) || chain::may_repeat_rows(&self.shared_segments);
-                needs_replicates(reader, observe, grouping, may_repeat_rows)
-            }
-            _ => self.observes,
-        };
-        let (batches, skipped_records) = self.read(chunk, observe, carries_units)?;
-        let page = match &self.page_builder {
-            PageBuilder::Group(grouping) if carries_units => {
-                let mut grouper = UnitGrouper::new(grouping);
-                batches.iter().try_for_each(|rows| grouper.update(rows))?;
-                grouper.finish()?
-            }
-            PageBuilder::Group(grouping) => group(grouping, &batches, observe)?,
+        let read = |own: Sink<'_>, retired: Sink<'_>| reader.read(part.block, &part.fractions, own, retired);
+        let (page, skipped_records) = match &self.page_builder {
+            PageBuilder::Group(grouping) => aggregate_chunk(grouping, observe, |own, retired| {
+                read(&mut |rows| chain::pass(segments, rows, own), &mut |rows| chain::pass(segments, rows, retired))
+            })?,
             page_builder => {
+                let keep = |batches: &mut Vec<RowBatch>, rows, observe| {
+                    chain::pass(segments, if self.observes { with_units(rows, observe) } else { rows }, &mut |rows| {
+                        batches.push(rows);
+                        Ok(())
+                    })
+                };
+                let (mut own, mut retired) = (Vec::new(), Vec::new());
+                let skipped_records =
+                    read(&mut |rows| keep(&mut own, rows, observe), &mut |rows| keep(&mut retired, rows, AS_RETIRED))?;
                 let seed = mix(0, chunk.block.into());
                 let placement = Placement { partitions: self.partitions, own_range: HashRange::ALL, seed };
-                page_builder.page(&batches, &placement)?.unwrap_or_else(|| self.no_rows.clone())
+                let page = page_builder.page(&[own, retired].concat(), &placement)?;
+                (page.unwrap_or_else(|| self.no_rows.clone()), skipped_records)
             }
         };
         let is_repeated = self.repeated_blocks.binary_search(&chunk.block).is_ok();
@@ -141,24 +150,6 @@ impl StagedMapper {
             None => BranchBlock::whole(self.union_scan.as_ref().map_or((0, block), |scan| scan.locate(block))),
         };
         (&self.tables[part.branch], part)
-    }
-
-    /// A chunk's rows after the operators, and how many malformed records were skipped.
-    fn read(&self, chunk: &Chunk, observe: Option<Observe>, with_units: bool) -> Result<(Vec<RowBatch>, u64)> {
-        let (table, part) = self.locate(chunk.block);
-        let (segments, mut batches) = ([&table.segments[..], &self.shared_segments].concat(), Vec::new());
-        let sink: Sink<'_> = &mut |rows| {
-            chain::pass(&segments, rows, &mut |rows| {
-                batches.push(rows);
-                Ok(())
-            })
-        };
-        let skipped_records = if with_units {
-            read_block_with_units(&table.reader, chunk, &part, observe, sink)?
-        } else {
-            table.reader.read_part(part.block, &part.fractions, sink)?
-        };
-        Ok((batches, skipped_records))
     }
 }
 

@@ -1,0 +1,103 @@
+"""After the sample, intervals keep narrowing and stay honest, by every path that a row can take to its aggregate."""
+
+from collections import defaultdict
+from pathlib import Path
+from statistics import median
+
+import pytest
+
+from support import data
+from support.accuracy import GATE_RUNS, Gate, Truth
+from support.cluster import Cluster
+from support.events import Event, estimates, final
+from support.oracle import Oracle
+from support.pause_points import between_cuts
+from support.tables import Tables
+from support.workload import Query
+
+ROWS = 400_000
+COLUMNS = f"""i // 4 AS id, floor(8 * i / {ROWS})::INT AS sorted, floor(8 * unit(i, 0))::INT AS mixed,
+    (10 * unit(i, 1) + 20 * i / {ROWS})::INT AS v, unit(i, 2) < if(i // 2000 = 77, 0.95, 0.05) AS late,
+    CASE WHEN i % 9973 = 0 THEN 1e6 ELSE unit(i, 3) END AS spiky"""
+CALLS = "count(*) AS n, sum(v) AS total, avg(late::INT) AS late_rate, sum(spiky) AS spikes"
+REPEATED = "t JOIN (VALUES (0), (0), (1)) r(parity) ON parity = id % 2"
+SHUFFLED = "t JOIN ids USING (id)"
+IN_STAGES = {"small_rows": 1000, "reducers": 2}
+
+
+@pytest.fixture
+def cluster(cluster_on) -> Cluster:
+    return cluster_on("embedded")
+
+
+@pytest.fixture(scope="module")
+def tables(made_once) -> Tables:
+    def write(folder: Path) -> Tables:
+        queries = {"t": f"SELECT {COLUMNS} FROM range({ROWS}) r(i)", "ids": f"FROM range(0, {ROWS // 4}, 2) r(id)"}
+        return {name: data.write_parquet_folder(folder / name, data.select(sql), 2000) for name, sql in queries.items()}
+
+    return made_once("narrowing", write)
+
+
+def widths(estimate: Event) -> dict[tuple, float]:
+    cells = zip(estimate["rows"], estimate["intervals"], strict=True)
+    return {(row["k"], name): high - low for row, of_row in cells for name, (low, high) in of_row.items()}
+
+
+@pytest.mark.parametrize(
+    ("key", "source", "options", "sample_by"),
+    [
+        pytest.param("sorted", "t", {}, None, id="sorted by the key"),
+        pytest.param("mixed", REPEATED, {}, None, id="a join that repeats rows"),
+        pytest.param("mixed", SHUFFLED, IN_STAGES, None, id="a join in stages"),
+        pytest.param("sorted", "t", {}, "id", id="a sample of keys"),
+    ],
+)
+def test_intervals_narrow_with_the_unread_share_and_pass_the_gate(cluster, tables, key, source, options, sample_by):
+    sql = f"SELECT {key} AS k, {CALLS} FROM {source} GROUP BY k {between_cuts(10)}"
+    truth = Truth(Query("narrowing", "estimate", ("k",), sql), Oracle(tables, threads=2))
+    cluster.add_tables(tables)
+    exact = final(cluster.api.run(sql, blocking=True))["rows"]
+    gates, against_theory = defaultdict(Gate), []
+    for seed in range(GATE_RUNS):
+        cluster.add_table("t", tables["t"].path, sample="1/16", sample_seed=seed, sample_by=sample_by)
+        cluster.run("table", "wait", "t")
+        events = cluster.api.run(sql, seed=seed, every="10ms", **options)
+        assert final(events)["rows"] == exact
+        first, *later = (it for it in estimates(events) if it["coverage"] > 0.1)
+        for estimate in later:
+            gates[int(4 * estimate["coverage"])].add(truth, estimate)
+            if 0.6 < estimate["coverage"] < 0.95:
+                ratio = median(widths(estimate)[cell] / width for cell, width in widths(first).items())
+                against_theory.append(ratio / ((1 - estimate["coverage"]) / (1 - first["coverage"])) ** 0.5)
+    report = "\n".join(f"quarter {quarter}: {gate}" for quarter, gate in sorted(gates.items()))
+    print(f"{report}\nwidths against the theory's: {median(against_theory):.2f}")
+    assert all(gate.honest for gate in gates.values()), report
+    # The room for unseen rows does not shrink. Widths that stayed the same would be twice the theory's.
+    assert 0.9 < median(against_theory) < 1.35
+
+
+def test_blocks_so_small_that_the_sample_takes_them_whole_do_not_bias_the_last_estimates(cluster, tmp_path):
+    table = data.write_parquet_folder(tmp_path, data.select("SELECT i % 7 AS v FROM range(3000) r(i)"), 1)
+    cluster.add_sampled_table("t", table, "1/4")
+    events = cluster.api.run(f"SELECT sum(v) AS total FROM t {between_cuts(10)}", every="10ms")
+    low, high = estimates(events)[-1]["intervals"][0]["total"]
+    assert low - (high - low) <= final(events)["rows"][0]["total"] <= high + (high - low)
+
+
+def test_a_job_takes_the_levels_that_its_question_needs_and_keeps_the_lowest(cluster, tmp_path):
+    rows = 24_000_000
+    table = data.select(f"SELECT (i % 500)::SMALLINT AS k, (i // 4000 % 8)::TINYINT AS stripe FROM range({rows}) r(i)")
+    cluster.add_sampled_table("t", data.write_parquet_folder(tmp_path, table, 4000), "1/2")
+
+    def share_taken(sql: str, **options) -> float:
+        maps = cluster.api.run(sql, receipt=True, **options)[0]["plan"]["maps"]
+        return sum(it["rows"] for chunks in maps for chunk in chunks for it in chunk if "sample" in it) / rows
+
+    easy = "SELECT k % 2, sum(k) FROM t GROUP BY 1"
+    assert share_taken(easy) == pytest.approx(1 / 8, rel=0.05)
+    assert share_taken(easy, until_error="5%") == pytest.approx(1 / 2, rel=0.05)
+    assert share_taken("SELECT k, sum(k) FROM t WHERE stripe % 4 = 0 GROUP BY 1") == pytest.approx(1 / 2, rel=0.05)
+    assert share_taken("SELECT sum(stripe) FROM t WHERE k % 500 = 7") == pytest.approx(1 / 2, rel=0.05)
+    # This needs an eighth of the table's blocks, and every block of each level that it takes.
+    assert 0 < share_taken("SELECT k, sum(k) FROM t WHERE stripe = 3 GROUP BY 1") < 1 / 8
