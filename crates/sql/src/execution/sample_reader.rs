@@ -6,13 +6,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
-use arrow::compute::{cast, filter_record_batch};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, UInt32Array};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use firstlight_compute::aggregate::{Observe, READ_WHOLE, replicate_number, single_row_number};
 use firstlight_compute::{Fetch, budget};
 use firstlight_model::{BlockId, EXTREME_LEVEL, Scan, mix};
-use firstlight_storage::tables::{DrawnRows, Sample, SampleDesign, UnsampledRows};
+use firstlight_storage::tables::{DrawnRows, Sample, SampleDesign, ScanBatch, UnsampledRows};
 
 use super::sampled_scan::SampledScan;
 use super::scan_filter::{BlockFilter, ScanFilter};
@@ -67,7 +67,7 @@ impl SampleReader {
     pub(crate) fn retire(
         &self,
         (own_block, drawn): (BlockId, &mut DrawnRows),
-        batch: &RecordBatch,
+        batch: &ScanBatch,
         is_unsampled: &BooleanArray,
         filter: &BlockFilter,
     ) -> Result<RowBatch> {
@@ -76,7 +76,7 @@ impl SampleReader {
             let unit = |(position, key_byte)| unit_of(self.scan.sample.design(), own_block, position, key_byte);
             Arc::new(UInt32Array::from_iter_values(drawn.identify(&is_drawn).map(unit))) as ArrayRef
         });
-        filter.apply_carrying(filter_record_batch(batch, &is_drawn)?, Vec::from_iter(units), None)
+        filter.apply_carrying(batch.filter(is_drawn.values())?, Vec::from_iter(units), None)
     }
 
     /// The columns that the query decodes from one of the sample's blocks.
@@ -100,7 +100,7 @@ impl SampleReader {
     /// Gives `sink` the rows of a part of one of the sample's blocks that pass the scan filter.
     pub(crate) fn read(&self, sample_block: BlockId, fractions: &Range<f64>, sink: Sink<'_>) -> Result<()> {
         let filter = self.scan_filter.for_block(sample_block);
-        let batches = self.scan.sample.read(&self.scan.table, sample_block, &filter.columns, &budget::check)?;
+        let batches = self.scan.sample.read_packed(&self.scan.table, sample_block, &filter.columns, &budget::check)?;
         let needed = self.scan.needed_rows(sample_block, &self.pruned);
         let (wanted, mut first_row) = (self.scan.rows_of_part(sample_block, fractions, needed), 0);
         let units = self.units(sample_block)?;
@@ -111,7 +111,7 @@ impl SampleReader {
             // The filter would reject the rows of skipped blocks, but might first fail on one, as a cast does on a value
             // from before a column was cleaned up. A query that succeeds without the sample must succeed with it.
             if let Some(wanted) = wanted.take_if(|_| filter.can_fail()) {
-                batch = filter_record_batch(&batch, &wanted)?;
+                batch = batch.filter(wanted.values())?;
                 carried = carried.map(|it| arrow::compute::filter(&it, &wanted)).transpose()?;
             }
             first_row += rows;
