@@ -109,7 +109,7 @@ impl Submitter {
     /// have had the same `id`.
     ///
     /// Cancelling `abandoned` stops the planning. Unlike dropping the future, it never leaves a job half stored.
-    pub(super) async fn submit(
+    pub(crate) async fn submit(
         &self,
         id: JobId,
         may_repeat: bool,

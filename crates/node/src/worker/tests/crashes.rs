@@ -36,7 +36,7 @@ async fn run_job(folder: &Path, method: &str) -> Ending {
     let code = Code::Registered { name: "crasher".into(), argument: method.into(), timeout: FOREVER };
     let program = Some(UserProgram { input: Source::Lines(folder.join("text").to_str().unwrap().into()), code });
     let (submission, abandoned) = (Submission { program, ..Submission::default() }, Default::default());
-    let accepted = cluster.first().submitter.submit("ann", Some(b"key"), submission, &abandoned).await.unwrap();
+    let accepted = cluster.first().submitter.submit(JobId(1), true, "ann", submission, &abandoned).await.unwrap();
     cluster.last_job_state(accepted.job.id).await.ending.unwrap()
 }
 

@@ -81,7 +81,7 @@ async fn a_call_that_hangs_is_tried_three_times_and_costs_the_node_no_thread() {
         let program = Some(UserProgram { input: Source::Lines(input.to_str().unwrap().into()), code });
         let (submission, abandoned) = (Submission { program, ..Submission::default() }, Default::default());
         let submitter = cluster.first().submitter.clone();
-        let accepted = submitter.submit("ann", None, submission, &abandoned);
+        let accepted = submitter.submit(JobId(rand::random()), false, "ann", submission, &abandoned);
         match cluster.last_job_state(accepted.await.unwrap().job.id).await.ending.unwrap() {
             Ending::Failed(why) if times == 9 => assert!(why.contains(&format!("{method} of sleeper hung")), "{why}"),
             ending => assert_eq!((ending, times < 3), (Ending::Finished, true), "{method}"),
@@ -107,7 +107,7 @@ async fn loading_a_program_is_charged_to_its_job() {
     let code = Code::Registered { name: "hog".into(), argument: String::new(), timeout: 60 * TIMEOUT };
     let program = Some(UserProgram { input: Source::Lines(input.to_str().unwrap().into()), code });
     let (submission, abandoned) = (Submission { program, ..Submission::default() }, Default::default());
-    let ending = match cluster.first().submitter.submit("ann", None, submission, &abandoned).await {
+    let ending = match cluster.first().submitter.submit(JobId(rand::random()), false, "ann", submission, &abandoned).await {
         Ok(accepted) => format!("{:?}", cluster.last_job_state(accepted.job.id).await.ending),
         Err(refusal) => format!("{refusal:?}"),
     };
