@@ -147,3 +147,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_large_values.py::test_a_command_can_signal_what_it_has_started_on_a_kernel_without_landlock`: its shell ends its child by SIGTERM, since [a SIGKILL there now fails the attempt](programs-killed-pipeline-member.md). Its Python mapper still sends SIGKILL, to a process and to a group. Awaits a second reader.
 - `crates/node/src/scheduler/run_queue/tests.rs` went with [the policy that it described](../130-scheduling.md). `crates/protocol/src/scheduling/tests.rs` demands the new policy's shares and orders. Three rules have no successor: a brief build's larger share, the scaling of a cheap refresh by the node's slowdown, and the short queries' quarter. The tests of `scheduler/pool.rs` set up their jobs in the new terms. Awaits a second reader.
 - `test_a_large_distinct_count_gives_up_its_thread`, `test_a_query_that_fits_a_node_alone_does_not_fail_beside_others` and the 80 analysts of `test_deadlines.py` lose their marks, and nothing else. Awaits a second reader.
+- `crates/sim/tests/stories/starvation.rs::a_partition_that_meets_a_second_slow_node_is_moved_again` demanded two moves even if the second fault came too late to slow anything. With the new policy's timing, one seed of ten goes from 42% to its last cut, and ends 0.8 s after that fault. The faults, seeds and limit stay, but a job that ends within 1 s of the fault must have one move. A job twice as long is added, which must have two on every seed. Awaits a second reader.

@@ -137,7 +137,8 @@ impl World {
         *poll_at = Time::MAX;
         coordinator.on_health(health);
         let mut actions = coordinator.poll(now);
-        if std::mem::replace(told, coordinator.need().and(Some(place))) != *told && told.is_some() {
+        let has_retired = matches!(actions.last(), Some(CoordinatorAction::Retire));
+        if std::mem::replace(told, coordinator.need().and(Some(place))) != *told && told.is_some() && !has_retired {
             coordinator.on_place(place);
             actions.extend(coordinator.poll(now));
         }

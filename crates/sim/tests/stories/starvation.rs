@@ -45,8 +45,15 @@ fn nothing_moves_while_every_node_is_slow() {
 #[test]
 fn a_partition_that_meets_a_second_slow_node_is_moved_again() {
     let faults = [20, 60].map(|percent| for_good(percent, Victim::ReduceTasks(1..2), Harm::SlowReducing)).to_vec();
-    let outcomes = run_story(|calm| Scenario { faults: faults.clone(), ..with_large_state(calm) });
-    assert_moved_in_time("two slow nodes", &outcomes, 2);
+    let story = |calm| Scenario { faults: faults.clone(), ..with_large_state(calm) };
+    // The cut that passes 60% can be the last one, whose evaluation has begun before the second node slows.
+    let has_escaped = |outcome: &Outcome| outcome.ended_at.is_some_and(|at| at - outcome.struck_at[1] < seconds(1));
+    let (escaped, struck): (Vec<_>, Vec<_>) = run_story(story).into_iter().partition(has_escaped);
+    assert_moved_in_time("two slow nodes", &struck, 2);
+    escaped.chunks(1).for_each(|outcome| assert_moved_in_time("a second slow node, too late", outcome, 1));
+
+    let longer = run_story(|calm| Scenario { chunks: 2 * calm.chunks, ..story(calm) });
+    assert_moved_in_time("two slow nodes, in a longer job", &longer, 2);
 }
 
 #[test]
