@@ -17,10 +17,14 @@ BLOCK_ROWS = 500
 @pytest.fixture(scope="module")
 def cluster(firstlight, tmp_path_factory) -> Iterator[Cluster]:
     """Nodes with a cache of columns. Their timeouts are long, so that a busy machine moves no work among them."""
-    folder = tmp_path_factory.mktemp("named")
-    firstlight = firstlight.with_variables(FIRSTLIGHT_TIMEOUT_SCALE="20")
-    with running_cluster(firstlight, folder, nodes=3, threads=2, memory="2GiB") as cluster:
+    cluster = Cluster(firstlight, tmp_path_factory.mktemp("named") / "cluster")
+    options = [f"--dir={cluster.folder}", "--nodes=3", "--threads=2", "--memory=2GiB", "--", "--timeout-scale=20"]
+    firstlight.run("cluster", "up", *options)
+    try:
+        cluster.look_up()
         yield cluster
+    finally:
+        cluster.down()
 
 
 @pytest.fixture

@@ -11,8 +11,8 @@ use firstlight_protocol::lanes_held_by;
 use firstlight_storage::objects::{Priority, with_urgency};
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::tables::Sample;
-use futures::future::OptionFuture;
-use tokio::time::sleep;
+use futures::future::{OptionFuture, join_all};
+use tokio::time::{sleep, timeout};
 
 use super::{Catalog, CatalogEntry, PREFIX};
 use crate::cluster::membership::Membership;
@@ -27,7 +27,25 @@ const PRELOADED_SAMPLE_BYTES: u64 = 96 << 20;
 /// Nodes come and go in groups, so a change of members is followed by this pause.
 const MEMBERS_SETTLE: Duration = Duration::from_secs(1);
 
+/// The longest that a node's start waits for indexes.
+const START_WAIT_MAX: Duration = Duration::from_secs(20);
+
 impl Catalog {
+    /// Loads the indexes of large tables before the node joins, so that no job or client is sent to a node that would
+    /// keep it waiting. An index that cannot be loaded now does not stop the node.
+    pub(crate) async fn load_indexes(&self) {
+        let load = async {
+            let listing = self.meta.list(PREFIX).await?;
+            let entries = listing.values().filter_map(|entry| decode::<CatalogEntry>(&entry.value).ok());
+            let large = entries.filter(|entry| entry.summary.blocks >= PRELOADED_BLOCKS);
+            let pins = Vec::from_iter(large.map(|entry| entry.pin(entry.summary.name.clone())));
+            join_all(pins.iter().map(|pin| self.table(pin))).await.into_iter().try_for_each(|loaded| loaded.map(drop))
+        };
+        if !matches!(timeout(START_WAIT_MAX, self.store.unless_away(load)).await, Ok(Ok(()))) {
+            tracing::warn!("joining without the indexes of some tables, which their first queries will load");
+        }
+    }
+
     /// Preloads each table whenever it changes, and whenever a change of members gives this node other lanes.
     pub(crate) async fn preload(&self, membership: Membership) {
         let Ok(mut listings) = retry_transient(|| self.meta.watch(PREFIX)).await else { return };
