@@ -2,13 +2,18 @@
 
 import os
 from collections.abc import Iterator
+from pathlib import Path
 
+import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
 import pytest
 
 from support import data
 from support.cluster import Cluster, running_cluster
 from support.events import final
+from support.processes import wait_until
 
 FILE_BLOCKS = 1000
 BLOCK_ROWS = 16
@@ -43,3 +48,58 @@ def test_mappers_prune_the_blocks_that_a_plan_has_no_room_to_leave_out(cluster, 
     assert len(skipped) == PLAN_RANGES_MAX
     if sample == "off":
         assert decoded_columns(cluster) - before < 0.55 * files * FILE_BLOCKS
+
+
+ZONED_FILES = 135
+
+
+def write_hour(folder: Path, hour: int) -> None:
+    """A file whose odd blocks have the kind 1. `rare` is null but in one block of every third file."""
+    rows = np.arange(FILE_BLOCKS * 4)
+    rare = pa.array(rows + hour, mask=(rows // 4 != 500) | (hour % 3 > 0))
+    columns = {"time": pa.array(3600 * hour + rows * 9 // 10, pa.timestamp("s")), "kind": rows // 4 % 2, "rare": rare}
+    data.write_parquet(folder / f"{hour}.parquet", pa.table(columns), 4)
+
+
+def stored_parts(cluster: Cluster) -> set[Path]:
+    return set(cluster.store_folder.glob("index-parts/*/*"))
+
+
+def test_a_table_of_many_zones_is_pruned_and_follows_its_files_part_by_part(firstlight, tmp_path):
+    folder, cluster = tmp_path / "hours", Cluster(firstlight, tmp_path / "cluster")
+    for hour in range(ZONED_FILES):
+        write_hour(folder, hour)
+
+    def check(condition: str, mask: pc.Expression, blocks_max: int) -> None:
+        wanted, before = pq.read_table(folder, filters=mask), decoded_columns(cluster)
+        events = cluster.api.run(f"SELECT count(*) AS n, sum(rare) AS rare FROM hours WHERE {condition}")
+        assert final(events)["rows"] == [{"n": len(wanted), "rare": pc.sum(wanted["rare"]).as_py()}]
+        assert decoded_columns(cluster) - before <= 3 * blocks_max
+
+    options = ["--nodes=2", "--threads=2", "--memory=2GiB", "--", "--retention=8s"]
+    firstlight.run("cluster", "up", f"--dir={cluster.folder}", *options)
+    try:
+        cluster.look_up()
+        cluster.add_table("hours", folder)
+        first_parts = stored_parts(cluster)
+        check("rare IS NOT NULL", pc.field("rare").is_valid(), 50)
+        check("rare = 2031", pc.field("rare") == 2031, 2)
+
+        (folder / "0.parquet").unlink()
+        write_hour(folder, ZONED_FILES)
+        cluster.add_table("hours", folder, follow_removals=True)
+        added_again = stored_parts(cluster)
+        write_hour(folder, ZONED_FILES + 3)
+        cluster.run("table", "wait", "hours")
+        assert len(first_parts) > 8
+        assert len(stored_parts(cluster) - added_again) == 1
+
+        # What the collector leaves must be enough for nodes that have nothing in memory.
+        wait_until(lambda: not stored_parts(cluster) & first_parts, "the first version's copies are collected")
+        cluster.down()
+        cluster.up()
+        late = pc.field("time") >= pa.scalar(3600 * 134 + 1800, pa.timestamp("s"))
+        check("time >= TIMESTAMP '1970-01-06 14:30:00' AND kind = 1", late & (pc.field("kind") == 1), 1300)
+        check("rare > 0", pc.field("rare") > 0, 50)
+    finally:
+        cluster.down()

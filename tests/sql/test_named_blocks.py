@@ -141,3 +141,25 @@ def test_tables_that_read_one_file_differently_share_no_column(cluster, tmp_path
     ]:
         cluster.add_table(name, path, schema=schema)
         assert warm(cluster, sql.format(name)) == [expected]
+
+
+def test_a_sample_is_kept_when_a_new_file_brings_a_column(cluster, tmp_path):
+    def write(day: int, **more) -> None:
+        values = [10**9 if row == 77 else row % 10 for row in range(40_000)]
+        data.write_parquet(tmp_path / f"day={day}" / "a.parquet", pa.table(more | {"n": values}), 5000)
+
+    def sample_files(sql: str, expected: Row) -> set[str]:
+        cluster.run("table", "wait", "widened")
+        events = cluster.api.run(sql, receipt=True)
+        assert final(events)["rows"] == [expected]
+        return set(events[0]["plan"]["sample"])
+
+    of_a_day = 10**9 - 7 + 45 * 4000
+    write(2)
+    cluster.add_table("widened", tmp_path, sample="1/4")
+    before = sample_files("SELECT sum(n) AS n FROM widened", {"n": of_a_day})
+    # The new column comes first, so every other has a new position.
+    write(1, extra=[3] * 40_000)
+    sql = "SELECT sum(n) AS n, sum(extra) AS extra, sum(day) AS days FROM widened"
+    assert set() < before < sample_files(sql, {"n": 2 * of_a_day, "extra": 120_000, "days": 120_000})
+    assert before < sample_files(f"{sql} WHERE extra IS NULL", {"n": of_a_day, "extra": None, "days": 80_000})

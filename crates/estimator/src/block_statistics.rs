@@ -4,6 +4,7 @@
 //! block. The results shape the sample design and widen intervals. They never enter an exact answer.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array};
@@ -11,7 +12,7 @@ use arrow::compute::kernels::zip::zip;
 use arrow::compute::{binary, cast, take};
 use arrow::datatypes::{DataType, Int64Type};
 use firstlight_compute::Result;
-use firstlight_model::BlockId;
+use firstlight_model::{BlockId, BlockSet, Zones};
 
 use super::floats::failure;
 
@@ -24,8 +25,26 @@ pub struct BlockStatistics {
     pub arguments: BTreeMap<usize, ArgumentBounds>,
     /// How many rows can reach the aggregate.
     pub rows: RowBounds,
-    /// How many blocks the table has.
-    pub blocks: BlockId,
+    /// The stretches of blocks within which all bounds are the same.
+    pub zones: Zones,
+    /// The table's blocks that are wholly in its kept sample, and so are not among a scan's own.
+    pub wholly_sampled: BlockSet,
+    /// A quicker way to the weight of a range of blocks than adding up theirs.
+    pub range_weight: Option<Box<dyn Fn(Range<BlockId>) -> u64 + Send + Sync>>,
+}
+
+/// A set of blocks, split into pieces that each lie in one zone. A piece's first block stands for all of it.
+pub(super) struct ZonePieces {
+    pub(super) first_blocks: Vec<BlockId>,
+    /// Each piece's count of blocks, and its weight.
+    pub(super) sizes: Vec<(u32, u64)>,
+}
+
+impl ZonePieces {
+    /// The size of the piece that starts with this block.
+    pub(super) fn size_of(&self, first_block: BlockId) -> (u32, u64) {
+        self.sizes[self.first_blocks.partition_point(|&other| other < first_block)]
+    }
 }
 
 /// Gives a range that holds every value which a call's argument has in one of the table's blocks.
@@ -95,10 +114,12 @@ impl Default for RowBounds {
 pub struct ExpressionBounds {
     /// What the query uses the expression for.
     pub role: Role,
-    /// The column's lower bound in each block of the table, or NULL if it is unknown.
+    /// The column's lower bound in each zone of the table, or NULL if it is unknown.
     pub min: ArrayRef,
-    /// The column's upper bound in each block, or NULL.
+    /// The column's upper bound in each zone, or NULL.
     pub max: ArrayRef,
+    /// Which zone each block is in.
+    pub zones: Zones,
     /// Evaluates the expression on values of the column.
     #[expect(clippy::type_complexity, reason = "an alias would only hide the signature")]
     pub evaluate: Box<dyn Fn(&ArrayRef) -> Result<ArrayRef> + Send + Sync>,
@@ -114,10 +135,20 @@ pub enum Role {
 }
 
 impl BlockStatistics {
+    pub(super) fn pieces(&self, blocks: &BlockSet, weight: &dyn Fn(BlockId) -> u64) -> ZonePieces {
+        let weigh = |piece: Range<BlockId>| match &self.range_weight {
+            Some(range_weight) if piece.len() > 1 => range_weight(piece),
+            _ => piece.map(weight).sum(),
+        };
+        let (first_blocks, sizes) = self.zones.split(blocks).map(|it| (it.start, (it.len() as u32, weigh(it)))).unzip();
+        ZonePieces { first_blocks, sizes }
+    }
+
     /// The range of each call's argument over all of `blocks`.
-    pub(super) fn ranges_in(&self, blocks: &[BlockId]) -> BTreeMap<usize, ValueRange> {
-        let range =
-            |bounds: &ArgumentBounds| blocks.iter().map(|&it| bounds(it)).fold(ValueRange::EMPTY, ValueRange::hull);
+    pub(super) fn ranges_in(&self, blocks: &BlockSet) -> BTreeMap<usize, ValueRange> {
+        let range = |bounds: &ArgumentBounds| {
+            self.zones.split(blocks).map(|it| bounds(it.start)).fold(ValueRange::EMPTY, ValueRange::hull)
+        };
         self.arguments.iter().map(|(&call, bounds)| (call, range(bounds))).collect()
     }
 }
@@ -137,20 +168,21 @@ impl ExpressionBounds {
         }
         let (min, max) = (integers(&self.min)?, integers(&self.max)?);
         let ranges = || blocks.chunks(length).map(|range| range.iter().copied());
-        let earliest = ranges().filter_map(|range| range.min_by_key(|&block| min.value(block as usize)));
-        let latest = ranges().filter_map(|range| range.max_by_key(|&block| max.value(block as usize)));
+        let earliest = ranges().filter_map(|range| range.min_by_key(|&block| min.value(self.zones.of(block))));
+        let latest = ranges().filter_map(|range| range.max_by_key(|&block| max.value(self.zones.of(block))));
         self.probe_between(&Vec::from_iter(earliest), &Vec::from_iter(latest), fractions)
     }
 
     /// For a time column, a function that gives the span of time that a block covers.
     pub(super) fn durations(&self) -> Result<impl Fn(BlockId) -> f64> {
         let (min, max) = (integers(&self.min)?, integers(&self.max)?);
-        Ok(move |block| max.value(block as usize).saturating_sub(min.value(block as usize)) as f64)
+        Ok(move |block| max.value(self.zones.of(block)).saturating_sub(min.value(self.zones.of(block))) as f64)
     }
 
     fn probe_between(&self, from: &[BlockId], to: &[BlockId], fractions: &[f64]) -> Result<ArrayRef> {
         let repeated = |bounds: &ArrayRef, blocks: &[BlockId]| {
-            let places = blocks.iter().flat_map(|&block| std::iter::repeat_n(block, fractions.len()));
+            let places =
+                blocks.iter().flat_map(|&block| std::iter::repeat_n(self.zones.of(block) as u32, fractions.len()));
             take(bounds, &UInt32Array::from_iter_values(places), None).map_err(failure)
         };
         let (min, max) = (repeated(&self.min, from)?, repeated(&self.max, to)?);

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use firstlight_compute::{Result, budget};
-use firstlight_model::{BlockId, Chunk, Plan, Scan};
+use firstlight_model::{BlockId, BlockSet, Chunk, Plan, Scan};
 
 use super::block_statistics::{BlockStatistics, ValueRange};
 use super::key_sample::KeyDesign;
@@ -124,9 +124,8 @@ impl Estimator {
     pub(super) fn row_ranges<'a>(&self, rows: &'a RowDesign) -> &'a BTreeMap<usize, ValueRange> {
         // They are computed outside the `OnceLock`, as the population is.
         rows.ranges.get().unwrap_or_else(|| {
-            // A block that is wholly in the sample is not among the scan's own.
-            let in_sample = (0..self.statistics.blocks).filter(|&block| (self.weight)(block) == 0);
-            let ranges = self.statistics.ranges_in(&Vec::from_iter(self.scan.needed().flatten().chain(in_sample)));
+            let needed = BlockSet::from_iter(self.scan.needed()).union(&self.statistics.wholly_sampled);
+            let ranges = self.statistics.ranges_in(&needed);
             rows.ranges.get_or_init(|| ranges)
         })
     }
@@ -151,12 +150,13 @@ impl Estimator {
     /// Statistics that cannot be evaluated are dropped. Bounds, and the values between them, need not occur in any row,
     /// so an expression may fail on them and still be valid for the query.
     fn describe_population(&self) -> Population {
-        let all_needed: Vec<BlockId> = self.scan.needed().flatten().collect();
-        let needed: Vec<BlockId> = all_needed.iter().copied().filter(|&block| self.is_sampled(block)).collect();
+        let all_needed = BlockSet::from_iter(self.scan.needed());
+        let needed = all_needed.minus(&self.scan.take_all().iter().copied().collect());
+        let [pieces, all_pieces] = [&needed, &all_needed].map(|blocks| self.statistics.pieces(blocks, &self.weight));
         let mut whole = BlockTotals::default();
-        needed.iter().for_each(|&block| whole.add(&StratumShare::whole((self.weight)(block))));
-        let strata = Strata::new(&self.statistics.expressions, &needed, &self.weight).ok().flatten();
-        let outlying_keys = OutlyingKeys::new(&self.statistics.expressions, &self.scan, &all_needed, &self.weight);
+        pieces.sizes.iter().for_each(|&(blocks, weight)| whole.add_evenly(&StratumShare::whole(weight), blocks));
+        let strata = Strata::new(&self.statistics.expressions, &pieces).ok().flatten();
+        let outlying_keys = OutlyingKeys::new(&self.statistics, &self.scan, &all_pieces);
         Population { whole, strata, ranges: self.statistics.ranges_in(&needed), outlying_keys }
     }
 }

@@ -11,7 +11,7 @@ use arrow::row::{RowConverter, SortField};
 use firstlight_compute::Result;
 use firstlight_model::{BlockId, ChunkId, Cut, Scan};
 
-use super::block_statistics::{ExpressionBounds, Role};
+use super::block_statistics::{BlockStatistics, ExpressionBounds, Role, ZonePieces};
 use super::floats::failure;
 use super::precision::MIN_GROUP_SHARE;
 
@@ -25,16 +25,13 @@ pub(super) struct OutlyingKeys(Vec<Vec<ChunkId>>);
 
 impl OutlyingKeys {
     /// Bounds that cannot be evaluated are left out.
-    pub(super) fn new(
-        expressions: &[ExpressionBounds],
-        scan: &Scan,
-        blocks: &[BlockId],
-        weight: &dyn Fn(BlockId) -> u64,
-    ) -> OutlyingKeys {
-        let keys = expressions.iter().filter(|expression| matches!(expression.role, Role::Key(_)));
-        let holders = keys.flat_map(|key| outlying_blocks(key, blocks, weight).unwrap_or_default());
+    pub(super) fn new(statistics: &BlockStatistics, scan: &Scan, pieces: &ZonePieces) -> OutlyingKeys {
+        let keys = statistics.expressions.iter().filter(|expression| matches!(expression.role, Role::Key(_)));
+        let weight = |block| pieces.size_of(block).1;
+        let holders = keys.flat_map(|key| outlying_blocks(key, &pieces.first_blocks, &weight).unwrap_or_default());
         let first_chunks = |holders: HashSet<BlockId>| {
-            let chunks = scan.in_order().filter(|chunk| holders.contains(&chunk.block));
+            let zones = HashSet::<_>::from_iter(holders.iter().map(|&block| statistics.zones.of(block)));
+            let chunks = scan.in_order().filter(|chunk| zones.contains(&statistics.zones.of(chunk.block)));
             chunks.take(CHUNKS_KEPT.min(holders.len())).map(|chunk| chunk.id).collect()
         };
         OutlyingKeys(holders.map(first_chunks).collect())

@@ -7,7 +7,7 @@
 //! read of a stratum are still a fair sample of it, and its groups, which are scaled by that sample alone, gain no
 //! bias.
 
-use firstlight_model::{BlockId, Chunk, Scan};
+use firstlight_model::{BlockId, BlockSet, Chunk, Scan};
 
 use super::block_statistics::{BlockStatistics, Role};
 use super::margin::MIN_BLOCKS_FOR_INTERVALS;
@@ -27,10 +27,14 @@ pub fn prioritize_scan(scan: Scan, weight: impl Fn(BlockId) -> u64, statistics: 
     if !is_by_time && statistics.arguments.is_empty() {
         return scan;
     }
-    let mut blocks = Vec::from_iter(scan.needed().flatten());
-    let take_all = extreme_blocks(statistics, &blocks);
-    blocks.retain(|block| take_all.binary_search(block).is_err());
-    let strata = is_by_time.then(|| Strata::new(&statistics.expressions, &blocks, &weight).ok().flatten()).flatten();
+    let blocks = BlockSet::from_iter(scan.needed());
+    // A zone of many blocks is too large to be taken whole.
+    let take_all = match statistics.zones.is_per_block() {
+        true => extreme_blocks(statistics, &Vec::from_iter(blocks.iter())),
+        false => Vec::new(),
+    };
+    let pieces = || statistics.pieces(&blocks.minus(&take_all.iter().copied().collect()), &weight);
+    let strata = is_by_time.then(|| Strata::new(&statistics.expressions, &pieces()).ok().flatten()).flatten();
     let first = strata.filter(|strata| strata.is_by_time).map(|strata| first_chunks(&scan, &take_all, &strata, weight));
     // No interval is given before there are enough sampled blocks, so those go ahead of the take-all stratum and give a
     // point estimate meanwhile.

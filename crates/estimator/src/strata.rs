@@ -13,12 +13,14 @@ use arrow::array::ArrayRef;
 use firstlight_compute::Result;
 use firstlight_model::BlockId;
 
-use super::block_statistics::ExpressionBounds;
+use super::block_statistics::{ExpressionBounds, ZonePieces};
 use super::stratum_keys::{StratumKeys, escapes_its_bounds, is_clustered_by};
 
 /// The most blocks that are probed one by one. A larger scan has strata only if most of it can be placed a range at a
 /// time.
 const MAX_PROBED_BLOCKS: usize = 1 << 18;
+/// With fewer zones of many blocks than this, too many may be needed only in part for their bounds to place them.
+const MIN_ZONES: usize = 64;
 /// A scan stratified by time is first probed in about this many ranges of adjacent blocks.
 const COARSE_RANGES: usize = 1 << 13;
 /// A block or a range is taken to lie in one stratum if it does at these fractions of the way between its bounds.
@@ -57,10 +59,15 @@ pub(super) struct BlockTotals {
 
 impl BlockTotals {
     pub(super) fn add(&mut self, share: &StratumShare) {
-        self.blocks += 1;
+        self.add_evenly(share, 1);
+    }
+
+    /// Adds a share that is spread over so many `blocks`, which are taken to be alike.
+    pub(super) fn add_evenly(&mut self, share: &StratumShare, blocks: u32) {
+        self.blocks += blocks;
         self.weight += share.weight;
-        self.squares += share.weight * share.weight;
-        self.weight_variance += share.weight_variance;
+        self.squares += share.weight * share.weight / f64::from(blocks);
+        self.weight_variance += share.weight_variance / f64::from(blocks);
     }
 }
 
@@ -69,7 +76,7 @@ pub(super) struct Strata {
     stratum_keys: StratumKeys,
     /// The blocks' placements, run-length encoded: the first block of each stretch with the same placement, in order.
     stretches: Vec<(BlockId, Placement)>,
-    /// The shares of the blocks that straddle strata.
+    /// The shares of the blocks that straddle strata, for one unit of weight.
     shares: Vec<StratumShare>,
     block_totals: Vec<BlockTotals>,
     /// Whether all the stratifying expressions are of time. A group is then sure to have no rows outside its stratum.
@@ -88,12 +95,10 @@ enum Placement {
 impl Strata {
     /// Builds the strata, or returns `None` if the table is clustered by none of the expressions or is too large to
     /// probe.
-    pub(super) fn new(
-        expressions: &[ExpressionBounds],
-        needed: &[BlockId],
-        weight: &dyn Fn(BlockId) -> u64,
-    ) -> Result<Option<Strata>> {
-        if needed.is_empty() {
+    pub(super) fn new(expressions: &[ExpressionBounds], pieces: &ZonePieces) -> Result<Option<Strata>> {
+        let (needed, weight) = (&pieces.first_blocks[..], |block| pieces.size_of(block).1);
+        let is_coarse = expressions.iter().any(|expression| !expression.zones.is_per_block());
+        if needed.is_empty() || is_coarse && needed.len() < MIN_ZONES {
             return Ok(None);
         }
         let escapes = |expression: &ExpressionBounds, length| {
@@ -126,11 +131,13 @@ impl Strata {
         let mut shares = Vec::new();
         let durations = is_by_time.then(|| expressions[0].durations()).transpose()?;
         for (&block, probes) in split.iter().zip(probes.chunks_mut(PROBES)) {
-            let variance_factor = durations.as_ref().map_or(SPLIT_VARIANCE_FACTOR.end, |duration| {
-                split_variance_factor(block, needed, |block| duration(block) / weight(block) as f64)
-            });
+            let is_one_block = pieces.size_of(block).0 == 1;
+            let variance_factor =
+                durations.as_ref().filter(|_| is_one_block).map_or(SPLIT_VARIANCE_FACTOR.end, |duration| {
+                    split_variance_factor(block, needed, |block| duration(block) / weight(block) as f64)
+                });
             let first = shares.len();
-            apportion(weight(block) as f64, probes, variance_factor, &mut shares);
+            apportion(probes, variance_factor, &mut shares);
             stretches.push((block, Placement::Split(first..shares.len())));
         }
         stretches.sort_by_key(|(first, _)| *first);
@@ -140,9 +147,9 @@ impl Strata {
         let mut block_totals = vec![BlockTotals::default(); stratum_keys.count()];
         let mut strata = Strata { stratum_keys, stretches, shares, block_totals: Vec::new(), is_by_time };
         let mut stretch = 0;
-        for &block in needed {
+        for (&block, &(blocks, weight)) in needed.iter().zip(&pieces.sizes) {
             stretch += usize::from(strata.stretches.get(stretch + 1).is_some_and(|(first, _)| *first == block));
-            strata.shares_in(stretch, weight(block)).for_each(|share| block_totals[share.stratum].add(&share));
+            strata.shares_in(stretch, weight).for_each(|share| block_totals[share.stratum].add_evenly(&share, blocks));
         }
         strata.block_totals = block_totals;
         Ok(Some(strata))
@@ -170,7 +177,13 @@ impl Strata {
             }
             Placement::Split(range) => (None, &self.shares[range.clone()]),
         };
-        whole.into_iter().chain(split.iter().copied())
+        let scale = weight as f64;
+        let scaled = move |it: &StratumShare| StratumShare {
+            weight: it.weight * scale,
+            weight_variance: it.weight_variance * scale * scale,
+            ..*it
+        };
+        whole.into_iter().chain(split.iter().map(scaled))
     }
 
     /// The stratum of each of `rows` groups, given all their keys.
@@ -211,7 +224,7 @@ fn split_variance_factor(block: BlockId, needed: &[BlockId], time_per_row: impl 
 }
 
 /// Apportions a block that straddles strata, in proportion to its probes in each.
-fn apportion(weight: f64, probes: &mut [Option<usize>], variance_factor: f64, shares: &mut Vec<StratumShare>) {
+fn apportion(probes: &mut [Option<usize>], variance_factor: f64, shares: &mut Vec<StratumShare>) {
     probes.sort_unstable();
     let parts = || probes.chunk_by(|a, b| a == b);
     // A block that crosses several boundaries is long enough for the arrival rate to change within it.
@@ -219,8 +232,7 @@ fn apportion(weight: f64, probes: &mut [Option<usize>], variance_factor: f64, sh
     for part in parts() {
         let fraction = part.len() as f64 / PROBES as f64;
         // The second term is the rounding error of a finite number of probes.
-        let weight_variance =
-            (variance_factor * fraction * (1.0 - fraction) + (0.5 / PROBES as f64).powi(2)) * weight * weight;
-        shares.extend(part[0].map(|stratum| StratumShare { stratum, weight: fraction * weight, weight_variance }));
+        let weight_variance = variance_factor * fraction * (1.0 - fraction) + (0.5 / PROBES as f64).powi(2);
+        shares.extend(part[0].map(|stratum| StratumShare { stratum, weight: fraction, weight_variance }));
     }
 }

@@ -116,8 +116,9 @@ impl StratumKeys {
 /// That also rules out expressions that bounds say nothing about. `id % 10` differs as often within blocks as between
 /// them, and `depot = 'D007'` is false at all bounds alike.
 pub(super) fn is_clustered_by(expression: &ExpressionBounds, needed: &[BlockId]) -> Result<bool> {
-    let is_unknown =
-        |&block: &BlockId| expression.min.is_null(block as usize) || expression.max.is_null(block as usize);
+    let is_unknown = |&block: &BlockId| {
+        expression.min.is_null(expression.zones.of(block)) || expression.max.is_null(expression.zones.of(block))
+    };
     let has_gaps = expression.min.logical_null_count() + expression.max.logical_null_count() > 0;
     if has_gaps && needed.iter().any(is_unknown) {
         return Ok(false);

@@ -77,7 +77,11 @@ impl BlockSet {
 
     /// The blocks that are in either set.
     pub fn union(&self, other: &BlockSet) -> BlockSet {
-        let mut ranges = [self.ranges(), other.ranges()].concat();
+        BlockSet::from_unsorted([self.ranges(), other.ranges()].concat())
+    }
+
+    /// The blocks of `ranges`, which may be in any order, and may overlap.
+    pub fn from_unsorted(mut ranges: Vec<Range<BlockId>>) -> BlockSet {
         ranges.sort_by_key(|range| range.start);
         ranges.into_iter().collect()
     }

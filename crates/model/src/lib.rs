@@ -27,6 +27,7 @@ pub mod stream;
 mod text_options;
 pub mod vital;
 mod windows;
+mod zones;
 
 pub use block_set::BlockSet;
 pub use cut::Cut;
@@ -47,3 +48,4 @@ pub use sampling::SampleKey;
 pub use scan::{Chunk, SampleLevel, Scan, ScanLevel};
 pub use stage_graph::{Input, StageGraph, StageId};
 pub use windows::{Continuous, Pane, Since, TargetFrontier, WindowId, Windowing};
+pub use zones::Zones;

@@ -13,6 +13,12 @@ impl<T> Default for Memo<T> {
     }
 }
 
+impl<T> From<T> for Memo<T> {
+    fn from(value: T) -> Self {
+        Memo(value.into())
+    }
+}
+
 impl<T> Memo<T> {
     /// The value, which `make` gives if there is none yet.
     pub fn get_or_make(&self, make: impl FnOnce() -> T) -> &T {

@@ -187,7 +187,7 @@ fn as_planned(query: Query, plan: &Plan) -> error::Result<Query> {
 /// for a query with no filter, but for [the extreme rows](Table::without_extreme_level).
 pub fn start_with_sample(plan: Plan, request: &Request, table: &Arc<Table>) -> Plan {
     // A query reads the files that the sample lacks first, and unscaled. A program would be swamped by them.
-    if !(0..table.block_count()).all(|block| table.is_covered_by_sample(block)) {
+    if table.sample().is_none_or(|sample| !sample.uncovered().is_empty()) {
         return plan;
     }
     // Nothing says whether a program groups by the sample's key, whose totals are complete and must not be scaled up.

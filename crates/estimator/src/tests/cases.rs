@@ -99,7 +99,12 @@ fn two_million_blocks_are_apportioned_to_their_days() {
     let times =
         |offset: i64| Arc::new(TimestampSecondArray::from_iter_values((0..2_000_000).map(|it| 2 * it + offset)));
     let needed = Vec::from_iter(0..2_000_000);
-    let strata = Strata::new(&[day_bounds(times(1), times(2))], &needed, &|_| 1).unwrap().unwrap();
+    let strata = Strata::new(
+        &[day_bounds(times(1), times(2))],
+        &crate::BlockStatistics::default().pieces(&needed.iter().copied().collect(), &|_| 1),
+    )
+    .unwrap()
+    .unwrap();
     assert_eq!(strata.block_totals().len(), 47);
     assert_eq!(strata.block_totals().iter().filter(|day| (day.weight - 43_200.0).abs() < 1e-6).count(), 45);
     assert_eq!([43_198, 43_199, 43_200].map(|block| strata.shares_of(block, 1).count()), [1, 2, 1]);

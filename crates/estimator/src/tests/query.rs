@@ -165,6 +165,7 @@ impl TestQuery {
             Arc::new(bounds.collect::<Int64Array>())
         };
         statistics.extend(self.has_key_bounds.then(|| ExpressionBounds {
+            zones: Default::default(),
             role: Role::Key(0),
             min: keys(i64::min),
             max: keys(i64::max),
@@ -228,7 +229,13 @@ impl Evaluated {
 /// The bounds of the key that is a row's day, from each block's first and last second.
 pub fn day_bounds(min: ArrayRef, max: ArrayRef) -> ExpressionBounds {
     let day = |times: &ArrayRef| div(&cast(times, &DataType::Int64).unwrap(), &Int64Array::new_scalar(DAY_SECONDS));
-    ExpressionBounds { role: Role::Key(1), min, max, evaluate: Box::new(move |times| Ok(day(times).unwrap())) }
+    ExpressionBounds {
+        role: Role::Key(1),
+        min,
+        max,
+        zones: Default::default(),
+        evaluate: Box::new(move |times| Ok(day(times).unwrap())),
+    }
 }
 
 /// A column that is just one call.

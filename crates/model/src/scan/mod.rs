@@ -138,14 +138,17 @@ impl Scan {
             let earlier = &spans[..spans.partition_point(|span| (span.map, span.start) <= (id.map, id.seq))];
             earlier.last().is_some_and(|span| span.map == id.map && id.seq < span.end)
         };
-        self.in_order().take(ranks as usize).filter(is_named).collect()
+        let mut maps = Vec::from_iter(spans.iter().map(|span| span.map).filter(|&map| map >= self.maps));
+        maps.dedup();
+        let mut chunks = Vec::from_iter(maps.into_iter().flat_map(|map| self.chunks_of(map)));
+        chunks.sort_unstable_by_key(|chunk| chunk.rank);
+        chunks.into_iter().chain(self.own_chunks()).take_while(|chunk| chunk.rank < ranks).filter(is_named).collect()
     }
 
     /// The last cut, which holds every chunk.
     pub fn end(&self) -> Cut {
         let mut lengths = self.own_map_lengths();
-        lengths.resize(self.maps() as usize, 0);
-        self.sample_chunks().for_each(|chunk| lengths[chunk.id.map as usize] += 1);
+        lengths.extend(self.levels.iter().flat_map(ScanLevel::map_lengths));
         lengths.into()
     }
 }

@@ -59,6 +59,11 @@ impl Scan {
 
     /// Every chunk, lazily, in the planned order.
     pub fn in_order(&self) -> impl Iterator<Item = Chunk> + '_ {
+        self.sample_chunks().chain(self.own_chunks())
+    }
+
+    /// The chunks that follow the sample's, in the planned order.
+    pub(super) fn own_chunks(&self) -> impl Iterator<Item = Chunk> + '_ {
         let mut next_seq = vec![0; self.maps as usize];
         let order = self.order();
         let blocks = (0..order.len).filter_map(move |pick| self.block_at(order.position(pick)));
@@ -66,18 +71,18 @@ impl Scan {
         let others =
             blocks.zip(0..).filter(move |(_, usual)| prioritized.binary_search_by_key(usual, |it| it.0).is_err());
         let blocks = self.prioritized.iter().copied().chain(others).map(|(block, _)| block);
-        self.sample_chunks().chain((self.sample_len()..self.len()).zip(blocks).map(move |(rank, block)| {
+        (self.sample_len()..self.len()).zip(blocks).map(move |(rank, block)| {
             let map = self.map_of(block);
             let seq = next_seq[map as usize];
             next_seq[map as usize] += 1;
             Chunk { id: ChunkId { map, seq }, rank, block }
-        }))
+        })
     }
 
     /// One map's chunks, in order.
     pub fn chunks_of(&self, map: MapId) -> Vec<Chunk> {
         if let Some(level) = self.levels.iter().find(|level| level.maps.contains(&map)) {
-            return level.chunks().filter(|chunk| chunk.id.map == map).collect();
+            return level.chunks_of(map).collect();
         }
         let prioritized = self.prioritized_ranks();
         // A block that is not prioritized moves back by one for each prioritized block that came after it.

@@ -71,6 +71,27 @@ pub struct ScanLevel {
 }
 
 impl ScanLevel {
+    /// For each stretch of needed blocks, those that are in the lane of `map`, with their ranks.
+    fn lane(&self, map: MapId) -> impl Iterator<Item = impl ExactSizeIterator<Item = (u32, BlockId)>> {
+        let lanes = self.maps.len() as u32;
+        self.needed.iter().map(move |Needed { blocks, position }| {
+            let skipped = (self.first_block + map - self.maps.start).wrapping_sub(blocks.start) % lanes;
+            let own = (blocks.start + skipped..blocks.end).step_by(lanes as usize);
+            own.map(move |block| (self.ranks.start + position + (block - blocks.start), block))
+        })
+    }
+
+    /// How many chunks each of the level's maps has.
+    pub(super) fn map_lengths(&self) -> impl Iterator<Item = u32> {
+        self.maps.clone().map(|map| self.lane(map).map(|blocks| blocks.len() as u32).sum())
+    }
+
+    /// The chunks of one of the level's maps, in order.
+    pub(super) fn chunks_of(&self, map: MapId) -> impl Iterator<Item = Chunk> {
+        let chunks = self.lane(map).flatten().zip(0..);
+        chunks.map(move |((rank, block), seq)| Chunk { id: ChunkId { map, seq }, rank, block })
+    }
+
     /// The level's chunks, in order.
     pub(super) fn chunks(&self) -> impl Iterator<Item = Chunk> + '_ {
         let mut next_seq = vec![0; self.maps.len()];

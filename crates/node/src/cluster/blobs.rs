@@ -29,6 +29,14 @@ pub(crate) async fn get(store: &SharedStore, name: &str) -> Result<Option<Bytes>
     Ok(None)
 }
 
+/// Like [`get`], but a second read tells damage in the store from damage on the way here.
+pub(crate) async fn get_twice(store: &SharedStore, name: &str) -> Result<Option<Bytes>, Failure> {
+    match get(store, name).await {
+        Err(Failure::Damaged(_)) => get(store, name).await,
+        read => read,
+    }
+}
+
 /// The keys among the sorted `copies` that can be deleted: all but the newest copy of each blob that is `pinned`.
 pub(crate) fn unneeded<'a>(copies: &'a [String], pinned: &HashSet<String>) -> Vec<&'a String> {
     let by_name = copies.chunk_by(|one, next| name_of(one) == name_of(next));

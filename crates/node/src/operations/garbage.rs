@@ -108,12 +108,13 @@ impl Pass<'_> {
         // Blobs are listed before what pins them, so one that is stored meanwhile is not taken to be unpinned.
         let mut stored = records.store().list(catalog::INDEXES).await?;
         stored.extend(records.store().list(catalog::PINNED_INDEXES).await?);
+        let parts = records.store().list(catalog::INDEX_PARTS).await?;
         stored.extend(records.store().list(hosting::FILES).await?);
         stored.extend(records.store().list(TEXTS).await?);
         let sample_folders = records.store().list_prefixes(catalog::SAMPLES).await?;
         let mut unneeded_copies = HashSet::<_>::from_iter(records.store().list_prefixes(joined::JOINED).await?);
         let mut pinned: HashSet<String> = catalog.indexes_in_use().await?.into_iter().collect();
-        let mut needed_builds = HashSet::new();
+        let (mut roots, mut needed_builds) = (pinned.clone(), HashSet::new());
         for SampledTable { sample, .. } in catalog.sampled_tables().await? {
             pinned.extend(sample.segments().map(|segment| catalog::index_name(segment.index)));
             pinned.extend(sample.segments().map(|segment| catalog::pinned_index_name(segment.index)));
@@ -142,6 +143,7 @@ impl Pass<'_> {
                 match record.value {
                     PlanRecord::Planned { plan, .. } | PlanRecord::WithoutText { plan, .. } => {
                         pinned.extend(pins_of(&plan));
+                        roots.extend(plan.tables().map(|table| catalog::index_name(table.version)));
                         unneeded_copies.remove(&joined::folder_of(&plan));
                         // A job keeps its sample for as long as the job itself is kept, since its receipt names the
                         // files. A build has no more need of the segments that it has merged.
@@ -163,6 +165,10 @@ impl Pass<'_> {
                     }
                 }
             }
+        }
+        if !parts.is_empty() {
+            pinned.extend(catalog.index_parts.listed_by(roots.into_iter().collect()).await?);
+            stored.extend(parts);
         }
         for copy in blobs::unneeded(&stored, &pinned) {
             if self.has_outlived_grace(copy.clone()) {

@@ -253,13 +253,16 @@ impl<'a> BoundsBuilder<'a> {
         else {
             return constant(ValueRange::ANY);
         };
-        let (nulls, rows) = (table.statistics(column).null_counts.clone(), table.row_counts().clone());
+        let (nulls, rows) = (table.zone_statistics(column).null_counts.clone(), table.zone_rows().clone());
         // Text has no bounds in its index, but the build of its sample has read every row.
         let tick = tick_seconds(table.schema().field(column).data_type()).unwrap_or(1.0);
-        let census = self.sample.and_then(|sample| sample.range_where_unbounded(column));
+        // A zone of Parquet may also have blocks with bounds, whose values the census lacks.
+        let zones = table.zones().clone();
+        let is_counted = zones.is_per_block() || !self.path.is_weighed_in_rows() && min.null_count() == min.len();
+        let census = self.sample.filter(|_| is_counted).and_then(|sample| sample.range_where_unbounded(column));
         let otherwise = census.map_or(ValueRange::ANY, |[low, high]| ValueRange { low: low * tick, high: high * tick });
         let may_hold_nan = table.may_hold_nan(column, self.sample.is_some());
-        Arc::new(move |block| match block as usize {
+        Arc::new(move |block| match zones.of(block) {
             at if min.is_valid(at) && max.is_valid(at) => {
                 ValueRange::of([min.value(at), if may_hold_nan.value(at) { f64::INFINITY } else { max.value(at) }])
             }
@@ -270,8 +273,10 @@ impl<'a> BoundsBuilder<'a> {
 
     /// The bounds of a key or a call of an inner aggregate. A group's rows may be from any blocks.
     fn of_inner_groups(&mut self, node: &Aggregate, place: usize, depth: usize) -> Result<ArgumentBounds> {
-        let blocks = self.path.table.block_count();
-        let overall = |bounds: ArgumentBounds| (0..blocks).map(&*bounds).fold(ValueRange::EMPTY, ValueRange::hull);
+        let table = &self.path.table;
+        let one_of_each_zone = || (0..table.zone_rows().len()).map(|zone| table.zones().blocks(zone).start);
+        let overall =
+            |bounds: ArgumentBounds| one_of_each_zone().map(&*bounds).fold(ValueRange::EMPTY, ValueRange::hull);
         let Some(call) = place.checked_sub(node.group_expr.len()) else {
             return Ok(constant(overall(self.expression(&node.group_expr[place], depth, &[])?)));
         };
@@ -296,7 +301,7 @@ impl<'a> BoundsBuilder<'a> {
 pub(super) fn column_bounds(path: &ScanPath, sample: Option<&Sample>, column: usize) -> [ArrayRef; 2] {
     match sample {
         Some(sample) => sample.ordinary_bounds(&path.table, column),
-        None => path.table.statistics(column).loose_bounds.clone(),
+        None => path.table.zone_statistics(column).loose_bounds.clone(),
     }
 }
 

@@ -4,6 +4,7 @@
 //! group keys over table columns, so that the estimator can tell which blocks may hold a group. It adds the
 //! [bounds](super::argument_bounds) on what a row of each block can add to an aggregate.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, NullArray};
@@ -11,6 +12,7 @@ use arrow::compute::concat;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, col};
 use firstlight_estimator::{ArgumentBounds, BlockStatistics, ExpressionBounds, Role, RowBounds};
+use firstlight_model::Zones;
 use firstlight_storage::tables::Sample;
 
 use super::argument_bounds::{BoundsBuilder, column_bounds};
@@ -43,8 +45,18 @@ pub(crate) fn outer_statistics(split: &PlanSplit, sample: Option<&Sample>, key_r
     let Some(node) = &split.regrouping else { return Ok(BlockStatistics::default()) };
     let below = split.path.operators.len() - split.on_coordinator.len() - 1;
     let mut builder = BoundsBuilder::new(&split.path, sample).reading_joined_tables().with_group_rows(key_rows);
-    let (arguments, blocks) = (builder.of_calls(node, below)?, split.path.table.block_count());
-    Ok(BlockStatistics { arguments, blocks, ..BlockStatistics::default() })
+    Ok(BlockStatistics { arguments: builder.of_calls(node, below)?, ..of_table(&split.path, sample) })
+}
+
+/// What the statistics of any query of this table start from.
+fn of_table(path: &ScanPath, sample: Option<&Sample>) -> BlockStatistics {
+    let table = path.table.clone();
+    BlockStatistics {
+        zones: table.zones().clone(),
+        wholly_sampled: sample.map(|sample| sample.wholly_sampled(&table).clone()).unwrap_or_default(),
+        range_weight: sample.is_none().then(|| Box::new(move |blocks: Range<_>| table.weight_of(&blocks.into())) as _),
+        ..BlockStatistics::default()
+    }
 }
 
 fn collect(
@@ -64,7 +76,7 @@ fn collect(
             copies,
             keeps_every_row: split.maps_every_row(),
         },
-        blocks: path.table.block_count(),
+        ..of_table(path, sample)
     })
 }
 
@@ -91,20 +103,21 @@ pub(crate) fn union_statistics(
         branches[branch].rows.rows_per_weight * (own_weight as f64 / scan.weight(block) as f64)
     };
     Ok(BlockStatistics {
-        expressions: shared_expressions(&splits),
+        expressions: shared_expressions(&splits, &scan.zones()),
         arguments: branches[0].arguments.keys().filter_map(of_call).collect(),
         rows: RowBounds {
             rows_per_weight: (0..scan.block_count()).map(rows_per_weight).fold(0.0, f64::max),
             copies: branches.iter().map(|it| it.rows.copies).fold(1.0, f64::max),
             keeps_every_row: splits.iter().all(|split| split.maps_every_row() && split.path.is_weighed_in_rows()),
         },
-        blocks: scan.block_count(),
+        zones: scan.zones(),
+        ..BlockStatistics::default()
     })
 }
 
 /// The keys and filters that all the `branches` compute alike, each from a column of its own, with all their bounds. A key
 /// that is a constant in each branch is one of them, and makes each branch a stratum.
-fn shared_expressions(branches: &[PlanSplit]) -> Vec<ExpressionBounds> {
+fn shared_expressions(branches: &[PlanSplit], zones: &Zones) -> Vec<ExpressionBounds> {
     let of_branch = |split: &PlanSplit| {
         Vec::from_iter(formulas(split).into_iter().filter_map(|(role, expr)| shape_and_bounds(&split.path, role, expr)))
     };
@@ -117,7 +130,7 @@ fn shared_expressions(branches: &[PlanSplit]) -> Vec<ExpressionBounds> {
         let joined =
             |end: fn(&ExpressionBounds) -> &dyn Array| concat(&Vec::from_iter(all.iter().map(|it| end(it)))).ok();
         let (min, max) = (joined(|it| &*it.min)?, joined(|it| &*it.max)?);
-        Some(ExpressionBounds { min, max, ..first })
+        Some(ExpressionBounds { min, max, zones: zones.clone(), ..first })
     };
     of_branch(&branches[0]).into_iter().filter_map(shared).collect()
 }
@@ -125,9 +138,12 @@ fn shared_expressions(branches: &[PlanSplit]) -> Vec<ExpressionBounds> {
 /// Like [`bounds_of`], with `expr` as a function of a nameless column. A constant key is taken for a column.
 fn shape_and_bounds(path: &ScanPath, role: Role, expr: Expr) -> Option<(Expr, ExpressionBounds)> {
     if let (Role::Key(_), Some(value)) = (role, expr.as_literal().filter(|it| !it.data_type().is_nested())) {
-        let values = value.to_array_of_size(path.table.block_count() as usize).ok()?;
+        let values = value.to_array_of_size(path.table.zone_rows().len()).ok()?;
         let evaluate = Box::new(|values: &ArrayRef| Ok(values.clone()));
-        return Some((col("x"), ExpressionBounds { role, min: values.clone(), max: values, evaluate }));
+        return Some((
+            col("x"),
+            ExpressionBounds { role, min: values.clone(), max: values, zones: path.table.zones().clone(), evaluate },
+        ));
     }
     let bounds = bounds_of(path, None, role, &expr)?;
     let nameless = |part| match part {
@@ -167,5 +183,5 @@ fn bounds_of(path: &ScanPath, sample: Option<&Sample>, role: Role, expr: &Expr) 
         columns[place] = values.clone();
         Ok(expression.evaluate(&RowBatch::new(columns, values.len())).map_err(Error::from)?)
     };
-    Some(ExpressionBounds { role, min, max, evaluate: Box::new(evaluate) })
+    Some(ExpressionBounds { role, min, max, zones: path.table.zones().clone(), evaluate: Box::new(evaluate) })
 }

@@ -13,7 +13,7 @@ use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator as BinaryOperator};
 use firstlight_compute::aggregate::Function;
-use firstlight_model::{BlockId, BlockSet, Scan};
+use firstlight_model::{BlockId, BlockSet, Scan, Zones};
 
 use super::size_limits::SizeLimits;
 use super::split::{PlanSplit, broadcast_paths};
@@ -115,6 +115,15 @@ impl UnionScan {
 
     pub(crate) fn block_count(&self) -> BlockId {
         self.first_blocks[self.paths.len()]
+    }
+
+    /// The zones of all the branches, one after another.
+    pub(crate) fn zones(&self) -> Zones {
+        let tables = || self.paths.iter().map(|path| &path.table);
+        let ends = tables().zip(&self.first_blocks).flat_map(|(table, first)| {
+            (0..table.zone_rows().len()).map(move |zone| first + table.zones().blocks(zone).end)
+        });
+        if tables().all(|table| table.zones().is_per_block()) { Zones::default() } else { Zones::ending_at(ends) }
     }
 
     /// The place of a block's branch among the `paths`, and the block's number in that branch's table.

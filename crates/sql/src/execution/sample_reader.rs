@@ -3,19 +3,20 @@
 //! Invariant: a job whose scan starts with the sample leaves the sampled rows out of every block of the table, so each
 //! record is mapped once. In a scan, the sample's blocks are numbered after the table's.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, UInt32Array};
 use arrow::compute::filter_record_batch;
 use firstlight_compute::aggregate::{Observe, READ_WHOLE, replicate_number, single_row_number};
 use firstlight_compute::{Fetch, budget};
-use firstlight_model::{BlockId, EXTREME_LEVEL, Scan, mix};
+use firstlight_model::{BlockId, BlockSet, EXTREME_LEVEL, Scan, mix};
 use firstlight_storage::tables::{Sample, UnsampledRows};
 
 use super::sampled_scan::SampledScan;
 use super::scan_filter::ScanFilter;
 use crate::error::Result;
-use crate::operators::{ScanPath, Sink};
+use crate::operators::{Pruner, ScanPath, Sink};
 
 pub(crate) struct SampleReader {
     pub scan: SampledScan,
@@ -23,18 +24,15 @@ pub(crate) struct SampleReader {
     scan_filter: ScanFilter,
     /// The table's blocks that are wholly in the sample, and that statistics rule out. The plan lists no block of that
     /// kind, needed or not, so their rows count as covered. But they must not reach a filter that could fail on them.
-    pruned: Vec<BlockId>,
+    pruned: BlockSet,
 }
 
 impl SampleReader {
     /// The reader for a scan that starts with the sample. `live` marks the columns that are read after the filter.
     pub(crate) fn new(path: &ScanPath, scan: &Scan, live: &[bool]) -> Result<Option<SampleReader>> {
         let Some(scan) = SampledScan::of(&path.table, scan) else { return Ok(None) };
-        let mut pruned = Vec::from_iter((0..path.table.block_count()).filter(|&block| scan.weight(block) == 0));
-        if !pruned.is_empty() {
-            let needed = path.needed_blocks();
-            pruned.retain(|&block| !needed.contains(block));
-        }
+        let pruner = LazyCell::new(|| Pruner::new(path));
+        let pruned = scan.sample.wholly_sampled(&path.table).iter().filter(|&block| pruner.rules_out(block)).collect();
         Ok(Some(SampleReader { scan_filter: ScanFilter::new(&over_sample(path, &scan.sample), live)?, scan, pruned }))
     }
 

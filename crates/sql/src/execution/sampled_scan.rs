@@ -6,20 +6,22 @@
 //!
 //! Invariant: the planner, the mappers, the estimator and receipts all weigh a block here, so they agree.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{BooleanArray, BooleanBufferBuilder};
 use firstlight_model::api::BlockReceipt;
-use firstlight_model::{BlockId, Level, Scan};
-use firstlight_storage::tables::{Sample, Table};
+use firstlight_model::{BlockId, BlockSet, Level, Scan};
+use firstlight_storage::tables::{Sample, SampleSelection, Table};
 
 /// A table, the levels of its sample that a scan starts with, and the table's own blocks that the scan needs.
 #[derive(Clone)]
 pub(crate) struct SampledScan {
     pub table: Arc<Table>,
     pub sample: Sample,
-    needed: Vec<Range<BlockId>>,
+    /// It has every block that is wholly in the sample, since a scan leaves those out even if their rows are needed.
+    needed: BlockSet,
+    /// The sample's rows that are from `needed`.
+    selection: SampleSelection,
 }
 
 impl SampledScan {
@@ -30,7 +32,8 @@ impl SampledScan {
 
     /// The same for a `scan` that is about to be given this `sample`.
     pub(crate) fn new(table: &Arc<Table>, sample: &Sample, scan: &Scan) -> SampledScan {
-        SampledScan { table: table.clone(), sample: sample.clone(), needed: scan.needed().collect() }
+        let needed = BlockSet::from_iter(scan.needed()).union(sample.wholly_sampled(table));
+        SampledScan { table: table.clone(), sample: sample.clone(), selection: sample.select(&needed), needed }
     }
 
     /// The number of a scan's block within the sample, if it is one of the sample's.
@@ -40,24 +43,35 @@ impl SampledScan {
 
     /// What any of the scan's blocks adds to a cut's coverage.
     pub(crate) fn weight(&self, block: BlockId) -> u64 {
-        let whole = self.sample.weight_in_scan(&self.table, block);
-        let Some(sample_block) = self.locate(block).filter(|&it| self.may_skip_rows(it)) else { return whole };
-        let (mut rows, mut needed_rows) = (0, 0);
-        for (source, count) in self.sample.sources(sample_block) {
-            rows += u64::from(count);
-            needed_rows += if self.is_skipped(source) { 0 } else { u64::from(count) };
+        match self.locate(block) {
+            Some(sample_block) => self.sample.selected_weight(sample_block, &self.selection),
+            None => self.sample.weight_in_scan(&self.table, block),
         }
-        // For Parquet, whose weights are rows, this is just `needed_rows`.
-        (whole * needed_rows).div_ceil(rows.max(1))
     }
 
-    /// Marks the rows of a sample's block that are not from skipped blocks, nor from the sorted `pruned` ones, or
+    /// The same for all the table's own needed blocks.
+    pub(crate) fn own_weight(&self) -> u64 {
+        self.table.weight_of(&self.needed) - self.sample.weight_taken_by(&self.selection)
+    }
+
+    /// The same for these blocks of the sample.
+    pub(crate) fn sample_weight(&self, sample_blocks: &BlockSet) -> u64 {
+        self.sample.selected_weight_of(sample_blocks, &self.selection)
+    }
+
+    /// The sample's blocks that have any weight.
+    pub(crate) fn sample_blocks(&self) -> BlockSet {
+        self.sample.selected_blocks(&self.selection)
+    }
+
+    /// Marks the rows of a sample's block that are not from skipped blocks, nor from the `pruned` ones, or
     /// gives `None` if that is all of them.
-    pub(crate) fn needed_rows(&self, sample_block: BlockId, pruned: &[BlockId]) -> Option<BooleanArray> {
-        self.may_skip_rows(sample_block).then(|| {
+    pub(crate) fn needed_rows(&self, sample_block: BlockId, pruned: &BlockSet) -> Option<BooleanArray> {
+        let is_partial = self.sample.selected_rows(sample_block, &self.selection) < self.sample.rows(sample_block);
+        (is_partial || !pruned.is_empty()).then(|| {
             let mut needed = BooleanBufferBuilder::new(0);
             for (source, rows) in self.sample.sources(sample_block) {
-                needed.append_n(rows as usize, !self.is_skipped(source) && pruned.binary_search(&source).is_err());
+                needed.append_n(rows as usize, self.needed.contains(source) && !pruned.contains(source));
             }
             needed.finish().into()
         })
@@ -66,26 +80,9 @@ impl SampledScan {
     /// The stretches of rows that make up a block, each with whether a chunk of that block would stand for it.
     pub(crate) fn receipts(&self, block: BlockId) -> Vec<(BlockReceipt, bool)> {
         match self.locate(block) {
-            Some(sample_block) => self.sample.receipts(sample_block, |source| !self.is_skipped(source)),
+            Some(sample_block) => self.sample.receipts(sample_block, |source| self.needed.contains(source)),
             None => vec![(self.table.receipt(block), true)],
         }
-    }
-
-    /// A quick test that is false for most blocks of a long scan, whose sources all lie in one range of needed blocks.
-    fn may_skip_rows(&self, sample_block: BlockId) -> bool {
-        let sources = self.sample.source_span(sample_block);
-        self.needed_range(sources.start).is_none_or(|range| range.end < sources.end)
-    }
-
-    /// Whether the statistics of one of the table's own blocks show that the query needs none of its rows.
-    fn is_skipped(&self, own_block: BlockId) -> bool {
-        // A block that is wholly in the sample is left out of the scan even if its rows are needed.
-        self.needed_range(own_block).is_none() && self.sample.weight_in_scan(&self.table, own_block) > 0
-    }
-
-    fn needed_range(&self, own_block: BlockId) -> Option<&Range<BlockId>> {
-        let place = self.needed.partition_point(|range| range.end <= own_block);
-        self.needed.get(place).filter(|range| range.contains(&own_block))
     }
 }
 

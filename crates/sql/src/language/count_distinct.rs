@@ -56,7 +56,7 @@ pub(crate) fn may_have_long_lists(path: &ScanPath, keys: &[Expr], value: &Expr) 
     path.operators.iter().for_each(|operator| lineage.pass(operator));
     let statistics = |expr: &Expr| match lineage.origin(expr) {
         Origin::Formula(Expr::Column(column)) => {
-            Some(path.table.statistics(path.columns[path.schema.maybe_index_of_column(&column)?]))
+            Some(path.table.zone_statistics(path.columns[path.schema.maybe_index_of_column(&column)?]))
         }
         _ => None,
     };

@@ -1,4 +1,4 @@
-//! Proves from one block's statistics that all its rows meet a comparison: the converse of pruning.
+//! Proves from the statistics of a block's zone that all its rows meet a comparison: the converse of pruning.
 //!
 //! Invariant: a block's bounds are true bounds, though they need not occur in it. So if both meet the comparison from the
 //! same side, and the block has no NULL, every row does.
@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use arrow::array::Array;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator as Op};
-use firstlight_model::BlockId;
+use firstlight_model::{BlockId, Zones};
 use firstlight_storage::tables::ColumnStatistics;
 
 use super::ScanPath;
@@ -16,6 +16,7 @@ use super::ScanPath;
 /// A comparison of a column with a constant, and that column's statistics.
 pub(crate) struct BoundsProof {
     statistics: ColumnStatistics,
+    zones: Zones,
     op: Op,
     constant: ScalarValue,
 }
@@ -25,23 +26,24 @@ impl BoundsProof {
     pub(crate) fn of(path: &ScanPath, condition: &Expr) -> Option<BoundsProof> {
         let Expr::BinaryExpr(BinaryExpr { left, op, right }) = condition else { return None };
         let (Expr::Column(column), Expr::Literal(constant, _)) = (&**left, &**right) else { return None };
-        let (statistics, data_type) = (path.statistics(column)?, constant.data_type());
+        let (statistics, data_type) = (path.table.zone_statistics(path.table_column(column)?), constant.data_type());
         let is_ordered = !data_type.is_floating() && !data_type.is_nested() && !constant.is_null();
         (is_ordered && statistics.min.data_type() == &data_type).then(|| BoundsProof {
             statistics: statistics.clone(),
+            zones: path.table.zones().clone(),
             op: *op,
             constant: constant.clone(),
         })
     }
 
     pub(crate) fn all_rows_pass(&self, block: BlockId) -> bool {
-        let (ColumnStatistics { min, max, null_counts, .. }, block) = (&self.statistics, block as usize);
+        let (ColumnStatistics { min, max, null_counts, .. }, zone) = (&self.statistics, self.zones.of(block));
         let against_constant = |bounds: &dyn Array| {
-            let bound = ScalarValue::try_from_array(bounds, block).ok().filter(|bound| !bound.is_null())?;
+            let bound = ScalarValue::try_from_array(bounds, zone).ok().filter(|bound| !bound.is_null())?;
             bound.partial_cmp(&self.constant)
         };
         let (Some(least), Some(greatest)) = (against_constant(min), against_constant(max)) else { return false };
-        let has_no_null = null_counts.is_valid(block) && null_counts.value(block) == 0;
+        let has_no_null = null_counts.is_valid(zone) && null_counts.value(zone) == 0;
         has_no_null && holds_between(self.op, least, greatest)
     }
 }

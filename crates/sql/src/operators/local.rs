@@ -66,7 +66,7 @@ fn stream(plan: &LogicalPlan, sink: Sink<'_>) -> Result<()> {
     if let Some(path) = ScanPath::from_scan(source, operators) {
         let read =
             |block| path.table.read(block, &path.columns)?.batches.into_iter().try_for_each(|batch| sink(batch.into()));
-        return path.table.reading_ahead(path.needed_blocks().iter().collect(), &path.columns).try_for_each(read);
+        return path.table.reading_ahead(path.blocks_to_read(), &path.columns).try_for_each(read);
     }
     match source {
         LogicalPlan::TableScan(scan) if let Some(InMemoryRows(rows)) = (&*scan.source as &dyn Any).downcast_ref() => {

@@ -1,8 +1,11 @@
 //! Prunes a scan's blocks by their min/max statistics.
 //!
+//! A very large table is pruned zone by zone. The planner looks into only a few zones, and leaves the rest to mappers.
+//!
 //! Invariant: a block is pruned only if its statistics prove that none of its rows can reach the answer.
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray};
@@ -13,15 +16,20 @@ use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::Expr;
 use datafusion::physical_optimizer::pruning::{PruningPredicate, PruningPredicateBuilder};
 use firstlight_model::{BlockId, BlockSet, Memo};
+use firstlight_storage::tables::ColumnStatistics;
 
 use super::{Expression, ScanPath};
 use crate::semantics::unguarded;
+
+/// The most zones whose blocks the planner tests one by one. Each takes about a tenth of a millisecond.
+const OPENED_ZONES_MAX: usize = 32;
 
 /// A scan's conditions, compiled to be tested on statistics.
 pub(crate) struct Pruner {
     path: ScanPath,
     predicates: Vec<PruningPredicate>,
-    needed: Memo<BlockSet>,
+    /// The needed blocks of each zone, or of the whole table if each block is a zone.
+    needed: Memo<Vec<Memo<BlockSet>>>,
 }
 
 impl Pruner {
@@ -35,13 +43,72 @@ impl Pruner {
         Pruner { path: path.clone(), predicates, needed: Memo::default() }
     }
 
+    /// The blocks that are left after testing every zone, and the blocks of a few: all that are left, or else those at
+    /// the ends of each stretch, where a range of time begins and ends.
     pub(crate) fn needed_blocks(&self) -> BlockSet {
-        let verdicts = Vec::from_iter(self.predicates.iter().filter_map(|it| it.prune(&self.path).ok()));
-        (0..self.path.table.block_count()).filter(|&block| verdicts.iter().all(|it| it[block as usize])).collect()
+        let (table, zones) = (&self.path.table, self.path.table.zones());
+        if self.predicates.is_empty() {
+            return (0..table.block_count()).into();
+        }
+        let possible = self.test(None);
+        if zones.is_per_block() {
+            return possible;
+        }
+        let (opens_all, opens_ends) =
+            (possible.len() <= OPENED_ZONES_MAX, 2 * possible.ranges().len() <= OPENED_ZONES_MAX);
+        let mut needed = BlockSet::default();
+        for stretch in possible.ranges() {
+            for zone in stretch.clone() {
+                let blocks = zones.blocks(zone as usize);
+                if opens_all || opens_ends && (zone == stretch.start || zone + 1 == stretch.end) {
+                    self.test(Some(blocks)).ranges().iter().for_each(|blocks| needed.push(blocks.clone()));
+                } else {
+                    needed.push(blocks);
+                }
+            }
+        }
+        needed
     }
 
+    /// Whether a block's own statistics rule it out.
     pub(crate) fn rules_out(&self, block: BlockId) -> bool {
-        !self.needed.get_or_make(|| self.needed_blocks()).contains(block)
+        if self.predicates.is_empty() {
+            return false;
+        }
+        let zones = self.path.table.zones();
+        let zone = Some(zones.of(block)).filter(|_| !zones.is_per_block());
+        let needed =
+            self.needed.get_or_make(|| vec![Memo::default(); zone.map_or(1, |_| self.path.table.zone_rows().len())]);
+        !needed[zone.unwrap_or(0)].get_or_make(|| self.test(zone.map(|zone| zones.blocks(zone)))).contains(block)
+    }
+
+    /// Those of `blocks` that may have a row which meets the conditions. With none, the zones that may.
+    fn test(&self, blocks: Option<Range<BlockId>>) -> BlockSet {
+        let first = blocks.as_ref().map_or(0, |blocks| blocks.start);
+        let entries = Entries {
+            path: &self.path,
+            blocks,
+            columns: vec![Memo::default(); self.path.table.schema().fields().len()],
+        };
+        let verdicts = Vec::from_iter(self.predicates.iter().filter_map(|it| it.prune(&entries).ok()));
+        let possible = (0..entries.num_containers()).filter(|&entry| verdicts.iter().all(|it| it[entry]));
+        possible.map(|entry| first + entry as BlockId).collect()
+    }
+}
+
+/// The statistics of some of a table's blocks, or else of all its zones.
+struct Entries<'a> {
+    path: &'a ScanPath,
+    blocks: Option<Range<BlockId>>,
+    /// What has been decoded for `blocks`.
+    columns: Vec<Memo<Box<ColumnStatistics>>>,
+}
+
+impl Entries<'_> {
+    fn statistics(&self, column: &Column) -> Option<&ColumnStatistics> {
+        let (table, column) = (&self.path.table, self.path.table_column(column)?);
+        let Some(blocks) = self.blocks.clone() else { return Some(table.zone_statistics(column)) };
+        Some(&**self.columns[column].get_or_make(|| table.block_statistics(column, blocks).into()))
     }
 }
 
@@ -54,7 +121,7 @@ fn keeps_order(condition: &Expr) -> bool {
     matches!(condition.exists(breaks_order), Ok(false))
 }
 
-impl PruningStatistics for ScanPath {
+impl PruningStatistics for Entries<'_> {
     fn min_values(&self, column: &Column) -> Option<ArrayRef> {
         Some(self.statistics(column)?.min.clone())
     }
@@ -64,7 +131,7 @@ impl PruningStatistics for ScanPath {
     }
 
     fn num_containers(&self) -> usize {
-        self.table.block_count() as usize
+        self.blocks.as_ref().map_or(self.path.table.zone_rows().len(), Range::len)
     }
 
     fn null_counts(&self, column: &Column) -> Option<ArrayRef> {
@@ -72,7 +139,8 @@ impl PruningStatistics for ScanPath {
     }
 
     fn row_counts(&self) -> Option<ArrayRef> {
-        Some(Arc::new(self.table.row_counts().clone()))
+        let table = &self.path.table;
+        Some(Arc::new(self.blocks.clone().map_or_else(|| table.zone_rows().clone(), |blocks| table.block_rows(blocks))))
     }
 
     fn contained(&self, _column: &Column, _values: &HashSet<ScalarValue>) -> Option<BooleanArray> {

@@ -6,7 +6,7 @@ use datafusion::common::{Column, DFSchemaRef};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use firstlight_model::{BlockId, BlockSet};
-use firstlight_storage::tables::{ColumnStatistics, Table};
+use firstlight_storage::tables::Table;
 
 use super::lineage::{Lineage, Origin};
 use super::{Operator, Pruner};
@@ -75,9 +75,16 @@ impl ScanPath {
         conditions
     }
 
-    /// The blocks that survive pruning by [`ScanPath::conditions`].
+    /// The blocks that survive pruning by [`ScanPath::conditions`]. Of a very large table, some others may be left too.
     pub(crate) fn needed_blocks(&self) -> BlockSet {
         Pruner::new(self).needed_blocks()
+    }
+
+    /// The same with no others, for a reader that does not prune again. It may test every block.
+    pub(crate) fn blocks_to_read(&self) -> Vec<BlockId> {
+        let pruner = Pruner::new(self);
+        let is_exact = self.table.zones().is_per_block();
+        pruner.needed_blocks().iter().filter(|&block| is_exact || !pruner.rules_out(block)).collect()
     }
 
     /// The number of rows in `blocks`: exact for Parquet, and estimated from bytes for text.
@@ -111,8 +118,8 @@ impl ScanPath {
         self.table.format() == firstlight_storage::tables::Format::Parquet
     }
 
-    pub(super) fn statistics(&self, column: &Column) -> Option<&ColumnStatistics> {
-        let place = self.schema.index_of_column_by_name(None, &column.name)?;
-        Some(self.table.statistics(self.columns[place]))
+    /// The position in the table of one of the scan's columns.
+    pub(super) fn table_column(&self, column: &Column) -> Option<usize> {
+        Some(self.columns[self.schema.index_of_column_by_name(None, &column.name)?])
     }
 }

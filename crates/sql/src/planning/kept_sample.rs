@@ -36,7 +36,9 @@ pub(super) struct NeededSample<'a> {
     scan: SampledScan,
     /// The levels, each with the blocks that statistics do not rule out.
     levels: Vec<SampleLevel>,
-    /// The needed blocks of the table that the sample does not cover. They are read first, and never scaled up.
+    /// The needed blocks of the table.
+    own_blocks: BlockSet,
+    /// Those of them that the sample does not cover. They are read first, and never scaled up.
     uncovered: BlockSet,
     /// Whether the levels also list some blocks that are not needed.
     is_coarse: bool,
@@ -58,34 +60,29 @@ impl<'a> NeededSample<'a> {
         let is_affordable = |level: &Level| design.share_through(*level) < share * SQRT_2;
         let sample =
             path.table.sample_with_levels((0..design.levels).take_while(is_affordable).count().max(1) as Level)?;
-        let own_blocks = plan.scan.needed().flatten();
-        let uncovered = BlockSet::from_iter(own_blocks.filter(|&block| !path.table.is_covered_by_sample(block)));
+        let own_blocks = BlockSet::from_iter(plan.scan.needed());
+        let uncovered = own_blocks.intersection(sample.uncovered());
         // A sample by key promises all the rows of each of its keys, and the uncovered blocks may hold more of them.
         if !uncovered.is_empty() && sample.design().key.is_some() {
             return None;
         }
         let mut levels = sample.levels_from(path.table.block_count());
-        let mut weight = 0;
         let scan = SampledScan::new(&path.table, sample, &plan.scan);
-        let is_needed =
-            |&block: &BlockId| block < sample.block_count() && scan.weight(path.table.block_count() + block) > 0;
-        for block in over_sample(path, sample).needed_blocks().iter().filter(is_needed) {
-            let in_scan = path.table.block_count() + block;
-            levels[usize::from(sample.scan_level_of(block))].needed.push(in_scan..in_scan + 1);
-            weight += sample.weight(block);
-        }
+        let needed = scan.sample_blocks().intersection(&over_sample(path, sample).needed_blocks());
+        let (weight, needed) = (scan.sample_weight(&needed), needed.numbered_from(path.table.block_count()));
+        levels.iter_mut().for_each(|level| level.needed = needed.within(level.blocks.clone()).collect());
         let is_coarse = levels.iter_mut().fold(false, |any, level| level.needed.coarsen(LEVEL_RANGES_MAX) | any);
         let uncovered_weight = path.table.weight_of(&uncovered);
         let is_quick = uncovered_weight <= weight || path.rows_in(&uncovered) <= FEW_UNCOVERED_ROWS;
         let is_worthwhile =
             is_quick && uncovered.ranges().len() <= UNCOVERED_RANGES_MAX && weight + uncovered_weight < plan.weight;
-        is_worthwhile.then_some(NeededSample { path, scan, levels, uncovered, is_coarse })
+        is_worthwhile.then_some(NeededSample { path, scan, levels, own_blocks, uncovered, is_coarse })
     }
 
-    /// Whether one of the table's needed blocks is read after the sample. A tiny block may be wholly in the sample, and a
-    /// chunk for it would add nothing to an answer's coverage.
-    pub(super) fn leaves(&self, block: BlockId) -> bool {
-        self.path.table.is_covered_by_sample(block) && self.scan.weight(block) > 0
+    /// The table's needed blocks that are read after the sample. A tiny block may be wholly in the sample, and a chunk
+    /// for it would add nothing to an answer's coverage.
+    pub(super) fn later_blocks(&self) -> BlockSet {
+        self.own_blocks.minus(&self.uncovered).minus(self.scan.sample.wholly_sampled(&self.path.table))
     }
 
     /// The needed blocks of the lowest level, and the share of the table's rows that it has.
@@ -97,11 +94,13 @@ impl<'a> NeededSample<'a> {
     /// Puts the sample at the start of the plan's scan, whose order must otherwise be final.
     pub(super) fn start(&self, mut plan: Plan) -> Plan {
         let uncovered_rows = self.path.rows_in(&self.uncovered);
-        plan.planner.mappers_prune |= self.is_coarse;
+        plan.planner.mappers_prune |= self.is_coarse || !self.scan.sample.files().zones().is_per_block();
         plan.scan =
             plan.scan.starting_with_sample(&self.levels).starting_with_uncovered(&self.uncovered, uncovered_rows);
-        let blocks = plan.scan.sample_blocks().chain(plan.scan.needed().flatten());
-        plan.weight = blocks.map(|block| self.scan.weight(block)).sum();
+        let first = self.path.table.block_count();
+        let listed =
+            self.levels.iter().flat_map(|level| level.needed.ranges()).map(|it| it.start - first..it.end - first);
+        plan.weight = self.scan.own_weight() + self.scan.sample_weight(&listed.collect());
         plan
     }
 }

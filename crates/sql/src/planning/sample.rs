@@ -52,7 +52,8 @@ impl PlanningSample {
         let Some(split) = PlanSplit::of(&local::evaluate_subqueries(plan.clone())?) else { return Ok(None) };
         let (path, pipeline) = (&split.path, Pipeline::new(split.path.row_wise())?);
         let needed = path.needed_blocks();
-        let is_quick = !needed.is_empty() && needed.iter().all(|block| path.rows_in_block(block) <= MAX_ROWS_SEARCHED);
+        let is_quick = !needed.is_empty()
+            && path.table.zones().split(&needed).all(|blocks| path.rows_in_block(blocks.start) <= MAX_ROWS_SEARCHED);
         Ok(is_quick.then_some(PlanningSample { split, pipeline }))
     }
 

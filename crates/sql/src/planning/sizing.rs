@@ -122,8 +122,7 @@ fn observed_ranks(scan: &Scan, forecast: &StateForecast) -> u32 {
 /// The same plan, starting with at most about this `share` of the table's rows from its kept sample, if it has one to use.
 pub(crate) fn starting_with_sample(plan: &Plan, request: &Request, path: &ScanPath, share: f64) -> Option<Plan> {
     let (kept, mut plan) = (NeededSample::of(path, plan, share)?, plan.clone());
-    let own_blocks = plan.scan.needed().flatten().filter(|&block| kept.leaves(block)).collect();
-    plan.scan = scan_of(&plan, request, path, path.table.block_count(), own_blocks);
+    plan.scan = scan_of(&plan, request, path, path.table.block_count(), kept.later_blocks());
     Some(kept.start(plan))
 }
 
@@ -181,7 +180,7 @@ fn weight_of_branch(branch: &LogicalPlan, sampled: &ScanPath) -> u64 {
 
 /// Assigns the `needed` blocks to maps, in the random order that the plan's seed gives.
 pub(crate) fn set_scan(plan: &mut Plan, request: &Request, path: &ScanPath, mut needed: BlockSet) {
-    plan.planner.mappers_prune |= needed.coarsen(RANGES_MAX);
+    plan.planner.mappers_prune |= needed.coarsen(RANGES_MAX) || !path.table.zones().is_per_block();
     plan.weight = path.table.weight_of(&needed);
     plan.scan = scan_of(plan, request, path, path.table.block_count(), needed);
 }
@@ -189,7 +188,7 @@ pub(crate) fn set_scan(plan: &mut Plan, request: &Request, path: &ScanPath, mut 
 /// Like [`set_scan`], for the needed blocks of several branches of a union.
 pub(crate) fn set_union_scan(plan: &mut Plan, request: &Request, union_scan: &UnionScan) -> Result<()> {
     let (first, mut needed) = (&union_scan.paths[0], union_scan.needed_blocks()?);
-    plan.planner.mappers_prune |= needed.coarsen(RANGES_MAX);
+    plan.planner.mappers_prune |= needed.coarsen(RANGES_MAX) || !union_scan.zones().is_per_block();
     plan.weight = needed.iter().map(|block| union_scan.weight(block)).sum();
     plan.scan = scan_of(plan, request, first, union_scan.block_count(), needed);
     let unions = union_scan.divide(first).1.iter().filter(|operator| operator.is_union());

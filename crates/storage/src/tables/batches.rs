@@ -71,7 +71,7 @@ impl BlockBatches {
     pub(super) fn open(table: &Table, id: BlockId, columns: &[usize], form: Form) -> Result<BlockBatches, Failure> {
         let layout = &table.index.layout;
         BlockBatches::open_verified(table, id, columns, form, |file, columns| match layout.folder.is_managed() {
-            true => seal::verify(file, layout.blocks[id as usize], columns),
+            true => seal::verify(file, layout.block(id), columns),
             false => Ok(()),
         })
     }
@@ -86,7 +86,7 @@ impl BlockBatches {
     ) -> Result<BlockBatches, Failure> {
         table.refuse_lost(id..id + 1)?;
         let (index, layout) = (&table.index, &table.index.layout);
-        let block = layout.blocks[id as usize];
+        let block = layout.block(id);
         let entry = &layout.files[block.file as usize];
         let block = entry.stored_range(block);
         let file = layout.folder.open_cached(entry, table.caches.disk.as_ref())?;

@@ -1,22 +1,21 @@
-//! Builds a table's index: chooses the files, inspects each, decides the schema, and gathers the block statistics.
+//! Builds a table's index: chooses the files, inspects each, decides the schema, and cuts them into parts.
 //!
 //! The work is spread over threads but collected in file order, so the result, or the failure, is deterministic.
 
 use std::path::Path;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema};
-use arrow::error::ArrowError;
+use arrow::datatypes::{DataType, Schema};
+use firstlight_model::Failure;
 use firstlight_model::api::TableDefinition;
-use firstlight_model::{BlockId, Failure};
 
 use super::column_names::same_name;
 use super::files::{FileEntry, Folder};
-use super::index::{Block, Index, Layout, RefreshInfo};
-use super::inspection::{BlockSizes, InspectedFile, InspectedTable, TableFiles, in_parallel};
+use super::index::{Index, IndexedFiles, Layout, RefreshInfo};
+use super::inspection::{BlockSizes, InspectedTable, TableFiles, in_parallel};
 use super::names::{Compression, Suffix, is_known_not_to_be_data};
 use super::refresh::PreviousIndex;
-use super::{ColumnStatistics, Format, parquet, parse_schema, partitions, text};
+use super::{Format, parquet, parse_schema, partitions, text};
 
 /// Indexes the listed files. Without a `format`, it is inferred from their names. A `previous` index must have been
 /// built from the same definition.
@@ -70,50 +69,22 @@ pub fn index(
         )));
     }
 
-    let mut blocks = Vec::new();
-    for (inspected, file) in inspected_files.iter().zip(0..) {
-        blocks.extend(inspected.blocks.iter().map(|at| Block { file, start: at.start, weight: at.end - at.start }));
-    }
-    if BlockId::try_from(blocks.len()).is_err() {
-        return Err(Failure::Permanent(format!("{path} has too many blocks: add its folders as separate tables")));
-    }
-    let statistics = in_parallel(&fields, |field| gather_statistics(field, format, &files, &inspected_files))?;
+    let schema = Arc::new(Schema::new(fields));
     let refresh_info = RefreshInfo {
         schema_ids,
-        numbering: previous.map(|previous| previous.numbering(&files, &blocks)).unwrap_or_default(),
+        numbering: previous.map(|previous| previous.numbering(&files, &inspected_files)).unwrap_or_default(),
         statistics_rules: parquet::STATISTICS_RULES,
         ..RefreshInfo::default()
     };
-    let definition = definition.clone();
-    let layout = Layout {
-        definition,
-        format,
-        folder,
-        files,
-        dialects,
-        blocks,
-        refresh_info,
-        is_outdated: false,
-        predates_csv_options: false,
-    };
-    Ok(Index { layout, schema: Arc::new(Schema::new(fields)), statistics })
+    let files = IndexedFiles::cut(format, schema.fields(), &files, &inspected_files)?;
+    let layout = Layout { dialects, refresh_info, ..Layout::new(definition.clone(), format, folder, files) };
+    Ok(Index { layout, schema })
 }
 
 /// The index of a table that has this schema and no files.
 pub fn without_rows(schema: Schema) -> Index {
-    let statistics = schema.fields().iter().map(|field| ColumnStatistics::unknown(field.data_type(), 0)).collect();
-    let layout = Layout {
-        definition: TableDefinition::default(),
-        format: Format::Parquet,
-        folder: Folder::default(),
-        files: Vec::new(),
-        dialects: Default::default(),
-        blocks: Vec::new(),
-        refresh_info: RefreshInfo { statistics_rules: parquet::STATISTICS_RULES, ..RefreshInfo::default() },
-        is_outdated: false,
-        predates_csv_options: false,
-    };
-    Index { layout, schema: Arc::new(schema), statistics }
+    let layout = Layout::new(TableDefinition::default(), Format::Parquet, Folder::default(), IndexedFiles::default());
+    Index { layout, schema: Arc::new(Schema::new(schema.fields)) }
 }
 
 /// Selects the data files and their common format. A file of unknown format is an error unless it is known not to be
@@ -175,33 +146,4 @@ fn format_of(folder: &Folder, file: &FileEntry) -> Result<Option<Format>, Failur
         }
         (format, _) => Ok(format),
     }
-}
-
-/// Concatenates one column's statistics over all blocks, cast to the table's type.
-fn gather_statistics(
-    field: &Field,
-    format: Format,
-    files: &[FileEntry],
-    inspected_files: &[InspectedFile],
-) -> Result<ColumnStatistics, Failure> {
-    let failure = |error: ArrowError| Failure::Permanent(format!("cannot index the column {}: {error}", field.name()));
-    let is_in_folder = |file: &FileEntry| format != Format::Lines && partitions::is_constant(file, field.name());
-    let files = files.iter().zip(inspected_files).map(|(file, inspected)| (file, inspected, is_in_folder(file)));
-    let (files, mut parts) = (Vec::from_iter(files), Vec::new());
-    // Files that share their arrays are sliced and cast together.
-    for run in files.chunk_by(|a, b| a.1.is_followed_by(b.1) && a.2 == b.2) {
-        let (_, first, is_in_folder) = run[0];
-        if let Some(statistics) = first.statistics_of(field.name()).filter(|_| !is_in_folder) {
-            let blocks = run.iter().map(|(_, inspected, _)| inspected.blocks.len()).sum();
-            parts.push(statistics.slice(first.first_block, blocks).cast(field.data_type()).map_err(failure)?);
-            continue;
-        }
-        // Here the column is constant: a partition value, or null.
-        for (file, inspected, _) in run {
-            let rows =
-                inspected.blocks.iter().map(|block| (format == Format::Parquet).then_some(block.end - block.start));
-            parts.push(ColumnStatistics::constant(&partitions::constant(file, field)?, rows).map_err(failure)?);
-        }
-    }
-    ColumnStatistics::concat(field.data_type(), &parts).map_err(failure)
 }

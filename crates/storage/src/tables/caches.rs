@@ -62,7 +62,7 @@ impl Table {
 
     pub(crate) fn block_name(&self, block: BlockId) -> BlockName {
         let layout = &self.index.layout;
-        let block = layout.blocks[block as usize];
+        let block = layout.block(block);
         let file = &layout.files[block.file as usize];
         // A path's own hash leaves out its separators.
         let path = layout.folder.path_of(file).into_os_string();
@@ -84,7 +84,7 @@ impl Table {
 }
 
 /// A digest for use within this process: [`Hash`] may differ between builds.
-fn digest(value: impl Hash) -> u128 {
+pub(super) fn digest(value: impl Hash) -> u128 {
     let mut hasher = Xxh3Default::new();
     value.hash(&mut hasher);
     hasher.digest128()

@@ -33,7 +33,7 @@ impl Table {
     /// A future that brings these columns of a block into the disk cache. `None` if the table is local or has no cache.
     pub fn fetch(&self, block: BlockId, columns: &[usize]) -> Option<Fetch> {
         let (layout, cache) = (&self.index.layout, self.caches.disk.as_ref()?);
-        let (format, block) = (layout.format, layout.blocks[block as usize]);
+        let (format, block) = (layout.format, layout.block(block));
         let block = layout.files[block.file as usize].stored_range(block);
         let file = layout.folder.open_cached(&layout.files[block.file as usize], Some(cache));
         let fields: Vec<FieldRef> = columns.iter().map(|&column| self.schema().fields()[column].clone()).collect();

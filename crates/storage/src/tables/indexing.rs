@@ -13,8 +13,11 @@ const STORE_THREADS: usize = 128;
 
 /// Indexing gets a pool of its own, which ends with it, because idle threads would hold on to the memory that they had used.
 pub(super) fn indexing_threads(definition: &TableDefinition) -> Result<rayon::ThreadPool, Failure> {
-    // A count of zero means one thread for each core.
-    let count = if definition.path.contains("://") { STORE_THREADS } else { 0 };
+    thread_pool(if definition.path.contains("://") { STORE_THREADS } else { 0 })
+}
+
+/// A `count` of zero means one thread for each core.
+pub(super) fn thread_pool(count: usize) -> Result<rayon::ThreadPool, Failure> {
     let threads = rayon::ThreadPoolBuilder::new().num_threads(count).build();
     threads.map_err(|error| Failure::Transient(format!("cannot start threads to index: {error}")))
 }
@@ -33,7 +36,7 @@ impl Table {
 
     /// A table that has these columns and no files, to plan with.
     pub fn without_rows(schema: Schema) -> Result<Table, Failure> {
-        Table::from_bytes(&build::without_rows(schema).encode()?)
+        Ok(Table::of(build::without_rows(schema)))
     }
 
     pub(super) fn index_with(
@@ -43,7 +46,6 @@ impl Table {
     ) -> Result<Table, Failure> {
         let threads = indexing_threads(definition)?;
         let index = || build::index(None, definition, Folder::list(&definition.path)?, format, sizes);
-        // Even the node that builds an index uses a decoded copy, so that all nodes hold exactly the same one.
-        Table::from_bytes(&threads.install(index)?.encode()?)
+        threads.install(index).map(Table::of)
     }
 }

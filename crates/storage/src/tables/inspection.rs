@@ -1,6 +1,6 @@
 //! The interface between indexing and the file formats: what a format is given to inspect, and what it reports.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use super::column_names::same_name;
 use super::dialect::Dialects;
 use super::files::{FileEntry, Folder};
+use super::index::{FileBlocks, PagedStatistics, Part};
 use super::refresh::{PreviousIndex, UnchangedFile};
 use super::statistics::ColumnStatistics;
 
@@ -65,24 +66,36 @@ pub struct InspectedTable {
 /// What a format finds in one file.
 #[derive(Default)]
 pub struct InspectedFile {
-    /// Each block's range: rows for Parquet, bytes for text.
-    pub blocks: Vec<Range<u64>>,
+    pub blocks: FileBlocks,
     /// Statistics of the columns that the file itself stores, by name and in their stored types. Files may share one
     /// map, because separate arrays for every file would take gigabytes in a large table.
-    pub columns: Arc<HashMap<String, ColumnStatistics>>,
+    pub columns: Arc<BTreeMap<String, PagedStatistics>>,
     /// The position of this file's first block in the arrays of `columns`.
     pub first_block: usize,
+    /// The part of an earlier index that all this was taken from, if any.
+    pub part: Option<Arc<Part>>,
 }
 
 impl InspectedFile {
     pub fn new(blocks: Vec<Range<u64>>, columns: HashMap<String, ColumnStatistics>) -> InspectedFile {
-        InspectedFile { blocks, columns: Arc::new(columns), first_block: 0 }
+        let columns = columns.into_iter().map(|(name, statistics)| (name, PagedStatistics::plain(statistics)));
+        InspectedFile {
+            blocks: blocks.into_iter().collect(),
+            columns: Arc::new(columns.collect()),
+            first_block: 0,
+            part: None,
+        }
     }
 
     /// The statistics of a stored column, however the file spells its name.
-    pub fn statistics_of(&self, name: &str) -> Option<&ColumnStatistics> {
+    pub fn statistics_of(&self, name: &str) -> Option<&PagedStatistics> {
         let in_any_case = || self.columns.iter().find(|(stored, _)| same_name(stored, name));
         self.columns.get(name).or_else(|| in_any_case().map(|(_, statistics)| statistics))
+    }
+
+    /// The positions of its blocks in `columns`.
+    pub fn places(&self) -> Range<usize> {
+        self.first_block..self.first_block + self.blocks.len()
     }
 
     /// Whether the statistics of `next` directly follow this file's in the same shared arrays.

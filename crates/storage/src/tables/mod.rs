@@ -44,18 +44,20 @@ mod tests;
 mod text;
 mod transactional;
 mod types;
+mod zone_map;
 
 pub use self::batches::BlockBatches;
 pub(crate) use self::caches::BlockName;
 pub use self::decoded::DecodedColumns;
 pub use self::decoder::BATCH_ROWS;
 pub use self::fetching::Fetch;
+pub use self::index::{IndexRoot, Part, PartId};
 pub use self::names::Format;
 pub use self::parquet::limit_cached_footers;
 pub use self::reader::{BlockRows, CopyReader};
 pub use self::sample::{
-    Census, EXAMINED_ROWS, Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen,
-    Segment, SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows, decoded_bytes,
+    Census, EXAMINED_ROWS, Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleSelection, SampleWriter,
+    SampledRow, Screen, Segment, SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows, decoded_bytes,
 };
 pub use self::seal::finish_sealed;
 pub(crate) use self::seal::{DETACHED_SEAL_SUFFIX, SealedFooter, make_detached_seal};

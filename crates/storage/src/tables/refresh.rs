@@ -12,11 +12,12 @@ use std::sync::Arc;
 use arrow::datatypes::{FieldRef, Schema};
 use firstlight_model::{Failure, Numbering};
 
+use super::Format;
 use super::column_names::find_field;
 use super::files::FileEntry;
-use super::index::{Block, Index};
+use super::index::{Index, IndexedFiles};
+use super::inspection::InspectedFile;
 use super::names::natural_order;
-use super::{ColumnStatistics, Format, partitions};
 
 /// The previous index, with a lookup by file.
 pub struct PreviousIndex<'a> {
@@ -28,9 +29,7 @@ pub struct PreviousIndex<'a> {
 pub struct UnchangedFile<'a> {
     /// The file's position among the previous files.
     pub file: u32,
-    /// The position of its first block among the previous blocks.
-    pub first_block: usize,
-    blocks: &'a [Block],
+    files: &'a IndexedFiles,
 }
 
 impl<'a> PreviousIndex<'a> {
@@ -47,24 +46,22 @@ impl<'a> PreviousIndex<'a> {
 
     /// Looks a file up. `None` if it is new or has changed.
     pub fn find(&self, entry: &FileEntry) -> Option<UnchangedFile<'a>> {
-        let (file, blocks) = (*self.places.get(entry)?, &self.index.layout.blocks);
-        let [first_block, end] = [file, file + 1].map(|file| blocks.partition_point(|block| block.file < file));
-        Some(UnchangedFile { file, first_block, blocks: &blocks[first_block..end] })
+        Some(UnchangedFile { file: *self.places.get(entry)?, files: &self.index.layout.files })
     }
 
-    /// Numbers the `blocks` of a new version, so that those of unchanged files keep their numbers.
-    pub fn numbering(&self, files: &[FileEntry], blocks: &[Block]) -> Numbering {
-        let previous = &self.index.layout.refresh_info.numbering;
-        Numbering::of(blocks.chunk_by(|a, b| a.file == b.file).map(|of_file| {
-            let unchanged = self.find(&files[of_file[0].file as usize]);
-            (of_file.len() as u32, unchanged.map(|file| previous.number_of(file.first_block as u32)))
-        }))
+    /// Numbers the blocks of a new version's `files`, so that those of unchanged files keep their numbers.
+    pub fn numbering(&self, files: &[FileEntry], inspected: &[InspectedFile]) -> Numbering {
+        let layout = &self.index.layout;
+        let first_number =
+            |it: UnchangedFile| layout.refresh_info.numbering.number_of(layout.files.blocks_of(it.file).0);
+        let counts = inspected.iter().map(|file| file.blocks.len() as u32);
+        Numbering::of(counts.zip(files.iter().map(|file| self.find(file).map(first_number))))
     }
 }
 
 impl UnchangedFile<'_> {
     pub fn blocks(&self) -> Vec<Range<u64>> {
-        self.blocks.iter().map(|block| block.start..block.end()).collect()
+        self.files.blocks_of(self.file).1.iter().collect()
     }
 }
 
@@ -82,42 +79,24 @@ pub fn with_lost_files(mut index: Index, previous: &Index, lost: &[FileEntry]) -
 
     let is_missing = |field: &&FieldRef| find_field(index.schema.fields(), field.name()).is_none();
     let fields = index.schema.fields().iter().chain(previous.schema.fields().iter().filter(is_missing));
-    let fields = Vec::from_iter(fields.cloned());
-    let runs = Vec::from_iter(sources.chunk_by(|a, b| ptr::eq(a.1, b.1) && a.2.file + 1 == b.2.file));
-    let statistics = fields.iter().map(|field| {
-        let parts = runs.iter().map(|run| {
-            let ((_, from, first), blocks) = (&run[0], run.iter().map(|(.., file)| file.blocks.len()).sum());
-            // A lost file's footer cannot be judged again, and a wrong bound would let a query pass over the file.
-            let is_trusted = !from.layout.has_unchecked_statistics()
-                || run.iter().all(|(entry, ..)| partitions::sets(&entry.path, field.name()));
-            match find_field(from.schema.fields(), field.name()).filter(|_| is_trusted) {
-                Some((column, _)) => from.statistics[column].slice(first.first_block, blocks).cast(field.data_type()),
-                None => Ok(ColumnStatistics::unknown(field.data_type(), blocks)),
-            }
-        });
-        ColumnStatistics::concat(field.data_type(), &parts.collect::<Result<Vec<_>, _>>()?)
-    });
-    let statistics = statistics.collect::<Result<_, _>>();
-    let statistics = statistics.map_err(|error| Failure::Permanent(format!("cannot index a column: {error}")))?;
+    let schema = Arc::new(Schema::new(Vec::from_iter(fields.cloned())));
 
-    let (mut files, mut blocks, mut dialects) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut files, mut inspected, mut dialects) = (Vec::new(), Vec::new(), Vec::new());
     let (mut schema_ids, mut lost_files) = (Vec::new(), Vec::new());
     for (&(entry, from, ref source), file) in sources.iter().zip(0..) {
         files.push(entry.clone());
-        blocks.extend(source.blocks.iter().map(|block| Block { file, ..*block }));
+        inspected.push(from.layout.files.inspected(source.file));
         lost_files.extend(ptr::eq(from, previous).then_some(file));
         match from.layout.format {
             Format::Parquet => schema_ids.push(from.layout.refresh_info.schema_ids[source.file as usize]),
             _ => dialects.push(from.layout.dialects.of(source.file).clone()),
         }
     }
-    index.layout.refresh_info.numbering = former.numbering(&files, &blocks);
-    index.layout.files = files;
-    index.layout.blocks = blocks;
+    index.layout.refresh_info.numbering = former.numbering(&files, &inspected);
+    index.layout.files = IndexedFiles::cut(index.layout.format, schema.fields(), &files, &inspected)?;
     index.layout.dialects = dialects.into_iter().collect();
     index.layout.refresh_info.schema_ids = schema_ids;
     index.layout.refresh_info.lost_files = lost_files;
-    index.schema = Arc::new(Schema::new(fields));
-    index.statistics = statistics;
+    index.schema = schema;
     Ok(index)
 }

@@ -251,7 +251,7 @@ mod tests {
                 std::fs::write(path.with_extension("parquet.seal"), seal).unwrap();
             }
             let table = Table::index_file(path.display().to_string())?;
-            Ok::<_, Failure>((table.read(0, &[0, 1])?.batches, table.statistics(0).min.to_data()))
+            Ok::<_, Failure>((table.read(0, &[0, 1])?.batches, table.zone_statistics(0).min.to_data()))
         };
         let written = contents(sealed.len(), sealed).unwrap();
         for at in 0..sealed.len() {

@@ -5,20 +5,16 @@ use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use arrow::array::UInt64Array;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use firstlight_model::api::{BlockReceipt, Column, TableDefinition, TableSummary};
 use firstlight_model::{BlockId, BlockSet, Failure, Numbering, TableVersion};
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::caches::Caches;
-use super::index::Index;
-use super::{ColumnStatistics, CopyReader, Format, Sample, sql_type_name};
-
-/// What the arrays of one column's statistics take in memory even if they are empty.
-const COLUMN_OVERHEAD_BYTES: usize = 2 << 10;
+use super::index::{Index, IndexRoot, Part};
+use super::zone_map::ZoneMap;
+use super::{CopyReader, Format, Sample, sql_type_name};
 
 /// An immutable snapshot of a table's index. It holds no file open.
 ///
@@ -26,13 +22,14 @@ const COLUMN_OVERHEAD_BYTES: usize = 2 << 10;
 #[derive(Clone)]
 pub struct Table {
     pub(super) index: Arc<Index>,
-    pub(super) encoded: Bytes,
+    pub(super) zone_map: Arc<ZoneMap>,
+    /// See [`Table::recipe`].
+    pub(super) recipe: Option<Bytes>,
+    pub(super) has_stored_parts: bool,
     pub(super) version: TableVersion,
     /// The version of the index without `sample`.
     pub(super) files_version: TableVersion,
     pub(super) sample: Option<Sample>,
-    pub(super) row_counts: UInt64Array,
-    pub(super) total_weight: u64,
     /// See [`Table::known_bad_records`].
     pub(super) bad_records: Arc<Mutex<HashMap<BlockId, u64>>>,
     pub(super) caches: Caches,
@@ -41,38 +38,62 @@ pub struct Table {
 }
 
 impl Table {
-    /// The table of `index`, which can be loaded again from `encoded`.
-    pub(super) fn new(index: Index, encoded: Bytes) -> Table {
-        let (version, blocks) = (TableVersion(xxh3_128(&encoded)), &index.layout.blocks);
-        let row_counts = match index.layout.format {
-            Format::Parquet => UInt64Array::from_iter_values(blocks.iter().map(|block| block.weight)),
-            Format::Csv | Format::JsonLines | Format::Lines => UInt64Array::new_null(blocks.len()),
-        };
+    /// The table of an index that has just been built.
+    pub(super) fn of(index: Index) -> Table {
+        let version = index.digest();
+        Table::new(index, version)
+    }
+
+    pub(super) fn new(index: Index, version: TableVersion) -> Table {
         Table {
-            total_weight: blocks.iter().map(|block| block.weight).sum(),
+            zone_map: Arc::new(ZoneMap::new(&index)),
             index: Arc::new(index),
-            encoded,
+            recipe: None,
+            has_stored_parts: false,
             version,
             files_version: version,
             sample: None,
-            row_counts,
             bad_records: Arc::default(),
             caches: Caches::default(),
             copy: None,
         }
     }
 
-    /// The index, for storing and for sending to other nodes. It does not include the sample.
+    /// The whole index in one piece. It does not include the sample.
     pub fn to_bytes(&self) -> Bytes {
-        self.encoded.clone()
+        self.recipe.clone().unwrap_or_else(|| self.index.encode(self.files_version, self.index.layout.files.parts()))
     }
 
     /// The reverse of [`Table::to_bytes`]. It touches none of the table's files.
     pub fn from_bytes(bytes: &[u8]) -> Result<Table, Failure> {
-        Ok(Table::new(Index::decode(bytes)?, Bytes::copy_from_slice(bytes)))
+        Table::from_parts(IndexRoot::from_bytes(bytes)?, Vec::new())
     }
 
-    /// The digest of [`Table::to_bytes`], and of the sample if there is one. Indexing unchanged files again gives the same version.
+    /// The index as a root, and the parts to store beside that. A table of one part needs only its root.
+    pub fn to_parts(&self) -> (Bytes, &[Arc<Part>]) {
+        match self.index.layout.files.parts() {
+            parts @ [_, _, ..] if self.recipe.is_none() => (self.index.encode(self.files_version, &[]), parts),
+            _ => (self.to_bytes(), &[]),
+        }
+    }
+
+    /// The reverse of [`Table::to_parts`].
+    pub fn from_parts(root: IndexRoot, parts: Vec<Arc<Part>>) -> Result<Table, Failure> {
+        let has_stored_parts = !parts.is_empty();
+        root.complete(parts).map(|(index, version)| Table { has_stored_parts, ..Table::new(index, version) })
+    }
+
+    /// The parts that were given to [`Table::from_parts`].
+    pub fn stored_parts(&self) -> &[Arc<Part>] {
+        if self.has_stored_parts { self.index.layout.files.parts() } else { &[] }
+    }
+
+    /// The `snapshot` that was given to [`Table::join`], if any.
+    pub fn recipe(&self) -> Option<Bytes> {
+        self.recipe.clone()
+    }
+
+    /// The digest of the index, and of the sample if there is one. Indexing unchanged files again gives the same version.
     pub fn version(&self) -> TableVersion {
         self.version
     }
@@ -109,9 +130,9 @@ impl Table {
                 .map(|field| Column { name: field.name().clone(), sql_type: sql_type_name(field.data_type()) })
                 .collect(),
             files: layout.files.len() as u64,
-            blocks: layout.blocks.len() as u64,
-            bytes: layout.files.iter().map(|file| file.size_bytes).sum(),
-            rows: self.row_counts.iter().sum(),
+            blocks: self.block_count().into(),
+            bytes: layout.files.bytes(),
+            rows: (layout.format == Format::Parquet || self.block_count() == 0).then(|| self.total_weight()),
             sample: None,
             source: None,
         }
@@ -119,7 +140,7 @@ impl Table {
 
     /// The number of blocks. Their ids count up from zero.
     pub fn block_count(&self) -> u32 {
-        self.index.layout.blocks.len() as u32
+        self.index.layout.files.block_count()
     }
 
     /// The numbers by which blocks are placed on nodes. A file's blocks keep theirs while other files come and go.
@@ -130,33 +151,28 @@ impl Table {
     /// The block's size: its rows for Parquet, and its stored bytes for text.
     #[inline]
     pub fn weight(&self, block: BlockId) -> u64 {
-        self.index.layout.blocks[block as usize].weight
+        self.index.layout.block(block).weight
     }
 
     /// The sum of these blocks' weights.
     pub fn weight_of(&self, blocks: &BlockSet) -> u64 {
-        blocks.iter().map(|block| self.weight(block)).sum()
+        blocks.ranges().iter().map(|range| self.index.layout.files.weight_of(range.clone())).sum()
     }
 
     /// The sum of all the blocks' weights.
     pub fn total_weight(&self) -> u64 {
-        self.total_weight
+        self.index.layout.files.weight_of(0..self.block_count())
     }
 
     /// About how much memory the index takes.
     pub fn memory_bytes(&self) -> u64 {
-        let Index { layout, statistics, .. } = &*self.index;
-        let files = layout.files.iter().map(|file| size_of_val(file) + file.path.len());
-        let columns = statistics
-            .iter()
-            .map(|column| COLUMN_OVERHEAD_BYTES + 3 * column.min.to_data().get_slice_memory_size().unwrap_or(0));
-        (self.encoded.len() + size_of_val(&layout.blocks[..]) + files.chain(columns).sum::<usize>()) as u64
+        (self.index.layout.files.memory_bytes() + self.zone_map.memory_bytes()) as u64
     }
 
     /// The block's file and range. The path is relative to the table's folder; for a single-file table it is the file's
     /// name.
     pub fn receipt(&self, block: BlockId) -> BlockReceipt {
-        let block = &self.index.layout.blocks[block as usize];
+        let block = self.index.layout.block(block);
         let file = self.index.layout.files[block.file as usize].path.clone();
         match self.format() {
             Format::Parquet => BlockReceipt::Rows { file, first_row: block.start, rows: block.weight },
@@ -169,17 +185,7 @@ impl Table {
     /// The full path of the block's file.
     pub fn path(&self, block: BlockId) -> PathBuf {
         let layout = &self.index.layout;
-        layout.folder.path_of(&layout.files[layout.blocks[block as usize].file as usize])
-    }
-
-    /// A column's block statistics.
-    pub fn statistics(&self, column: usize) -> &ColumnStatistics {
-        &self.index.statistics[column]
-    }
-
-    /// The rows in each block; null for text.
-    pub fn row_counts(&self) -> &UInt64Array {
-        &self.row_counts
+        layout.folder.path_of(layout.file_of(block))
     }
 }
 

@@ -2,14 +2,16 @@
 //!
 //! Invariant: queries skip blocks on the strength of these, so every bound and count is either true or null.
 
-use arrow::array::{Array, ArrayRef, BooleanArray, UInt32Array, UInt64Array, new_null_array};
-use arrow::compute::{and, cast, concat, is_not_null, is_null, nullif, take};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt32Array, UInt64Array, make_comparator, new_null_array};
+use arrow::compute::{SortOptions, and, cast, concat, is_not_null, is_null, nullif, or, take};
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 
 use super::types::widen;
 
-/// One column's statistics, with an entry for each block. A null entry means that nothing is known.
+/// One column's statistics, with an entry for each block or each zone. A null entry means that nothing is known.
 #[derive(Clone, Debug)]
 pub struct ColumnStatistics {
     /// A lower bound on the block's values. It has the column's type, and need not be a value that occurs.
@@ -43,11 +45,43 @@ impl ColumnStatistics {
     }
 
     /// Marks the blocks that have loose bounds but no true ones.
-    pub(super) fn may_hide_values(&self) -> Result<BooleanArray, ArrowError> {
-        and(&is_null(&self.min)?, &is_not_null(&self.loose_bounds[0])?)
+    fn may_hide_values(&self) -> Result<BooleanArray, ArrowError> {
+        let is_only_loose = |sure: &ArrayRef, loose: &ArrayRef| and(&is_null(sure)?, &is_not_null(loose)?);
+        or(&is_only_loose(&self.min, &self.loose_bounds[0])?, &is_only_loose(&self.max, &self.loose_bounds[1])?)
     }
 
-    fn alike(bounds: ArrayRef, null_counts: UInt64Array) -> Self {
+    /// The stored form: the loose bounds, the null counts, and whether those bounds may miss a value.
+    pub(super) fn to_arrays(&self) -> Result<[ArrayRef; 4], ArrowError> {
+        let [low, high] = self.loose_bounds.clone();
+        Ok([low, high, Arc::new(self.null_counts.clone()), Arc::new(self.may_hide_values()?)])
+    }
+
+    pub(super) fn from_arrays([low, high, nulls, may_hide_values]: &[ArrayRef; 4]) -> Result<Self, ArrowError> {
+        ColumnStatistics::new([low.clone(), high.clone()], may_hide_values.as_boolean(), nulls.as_primitive().clone())
+    }
+
+    /// One entry for every `count` blocks, which have so many `rows`. What is unknown of any of them is unknown of all.
+    pub(super) fn merged(&self, count: usize, rows: &UInt64Array) -> Result<Self, ArrowError> {
+        let zones = || (0..rows.len()).step_by(count).map(|first| first..rows.len().min(first + count));
+        let nulls = |block| self.null_counts.is_valid(block).then(|| self.null_counts.value(block));
+        let may_have_values = |&block: &usize| rows.is_null(block) || nulls(block) != Some(rows.value(block));
+        let outermost = |bounds: &ArrayRef, descending| {
+            if bounds.logical_null_count() == bounds.len() {
+                return Ok(new_null_array(bounds.data_type(), zones().len()));
+            }
+            let order = make_comparator(bounds, bounds, SortOptions { descending, nulls_first: true })?;
+            let places = zones().map(|zone| Some(zone.filter(may_have_values).min_by(|&a, &b| order(a, b))? as u32));
+            take(bounds, &UInt32Array::from_iter(places), None)
+        };
+        let may_hide_values = self.may_hide_values()?;
+        ColumnStatistics::new(
+            [outermost(&self.loose_bounds[0], false)?, outermost(&self.loose_bounds[1], true)?],
+            &Vec::from_iter(zones().map(|mut zone| zone.any(|block| may_hide_values.value(block)))).into(),
+            zones().map(|zone| zone.map(nulls).sum::<Option<u64>>()).collect(),
+        )
+    }
+
+    pub(super) fn alike(bounds: ArrayRef, null_counts: UInt64Array) -> Self {
         ColumnStatistics {
             min: bounds.clone(),
             max: bounds.clone(),
@@ -89,8 +123,10 @@ impl ColumnStatistics {
     }
 
     pub(super) fn concat(data_type: &DataType, parts: &[Self]) -> Result<Self, ArrowError> {
-        if parts.is_empty() {
-            return Ok(Self::unknown(data_type, 0));
+        match parts {
+            [] => return Ok(Self::unknown(data_type, 0)),
+            [only] => return Ok(only.clone()),
+            _ => {}
         }
         let joined =
             |of: fn(&Self) -> &ArrayRef| concat(&parts.iter().map(|part| of(part).as_ref()).collect::<Vec<_>>());

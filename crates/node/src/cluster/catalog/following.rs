@@ -199,6 +199,7 @@ impl Catalog {
             _ => false,
         };
         let (occasion, key) = (former.source.occasion(), former.sample.and_then(|sample| sample.design.key));
+        let stored_parts = previous.stored_parts().to_vec();
         let snapshot = move || {
             let snapshot = previous.source()?.snapshot(Some(&previous), occasion)?;
             let key = match key {
@@ -217,7 +218,10 @@ impl Catalog {
             Ok(Some((snapshot, key))) => {
                 let source = former.source.with_snapshot(&snapshot, began);
                 let is_new = snapshot.table.version() != former.version;
-                (source, if is_new { Some((self.store_index(snapshot.table).await?, key)) } else { None })
+                (
+                    source,
+                    if is_new { Some((self.store_successor(snapshot.table, &stored_parts).await?, key)) } else { None },
+                )
             }
             Err(failure) if failure.is_retryable() => return Err(failure),
             Err(failure) => (former.source.with_failure(failure), None),

@@ -9,9 +9,11 @@ use firstlight_model::stored::decode;
 use firstlight_model::{Failure, PinnedTable, TableVersion};
 use firstlight_sql::Tables;
 use firstlight_storage::streams::TableSnapshot;
-use firstlight_storage::tables::Table;
+use firstlight_storage::tables::{IndexRoot, Part, Table};
 use futures::future::try_join_all;
 
+use super::caches::IndexKey;
+use super::index_parts::read_index_blob;
 use super::{Catalog, CatalogEntry, PREFIX};
 use crate::cluster::blobs;
 
@@ -39,18 +41,18 @@ impl Catalog {
             let (files, segments) = tokio::try_join!(self.files_of(&pin.name, pin.version), segments)?;
             Ok(self.attach_caches(run_blocking(move || files.with_sample(segments)).await?))
         };
-        self.indexes.get_or_insert_async(&(pin.version, pin.sample.clone()), load).await
+        self.cached((pin.version, pin.sample.clone()), Box::pin(load)).await
     }
 
     /// This version of a table's files, with no sample.
     pub(super) async fn files_of(&self, name: &str, version: TableVersion) -> Result<Arc<Table>, Failure> {
-        self.indexes.get_or_insert_async(&(version, Vec::new()), self.load_index(name, version)).await
+        self.cached((version, Vec::new()), Box::pin(self.load_index(name, version))).await
     }
 
     /// Which of a stream's files and chunks a version is made of. `None` if it is not a version of a stream's table.
     pub(crate) async fn table_snapshot(&self, version: TableVersion) -> Result<Option<TableSnapshot>, Failure> {
         let bytes = match self.indexes.get(&(version, Vec::new())) {
-            Some(table) => Some(table.to_bytes()),
+            Some(table) => table.recipe(),
             None => blobs::get(&self.store, &index_name(version)).await?,
         };
         bytes.map_or(Ok(None), |bytes| TableSnapshot::from_bytes(&bytes))
@@ -83,30 +85,40 @@ impl Catalog {
 
     /// Stores a table's index, so that any node can load this version, and caches it here.
     pub(super) async fn store_index(&self, table: Table) -> Result<Arc<Table>, Failure> {
-        blobs::put(&self.store, &index_name(table.version()), table.to_bytes()).await?;
+        self.store_successor(table, &[]).await
+    }
+
+    /// The same, given the `stored` parts of a version that stays pinned until this one is.
+    pub(super) async fn store_successor(&self, mut table: Table, stored: &[Arc<Part>]) -> Result<Arc<Table>, Failure> {
+        let (root, parts) = table.to_parts();
+        if !parts.is_empty() {
+            Box::pin(self.index_parts.store(parts, stored)).await?;
+            table = Table::from_parts(IndexRoot::from_bytes(&root)?, parts.to_vec())?;
+        }
+        blobs::put(&self.store, &index_name(table.version()), root).await?;
         self.indexes.get_or_insert_async(&(table.version(), Vec::new()), async { Ok(self.attach_caches(table)) }).await
     }
 
     async fn load_index(&self, name: &str, version: TableVersion) -> Result<Arc<Table>, Failure> {
-        let lost = |how| {
-            Failure::Permanent(format!(
-                "the index of table {name} is {how} the store; run `firstlight table add` again"
-            ))
-        };
-        let blob = index_name(version);
-        // A second read tells damage in the store from damage on the way here.
-        let read = match blobs::get(&self.store, &blob).await {
-            Err(Failure::Damaged(_)) => blobs::get(&self.store, &blob).await,
-            read => read,
-        };
-        let bytes = match read {
-            Err(Failure::Damaged(_)) => return Err(lost("damaged in")),
-            read => read?.ok_or_else(|| lost("gone from"))?,
-        };
-        Ok(self.attach_caches(match TableSnapshot::from_bytes(&bytes)? {
-            Some(recipe) => self.streams.table(&recipe).await?,
-            None => run_blocking(move || Table::from_bytes(&bytes)).await?,
-        }))
+        let bytes = read_index_blob(&self.store, name, &index_name(version)).await?;
+        if let Some(recipe) = TableSnapshot::from_bytes(&bytes)? {
+            return Ok(self.attach_caches(self.streams.table(&recipe).await?));
+        }
+        let root = run_blocking(move || IndexRoot::from_bytes(&bytes)).await?;
+        let parts = Box::pin(self.index_parts.load(name, root.missing_parts())).await?;
+        Ok(self.attach_caches(run_blocking(move || Table::from_parts(root, parts)).await?))
+    }
+
+    /// A version that this node keeps or has cached, or else what `load` gives.
+    async fn cached(
+        &self,
+        key: IndexKey,
+        load: impl Future<Output = Result<Arc<Table>, Failure>>,
+    ) -> Result<Arc<Table>, Failure> {
+        if let Some(table) = self.resident.lock().get(&key) {
+            return Ok(table.clone());
+        }
+        self.indexes.get_or_insert_async(&key, load).await
     }
 }
 

@@ -9,12 +9,13 @@
 //! | `lookup` | gives a new job its tables, and says how current they are |
 //! | `following`, `source_record` | compares a table with its source, and publishes new versions |
 //! | `periodic_checks` | has one node do that for every table |
-//! | `indexes`, `caches`, `preload` | stores, loads and caches versions |
+//! | `indexes`, `index_parts`, `caches`, `preload` | stores, loads and caches versions |
 //! | `samples`, `sample_record`, `pinned_indexes` | records tables' samples |
 
 mod adding;
 mod caches;
 mod following;
+mod index_parts;
 mod indexes;
 mod lookup;
 mod names;
@@ -27,7 +28,7 @@ mod single_flight;
 mod source_record;
 mod stream_extras;
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -47,6 +48,8 @@ pub use self::adding::AddAttempt;
 use self::caches::{IndexKey, IndexSize};
 use self::following::Checks;
 pub(crate) use self::following::Succession;
+pub(crate) use self::index_parts::INDEX_PARTS;
+use self::index_parts::IndexParts;
 use self::indexes::run_blocking;
 pub(crate) use self::indexes::{INDEXES, index_name};
 pub(crate) use self::lookup::LatestTables;
@@ -98,6 +101,9 @@ pub(crate) struct Catalog {
     /// By the version of a table's files, and the segments of its sample. A table with a sample shares its own index
     /// with the same table without one.
     indexes: Cache<IndexKey, Arc<Table>, IndexSize>,
+    /// The current versions of large tables, which are never evicted.
+    resident: Mutex<HashMap<IndexKey, Arc<Table>>>,
+    pub(crate) index_parts: IndexParts,
     segments: Cache<SegmentId, Arc<Segment>, IndexSize>,
     /// The segments whose indexes this node has found to be lost.
     lost_segments: Mutex<HashSet<SegmentId>>,
@@ -119,6 +125,8 @@ impl Catalog {
         cache: Arc<DiskCache>,
     ) -> Catalog {
         Catalog {
+            resident: Mutex::default(),
+            index_parts: IndexParts::new(store.clone()),
             meta,
             store,
             streams,

@@ -57,7 +57,7 @@ impl Catalog {
             let mut nodes = members.borrow_and_update().ids();
             nodes.sort_unstable();
             let lanes_held = |lanes| lanes_held_by(membership.id(), lanes, &nodes);
-            let mut former = std::mem::take(&mut loaded);
+            let (mut former, mut resident) = (std::mem::take(&mut loaded), HashMap::new());
             for entry in listing.values().filter_map(|entry| decode::<CatalogEntry>(&entry.value).ok()) {
                 let pin = entry.pin(entry.summary.name.clone());
                 if nodes.is_empty() || pin.sample.is_empty() && entry.summary.blocks < PRELOADED_BLOCKS {
@@ -67,8 +67,15 @@ impl Catalog {
                 if let Err(failure) = self.preload_table(&pin, lanes_held, &mut fetched).await {
                     tracing::warn!(table = pin.name, %failure, "cannot load a table ahead of its use");
                 }
+                if entry.summary.blocks >= PRELOADED_BLOCKS {
+                    for key in [(pin.version, Vec::new()), (pin.version, pin.sample.clone())] {
+                        let table = self.resident.lock().get(&key).cloned().or_else(|| self.indexes.get(&key));
+                        resident.extend(table.map(|table| (key, table)));
+                    }
+                }
                 loaded.insert(pin.name.clone(), (pin, fetched));
             }
+            *self.resident.lock() = resident;
             tokio::select! {
                 changed = listings.changed() => if changed.is_err() { return },
                 Ok(()) = members.changed() => sleep(MEMBERS_SETTLE).await,

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use firstlight_model::api::{SampleOptions, SampleSummary};
 use firstlight_model::stored::{decode, encode};
 use firstlight_model::stream::StreamId;
-use firstlight_model::{BlockId, BlockSet, Failure, JobId, PinnedTable, SampleKey, SegmentId};
+use firstlight_model::{BlockId, Failure, JobId, PinnedTable, SampleKey, SegmentId};
 use firstlight_storage::meta::{Generation, Listing, Put, Snapshot, Version};
 use firstlight_storage::streams::{Stream, StreamTable};
 use firstlight_storage::tables::{Census, SampleCoverage, SampleFile, Segment, Table};
@@ -141,7 +141,7 @@ impl Catalog {
         let table = self.stream_table(stream, StreamTable::Records).await?;
         let sample = self.stream_sample(stream.id()).await?.unwrap_or_else(|| first_record(stream.id(), &table));
         let coverage = SampleCoverage::of(&table, &self.sound_segments(&sample).await?)?;
-        let rows = coverage.uncovered().map(|block| table.weight(block)).sum();
+        let rows = table.weight_of(coverage.uncovered());
         Ok((rows, SampledTable { name: stream.name().to_owned(), stream: Some(stream.id()), sample }))
     }
 
@@ -165,8 +165,7 @@ impl Catalog {
         let mut segments = self.sound_segments(&sample).await?;
         segments.retain(|segment| *segment.design() == sample.design);
         let coverage = SampleCoverage::of(&files, &segments)?;
-        let uncovered = BlockSet::from_iter(coverage.uncovered());
-        let blocks = Vec::from_iter(uncovered.ranges().iter().take(BUILD_RANGES_MAX).cloned().flatten());
+        let blocks = Vec::from_iter(coverage.uncovered().ranges().iter().take(BUILD_RANGES_MAX).cloned().flatten());
         let merged = coverage.to_merge(blocks.iter().map(|&block| files.weight(block)).sum());
         let merged = merged.into_iter().filter(|&place| coverage.segments[place].weight > 0);
         let pin = PinnedTable { sample: merged.map(|place| segments[place].id()).collect(), ..files.pin(&table.name) };
@@ -280,7 +279,7 @@ impl Catalog {
     /// The segments that this node has found lost or damaged.
     pub(crate) fn damaged_segments(&self) -> HashSet<SegmentId> {
         let mut damaged = self.lost_segments.lock().clone();
-        for (_, table) in self.indexes.iter() {
+        for table in self.indexes.iter().map(|(_, table)| table).chain(self.resident.lock().values().cloned()) {
             damaged.extend(table.sample().into_iter().flat_map(|sample| sample.damaged_segments()));
         }
         damaged

@@ -38,7 +38,7 @@ pub(super) fn open<'a>(branch: &Branch, context: &StageContext) -> Result<Morsel
         BranchSource::Scan { .. } => Box::new(branch.path().into_iter().flat_map({
             let (first, step) = (context.task.partition as usize, context.task.partitions as usize);
             move |path| {
-                let blocks = path.needed_blocks().iter().skip(first).step_by(step).collect();
+                let blocks = path.blocks_to_read().into_iter().skip(first).step_by(step).collect();
                 path.table.reading_ahead(blocks, &path.columns).map(move |block| {
                     let batches = path.table.read(block, &path.columns)?.batches;
                     morsel(|sink| batches.into_iter().try_for_each(|batch| sink(batch.into())))

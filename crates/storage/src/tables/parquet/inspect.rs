@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow::array::UInt64Array;
 use arrow::compute::can_cast_types;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, Schema};
 use arrow::error::ArrowError;
@@ -20,12 +21,13 @@ use crate::tables::column_names::{find_field, folded, same_name};
 use crate::tables::conversion::needs_a_unit;
 use crate::tables::dialect::Dialects;
 use crate::tables::files::FileEntry;
+use crate::tables::index::PagedStatistics;
 use crate::tables::inspection::{InspectedFile, InspectedTable, TableFiles, in_parallel};
 use crate::tables::transactional;
 use crate::tables::types::{sql_type_name, widen};
 
 /// The most files that one task inspects before it merges their statistics, which bounds the memory in small arrays.
-const BATCH_FILES_MAX: usize = 64;
+const BATCH_FILES_MAX: usize = 32;
 
 /// A row group that is this large uncompressed is split however few rows it has, since some readers hold a whole block.
 const BLOCK_BYTES: u64 = 64 << 20;
@@ -38,10 +40,9 @@ pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
     let known = previous_schemas(listing)?;
     let reuse = |entry: &FileEntry| {
         let unchanged = listing.unchanged(entry)?;
-        let (schema, shared) =
-            known.get(listing.previous?.index.layout.refresh_info.schema_ids.get(unchanged.file as usize)?)?;
-        let (blocks, first_block) = (unchanged.blocks(), unchanged.first_block);
-        Some((schema.clone(), InspectedFile { blocks, columns: shared.columns.clone(), first_block }))
+        let layout = &listing.previous?.index.layout;
+        let schema = known.get(layout.refresh_info.schema_ids.get(unchanged.file as usize)?)?;
+        Some((schema.clone(), layout.files.inspected(unchanged.file)))
     };
     let reused = in_parallel(listing.files, |entry| Ok(reuse(entry)))?;
     let new = Vec::from_iter(listing.files.iter().zip(&reused).filter(|(_, it)| it.is_none()).map(|(entry, _)| entry));
@@ -74,29 +75,20 @@ pub fn inspect(listing: &TableFiles) -> Result<InspectedTable, Failure> {
     Ok(InspectedTable { fields, files, dialects: Dialects::default(), schema_ids: schema_ids.collect() })
 }
 
-/// For each schema that an unchanged file has, reads one such file's footer, and pairs the schema with its columns'
-/// statistics over all the previous blocks.
-fn previous_schemas(listing: &TableFiles) -> Result<HashMap<u32, FileWithSchema>, Failure> {
+/// For each schema that an unchanged file has, reads one such file's footer.
+fn previous_schemas(listing: &TableFiles) -> Result<HashMap<u32, Fields>, Failure> {
     let Some(previous) = listing.previous.map(|previous| previous.index) else { return Ok(HashMap::new()) };
     let schema_id_of =
         |entry| previous.layout.refresh_info.schema_ids.get(listing.unchanged(entry)?.file as usize).copied();
     let examples: BTreeMap<u32, _> =
         listing.files.iter().filter_map(|entry| Some((schema_id_of(entry)?, entry))).collect();
     let reused = in_parallel(&Vec::from_iter(examples), |&(schema_id, entry)| {
-        let (schema, _) = inspect_entry(listing, entry, &ReadBudget::none())?;
-        let held = previous
-            .schema
-            .fields()
-            .iter()
-            .zip(&previous.statistics)
-            .filter(|(it, _)| find_field(&schema, it.name()).is_some());
-        let columns = held.map(|(field, statistics)| (field.name().clone(), statistics.clone())).collect();
-        Ok((schema_id, (schema, InspectedFile::new(Vec::new(), columns))))
+        Ok((schema_id, inspect_entry(listing, entry, &ReadBudget::none())?.0))
     })?;
     Ok(reused.into_iter().collect())
 }
 
-/// Inspects several files. Adjacent files with the same schema share one copy of it, and one set of statistics arrays.
+/// Inspects several files. Adjacent files with the same schema share one copy of it, and one set of pages.
 fn inspect_batch(
     listing: &TableFiles,
     entries: &[&FileEntry],
@@ -106,10 +98,17 @@ fn inspect_batch(
         entries.iter().map(|entry| inspect_entry(listing, entry, budget)).collect::<Result<Vec<_>, _>>()?;
     for alike in inspected.chunk_by_mut(|a, b| a.0 == b.0) {
         let schema = alike[0].0.clone();
+        let blocks = alike.iter().flat_map(|(_, file)| file.blocks.iter());
+        let rows = UInt64Array::from_iter_values(blocks.map(|block| block.end - block.start));
         let joined = schema.iter().map(|field| {
-            let parts = alike.iter().map(|(_, file)| file.columns[field.name()].cast(field.data_type()));
+            let parts = alike
+                .iter()
+                .map(|(_, file)| file.columns[field.name()].of_blocks(file.places()).cast(field.data_type()));
             let parts = parts.collect::<Result<Vec<_>, _>>()?;
-            Ok((field.name().clone(), ColumnStatistics::concat(field.data_type(), &parts)?))
+            Ok((
+                field.name().clone(),
+                PagedStatistics::packed(&ColumnStatistics::concat(field.data_type(), &parts)?, &rows)?,
+            ))
         });
         let joined = joined.collect::<Result<_, ArrowError>>();
         let columns = Arc::new(joined.map_err(|error| Failure::Permanent(format!("cannot index a column: {error}")))?);
@@ -328,7 +327,7 @@ fn check_declared(
 /// Whether a file's statistics prove that a column has no value.
 fn is_all_null(file: &InspectedFile, name: &str) -> bool {
     file.statistics_of(name).is_some_and(|statistics| {
-        let null_counts = statistics.null_counts.slice(file.first_block, file.blocks.len());
-        null_counts.iter().zip(&file.blocks).all(|(nulls, rows)| nulls == Some(rows.end - rows.start))
+        let null_counts = statistics.of_blocks(file.places()).null_counts;
+        null_counts.iter().zip(file.blocks.iter()).all(|(nulls, rows)| nulls == Some(rows.end - rows.start))
     })
 }

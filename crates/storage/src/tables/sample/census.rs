@@ -44,7 +44,7 @@ impl Census {
             let is_measured = field.data_type().is_numeric()
                 || matches!(field.data_type(), DataType::Timestamp(..) | DataType::Date32 | DataType::Date64);
             // The loose bounds of a float may hide a NaN.
-            if is_measured && table.statistics(column).min.is_null(block as usize) {
+            if is_measured && table.zone_statistics(column).min.is_null(table.zones().of(block)) {
                 self.widen(column, range_of(batch.column(column), field.data_type())?);
             }
         }
@@ -86,10 +86,11 @@ impl Census {
 }
 
 impl Table {
-    /// Marks the blocks in which a column may hold a NaN: those for which neither the index nor the build of the sample
+    /// Marks the zones in which a column may hold a NaN: those for which neither the index nor the build of the sample
     /// rules it out. With `skips_extremes`, the sample's extreme rows do not count.
     pub fn may_hold_nan(&self, column: usize, skips_extremes: bool) -> BooleanBuffer {
-        let (bounds, is_float) = (&self.statistics(column).min, self.schema().field(column).data_type().is_floating());
+        let (bounds, is_float) =
+            (&self.zone_statistics(column).min, self.schema().field(column).data_type().is_floating());
         let met_none = |census: Census| census.ranges.get(&column).is_none_or(|&[_, high]| high < f64::INFINITY);
         let sample = self.sample().filter(|sample| is_float && sample.census().is_some_and(met_none));
         // The census leaves out the extreme rows, but the files that hold them count their NaNs.
@@ -97,8 +98,9 @@ impl Table {
             || sample.is_some_and(|sample| (0..sample.extreme_block_count()).all(|it| sample.lacks_nan(it, column)));
         BooleanBuffer::collect_bool(bounds.len(), |at| {
             let is_cleared_by = |sample: &Sample| {
-                let block = at as BlockId;
-                self.is_covered_by_sample(block) && (are_extremes_clear || sample.extreme_row_count(block) == 0)
+                let blocks = self.zones().blocks(at);
+                sample.uncovered().within(blocks.clone()).next().is_none()
+                    && (are_extremes_clear || !sample.has_extremes_in(blocks))
             };
             is_float && bounds.is_null(at) && !sample.is_some_and(is_cleared_by)
         })
@@ -108,9 +110,9 @@ impl Table {
 impl Sample {
     /// Whether the statistics of one of the sample's own blocks show that a column has no NaN in it.
     fn lacks_nan(&self, block: BlockId, column: usize) -> bool {
-        let (statistics, at) = (self.files.statistics(column), block as usize);
+        let (statistics, at) = (self.files.zone_statistics(column), self.files.zones().of(block));
         let nulls = &statistics.null_counts;
-        statistics.min.is_valid(at) || (nulls.is_valid(at) && nulls.value(at) == self.files.weight(block))
+        statistics.min.is_valid(at) || (nulls.is_valid(at) && nulls.value(at) == self.files.zone_rows().value(at))
     }
 
     /// The least and the greatest value of a column in the covered blocks for which the index has no sure bounds, without the
@@ -128,7 +130,10 @@ impl Sample {
     /// `None` if any segment has none.
     pub(super) fn census(&self) -> Option<Census> {
         self.index.segments.iter().try_fold(Census::default(), |mut all, segment| {
-            all.add(segment.census.as_ref()?);
+            let own = segment.census.as_ref()?;
+            let ranges =
+                own.ranges.iter().map(|(&column, &range)| (segment.position_in(self.files.schema(), column), range));
+            all.add(&Census { ranges: ranges.collect(), ..own.clone() });
             Some(all)
         })
     }

@@ -49,9 +49,8 @@ impl Checksums {
     }
 
     /// Fails if decoding these columns of the row group would read anything but what was written.
-    pub(super) fn verify(&self, file: &OpenFile, columns: &[usize]) -> Result<(), Failure> {
-        let footer = (!columns.is_empty()).then_some(&self.footer);
-        columns.iter().map(|&column| &self.columns[column]).chain(footer).try_for_each(|range| range.verify(file))
+    pub(super) fn verify(&self, file: &OpenFile, columns: impl Iterator<Item = usize>) -> Result<(), Failure> {
+        columns.map(|column| &self.columns[column]).chain([&self.footer]).try_for_each(|range| range.verify(file))
     }
 
     /// Fails if the footer of the row group's file is not what was written.

@@ -3,10 +3,12 @@
 //! Invariant: a block is covered by at most one segment, and only by one that was drawn from the very same bytes, read
 //! in the same way. This alone keeps a record from being counted twice or not at all when the table's files change.
 
+use std::cell::LazyCell;
 use std::collections::HashMap;
+use std::ops::Range;
 use std::sync::Arc;
 
-use firstlight_model::{BlockId, Failure};
+use firstlight_model::{BlockId, BlockSet, Failure};
 
 use super::Segment;
 use crate::tables::Table;
@@ -15,16 +17,39 @@ use crate::tables::Table;
 const FAN_IN: usize = 7;
 
 /// How some segments relate to one version of their table.
+#[derive(Default)]
 pub struct SampleCoverage {
     /// One for each segment, in the order given.
     pub segments: Vec<SegmentCoverage>,
-    pub(super) is_covered: Vec<bool>,
+    /// Every segment's stretches, each with the place of its segment, in the table's order.
+    stretches: Vec<(Stretch, usize)>,
+    uncovered: BlockSet,
+}
+
+/// Neighbouring blocks of the table that are neighbouring sources of a segment.
+#[derive(Clone)]
+struct Stretch {
+    blocks: Range<BlockId>,
+    first_source: u32,
+}
+
+impl Stretch {
+    fn source_of(&self, block: BlockId) -> u32 {
+        self.first_source + (block - self.blocks.start)
+    }
+
+    fn sources_of(&self, blocks: Range<BlockId>) -> Range<u32> {
+        self.source_of(blocks.start.max(self.blocks.start))..self.source_of(blocks.end.min(self.blocks.end))
+    }
 }
 
 /// How one segment relates to one version of its table.
+#[derive(Default)]
 pub struct SegmentCoverage {
-    /// For each of the segment's sources, its number in this version. `None` if it is gone.
-    pub(super) blocks: Vec<Option<BlockId>>,
+    /// In the order of their sources.
+    stretches: Vec<Stretch>,
+    /// The sources that are not gone.
+    pub(super) sources: BlockSet,
     /// The weight of the blocks that it covers.
     pub weight: u64,
     gone_weight: u64,
@@ -36,40 +61,38 @@ pub struct SegmentCoverage {
 impl SampleCoverage {
     /// Looks each segment's sources up in `table`.
     pub fn of(table: &Table, segments: &[Arc<Segment>]) -> Result<SampleCoverage, Failure> {
-        let (layout, reading_digest) = (&table.index.layout, table.reading_digest()?);
-        let by_path: HashMap<&str, u32> = layout.files.iter().map(|file| file.path.as_str()).zip(0..).collect();
-        let mut is_covered = vec![false; layout.blocks.len()];
-        let mut cover = |segment: &Arc<Segment>| {
-            let stored = &segment.stored;
-            let files = Vec::from_iter(stored.source_files.iter().map(|file| by_path.get(file.path.as_str())));
-            let mut is_read_alike = vec![segment.is_read_like(table, reading_digest); files.len()];
-            for ((is_alike, file), &digest) in is_read_alike.iter_mut().zip(&files).zip(&segment.dialect_digests) {
-                *is_alike &= file.map(|&file| table.dialect_digest(file)).transpose()? == Some(digest);
-            }
-            let mut coverage = SegmentCoverage { blocks: Vec::new(), weight: 0, gone_weight: 0, is_stale: false };
-            for source in stored.sources.iter().map(|source| source.block) {
-                let namesake = files[source.file as usize];
-                let found = namesake.and_then(|&file| {
-                    let is_same = layout.files[file as usize] == stored.source_files[source.file as usize]
-                        && is_read_alike[source.file as usize];
-                    let block = layout.blocks.binary_search_by_key(&(file, source.start), |it| (it.file, it.start));
-                    block.ok().filter(|&block| is_same && layout.blocks[block].weight == source.weight)
-                });
-                // A table with deleted rows gives no receipts, so a delete need not take the whole segment out of use.
-                coverage.is_stale |=
-                    found.is_none() && namesake.is_some_and(|&it| !layout.files[it as usize].has_deleted_rows());
-                let claimed = found.filter(|&block| !std::mem::replace(&mut is_covered[block], true));
-                *if claimed.is_some() { &mut coverage.weight } else { &mut coverage.gone_weight } += source.weight;
-                coverage.blocks.push(claimed.map(|block| block as BlockId));
-            }
-            Ok(coverage)
-        };
-        Ok(SampleCoverage { segments: segments.iter().map(&mut cover).collect::<Result<_, Failure>>()?, is_covered })
+        let paths = || table.index.layout.files.iter().map(|file| file.path.as_str());
+        let by_path = LazyCell::new(|| HashMap::<_, u32>::from_iter(paths().zip(0..)));
+        let mut coverage = SampleCoverage { uncovered: (0..table.block_count()).into(), ..SampleCoverage::default() };
+        for (place, segment) in segments.iter().enumerate() {
+            let (found, is_stale) = find_sources(table, segment, |path| by_path.get(path).copied())?;
+            let unclaimed = found.iter().flat_map(|it| {
+                let blocks = coverage.uncovered.within(it.blocks.clone());
+                blocks.map(|blocks| Stretch { first_source: it.source_of(blocks.start), blocks })
+            });
+            let stretches = Vec::from_iter(unclaimed);
+            let claimed = BlockSet::from_unsorted(stretches.iter().map(|it| it.blocks.clone()).collect());
+            let sources = stretches.iter().map(|it| it.sources_of(it.blocks.clone())).collect();
+            let (weight, all) = (table.weight_of(&claimed), &segment.sources.blocks);
+            let gone_weight = all.weight_before(all.len()) - weight;
+            coverage.uncovered = coverage.uncovered.minus(&claimed);
+            coverage.stretches.extend(stretches.iter().map(|stretch| (stretch.clone(), place)));
+            coverage.segments.push(SegmentCoverage { stretches, sources, weight, gone_weight, is_stale });
+        }
+        coverage.stretches.sort_by_key(|(stretch, _)| stretch.blocks.start);
+        Ok(coverage)
     }
 
-    /// The table's blocks that no segment covers, in order.
-    pub fn uncovered(&self) -> impl Iterator<Item = BlockId> + '_ {
-        (0..).zip(&self.is_covered).filter(|(_, is_covered)| !**is_covered).map(|(block, _)| block)
+    /// The table's blocks that no segment covers.
+    pub fn uncovered(&self) -> &BlockSet {
+        &self.uncovered
+    }
+
+    /// The covered ones among `blocks`, in order, as the place of a segment and a range of its sources.
+    pub(super) fn sources_of(&self, blocks: Range<BlockId>) -> impl Iterator<Item = (usize, Range<u32>)> {
+        let later = &self.stretches[self.stretches.partition_point(|(it, _)| it.blocks.end <= blocks.start)..];
+        let overlapping = later.iter().take_while(move |(it, _)| it.blocks.start < blocks.end);
+        overlapping.map(move |(stretch, segment)| (*segment, stretch.sources_of(blocks.clone())))
     }
 
     /// The places of the segments that a build should merge into its own, if it also samples blocks of `new_weight`.
@@ -93,10 +116,64 @@ impl SampleCoverage {
 }
 
 impl SegmentCoverage {
+    /// The id of a source in this version. `None` if it is gone.
+    pub(super) fn block_of(&self, source: u32) -> Option<BlockId> {
+        let stretch = self.stretches[..self.stretches.partition_point(|it| it.first_source <= source)].last()?;
+        Some(stretch.blocks.start + (source - stretch.first_source)).filter(|&block| block < stretch.blocks.end)
+    }
+
+    /// Those of `blocks` that the segment covers, as its sources.
+    pub(super) fn sources_of(&self, blocks: &BlockSet) -> BlockSet {
+        let stretches = self.stretches.iter();
+        BlockSet::from_unsorted(
+            stretches.flat_map(|it| blocks.within(it.blocks.clone()).map(|own| it.sources_of(own))).collect(),
+        )
+    }
+
     /// Whether it is stale, or most of its rows are of files that are gone.
     pub fn needs_rewriting(&self) -> bool {
         self.is_stale || self.gone_weight > self.weight
     }
+}
+
+/// The sources of `segment` that `table` still has, in order, and whether the segment [is stale](SegmentCoverage::is_stale).
+fn find_sources(
+    table: &Table,
+    segment: &Segment,
+    file_named: impl Fn(&str) -> Option<u32>,
+) -> Result<(Vec<Stretch>, bool), Failure> {
+    let (files, is_read_alike) = (&table.index.layout.files, segment.is_read_like(table)?);
+    let (mut stretches, mut is_stale, mut next_file) = (Vec::<Stretch>::new(), false, 0);
+    let mut add = |block: BlockId, source: u32, count: u32| match stretches.last_mut() {
+        Some(last) if last.blocks.end == block && last.source_of(block) == source => last.blocks.end += count,
+        _ => stretches.push(Stretch { blocks: block..block + count, first_source: source }),
+    };
+    for (place, entry) in segment.stored.source_files.iter().enumerate() {
+        let is_next = (next_file as usize) < files.len() && files[next_file as usize].path == entry.path;
+        let Some(file) = is_next.then_some(next_file).or_else(|| file_named(&entry.path)) else { continue };
+        next_file = file + 1;
+        let dialect_digest = table.dialect_digest(file)?;
+        let has_dialect = segment.dialect_digests.get(place).is_none_or(|&digest| digest == dialect_digest);
+        if !(is_read_alike && has_dialect && files[file as usize] == *entry) {
+            // A table with deleted rows gives no receipts, so a delete need not take the whole segment out of use.
+            is_stale |= !files[file as usize].has_deleted_rows();
+            continue;
+        }
+        let ((first_block, blocks), (first_source, sources)) =
+            (files.blocks_of(file), segment.sources.blocks.of_file(place as u32));
+        if blocks == sources {
+            add(first_block, first_source, blocks.len() as u32);
+            continue;
+        }
+        let by_range: HashMap<_, _> = blocks.iter().zip(first_block..).collect();
+        for (range, source) in sources.iter().zip(first_source..) {
+            match by_range.get(&range) {
+                Some(&block) => add(block, source, 1),
+                None => is_stale = true,
+            }
+        }
+    }
+    Ok((stretches, is_stale))
 }
 
 #[cfg(test)]
@@ -105,9 +182,9 @@ mod tests {
 
     #[test]
     fn segments_stay_few_and_a_row_is_rewritten_few_times() {
-        let sound = |weight| SegmentCoverage { blocks: Vec::new(), weight, gone_weight: 0, is_stale: false };
+        let sound = |weight| SegmentCoverage { weight, ..SegmentCoverage::default() };
         for (first, period) in [(1, 1), (1_000_000, 1), (1, 97)] {
-            let mut coverage = SampleCoverage { segments: vec![sound(first)], is_covered: Vec::new() };
+            let mut coverage = SampleCoverage { segments: vec![sound(first)], ..SampleCoverage::default() };
             let (mut appended, mut rewritten) = (0, 0);
             for weight in (0..20_000).map(|build| 1 + build % period) {
                 let mut merged = coverage.to_merge(weight);

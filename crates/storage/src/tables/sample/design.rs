@@ -72,7 +72,7 @@ impl SampleDesign {
             }
         }
         let layout = &table.index.layout;
-        let block = layout.blocks[block as usize];
+        let block = layout.block(block);
         let file_key = xxh3_64_with_seed(layout.files[block.file as usize].path.as_bytes(), self.seed);
         let limits = (0..self.levels).map(|level| self.rank_limit(level)).collect();
         Ok(Ranks { limits, file_key, by_key, start: block.start, position: block.start })

@@ -3,7 +3,7 @@
 //! Invariant: the rows that are listed here are just those in the blocks of [`EXTREME_LEVEL`], and are in no other
 //! level, whatever their ranks. Readers go by this list alone, and never compare a value with a threshold.
 
-use std::collections::BTreeMap;
+use std::ops::Range;
 
 use arrow::array::{ArrayRef, Float64Array};
 use arrow::buffer::BooleanBuffer;
@@ -15,9 +15,11 @@ use arrow::util::bit_util::set_bit;
 use firstlight_model::{BlockId, EXTREME_LEVEL};
 use serde::{Deserialize, Serialize};
 
-use super::segment::Source;
+use super::sources::Source;
 use super::{Sample, SampleFile, Thresholds};
-use crate::tables::Table;
+use crate::tables::caches::digest;
+use crate::tables::index::{PAGE_BLOCKS, Part};
+use crate::tables::{ColumnStatistics, Table};
 
 /// The extreme rows of one of the table's blocks.
 #[derive(Default, Serialize, Deserialize)]
@@ -40,15 +42,24 @@ pub(super) fn note_extreme_rows(table: &Table, blocks: &[BlockId], files: &[Samp
     for file in files.iter().filter(|file| file.level == EXTREME_LEVEL) {
         let mut positions = file.extreme_positions.iter();
         for &(source, rows) in file.groups.iter().flat_map(|group| &group.sources) {
-            let merged = table.sample().and_then(|merged| merged.extreme_rows(blocks[source as usize]));
+            let merged = table.sample().and_then(|merged| merged.thresholds(blocks[source as usize]));
             let Source { block, extremes, .. } = &mut sources[source as usize];
-            extremes.thresholds = merged.map_or(&file.thresholds, |it| &it.thresholds).clone();
+            extremes.thresholds = merged.unwrap_or_else(|| file.thresholds.clone());
             extremes.rows.extend(positions.by_ref().take(rows as usize).map(|position| position - block.start));
         }
     }
 }
 
 impl ExtremeRows {
+    pub(super) fn count(&self) -> u64 {
+        self.rows.len() as u64
+    }
+
+    /// The columns that have a threshold.
+    pub(super) fn columns(&self) -> impl Iterator<Item = usize> {
+        self.thresholds.0.iter().map(|threshold| threshold.column)
+    }
+
     pub(super) fn is_empty(&self) -> bool {
         self.rows.is_empty()
     }
@@ -69,23 +80,47 @@ impl ExtremeCursor {
 impl Sample {
     /// How many of its blocks hold extreme rows. They are its first.
     pub fn extreme_block_count(&self) -> BlockId {
-        (0..self.block_count()).take_while(|&block| self.level_of(block) == EXTREME_LEVEL).count() as BlockId
+        self.end_of_runs(|run| run.level == EXTREME_LEVEL)
     }
 
-    /// The loose bounds of a column in each of `table`'s own blocks, without their extreme rows. Use them to estimate,
-    /// never to skip.
+    /// The loose bounds of a column in each of `table`'s zones, without their extreme rows. Use them to estimate, never
+    /// to skip.
     pub fn ordinary_bounds(&self, table: &Table, column: usize) -> [ArrayRef; 2] {
-        let wide = |column| table.statistics(column).loose_bounds.clone();
-        // They are computed outside the `OnceLock`, because a task must hold no lock when it is preempted.
-        let narrowed = self.index.narrowed_bounds.get().unwrap_or_else(|| {
-            let mut narrowed = BTreeMap::new();
-            let extremes = self.index.extreme_sources.keys().filter_map(|&block| self.extreme_rows(block));
-            for column in extremes.flat_map(|it| &it.thresholds.0).map(|threshold| threshold.column) {
-                narrowed.entry(column).or_insert_with(|| self.narrow(table, column).unwrap_or_else(|_| wide(column)));
+        if !self.has_extremes_of(column) {
+            return table.zone_statistics(column).loose_bounds.clone();
+        }
+        let of_part = |part: &Part, blocks: Range<BlockId>, first: BlockId| {
+            let covering = self.index.coverage.sources_of(first..first + blocks.end);
+            let covering =
+                Vec::from_iter(covering.map(|(segment, sources)| (self.index.segments[segment].id(), sources)));
+            part.derived(digest((covering, table.schema().field(column), table.zones().is_per_block())), || {
+                let narrowed = self.narrow(table, column, (part, first), blocks.clone());
+                narrowed.unwrap_or_else(|_| table.zones_of_part(column, part, blocks))
+            })
+        };
+        let bounds = &self.index.ordinary_bounds[column];
+        bounds.get_or_make(|| table.gather(column, 0..table.block_count(), of_part).loose_bounds).clone()
+    }
+
+    /// Works out a large table's [`Sample::ordinary_bounds`] now, since the first time takes a pass over its blocks.
+    pub(super) fn prepare_bounds(&self, table: &Table) {
+        for column in 0..table.schema().fields().len() {
+            if !table.zones().is_per_block() && self.has_extremes_of(column) {
+                self.ordinary_bounds(table, column);
             }
-            self.index.narrowed_bounds.get_or_init(|| narrowed)
-        });
-        narrowed.get(&column).cloned().unwrap_or_else(|| wide(column))
+        }
+    }
+
+    /// Whether any of these of the table's own blocks has extreme rows.
+    pub(super) fn has_extremes_in(&self, own_blocks: Range<BlockId>) -> bool {
+        let mut covering = self.index.coverage.sources_of(own_blocks);
+        covering.any(|(segment, sources)| self.index.segments[segment].sources.extremes.range(sources).next().is_some())
+    }
+
+    fn has_extremes_of(&self, column: usize) -> bool {
+        self.index.segments.iter().any(|segment| {
+            segment.sources.extreme_columns.iter().any(|&own| segment.position_in(self.files.schema(), own) == column)
+        })
     }
 
     pub(super) fn extreme_cursor(&self, own_block: BlockId) -> ExtremeCursor {
@@ -94,30 +129,47 @@ impl Sample {
     }
 
     pub(super) fn extreme_row_count(&self, own_block: BlockId) -> u64 {
-        self.extreme_rows(own_block).map_or(0, |extremes| extremes.rows.len() as u64)
+        self.extreme_rows(own_block).map_or(0, ExtremeRows::count)
+    }
+
+    /// What chose a block's extreme rows, if it has any, with the columns numbered as they now are.
+    fn thresholds(&self, own_block: BlockId) -> Option<Thresholds> {
+        let (segment, source) = self.source_of(own_block)?;
+        let mut thresholds = segment.sources.extremes.get(&source)?.thresholds.clone();
+        thresholds.0.iter_mut().for_each(|it| it.column = segment.position_in(self.files.schema(), it.column));
+        Some(thresholds)
     }
 
     fn extreme_rows(&self, own_block: BlockId) -> Option<&ExtremeRows> {
-        let &(segment, source) = self.index.extreme_sources.get(&own_block)?;
-        Some(&self.index.segments[segment].stored.sources[source].extremes)
+        let (segment, source) = self.source_of(own_block)?;
+        segment.sources.extremes.get(&source)
     }
 
-    /// The bounds of one column, narrowed in the blocks that had extreme rows. The others lie within the threshold.
-    fn narrow(&self, table: &Table, column: usize) -> Result<[ArrayRef; 2], ArrowError> {
-        let [min, max] = &table.statistics(column).loose_bounds;
+    /// The statistics of the zones of a part, which starts at `first` and has these `blocks`. The loose bounds are narrowed
+    /// in the blocks that had extreme rows. The others lie within the threshold.
+    fn narrow(
+        &self,
+        table: &Table,
+        column: usize,
+        (part, first): (&Part, BlockId),
+        blocks: Range<BlockId>,
+    ) -> Result<ColumnStatistics, ArrowError> {
+        let wide = part.block_statistics(table.schema().field(column), blocks.clone());
+        let [min, max] = &wide.loose_bounds;
         let limits = |side: f64| {
-            let limit = |block| {
-                let threshold = self.extreme_rows(block)?.thresholds.0.iter().find(|it| it.column == column)?;
+            let limit = |block: BlockId| {
+                let threshold = self.thresholds(first + block)?.0.into_iter().find(|it| it.column == column)?;
                 Some(threshold.centre + side * threshold.distance)
             };
             // A limit that the column's type cannot hold becomes NULL, and narrows nothing.
-            cast(&Float64Array::from_iter((0..table.block_count()).map(limit)), min.data_type())
+            cast(&Float64Array::from_iter(blocks.clone().map(limit)), min.data_type())
         };
         let (low, high) = (limits(-1.0)?, limits(1.0)?);
         let narrow = |bounds: &ArrayRef| {
             let lowered = zip(&gt(bounds, &high)?, &high, bounds)?;
             zip(&lt(&lowered, &low)?, &low, &lowered)
         };
-        Ok([narrow(min)?, narrow(max)?])
+        let narrowed = ColumnStatistics { loose_bounds: [narrow(min)?, narrow(max)?], ..wide };
+        if table.zones().is_per_block() { Ok(narrowed) } else { narrowed.merged(PAGE_BLOCKS, &part.block_rows(blocks)) }
     }
 }

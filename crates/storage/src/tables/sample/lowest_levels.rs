@@ -3,9 +3,9 @@
 //! They are exactly the sample that a sparser design with the same seed would have drawn. A job for which the sample's
 //! rows are costly can start with just those, and leave the rows of the higher levels to the table's own blocks.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use firstlight_model::{BlockId, Level};
+use firstlight_model::{Level, Memo};
 
 use super::{Sample, SampleDesign, SampleIndex};
 use crate::tables::{Format, Table};
@@ -20,32 +20,24 @@ impl Table {
         else {
             return Some(sample);
         };
-        // It is made outside the `OnceLock`, because a task must hold no lock when it is preempted.
-        Some(cached.get().unwrap_or_else(|| {
-            let made = sample.lowest(levels);
-            cached.get_or_init(|| made)
-        }))
+        Some(cached.get_or_make(|| sample.lowest(levels)))
     }
 }
 
 impl Sample {
     pub(super) fn new(index: Arc<SampleIndex>, files: Arc<Table>, leaves_extremes_in_table: bool) -> Sample {
-        let with_fewer_levels = (0..index.design.levels).map(|_| OnceLock::new()).collect();
-        Sample { index, files, leaves_extremes_in_table, with_fewer_levels }
+        let with_fewer_levels = (0..index.design.levels).map(|_| Memo::default()).collect();
+        Sample { index, files, leaves_extremes_in_table, with_fewer_levels, wholly_sampled: Arc::default() }
     }
 
     /// The blocks of the lowest levels come first, so they keep their numbers, and their cached columns.
     fn lowest(&self, levels: Level) -> Sample {
         let (whole, dropped_levels) = (&*self.index, self.design().levels - levels);
-        let blocks = whole.blocks.partition_point(|block| self.scan_level(block) < levels);
-        let mut sampled_weights = vec![0; whole.sampled_weights.len()];
-        for (source, rows) in (0..blocks as BlockId).flat_map(|block| self.sources(block)) {
-            sampled_weights[source as usize] += u64::from(rows);
-        }
+        let runs = whole.runs.iter().take_while(|run| run.scan_level() < levels).cloned().collect();
         // Beyond this the sparser design could not be expressed, and it would hold no rows of any real table.
         let Some(one_in) = whole.design.one_in.checked_mul(1 << dropped_levels) else { return self.clone() };
         let design = SampleDesign { one_in, levels, ..whole.design.clone() };
-        let index = SampleIndex { design, blocks: whole.blocks[..blocks].to_vec(), sampled_weights, ..whole.clone() };
+        let index = SampleIndex { design, runs, ..whole.clone() };
         Sample::new(Arc::new(index), self.files.clone(), self.leaves_extremes_in_table)
     }
 }

@@ -24,17 +24,20 @@ mod read;
 mod screen;
 mod segment;
 mod sizing;
+mod sources;
 mod thresholds;
 mod unsampled;
+mod weights;
 mod writer;
 
-use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use firstlight_model::api::BlockReceipt;
-use firstlight_model::{BlockId, EXTREME_LEVEL, Failure, Level, PinnedTable, SampleLevel, SegmentId, TableVersion};
+use firstlight_model::{
+    BlockId, BlockSet, EXTREME_LEVEL, Failure, Level, Memo, PinnedTable, SampleLevel, SegmentId, TableVersion,
+};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::census::Census;
@@ -43,9 +46,11 @@ pub use self::design::{Ranks, SampleDesign, SampledRow};
 pub use self::encodings::EXAMINED_ROWS;
 pub use self::screen::{Screen, Tally};
 pub use self::segment::Segment;
+use self::sources::LevelGroups;
 pub use self::thresholds::Thresholds;
 pub use self::unsampled::UnsampledRows;
-use self::writer::RowGroup;
+pub use self::weights::SampleSelection;
+use self::writer::{RowGroup, stored_schema};
 pub use self::writer::{SampleFile, SampleWriter, StoreFile, decoded_bytes};
 use super::Table;
 
@@ -57,7 +62,9 @@ pub struct Sample {
     /// See [`Table::without_extreme_level`].
     leaves_extremes_in_table: bool,
     /// By count of levels, what [`Table::sample_with_levels`] has made of this sample so far.
-    with_fewer_levels: Arc<[OnceLock<Sample>]>,
+    with_fewer_levels: Arc<[Memo<Sample>]>,
+    /// See [`Sample::wholly_sampled`].
+    wholly_sampled: Arc<Memo<BlockSet>>,
 }
 
 #[derive(Clone)]
@@ -66,25 +73,26 @@ struct SampleIndex {
     /// There is at least one, and they all have one design.
     segments: Vec<Arc<Segment>>,
     coverage: Arc<SampleCoverage>,
-    /// The sample's blocks, by level with the extreme rows first, then by segment, and then in the table's order.
-    blocks: Vec<SampleBlock>,
-    /// For each of the table's own blocks, the weight of the rows that the sample holds.
-    sampled_weights: Vec<u64>,
-    /// For each of the table's own blocks that has extreme rows: which segment covers it, and which source it is there.
-    extreme_sources: BTreeMap<BlockId, (usize, usize)>,
-    /// By column, what [`Sample::ordinary_bounds`] gives where that is not just the table's bounds.
-    narrowed_bounds: OnceLock<BTreeMap<usize, [ArrayRef; 2]>>,
+    /// The sample's blocks: by level with the extreme rows first, then by segment, and then in the table's order.
+    runs: Vec<LevelRun>,
+    /// By column, what [`Sample::ordinary_bounds`] gives.
+    ordinary_bounds: Arc<[Memo<[ArrayRef; 2]>]>,
 }
 
-/// One of the sample's blocks, which is the row group `segments[segment].stored.levels[level].groups[group]`.
+/// The sample's blocks that are the row groups of one level of one segment.
 #[derive(Clone)]
-struct SampleBlock {
+struct LevelRun {
+    blocks: Range<BlockId>,
+    level: Level,
     segment: usize,
-    level: usize,
-    group: usize,
-    /// In the table's unit: rows for Parquet, and bytes for text. Rows of files that are gone do not count.
-    weight: u64,
-    source_span: Range<BlockId>,
+    /// The level's place among the segment's.
+    place: usize,
+}
+
+impl LevelRun {
+    fn scan_level(&self) -> Level {
+        if self.level == EXTREME_LEVEL { 0 } else { self.level }
+    }
 }
 
 impl Table {
@@ -95,7 +103,7 @@ impl Table {
 
     /// Whether the table's sample has all the sampled rows of one of its blocks. If not, it has none of them.
     pub fn is_covered_by_sample(&self, block: BlockId) -> bool {
-        self.sample.as_ref().is_some_and(|sample| sample.index.coverage.is_covered[block as usize])
+        self.sample.as_ref().is_some_and(|sample| !sample.uncovered().contains(block))
     }
 
     /// The same table, for a reader that cannot give rows different weights, and so would take the extreme rows for
@@ -113,77 +121,53 @@ impl Table {
 
     /// Whether most of the files of `former`, by size, are in this table too, and are read in the same way.
     pub fn continues(&self, former: &Table) -> bool {
-        let files = std::collections::HashSet::<_>::from_iter(&self.index.layout.files);
+        let files = std::collections::HashSet::<_>::from_iter(self.index.layout.files.iter());
         let former_files = former.index.layout.files.iter();
         let balance = former_files.map(|file| file.size_bytes as i64 * if files.contains(file) { 1 } else { -1 });
-        balance.sum::<i64>() >= 0 && self.reading_digest().ok() == former.reading_digest().ok()
+        balance.sum::<i64>() >= 0
+            && self.reading_digest_of(former.schema().fields()).ok() == former.reading_digest().ok()
     }
 
-    /// The same table with these segments as its sample. They must have one design, and this table's columns.
+    /// The same table with these segments as its sample. They must have one design, and no column that the table lacks.
     pub fn with_sample(&self, segments: Vec<Arc<Segment>>) -> Result<Table, Failure> {
         let Some(design) = segments.first().map(|segment| segment.design()) else { return Ok(self.clone()) };
-        let reading_digest = self.reading_digest()?;
-        if segments.iter().any(|it| it.design() != design || !it.is_read_like(self, reading_digest)) {
+        if segments.iter().any(|it| it.design() != design || it.is_read_like(self) != Ok(true)) {
             return Err(Failure::Permanent("the segments of a table's sample do not belong together".to_owned()));
         }
         let ids = Vec::from_iter(segments.iter().flat_map(|segment| segment.id().index.0.to_le_bytes()));
         let version = TableVersion(xxh3_128(&[&ids[..], &self.files_version.0.to_le_bytes()].concat()));
 
-        let mut levels = Vec::new();
-        for (place, segment) in segments.iter().enumerate() {
-            levels.extend(segment.stored.levels.iter().enumerate().map(|(level, it)| (it.level, place, level)));
+        let mut runs = Vec::new();
+        for (segment, stored) in segments.iter().map(|it| &it.stored).enumerate() {
+            let levels = stored.levels.iter().enumerate();
+            runs.extend(levels.map(|(place, it)| LevelRun {
+                blocks: 0..it.groups.len() as u32,
+                level: it.level,
+                segment,
+                place,
+            }));
         }
-        levels.sort_by_key(|&(level, ..)| (level != EXTREME_LEVEL, level));
-        let parts = Vec::from_iter(levels.iter().map(|&(_, segment, level)| segments[segment].files[level].clone()));
-        // The files' version depends only on the segments, so their decoded columns stay cached while the table changes.
+        runs.sort_by_key(|run| (run.level != EXTREME_LEVEL, run.level));
+        let mut end = 0;
+        for run in &mut runs {
+            run.blocks = end..end + run.blocks.end;
+            end = run.blocks.end;
+        }
+        let parts = Vec::from_iter(runs.iter().map(|run| segments[run.segment].files[run.place].clone()));
         let files = match parts.is_empty() {
             true => Table::without_rows((**self.schema()).clone())?,
-            false => Table::join(&parts, Some(ids.into()))?,
+            false => Table::join_as(&stored_schema(self), &parts, Some(ids.into()))?,
         };
-        let coverage = SampleCoverage::of(self, &segments)?;
-        let index = SampleIndex::new(segments, coverage, &levels);
-        Ok(Table { version, sample: Some(Sample::new(Arc::new(index), Arc::new(files), false)), ..self.clone() })
-    }
-}
-
-impl SampleIndex {
-    /// `levels` lists the levels of all the segments in the sample's order, each with its segment's index and its own
-    /// index in that segment.
-    fn new(segments: Vec<Arc<Segment>>, coverage: SampleCoverage, levels: &[(Level, usize, usize)]) -> SampleIndex {
-        let (mut sampled_weights, mut weights_per_row) = (vec![0; coverage.is_covered.len()], Vec::new());
-        for (segment, covered) in segments.iter().zip(&coverage.segments) {
-            let weights = segment.stored.sources.iter().map(|source| source.sampled_weight);
-            weights_per_row.push(weights.clone().sum::<u64>() as f64 / segment.rows() as f64);
-            for (block, weight) in covered.blocks.iter().zip(weights).filter_map(|(it, weight)| Some(((*it)?, weight)))
-            {
-                sampled_weights[block as usize] = weight;
-            }
-        }
-        let mut blocks = Vec::new();
-        for &(_, segment, level) in levels {
-            for (group, RowGroup { sources, .. }) in segments[segment].stored.levels[level].groups.iter().enumerate() {
-                let remaining = sources.iter().filter(|it| coverage.segments[segment].blocks[it.0 as usize].is_some());
-                let rows: u64 = remaining.map(|&(_, rows)| u64::from(rows)).sum();
-                let weight = ((rows as f64 * weights_per_row[segment]).round() as u64).max(rows.min(1));
-                let own_blocks = sources.iter().filter_map(|it| coverage.segments[segment].blocks[it.0 as usize]);
-                let source_span = own_blocks.clone().min().unwrap_or(0)..own_blocks.max().map_or(0, |last| last + 1);
-                blocks.push(SampleBlock { segment, level, group, weight, source_span });
-            }
-        }
-        let mut extreme_sources = BTreeMap::new();
-        for (place, (segment, covered)) in segments.iter().zip(&coverage.segments).enumerate() {
-            let with_extremes = segment.stored.sources.iter().enumerate().filter(|(_, it)| !it.extremes.is_empty());
-            extreme_sources.extend(with_extremes.filter_map(|(at, _)| Some((covered.blocks[at]?, (place, at)))));
-        }
-        SampleIndex {
-            design: segments[0].design().clone(),
+        let index = SampleIndex {
+            design: design.clone(),
+            coverage: Arc::new(SampleCoverage::of(self, &segments)?),
+            ordinary_bounds: self.schema().fields().iter().map(|_| Memo::default()).collect(),
             segments,
-            coverage: Arc::new(coverage),
-            blocks,
-            sampled_weights,
-            extreme_sources,
-            narrowed_bounds: OnceLock::new(),
-        }
+            runs,
+        };
+        let sample = Sample::new(Arc::new(index), Arc::new(files), false);
+        sample.prepare_bounds(self);
+        Ok(Table { version, sample: Some(sample), ..self.clone() })
     }
 }
 
@@ -195,7 +179,12 @@ impl Sample {
 
     /// How many blocks it has. They are the first of [`Sample::files`].
     pub fn block_count(&self) -> u32 {
-        self.index.blocks.len() as u32
+        self.end_of_runs(|_| true)
+    }
+
+    /// The table's own blocks of which it has no rows, because it has not been extended to them.
+    pub fn uncovered(&self) -> &BlockSet {
+        self.index.coverage.uncovered()
     }
 
     /// Its files, as a table: for their statistics and for fetching. The first columns are those of the sampled table.
@@ -207,8 +196,8 @@ impl Sample {
     /// The full path or URL of each file.
     pub fn locations(&self) -> Vec<String> {
         let layout = &self.files.index.layout;
-        let end = layout.blocks[..self.index.blocks.len()].last().map_or(0, |last| last.file as usize + 1);
-        let files = layout.files[..end].iter().skip(self.unused_files() as usize);
+        let files =
+            layout.files.iter().take(self.files_before(self.block_count()) as usize).skip(self.unused_files() as usize);
         files.map(|file| layout.folder.path_of(file).display().to_string()).collect()
     }
 
@@ -219,48 +208,28 @@ impl Sample {
 
     /// The size of its files.
     pub fn bytes(&self) -> u64 {
-        self.files.index.layout.files.iter().map(|file| file.size_bytes).sum()
+        self.files.index.layout.files.bytes()
     }
 
     /// The level of a block, which may be [`EXTREME_LEVEL`].
     pub fn level_of(&self, block: BlockId) -> Level {
-        let SampleBlock { segment, level, .. } = self.index.blocks[block as usize];
-        self.index.segments[segment].stored.levels[level].level
+        self.run_of(block).level
     }
 
     /// The level in which a scan reads a block. No estimate is sound without the extreme rows, so they start level zero.
     pub fn scan_level_of(&self, block: BlockId) -> Level {
-        self.scan_level(&self.index.blocks[block as usize])
+        self.run_of(block).scan_level()
     }
 
     /// Every level, with the sample's blocks numbered from `first_block` and none of them marked as needed.
     pub fn levels_from(&self, first_block: BlockId) -> Vec<SampleLevel> {
-        let start_of = |level| self.index.blocks.partition_point(|block| self.scan_level(block) < level) as BlockId;
+        let start_of = |level| self.end_of_runs(|run| run.scan_level() < level);
         let describe = |level| {
             let (start, end) = (start_of(level), start_of(level + 1));
-            let rows = (start..end).map(|block| self.files.weight(block)).sum();
+            let rows = self.files.weight_of(&(start..end).into());
             SampleLevel { blocks: first_block + start..first_block + end, rows, needed: Default::default() }
         };
         (0..self.design().levels).map(describe).collect()
-    }
-
-    /// The weight of a block, in the sampled table's unit. It is zero if all its rows are of files that are gone.
-    pub fn weight(&self, block: BlockId) -> u64 {
-        if self.is_unused(block) { 0 } else { self.index.blocks[block as usize].weight }
-    }
-
-    /// The weight of any block of a scan that starts with this sample of `table`, numbered as it is in that scan.
-    pub fn weight_in_scan(&self, table: &Table, block: BlockId) -> u64 {
-        match block.checked_sub(table.block_count()) {
-            None => table.weight(block) - self.weight_taken_from(block),
-            Some(sample_block) => self.weight(sample_block),
-        }
-    }
-
-    /// How much of the weight of one of the table's own blocks is in the sample.
-    pub fn weight_taken_from(&self, own_block: BlockId) -> u64 {
-        let left_rows = if self.leaves_extremes_in_table { self.extreme_row_count(own_block) } else { 0 };
-        self.index.sampled_weights[own_block as usize].saturating_sub(left_rows)
     }
 
     /// Where the rows that [`Sample::read`] gives of a block are from, in order: one of the table's own blocks, and how
@@ -269,15 +238,10 @@ impl Sample {
         self.stored_sources(block).filter_map(|(source, rows)| Some((source?, rows)))
     }
 
-    /// The least range of the table's own blocks that holds all of a block's [`Sample::sources`].
-    pub fn source_span(&self, block: BlockId) -> Range<BlockId> {
-        self.index.blocks[block as usize].source_span.clone()
-    }
-
     /// Where a block's rows are, by their file's place in [`Sample::locations`], if that lists their file. They are split
     /// into stretches by whether their source `is_needed`.
     pub fn receipts(&self, block: BlockId, is_needed: impl Fn(BlockId) -> bool) -> Vec<(BlockReceipt, bool)> {
-        let place = self.files.index.layout.blocks[block as usize];
+        let place = self.files.index.layout.block(block);
         let Some(sample) = place.file.checked_sub(self.unused_files()) else { return Vec::new() };
         let runs = self.stored_sources(block).map(|(source, rows)| (source.is_some_and(&is_needed), u64::from(rows)));
         let mut end = place.start;
@@ -304,30 +268,48 @@ impl Sample {
         Sample::new(self.index, Arc::new(equip(Arc::unwrap_or_clone(self.files))), self.leaves_extremes_in_table)
     }
 
-    /// Whether a block's rows are read from the table instead.
-    fn is_unused(&self, block: BlockId) -> bool {
-        self.leaves_extremes_in_table && self.level_of(block) == EXTREME_LEVEL
+    /// Whether a run's rows are read from the table instead.
+    fn is_unused(&self, run: &LevelRun) -> bool {
+        self.leaves_extremes_in_table && run.level == EXTREME_LEVEL
     }
 
     /// How many files hold the unused blocks. They come first.
     fn unused_files(&self) -> u32 {
-        let unused = self.files.index.layout.blocks.iter().zip(0..).take_while(|&(_, block)| self.is_unused(block));
-        unused.last().map_or(0, |(block, _)| block.file + 1)
+        if self.leaves_extremes_in_table { self.files_before(self.extreme_block_count()) } else { 0 }
     }
 
-    fn scan_level(&self, block: &SampleBlock) -> Level {
-        let level = self.index.segments[block.segment].stored.levels[block.level].level;
-        if level == EXTREME_LEVEL { 0 } else { level }
+    /// How many files hold the blocks before `end`.
+    fn files_before(&self, end: BlockId) -> u32 {
+        end.checked_sub(1).map_or(0, |last| self.files.index.layout.block(last).file + 1)
+    }
+
+    /// The end of the first runs, which are those that `is_early` picks.
+    fn end_of_runs(&self, is_early: impl Fn(&LevelRun) -> bool) -> BlockId {
+        self.index.runs[..self.index.runs.partition_point(is_early)].last().map_or(0, |run| run.blocks.end)
+    }
+
+    fn run_of(&self, block: BlockId) -> &LevelRun {
+        &self.index.runs[self.index.runs.partition_point(|run| run.blocks.end <= block)]
+    }
+
+    fn groups_of(&self, run: &LevelRun) -> LevelGroups<'_> {
+        self.index.segments[run.segment].groups(run.place)
     }
 
     fn group(&self, block: BlockId) -> &RowGroup {
-        let SampleBlock { segment, level, group, .. } = self.index.blocks[block as usize];
-        &self.index.segments[segment].stored.levels[level].groups[group]
+        let run = self.run_of(block);
+        &self.groups_of(run).groups[(block - run.blocks.start) as usize]
+    }
+
+    /// The segment that covers one of the table's own blocks, and which of its sources the block is.
+    fn source_of(&self, own_block: BlockId) -> Option<(&Segment, u32)> {
+        let (segment, sources) = self.index.coverage.sources_of(own_block..own_block + 1).next()?;
+        Some((&self.index.segments[segment], sources.start))
     }
 
     /// Like [`Sample::sources`], for all the rows in the block's file. A source is `None` if it is gone.
     fn stored_sources(&self, block: BlockId) -> impl Iterator<Item = (Option<BlockId>, u32)> + '_ {
-        let own_blocks = &self.index.coverage.segments[self.index.blocks[block as usize].segment].blocks;
-        self.group(block).sources.iter().map(|&(source, rows)| (own_blocks[source as usize], rows))
+        let covered = &self.index.coverage.segments[self.run_of(block).segment];
+        self.group(block).sources.iter().map(|&(source, rows)| (covered.block_of(source), rows))
     }
 }

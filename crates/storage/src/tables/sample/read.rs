@@ -18,6 +18,7 @@ use super::writer::ROW_COLUMN;
 use super::{Sample, SampledRow};
 use crate::objects::{Address, without_waiting_for_outages};
 use crate::tables::batches::{BlockBatches, Form};
+use crate::tables::files::OpenFile;
 use crate::tables::{Fetch, Table};
 
 impl Sample {
@@ -36,7 +37,7 @@ impl Sample {
         let read_file = || {
             let batches =
                 BlockBatches::open_verified(&self.files, block, columns, Form::Dictionary, |file, columns| {
-                    self.group(block).checksums.verify(file, columns)
+                    self.verify(block, file, columns)
                 });
             batches.and_then(Iterator::collect)
         };
@@ -45,7 +46,7 @@ impl Sample {
             match if is_apart { without_waiting_for_outages(read_file) } else { read_file() } {
                 Ok(batches) => return self.without_gone_rows(block, batches).map_err(unpickable),
                 Err(Failure::Permanent(why)) => {
-                    self.index.segments[self.index.blocks[block as usize].segment].note_damage(&why);
+                    self.index.segments[self.run_of(block).segment].note_damage(&why);
                     return self.read_from_table(table, block, columns, check);
                 }
                 Err(_) if self.is_out_of_reach(table) => {}
@@ -96,6 +97,15 @@ impl Sample {
     /// The column of the sample's files that holds each row's position in its own file.
     pub fn position_column(&self) -> usize {
         self.files.schema().fields().len() - 1
+    }
+
+    /// Checks what decoding these columns of a block depends on. Its file may be from before the table gained some.
+    fn verify(&self, block: BlockId, file: &OpenFile, columns: &[usize]) -> Result<(), Failure> {
+        let (run, checksums) = (self.run_of(block), &self.group(block).checksums);
+        let schema = self.index.segments[run.segment].files[run.place].schema();
+        let stored =
+            columns.iter().filter_map(|&it| Some(schema.fields().find(self.files.schema().field(it).name())?.0));
+        if columns.is_empty() { Ok(()) } else { checksums.verify(file, stored) }
     }
 
     fn without_gone_rows(&self, block: BlockId, batches: Vec<RecordBatch>) -> Result<Vec<RecordBatch>, ArrowError> {

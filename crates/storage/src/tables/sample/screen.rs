@@ -191,9 +191,9 @@ impl Threshold {
 
     /// Whether a block's statistics show that none of its values is beyond the threshold.
     fn holds_for_block(&self, table: &Table, block: BlockId) -> Result<bool, ArrowError> {
-        let statistics = table.statistics(self.column);
+        let statistics = table.zone_statistics(self.column);
         for bounds in [&statistics.min, &statistics.max] {
-            let bound = floats(&bounds.slice(block as usize, 1))?;
+            let bound = floats(&bounds.slice(table.zones().of(block), 1))?;
             if !(bound.is_valid(0) && (bound.value(0) - self.centre).abs() <= self.distance) {
                 return Ok(false);
             }

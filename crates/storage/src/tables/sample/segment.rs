@@ -5,29 +5,42 @@
 //!
 //! Invariant: a segment is immutable, and holds every sampled row of each of its source blocks.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use arrow::datatypes::{FieldRef, Schema};
 use bytes::Bytes;
 use firstlight_model::api::{CsvQuoting, TableDefinition, TextOptions};
 use firstlight_model::stored::{self, RecordReader};
-use firstlight_model::{BlockId, Failure, JobId, Level, SegmentId, TableVersion};
+use firstlight_model::{BlockId, Failure, JobId, Level, SampleKey, SegmentId, TableVersion};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::census::Census;
 use super::extremes::{ExtremeRows, note_extreme_rows};
-use super::writer::RowGroup;
+use super::sources::{GroupTotals, LevelGroups, Source, Sources};
+use super::writer::{ADDRESS_COLUMNS, RowGroup};
 use super::{SampleDesign, SampleFile};
+use crate::tables::column_names::find_field;
 use crate::tables::dialect::Dialect;
 use crate::tables::files::FileEntry;
 use crate::tables::index::Block;
+use crate::tables::indexing::thread_pool;
+use crate::tables::inspection::in_parallel;
 use crate::tables::{Format, Table};
+
+/// How many of a segment's files are indexed at once. Each takes four requests, one after another.
+const ATTACHING_THREADS: usize = 128;
 
 /// The index of one segment.
 pub struct Segment {
     id: SegmentId,
+    /// Its sources and its indexes of files have been moved to the fields below.
     pub(super) stored: StoredSegment,
+    pub(super) sources: Sources,
+    /// One for each of [`StoredSegment::levels`].
+    totals: Vec<GroupTotals>,
     /// The files of each of [`StoredSegment::levels`], as a table.
     pub(super) files: Vec<Arc<Table>>,
     /// It is stored after `stored`. An older build stored none.
@@ -45,18 +58,9 @@ pub(super) struct StoredSegment {
     reading_digest: u128,
     pub(super) source_files: Vec<FileEntry>,
     /// The blocks that the segment covers, including those from which no row was drawn.
-    pub(super) sources: Vec<Source>,
+    sources: Vec<Source>,
     /// The levels that have any rows, from the lowest.
     pub(super) levels: Vec<SegmentLevel>,
-}
-
-/// One of the table's blocks. Its file is numbered within [`StoredSegment::source_files`].
-#[derive(Serialize, Deserialize)]
-pub(super) struct Source {
-    pub(super) block: Block,
-    /// How much of the block's weight the segment holds.
-    pub(super) sampled_weight: u64,
-    pub(super) extremes: ExtremeRows,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -93,11 +97,11 @@ impl Segment {
             all
         });
         files.sort_by_key(|file| file.level);
-        let levels = files.chunk_by(|a, b| a.level == b.level).map(|files| index_level(table, files));
-        let levels = levels.collect::<Result<_, _>>()?;
+        let levels = Vec::from_iter(files.chunk_by(|a, b| a.level == b.level));
+        let threads = thread_pool(files.len().clamp(1, ATTACHING_THREADS))?;
+        let levels = threads.install(|| in_parallel(&levels, |files| index_level(table, files)))?;
         let stored = StoredSegment { design, reading_digest: table.reading_digest()?, source_files, sources, levels };
-        let mut source_numbers =
-            Vec::from_iter(blocks.iter().map(|&block| table.index.layout.blocks[block as usize].file));
+        let mut source_numbers = Vec::from_iter(blocks.iter().map(|&block| table.index.layout.block(block).file));
         source_numbers.dedup();
         let dialect_digests = source_numbers.into_iter().map(|file| table.dialect_digest(file));
         let dialect_digests = dialect_digests.collect::<Result<Vec<_>, _>>()?;
@@ -109,12 +113,22 @@ impl Segment {
     /// Decodes the bytes that [`Segment::index`] gave. It touches none of the segment's files.
     pub fn from_bytes(id: SegmentId, bytes: &[u8]) -> Result<Segment, Failure> {
         let mut reader = RecordReader::open(bytes)?;
-        let stored: StoredSegment = reader.take().map_err(unreadable)?;
+        let mut stored: StoredSegment = reader.take().map_err(unreadable)?;
         let (census, dialect_digests) = reader.take_appended().map_err(unreadable)?.unwrap_or_default();
-        let files = stored.levels.iter().map(|level| Table::from_bytes(&level.index_of_files).map(Arc::new));
+        let files =
+            stored.levels.iter_mut().map(|level| Table::from_bytes(&take(&mut level.index_of_files)).map(Arc::new));
+        let files: Vec<_> = files.collect::<Result<_, _>>()?;
+        if !stored.levels.iter().all(|it| it.groups.iter().flat_map(|it| &it.sources).is_sorted_by_key(|it| it.0)) {
+            return Err(not_as_written());
+        }
+        let sources = Sources::new(take(&mut stored.sources));
+        let row_weight =
+            sources.sampled_weights.total() as f64 / files.iter().map(|it| it.total_weight()).sum::<u64>() as f64;
         Ok(Segment {
             id,
-            files: files.collect::<Result<_, _>>()?,
+            files,
+            totals: stored.levels.iter().map(|level| GroupTotals::new(&level.groups, row_weight)).collect(),
+            sources,
             stored,
             census,
             dialect_digests,
@@ -140,7 +154,7 @@ impl Segment {
 
     /// The size of its files.
     pub fn bytes(&self) -> u64 {
-        self.files.iter().flat_map(|files| &files.index.layout.files).map(|file| file.size_bytes).sum()
+        self.files.iter().map(|files| files.index.layout.files.bytes()).sum()
     }
 
     /// About how much memory this index takes. Most of it is small numbers, which take more room once decoded.
@@ -153,12 +167,32 @@ impl Segment {
         self.is_damaged.load(Relaxed)
     }
 
-    /// Whether it was drawn from files that were read as those of `table` are, which has this [`Table::reading_digest`].
+    /// Whether it was drawn from files that were read as those of `table` are.
     ///
     /// A stream's files are always read in one way, and only its own segments are offered to its table. Its digest holds
     /// the path of the shared store, which changes if the cluster is moved.
-    pub(super) fn is_read_like(&self, table: &Table, reading_digest: u128) -> bool {
-        table.index.layout.folder.is_managed() || self.stored.reading_digest == reading_digest
+    pub(super) fn is_read_like(&self, table: &Table) -> Result<bool, Failure> {
+        let (columns, fields) = (self.columns().unwrap_or(table.schema().fields()), table.schema().fields());
+        let is_in_place =
+            |key: &SampleKey| columns.get(key.column).map(|it| it.name()) == fields.get(key.column).map(|it| it.name());
+        Ok(table.index.layout.folder.is_managed()
+            || self.stored.reading_digest == table.reading_digest_of(columns)?
+                && self.design().key.iter().all(is_in_place))
+    }
+
+    /// The columns that its table had. `None` if it has no file to tell by.
+    fn columns(&self) -> Option<&[FieldRef]> {
+        Some(self.files.first()?.schema().fields().split_last_chunk::<{ ADDRESS_COLUMNS.len() }>()?.0)
+    }
+
+    /// Where the segment's own `column` is among those of a `later` schema.
+    pub(super) fn position_in(&self, later: &Schema, column: usize) -> usize {
+        self.columns().and_then(|columns| later.index_of(columns[column].name()).ok()).unwrap_or(column)
+    }
+
+    /// The row groups of the level at this place.
+    pub(super) fn groups(&self, place: usize) -> LevelGroups<'_> {
+        LevelGroups { groups: &self.stored.levels[place].groups, totals: &self.totals[place] }
     }
 
     pub(super) fn note_damage(&self, why: &str) {
@@ -173,8 +207,22 @@ impl Segment {
 impl Table {
     /// A digest of all that decides, besides a file's own bytes, which rows and values a block yields.
     pub(super) fn reading_digest(&self) -> Result<u128, Failure> {
-        let layout = &self.index.layout;
-        let columns = Vec::from_iter(self.schema().fields().iter().map(|it| (it.name(), it.data_type().to_string())));
+        self.reading_digest_of(self.schema().fields())
+    }
+
+    /// The digest that the table had with these `earlier` columns, if it has only gained others since. A new column of a
+    /// folder of Parquet is null in all the earlier files, and so reads as it should from a sample that lacks it.
+    pub(super) fn reading_digest_of(&self, earlier: &[FieldRef]) -> Result<u128, Failure> {
+        let (layout, fields) = (&self.index.layout, &self.schema().fields()[..]);
+        let is_kept =
+            |old: &FieldRef| fields.iter().any(|it| it.name() == old.name() && it.data_type() == old.data_type());
+        let has_only_gained = layout.format == Format::Parquet
+            && layout.folder.log_schema.is_none()
+            && earlier.len() < fields.len()
+            && earlier.iter().all(is_kept)
+            && ADDRESS_COLUMNS.iter().all(|name| find_field(self.schema().fields(), name).is_none());
+        let fields = if has_only_gained { earlier } else { fields };
+        let columns = Vec::from_iter(fields.iter().map(|it| (it.name(), it.data_type().to_string())));
         let TableDefinition { path, schema, skip_bad_records, csv, text, snapshot: _ } = &layout.definition;
         let described = (path, schema, skip_bad_records, &layout.folder.path, layout.format, columns);
         let mut described = postcard::to_stdvec(&described).map_err(unreadable)?;
@@ -209,7 +257,7 @@ impl Table {
 
 fn describe_sources(table: &Table, blocks: &[BlockId]) -> (Vec<FileEntry>, Vec<Source>) {
     let layout = &table.index.layout;
-    let blocks = Vec::from_iter(blocks.iter().map(|&block| layout.blocks[block as usize]));
+    let blocks = Vec::from_iter(blocks.iter().map(|&block| layout.block(block)));
     let (mut files, mut sources) = (Vec::new(), Vec::new());
     for of_file in blocks.chunk_by(|a, b| a.file == b.file) {
         let file = files.len() as u32;
@@ -239,8 +287,7 @@ fn weigh_in_bytes(table: &Table, blocks: &[BlockId], sources: &mut [Source], sca
 }
 
 fn index_level(table: &Table, files: &[SampleFile]) -> Result<SegmentLevel, Failure> {
-    let parts = files.iter().map(|file| index_verified(file).map(Arc::new));
-    let joined = Table::join(&parts.collect::<Result<Vec<_>, _>>()?, None)?;
+    let joined = Table::join(&in_parallel(files, |file| index_verified(file).map(Arc::new))?, None)?;
     check_types(table, &joined)?;
     let groups = Vec::from_iter(files.iter().flat_map(|file| file.groups.iter().cloned()));
     if groups.len() != joined.block_count() as usize {
@@ -252,7 +299,7 @@ fn index_level(table: &Table, files: &[SampleFile]) -> Result<SegmentLevel, Fail
 /// Indexes one of a sample's files. Its footer is checked now, because a block that damaged statistics rule out is never
 /// read, and its rows would go missing unseen.
 fn index_verified(file: &SampleFile) -> Result<Table, Failure> {
-    let indexed = Table::index_file(file.location.clone())?;
+    let indexed = Table::index_file_here(file.location.clone())?;
     let layout = &indexed.index.layout;
     for (entry, group) in layout.files.iter().zip(&file.groups) {
         group.checksums.verify_footer(&layout.folder.open(entry)?)?;

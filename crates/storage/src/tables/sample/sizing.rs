@@ -21,7 +21,7 @@ const PLAIN_TEXT_GROWTH: f64 = 0.75;
 /// The default sample of `table` holds one row in this many.
 pub(super) fn default_one_in(table: &Table) -> u32 {
     let (mut bytes, mut copy_bytes) = (0.0, 0.0);
-    for file in &table.index.layout.files {
+    for file in table.index.layout.files.iter() {
         let is_compressed = table.format() == Format::Parquet || Suffix::of(&file.path).compression.is_some();
         bytes += file.size_bytes as f64;
         copy_bytes += file.size_bytes as f64 * if is_compressed { COMPRESSED_GROWTH } else { PLAIN_TEXT_GROWTH };

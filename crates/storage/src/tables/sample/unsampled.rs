@@ -49,9 +49,10 @@ impl Sample {
         }
         // Ranks follow from the path below the table's folder, or from the key as it is decoded.
         let layout = &table.index.layout;
-        let path = &layout.files[layout.blocks[block as usize].file as usize].path;
+        let path = &layout.file_of(block).path;
         let key_column = self.design().key.as_ref().and_then(|key| table.caches.column_digests.get(key.column));
-        let extremes = self.index.extreme_sources.get(&block).map(|&(segment, _)| self.index.segments[segment].id());
+        let extremes =
+            self.source_of(block).filter(|_| self.extreme_row_count(block) > 0).map(|(segment, _)| segment.id());
         let inputs = ("unsampled", self.design(), path, key_column, extremes, leaves_extremes_in_table);
         let entry = table.derived_entry(block, inputs);
         if let Some(Lookup::Hit(mask)) = entry.map(|(cache, key)| cache.look_up(key)) {

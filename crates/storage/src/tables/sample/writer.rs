@@ -21,6 +21,7 @@ use crate::tables::Table;
 /// The columns that name the row which was copied.
 const FILE_COLUMN: &str = "_file";
 pub(super) const ROW_COLUMN: &str = "_row";
+pub(super) const ADDRESS_COLUMNS: [&str; 2] = [FILE_COLUMN, ROW_COLUMN];
 
 /// A level is cut into at least this many row groups, so that a filter on time can skip most of even a low level.
 const GROUPS_PER_LEVEL_MIN: u64 = 8;
@@ -87,20 +88,17 @@ impl<'a> SampleWriter<'a> {
     /// A writer for the sample of `table` that has this design.
     pub fn new(table: &'a Table, design: &'a SampleDesign, store: StoreFile<'a>) -> Result<SampleWriter<'a>, Failure> {
         let is_taken = |name: &&str| table.schema().fields().iter().any(|it| it.name().eq_ignore_ascii_case(name));
-        if let Some(name) = [FILE_COLUMN, ROW_COLUMN].into_iter().find(is_taken) {
+        if let Some(name) = ADDRESS_COLUMNS.into_iter().find(is_taken) {
             return Err(Failure::Permanent(format!(
                 "a table with a column called {name} cannot be sampled; rename it"
             )));
         }
-        let addresses = [Field::new(FILE_COLUMN, DataType::Utf8, true), Field::new(ROW_COLUMN, DataType::Int64, true)];
-        let fields = table.schema().fields().iter().cloned().chain(addresses.map(Arc::new));
-        let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
         let thresholds = Thresholds::default();
         Ok(SampleWriter {
             table,
             design,
             thresholds,
-            schema,
+            schema: stored_schema(table),
             store,
             buffered_bytes_max: BUFFERED_BYTES_MAX,
             open: None,
@@ -208,7 +206,7 @@ impl<'a> SampleWriter<'a> {
         let (mut paths, mut keys) = (Vec::new(), Vec::with_capacity(rows.num_rows()));
         for of_block in rows.column(0).as_primitive::<UInt32Type>().values().chunk_by(|a, b| a == b) {
             keys.resize(keys.len() + of_block.len(), paths.len() as i32);
-            paths.push(layout.files[layout.blocks[of_block[0] as usize].file as usize].path.as_str());
+            paths.push(layout.file_of(of_block[0]).path.as_str());
         }
         let files: ArrayRef =
             Arc::new(DictionaryArray::new(Int32Array::from(keys), Arc::new(StringArray::from(paths))));
@@ -230,6 +228,13 @@ impl<'a> SampleWriter<'a> {
         self.files.push(description);
         Ok(())
     }
+}
+
+/// The columns of the files of a sample of `table`.
+pub(super) fn stored_schema(table: &Table) -> SchemaRef {
+    let addresses = [Field::new(FILE_COLUMN, DataType::Utf8, true), Field::new(ROW_COLUMN, DataType::Int64, true)];
+    let fields = table.schema().fields().iter().cloned().chain(addresses.map(Arc::new));
+    Arc::new(Schema::new(Vec::from_iter(fields)))
 }
 
 /// About how much memory `rows` take with no dictionaries. The rows of a slice count only for themselves.

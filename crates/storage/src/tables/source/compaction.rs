@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
 use std::ptr;
 
-use arrow::array::{Array, make_comparator};
+use arrow::array::{Array, ArrayRef, make_comparator};
 use arrow::compute::{SortOptions, cast};
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
@@ -18,9 +18,10 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::tables::column_names::find_field;
 use crate::tables::files::FileEntry;
+use crate::tables::index::PAGE_BLOCKS;
 use crate::tables::inspection::in_parallel;
 use crate::tables::names::natural_order;
-use crate::tables::{Format, Table, partitions};
+use crate::tables::{ColumnStatistics, Format, Table, partitions};
 
 /// About how many of the outputs' rows are kept, by their hash, to look the inputs' rows up in.
 const KEPT_HASHES: u64 = 4 << 20;
@@ -40,7 +41,7 @@ pub struct Compaction {
 struct IndexedFile<'a> {
     table: &'a Table,
     entry: &'a FileEntry,
-    blocks: Range<usize>,
+    blocks: Range<BlockId>,
     /// What a compaction preserves: the rows, or for text the bytes after the header.
     size: u64,
     is_lost: bool,
@@ -52,7 +53,7 @@ struct Search<'a> {
     /// The files of both versions, in order. An input may be gone already, or be as new as its output.
     files: Vec<IndexedFile<'a>>,
     /// For each file that can be read, its first block in `table`.
-    first_blocks: HashMap<&'a FileEntry, usize>,
+    first_blocks: HashMap<&'a FileEntry, BlockId>,
 }
 
 /// The compactions whose outputs `table` has gained since `previous`, and some of whose inputs it has too.
@@ -76,21 +77,15 @@ pub(super) fn find(previous: &Table, table: &Table) -> Result<Vec<Compaction>, F
 }
 
 fn files_of(table: &Table) -> Vec<IndexedFile<'_>> {
-    let (layout, mut files, mut start) = (&table.index.layout, Vec::new(), 0);
-    for blocks in layout.blocks.chunk_by(|a, b| a.file == b.file) {
-        let file = blocks[0].file;
+    let layout = &table.index.layout;
+    let files = layout.files.iter().zip(0..).map(|(entry, file)| {
         let header_bytes = if layout.format == Format::Parquet { 0 } else { layout.dialects.of(file).header_bytes };
-        files.push(IndexedFile {
-            table,
-            entry: &layout.files[file as usize],
-            blocks: start..start + blocks.len(),
-            size: blocks.iter().map(|block| block.weight).sum::<u64>().saturating_sub(header_bytes),
-            is_lost: layout.refresh_info.is_lost(file),
-        });
-        start += blocks.len();
-    }
-    files.retain(|file| file.size > 0);
-    files
+        let (first, blocks) = layout.files.blocks_of(file);
+        let blocks = first..first + blocks.len() as BlockId;
+        let size = layout.files.weight_of(blocks.clone()).saturating_sub(header_bytes);
+        IndexedFile { table, entry, blocks, size, is_lost: layout.refresh_info.is_lost(file) }
+    });
+    files.filter(|file| file.size > 0).collect()
 }
 
 impl Search<'_> {
@@ -124,25 +119,35 @@ impl Search<'_> {
 
     /// Drops the candidates of one `version` that are known to have a value outside the outputs' range, in any column.
     fn keep_within_bounds(&self, candidates: &mut Vec<&IndexedFile>, version: &Table, outputs: &[IndexedFile]) {
-        let output_blocks = || outputs.iter().flat_map(|file| file.blocks.clone());
-        for (column, field) in self.table.schema().fields().iter().enumerate() {
-            let Some((old_column, _)) = find_field(version.schema().fields(), field.name()) else { continue };
-            let (new, old) = (self.table.statistics(column), version.statistics(old_column));
-            for (side, descending) in [(0, false), (1, true)] {
-                // In this order the outermost bound comes first, and an unknown one before that.
-                let order = SortOptions { descending, nulls_first: true };
-                let (new, old) = (&new.loose_bounds[side], &old.loose_bounds[side]);
-                let (Ok(among_new), Ok(with_old)) =
-                    (make_comparator(new, new, order), make_comparator(new, old, order))
-                else {
-                    continue;
-                };
-                let Some(outermost) = output_blocks().min_by(|&a, &b| among_new(a, b)) else { continue };
-                candidates.retain(|it| {
-                    !ptr::eq(it.table, version)
-                        || it.blocks.clone().all(|block| old.is_null(block) || with_old(outermost, block).is_le())
-                });
-            }
+        let fields = self.table.schema().fields().iter().enumerate();
+        let limits = Vec::from_iter(fields.filter_map(|(column, field)| {
+            let (old_column, _) =
+                find_field(version.schema().fields(), field.name()).filter(|_| !candidates.is_empty())?;
+            let of_outputs = outputs.iter().map(|file| self.table.block_statistics(column, file.blocks.clone()));
+            Some((old_column, ColumnStatistics::concat(field.data_type(), &Vec::from_iter(of_outputs)).ok()?))
+        }));
+        let sides =
+            || limits.iter().flat_map(|(column, new)| [0, 1].map(|side| (*column, side, &new.loose_bounds[side])));
+        // Zones that lie wholly outside the range rule out most files, whose own statistics then stay compressed.
+        for (column, side, new) in sides() {
+            let ColumnStatistics { loose_bounds, null_counts, .. } = version.zone_statistics(column);
+            let Some(is_beyond) = beyond(new, side, &loose_bounds[1 - side]) else { continue };
+            let is_outside = |zone| is_beyond(zone) && null_counts.is_valid(zone) && null_counts.value(zone) == 0;
+            candidates.retain(|it| !ptr::eq(it.table, version) || !is_outside(version.zones().of(it.blocks.start)));
+        }
+        for (column, side, new) in sides() {
+            let (mut decoded, mut is_beyond) = (0..0, None);
+            candidates.retain(|IndexedFile { table, blocks, .. }| {
+                if !ptr::eq(*table, version) {
+                    return true;
+                }
+                if blocks.start < decoded.start || decoded.end < blocks.end {
+                    decoded = blocks.start..version.block_count().min(blocks.end + PAGE_BLOCKS as BlockId);
+                    is_beyond =
+                        beyond(new, side, &version.block_statistics(column, decoded.clone()).loose_bounds[side]);
+                }
+                is_beyond.as_ref().is_none_or(|is| !blocks.clone().any(|block| is((block - decoded.start) as usize)))
+            });
         }
     }
 
@@ -157,7 +162,7 @@ impl Search<'_> {
         let (fields, path) = (self.table.schema().fields(), &runs[0][0].entry.path);
         let columns =
             Vec::from_iter((0..fields.len()).filter(|&column| !partitions::sets(path, fields[column].name())));
-        let hashes = |block: usize| row_hashes(self.table, block as BlockId, &columns, size.div_ceil(KEPT_HASHES));
+        let hashes = |block| row_hashes(self.table, block, &columns, size.div_ceil(KEPT_HASHES));
         let blocks = Vec::from_iter(outputs.iter().flat_map(|file| file.blocks.clone()));
         let mut copies = HashMap::<u64, u64>::new();
         for hash in in_parallel(&blocks, |&block| hashes(block))?.into_iter().flatten() {
@@ -177,6 +182,15 @@ impl Search<'_> {
         }
         Ok(None)
     }
+}
+
+/// Tells whether an entry of `old` is known to lie beyond all of `new`: below them on `side` 0, and above them on 1.
+fn beyond(new: &ArrayRef, side: usize, old: &ArrayRef) -> Option<impl Fn(usize) -> bool + use<>> {
+    // In this order the outermost bound comes first, and an unknown one before that.
+    let order = SortOptions { descending: side == 1, nulls_first: true };
+    let (among_new, with_old) = (make_comparator(new, new, order).ok()?, make_comparator(new, old, order).ok()?);
+    let (outermost, old) = ((0..new.len()).min_by(|&a, &b| among_new(a, b))?, old.clone());
+    Some(move |entry| old.is_valid(entry) && with_old(outermost, entry).is_gt())
 }
 
 /// The runs of neighbouring `files` whose sizes add up to `size`.

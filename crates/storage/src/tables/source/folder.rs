@@ -172,8 +172,8 @@ impl Comparison<'_> {
         Ok((table, selection))
     }
 
-    fn previous_files(&self) -> &[FileEntry] {
-        self.previous.map_or(&[], |previous| &previous.index.layout.files)
+    fn previous_files(&self) -> impl Iterator<Item = &FileEntry> {
+        self.previous.into_iter().flat_map(|previous| previous.index.layout.files.iter())
     }
 
     fn unfinished_files(&self) -> Result<Vec<FileEntry>, Failure> {
@@ -213,7 +213,7 @@ impl Comparison<'_> {
             let is_missing = has_data(file) && !listed.contains(file) && !taken_paths.contains(file.path.as_str());
             is_missing && (!self.occasion.accepts_removals() || rewritten_paths.contains(file.path.as_str()))
         };
-        let lost = Vec::from_iter(self.previous_files().iter().filter(is_lost).cloned());
+        let lost = Vec::from_iter(self.previous_files().filter(is_lost).cloned());
         // A file that has been emptied is as lost as one that has been deleted.
         let lost_paths = paths_of(&lost);
         taken.retain(|file| !lost_paths.contains(file.path.as_str()));
@@ -239,7 +239,7 @@ impl Comparison<'_> {
             index = with_lost_files(index, &previous.index, &selection.lost)?;
         }
         index.layout.refresh_info.compactions = selection.compactions.clone();
-        Table::from_bytes(&index.encode()?)
+        Ok(Table::of(index))
     }
 }
 
@@ -273,7 +273,7 @@ fn refuse_other_reading(previous: &Table, table: &Table) -> Result<(), Failure> 
             && now.is_some_and(DataType::is_string)
             && !previous.is_all_null(column)
     });
-    let (known, layout) = (HashSet::<_>::from_iter(&previous.index.layout.files), &table.index.layout);
+    let (known, layout) = (HashSet::<_>::from_iter(previous.index.layout.files.iter()), &table.index.layout);
     let Some(new_files) = subject(&layout.folder, layout.files.iter().filter(|file| !known.contains(file))) else {
         return Ok(());
     };

@@ -105,19 +105,14 @@ impl Table {
         self.index.layout.is_outdated
     }
 
-    /// Whether the statistics prove that a column has no value, so that its type is only its writer's guess.
-    fn is_all_null(&self, column: usize) -> bool {
-        let mut blocks = self.index.statistics[column].null_counts.iter().zip(&self.index.layout.blocks);
-        blocks.all(|(nulls, block)| nulls == Some(block.weight))
-    }
-
     /// Fails, naming the file, if any of these blocks is of a file that was already gone when this version was made.
     pub fn refuse_lost(&self, blocks: Range<BlockId>) -> Result<(), Failure> {
         let layout = &self.index.layout;
-        let blocks = &layout.blocks[..layout.blocks.len().min(blocks.end as usize)].get(blocks.start as usize..);
-        let (Some(first), Some(last)) = (blocks.and_then(<[_]>::first), blocks.and_then(<[_]>::last)) else {
+        let end = blocks.end.min(self.block_count());
+        if blocks.start >= end || layout.refresh_info.lost_files.is_empty() {
             return Ok(());
-        };
+        }
+        let (first, last) = (layout.block(blocks.start), layout.block(end - 1));
         let lost = &layout.refresh_info.lost_files;
         match lost.get(lost.partition_point(|&file| file < first.file)).filter(|&&file| file <= last.file) {
             Some(&file) => Err(Failure::file_gone(layout.folder.path_of(&layout.files[file as usize]).display())),

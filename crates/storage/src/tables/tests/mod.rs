@@ -115,7 +115,7 @@ fn columns(table: &Table) -> String {
 
 /// For each block, `min..max/nulls`.
 fn statistics(table: &Table, column: usize) -> Vec<String> {
-    let statistics = table.statistics(column);
+    let statistics = table.zone_statistics(column);
     assert_eq!(statistics.min.data_type(), table.schema().field(column).data_type());
     let (min, max, nulls) = (shown(&statistics.min), shown(&statistics.max), shown(&statistics.null_counts));
     (0..table.block_count() as usize).map(|block| format!("{}..{}/{}", min[block], max[block], nulls[block])).collect()

@@ -32,7 +32,7 @@ fn a_block_is_a_row_group_read_in_batches_of_the_columns_asked_for() {
     );
     let table = fixture.index();
     assert_eq!(table.receipt(1), BlockReceipt::Rows { file: "a.parquet".into(), first_row: 10_000, rows: 2_000 });
-    assert_eq!(table.row_counts().values(), &[10_000, 2_000]);
+    assert_eq!(table.zone_rows().values(), &[10_000, 2_000]);
     assert_eq!(try_read(&table, &[1, 0, 1]).unwrap().0[10_001], "D2|10001|D2");
     for columns in [&[][..], &[1]] {
         let sizes: Vec<usize> = table.read(0, columns).unwrap().batches.iter().map(RecordBatch::num_rows).collect();
@@ -167,7 +167,7 @@ fn statistics_are_true_or_null() {
     fixture.write_parquet_with("a.parquet", columns, properties.build());
     let table = fixture.index();
     assert_eq!(statistics(&table, 0), ["NULL..NULL/0", "2.0..2.0/1"]);
-    assert_eq!(table.statistics(0).loose_bounds[1].as_ref(), &Float64Array::from(vec![f64::INFINITY, 2.0]));
+    assert_eq!(table.zone_statistics(0).loose_bounds[1].as_ref(), &Float64Array::from(vec![f64::INFINITY, 2.0]));
     assert_eq!(statistics(&table, 1), ["1..4294967295/0", "2..3/0"]);
     assert_eq!(statistics(&table, 2), ["aa..a{/0", "b..é/0"]);
     assert_eq!(statistics(&table, 3), ["NULL..NULL/0", "NULL..NULL/0"]);
@@ -190,7 +190,7 @@ fn a_large_row_group_is_split_only_if_its_pages_and_dictionaries_are_small() {
         let columns = vec![("n", integers(0..7000)), ("holes", Arc::new(holes) as ArrayRef), ("depot", names)];
         fixture.write_parquet_with("a.parquet", columns, properties.build());
         let table = fixture.index();
-        (table.row_counts().values().to_vec(), rows(&table), statistics(&table, 1))
+        (table.zone_rows().values().to_vec(), rows(&table), statistics(&table, 1))
     };
     let (sizes, whole, statistics) = write(10_000, true, false);
     assert_eq!((sizes, statistics[0].as_str()), (vec![4321, 2679], "1..4319/865"));

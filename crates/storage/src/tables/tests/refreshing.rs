@@ -7,8 +7,9 @@ use arrow::array::Float64Array;
 
 use super::*;
 use crate::tables::ColumnStatistics;
-use crate::tables::index::Index;
-use crate::tables::{Occasion, source_of};
+use crate::tables::index::IndexedFiles;
+use crate::tables::inspection::InspectedFile;
+use crate::tables::{Format, Occasion, source_of};
 
 fn described(table: &Table) -> Vec<String> {
     let blocks = (0..table.block_count()).map(|block| format!("{:?}", table.receipt(block)));
@@ -117,11 +118,15 @@ fn added_again(previous: &Table, definition: &TableDefinition) -> Result<Table, 
 fn statistics_from_before_the_present_rules_are_outdated_and_never_reused() {
     let fixture = Fixture::new();
     let file = write_day(&fixture, 5);
-    let mut index = Index::decode(&fixture.index().to_bytes()).unwrap();
+    let mut index = Arc::into_inner(Table::from_bytes(&fixture.index().to_bytes()).unwrap().index).unwrap();
     assert!(!index.layout.is_outdated);
     index.layout.refresh_info.statistics_rules = 0;
-    index.statistics[0] = ColumnStatistics::constant(&integers([-1]), [Some(3)].into_iter()).unwrap();
-    let old = Table::from_bytes(&index.encode().unwrap()).unwrap();
+    let wrong = ColumnStatistics::constant(&integers([-1]), [Some(3)].into_iter()).unwrap();
+    let inspected =
+        InspectedFile::new(index.layout.files.blocks_of(0).1.iter().collect(), [("n".into(), wrong)].into());
+    let files = [index.layout.files[0].clone()];
+    index.layout.files = IndexedFiles::cut(Format::Parquet, index.schema.fields(), &files, &[inspected]).unwrap();
+    let old = Table::from_bytes(&Table::of(index).to_bytes()).unwrap();
     assert!(old.index.layout.is_outdated);
     assert!(!refreshed(&fixture, &old).index.layout.is_outdated);
 
@@ -131,6 +136,6 @@ fn statistics_from_before_the_present_rules_are_outdated_and_never_reused() {
 
     fs::remove_file(file).unwrap();
     let with_lost_file = checked();
-    assert!(!with_lost_file.is_outdated() && with_lost_file.statistics(0).min.is_null(0));
+    assert!(!with_lost_file.is_outdated() && with_lost_file.zone_statistics(0).min.is_null(0));
     assert_eq!(statistics(&with_lost_file, 1), statistics(&old, 1), "the folder still gives the day");
 }

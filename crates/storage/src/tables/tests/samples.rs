@@ -80,7 +80,7 @@ fn all_ids(table: &Table) -> Vec<i64> {
 
 fn all_ids_after(table: &Table, sample: &Sample) -> Vec<i64> {
     let in_sample = ids_in(table, sample);
-    let (mut all, is_weighed_in_rows) = (in_sample.concat(), table.row_counts().is_valid(0));
+    let (mut all, is_weighed_in_rows) = (in_sample.concat(), table.zone_rows().is_valid(0));
     for (ids, block) in in_sample.iter().zip(0..) {
         assert_eq!(sample.sources(block).map(|(_, rows)| rows as usize).sum::<usize>(), ids.len());
         assert!(!is_weighed_in_rows || sample.weight(block) == ids.len() as u64);

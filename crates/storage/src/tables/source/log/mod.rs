@@ -190,7 +190,7 @@ impl Root {
     ) -> Result<Table, Failure> {
         let folder = Folder { log_schema: Some(self.schema.clone()), ..Folder::at(&self.place) };
         let (previous, format) = (previous.map(|it| &*it.index), Some(Format::Parquet));
-        Table::from_bytes(&build::index(previous, definition, (folder, entries), format, BlockSizes::USUAL)?.encode()?)
+        build::index(previous, definition, (folder, entries), format, BlockSizes::USUAL).map(Table::of)
     }
 
     /// One whole file as a table.
