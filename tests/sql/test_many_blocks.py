@@ -66,7 +66,7 @@ def stored_parts(cluster: Cluster) -> set[Path]:
 
 
 def test_a_table_of_many_zones_is_pruned_and_follows_its_files_part_by_part(firstlight, tmp_path):
-    folder, cluster = tmp_path / "hours", Cluster(firstlight, tmp_path / "cluster")
+    folder = tmp_path / "hours"
     for hour in range(ZONED_FILES):
         write_hour(folder, hour)
 
@@ -76,10 +76,7 @@ def test_a_table_of_many_zones_is_pruned_and_follows_its_files_part_by_part(firs
         assert final(events)["rows"] == [{"n": len(wanted), "rare": pc.sum(wanted["rare"]).as_py()}]
         assert decoded_columns(cluster) - before <= 3 * blocks_max
 
-    options = ["--nodes=2", "--threads=2", "--memory=2GiB", "--", "--retention=8s"]
-    firstlight.run("cluster", "up", f"--dir={cluster.folder}", *options)
-    try:
-        cluster.look_up()
+    with running_cluster(firstlight, tmp_path, nodes=2, threads=2, memory="2GiB", retention="8s") as cluster:
         cluster.add_table("hours", folder)
         first_parts = stored_parts(cluster)
         check("rare IS NOT NULL", pc.field("rare").is_valid(), 50)
@@ -101,5 +98,3 @@ def test_a_table_of_many_zones_is_pruned_and_follows_its_files_part_by_part(firs
         late = pc.field("time") >= pa.scalar(3600 * 134 + 1800, pa.timestamp("s"))
         check("time >= TIMESTAMP '1970-01-06 14:30:00' AND kind = 1", late & (pc.field("kind") == 1), 1300)
         check("rare > 0", pc.field("rare") > 0, 50)
-    finally:
-        cluster.down()

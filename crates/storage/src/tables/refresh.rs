@@ -12,12 +12,12 @@ use std::sync::Arc;
 use arrow::datatypes::{FieldRef, Schema};
 use firstlight_model::{Failure, Numbering};
 
-use super::Format;
 use super::column_names::find_field;
 use super::files::FileEntry;
 use super::index::{Index, IndexedFiles};
 use super::inspection::InspectedFile;
 use super::names::natural_order;
+use super::{ColumnStatistics, Format};
 
 /// The previous index, with a lookup by file.
 pub struct PreviousIndex<'a> {
@@ -85,7 +85,11 @@ pub fn with_lost_files(mut index: Index, previous: &Index, lost: &[FileEntry]) -
     let (mut schema_ids, mut lost_files) = (Vec::new(), Vec::new());
     for (&(entry, from, ref source), file) in sources.iter().zip(0..) {
         files.push(entry.clone());
-        inspected.push(from.layout.files.inspected(source.file));
+        // A lost file's footer cannot be judged again, and a wrong bound would let a query pass over the file.
+        inspected.push(match from.layout.has_unchecked_statistics() {
+            true => without_statistics(source.blocks(), &schema),
+            false => from.layout.files.inspected(source.file),
+        });
         lost_files.extend(ptr::eq(from, previous).then_some(file));
         match from.layout.format {
             Format::Parquet => schema_ids.push(from.layout.refresh_info.schema_ids[source.file as usize]),
@@ -99,4 +103,10 @@ pub fn with_lost_files(mut index: Index, previous: &Index, lost: &[FileEntry]) -
     index.layout.refresh_info.lost_files = lost_files;
     index.schema = schema;
     Ok(index)
+}
+
+fn without_statistics(blocks: Vec<Range<u64>>, schema: &Schema) -> InspectedFile {
+    let unknown = |field: &FieldRef| (field.name().clone(), ColumnStatistics::unknown(field.data_type(), blocks.len()));
+    let columns = schema.fields().iter().map(unknown).collect();
+    InspectedFile::new(blocks, columns)
 }
