@@ -160,7 +160,7 @@ fn the_version_follows_the_files_and_the_bytes_hold_the_whole_index() {
     *bytes.last_mut().unwrap() ^= 1;
     assert!(matches!(Table::from_bytes(&bytes), Err(Failure::Transient(_))));
     bytes[7] += 1;
-    assert_permanent(Table::from_bytes(&bytes), &["version 5"]);
+    assert_permanent(Table::from_bytes(&bytes), &["version 6"]);
 }
 
 /// The file is the index that 96875c7 made of one file, `a;b` and `1;x`, with `--skip-bad-records`.
