@@ -223,7 +223,8 @@ impl Table {
             && ADDRESS_COLUMNS.iter().all(|name| find_field(self.schema().fields(), name).is_none());
         let fields = if has_only_gained { earlier } else { fields };
         let columns = Vec::from_iter(fields.iter().map(|it| (it.name(), it.data_type().to_string())));
-        let TableDefinition { path, schema, skip_bad_records, csv, text, snapshot: _ } = &layout.definition;
+        let TableDefinition { path, schema, skip_bad_records, csv, text, snapshot: _, continuation: _ } =
+            &layout.definition;
         let described = (path, schema, skip_bad_records, &layout.folder.path, layout.format, columns);
         let mut described = postcard::to_stdvec(&described).map_err(unreadable)?;
         // The samples of streams, and of tables that the previous release indexed, must keep their digests.
