@@ -33,7 +33,8 @@ impl SampledScan {
         if *fractions == WHOLE {
             return wanted;
         }
-        let (rows, needed) = (self.sample.weight(sample_block) as usize, self.needed_rows(sample_block, &[]));
+        let (rows, needed) =
+            (self.sample.weight(sample_block) as usize, self.needed_rows(sample_block, &Default::default()));
         let has = |marked: &Option<BooleanArray>, row: usize| marked.as_ref().is_none_or(|it| it.value(row));
         let mut order = Vec::from_iter((0..rows).filter(|&row| has(&needed, row)));
         let (places, seed) = (self.places_of_part(sample_block, fractions), self.seed_of(sample_block));
