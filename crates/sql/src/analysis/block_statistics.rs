@@ -111,6 +111,7 @@ pub(crate) fn union_statistics(
             keeps_every_row: splits.iter().all(|split| split.maps_every_row() && split.path.is_weighed_in_rows()),
         },
         zones: scan.zones(),
+        wholly_sampled: scan.united(|branch| branches[branch].wholly_sampled.clone()),
         ..BlockStatistics::default()
     })
 }

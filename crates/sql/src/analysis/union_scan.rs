@@ -133,6 +133,12 @@ impl UnionScan {
         self.first_blocks[branch]..self.first_blocks[branch + 1]
     }
 
+    /// The blocks that `of_branch` gives of each branch's table, by their numbers in the scan.
+    pub(crate) fn united(&self, of_branch: impl Fn(usize) -> BlockSet) -> BlockSet {
+        let sets = (0..self.paths.len()).map(|branch| of_branch(branch).numbered_from(self.first_blocks[branch]));
+        sets.flat_map(|blocks| blocks.ranges().to_vec()).collect()
+    }
+
     /// The place of a block's branch among the `paths`, and the block's number in that branch's table.
     pub(crate) fn locate(&self, block: BlockId) -> (usize, BlockId) {
         let branch = self.first_blocks.partition_point(|&first| first <= block) - 1;
