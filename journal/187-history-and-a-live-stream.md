@@ -28,6 +28,18 @@ rounding down would bias a part of eight rows by 6%.
 
 With shares of 1/90 and 1/25 and a heavy tail, 96.5% of 480 intervals held, over 20 pairs of seeds, and none was wild.
 
+## What it gains
+
+A late rate by service, until 5%, over 60 million rows of history and 12 million in a stream, in [the same runs](185-reading-through-a-log.md#costs) as the lakes'.
+
+| | Read until usable | Wait, ms | CPU-s |
+| --- | --- | --- | --- |
+| By blocks, as before | 100% | 152, 148, 153 | 0.57, 0.56, 0.57 |
+| From both samples | 0.7% | 67, 75, 60 | 0.26, 0.25, 0.24 |
+| All 72 million in one folder | 0.7% | 67, 39, 40 | 0.15, 0.15, 0.16 |
+
+By depot, the question outruns so small a sample in every case. Starting with both samples then costs the exact answer 0.80 to 0.87 CPU-s, against 0.69 to 0.74 by blocks.
+
 ## Left to do
 
 - A receipt names stretches of rows, so a union that gives receipts still samples blocks. So does one with text, a sample of keys, or one table twice.

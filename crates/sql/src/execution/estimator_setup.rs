@@ -32,7 +32,7 @@ pub(super) fn union_estimator(scan: &UnionScan, plan: &Plan) -> Result<Estimator
         block_statistics_after(it, sample, joined_tables::most_copies(&it.path)?)
     };
     let (statistics, scan) = (union_statistics(scan, of_branch)?, scan.clone());
-    let Some(sample) = UnionSample::of(&scan, &plan.scan) else {
+    let Some(sample) = UnionSample::of(&scan, plan) else {
         return Ok(Estimator::new(plan, move |block| scan.weight(block), statistics).with_whole_rows(true));
     };
     let (shares, end_of_extremes) = (sample.shares(), sample.end_of_extremes());

@@ -7,13 +7,13 @@
 //! In the scan, the parts of the samples' blocks are numbered after all the branches' own blocks: the extreme rows first,
 //! and then level by level.
 //!
-//! Invariant: all of this follows from the pinned tables and the scan's own blocks, so every node numbers the parts alike.
+//! Invariant: all of this follows from the pinned tables and the plan, so every node numbers the parts alike.
 
 use std::collections::HashSet;
 use std::ops::Range;
 
 use firstlight_compute::aggregate::{Observe, READ_WHOLE};
-use firstlight_model::{BlockId, BlockSet, Chunk, EXTREME_LEVEL, Level, SampleLevel, Scan};
+use firstlight_model::{BlockId, BlockSet, Chunk, EXTREME_LEVEL, Level, Plan, SampleLevel, Scan};
 use firstlight_storage::tables::{Sample, SampleDesign};
 
 use super::sample_reader::over_sample;
@@ -23,6 +23,9 @@ use crate::analysis::split::PlanSplit;
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
 use crate::operators::ScanPath;
+
+/// A job that is to run to its end takes no more of a sample than this, since sampled rows cost more than the tables' own.
+const SHARE_MAX: f64 = 1.0 / 6.0;
 
 #[derive(Clone)]
 pub(crate) struct UnionSample {
@@ -68,15 +71,19 @@ impl UnionSample {
         union.paths.iter().all(is_usable)
     }
 
-    /// `None` unless `scan` starts with the samples.
-    pub(crate) fn of(union: &UnionScan, scan: &Scan) -> Option<UnionSample> {
-        scan.has_sample().then(|| UnionSample::new(union, scan))?
+    /// `None` unless the plan's scan starts with the samples.
+    pub(crate) fn of(union: &UnionScan, plan: &Plan) -> Option<UnionSample> {
+        plan.scan.has_sample().then(|| UnionSample::new(union, plan))?
     }
 
-    /// The same for a `scan` that is about to be given them. `None` if a branch has no sample.
-    pub(crate) fn new(union: &UnionScan, scan: &Scan) -> Option<UnionSample> {
-        let limits_of =
-            |design: &SampleDesign| Vec::from_iter((0..design.levels).map(|level| design.rank_limit(level)));
+    /// The same for a scan that is about to be given them. `None` if a branch has no sample.
+    pub(crate) fn new(union: &UnionScan, Plan { scan, options, .. }: &Plan) -> Option<UnionSample> {
+        let limits_of = |design: &SampleDesign| {
+            let is_taken = |&level: &Level| {
+                level == 0 || options.until_error.is_some() || design.share_through(level) <= SHARE_MAX
+            };
+            Vec::from_iter((0..design.levels).take_while(is_taken).map(|level| design.rank_limit(level)))
+        };
         let own_limits = union.paths.iter().map(|path| Some(limits_of(path.table.sample()?.design())));
         let own_limits = own_limits.collect::<Option<Vec<_>>>()?;
         let highest = *own_limits.iter().filter_map(|limits| limits.last()).min()?;

@@ -16,7 +16,7 @@ pub(super) fn starting_with_samples(
 ) -> Result<Option<Plan>> {
     // A receipt names stretches of rows, and a part of a sample's block is none.
     let is_possible = !plan.options.receipt && UnionSample::is_possible(union);
-    let Some(sample) = is_possible.then(|| UnionSample::new(union, &plan.scan)).flatten() else { return Ok(None) };
+    let Some(sample) = is_possible.then(|| UnionSample::new(union, plan)).flatten() else { return Ok(None) };
     let weight_of = |blocks: &BlockSet| blocks.iter().map(|block| sample.weight(block)).sum::<u64>();
     let own_blocks = plan.scan.needed().flatten();
     let uncovered = BlockSet::from_iter(own_blocks.clone().filter(|&block| !sample.covers(block)));

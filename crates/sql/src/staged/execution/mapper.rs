@@ -75,7 +75,7 @@ impl StagedMapper {
             Some(last) => RowBatch::empty(last.plan.schema()),
             None => RowBatch::empty(&path_of(&branches[0])?.schema),
         };
-        let union_sample = union_scan.as_ref().and_then(|union| UnionSample::of(union, &plan.scan));
+        let union_sample = union_scan.as_ref().and_then(|union| UnionSample::of(union, plan));
         let scan_of = |branch: usize| union_sample.as_ref().map_or(&plan.scan, |sample| &sample.branches[branch].0);
         let (page_builder, shared) =
             (PageBuilder::new(output_mode, observes, None)?, OperatorChain::new(shared)?.prepare(None)?);
