@@ -144,10 +144,9 @@ impl Node {
         retry_transient(|| rollback_detector.fence()).await?;
         let migrations = Migrations { meta: meta.clone(), streams: streams.clone() };
 
-        let (decoded_bytes, index_bytes) = (settings.decoded_bytes(), settings.index_bytes());
+        let (columns, index_bytes) = (settings.column_cache(), settings.index_bytes());
         limit_cached_footers(index_bytes / 2);
-        let catalog =
-            Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), decoded_bytes, index_bytes, cache));
+        let catalog = Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), columns, index_bytes, cache));
         Box::pin(catalog.load_indexes()).await;
 
         // Join the cluster. What peers send from now on waits in `incoming` until the router runs.

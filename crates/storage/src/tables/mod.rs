@@ -14,6 +14,7 @@
 mod batches;
 mod build;
 mod caches;
+mod column_files;
 mod column_names;
 mod continuation;
 mod conversion;
@@ -30,12 +31,14 @@ mod join;
 mod listing;
 mod logged;
 mod names;
+mod packed;
 mod parquet;
 mod partitions;
 mod reader;
 mod refresh;
 mod remote;
 mod sample;
+mod scan_batch;
 mod seal;
 mod snapshot;
 mod source;
@@ -56,6 +59,7 @@ pub use self::fetching::Fetch;
 pub use self::globs::root_of;
 pub use self::index::{IndexRoot, Part, PartId};
 pub use self::names::Format;
+pub use self::packed::{PackedColumn, Selection, count_marks, dictionary_of, gather_bits};
 pub use self::parquet::limit_cached_footers;
 pub use self::reader::{BlockRows, CopyReader};
 pub use self::sample::{
@@ -63,6 +67,7 @@ pub use self::sample::{
     SampleWriter, SampledRow, Screen, Segment, SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows,
     decoded_bytes,
 };
+pub use self::scan_batch::{ScanBatch, ScanColumn};
 pub use self::seal::finish_sealed;
 pub(crate) use self::seal::{DETACHED_SEAL_SUFFIX, SealedFooter, make_detached_seal};
 pub use self::snapshot::Table;

@@ -5,10 +5,8 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use arrow::array::{
-    ArrayRef, BooleanArray, BooleanBufferBuilder, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array,
-};
-use arrow::compute::{filter_record_batch, take_arrays};
+use arrow::array::{ArrayRef, BooleanBufferBuilder, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::compute::take_arrays;
 use arrow::datatypes::{DataType, Field, Schema};
 use arrow::error::ArrowError;
 use firstlight_model::{BlockId, EXTREME_LEVEL, Failure};
@@ -18,8 +16,9 @@ use super::writer::ROW_COLUMN;
 use super::{Sample, SampledRow};
 use crate::objects::{Address, without_waiting_for_outages};
 use crate::tables::batches::{BlockBatches, Form};
+use crate::tables::decoded::BlockKind;
 use crate::tables::files::OpenFile;
-use crate::tables::{Fetch, Table};
+use crate::tables::{Fetch, ScanBatch, Table};
 
 impl Sample {
     /// These columns of a block, as [`Table::dictionary_batches`] gives them. `table` is the one that was sampled. The
@@ -34,12 +33,24 @@ impl Sample {
         columns: &[usize],
         check: &dyn Fn() -> Result<(), Failure>,
     ) -> Result<Vec<RecordBatch>, Failure> {
+        self.read_packed(table, block, columns, check)?.iter().map(|batch| batch.unpack().map_err(unpickable)).collect()
+    }
+
+    /// Like [`Sample::read`], with cached columns still packed.
+    pub fn read_packed(
+        &self,
+        table: &Table,
+        block: BlockId,
+        columns: &[usize],
+        check: &dyn Fn() -> Result<(), Failure>,
+    ) -> Result<Vec<ScanBatch>, Failure> {
+        let kind = BlockKind::Sample(self.scan_level_of(block));
         let read_file = || {
             let batches =
-                BlockBatches::open_verified(&self.files, block, columns, Form::Dictionary, |file, columns| {
+                BlockBatches::open_verified(&self.files, block, columns, Form::Dictionary, kind, |file, columns| {
                     self.verify(block, file, columns)
                 });
-            batches.and_then(Iterator::collect)
+            batches.and_then(|mut batches| std::iter::from_fn(|| batches.next_packed()).collect())
         };
         let is_apart = self.store_apart_from(table).is_some();
         loop {
@@ -108,16 +119,16 @@ impl Sample {
         if columns.is_empty() { Ok(()) } else { checksums.verify(file, stored) }
     }
 
-    fn without_gone_rows(&self, block: BlockId, batches: Vec<RecordBatch>) -> Result<Vec<RecordBatch>, ArrowError> {
+    fn without_gone_rows(&self, block: BlockId, batches: Vec<ScanBatch>) -> Result<Vec<ScanBatch>, ArrowError> {
         if self.stored_sources(block).all(|(source, _)| source.is_some()) {
             return Ok(batches);
         }
         let mut remains = BooleanBufferBuilder::new(0);
         self.stored_sources(block).for_each(|(source, rows)| remains.append_n(rows as usize, source.is_some()));
-        let (remains, mut first_row) = (BooleanArray::from(remains.finish()), 0);
-        let filter = |batch: &RecordBatch| {
+        let (remains, mut first_row) = (remains.finish(), 0);
+        let filter = |batch: &ScanBatch| {
             first_row += batch.num_rows();
-            filter_record_batch(batch, &remains.slice(first_row - batch.num_rows(), batch.num_rows()))
+            batch.filter(&remains.slice(first_row - batch.num_rows(), batch.num_rows()))
         };
         batches.iter().map(filter).collect()
     }
@@ -130,7 +141,7 @@ impl Sample {
         block: BlockId,
         columns: &[usize],
         check: &dyn Fn() -> Result<(), Failure>,
-    ) -> Result<Vec<RecordBatch>, Failure> {
+    ) -> Result<Vec<ScanBatch>, Failure> {
         let own_columns = columns.strip_suffix(&[self.position_column()]).unwrap_or(columns);
         let (level, mut rows_before) = (self.level_of(block), self.group(block).rows_before);
         let mut batches = Vec::new();
@@ -152,7 +163,8 @@ impl Sample {
                     is_of_level && wanted.contains(&(seen - 1))
                 });
                 if !rows.is_empty() {
-                    batches.push(take_rows(&batch, &rows, own_columns.len() < columns.len()).map_err(unpickable)?);
+                    batches
+                        .push(take_rows(&batch, &rows, own_columns.len() < columns.len()).map_err(unpickable)?.into());
                 }
             }
             if seen < wanted.end {
