@@ -14,6 +14,7 @@
 mod batches;
 mod build;
 mod caches;
+mod column_files;
 mod column_names;
 mod continuation;
 mod conversion;
@@ -30,12 +31,14 @@ mod join;
 mod listing;
 mod logged;
 mod names;
+mod packed;
 mod parquet;
 mod partitions;
 mod reader;
 mod refresh;
 mod remote;
 mod sample;
+mod scan_batch;
 mod seal;
 mod snapshot;
 mod source;
@@ -46,6 +49,7 @@ mod tests;
 mod text;
 mod transactional;
 mod types;
+mod zone_map;
 
 pub use self::batches::BlockBatches;
 pub(crate) use self::caches::BlockName;
@@ -53,13 +57,17 @@ pub use self::decoded::DecodedColumns;
 pub use self::decoder::BATCH_ROWS;
 pub use self::fetching::Fetch;
 pub use self::globs::root_of;
+pub use self::index::{IndexRoot, Part, PartId};
 pub use self::names::Format;
+pub use self::packed::{PackedColumn, Selection, count_marks, dictionary_of, gather_bits};
 pub use self::parquet::limit_cached_footers;
 pub use self::reader::{BlockRows, CopyReader};
 pub use self::sample::{
-    Census, DrawnRows, EXAMINED_ROWS, Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleWriter,
-    SampledRow, Screen, Segment, SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows, decoded_bytes,
+    Census, DrawnRows, EXAMINED_ROWS, Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleSelection,
+    SampleWriter, SampledRow, Screen, Segment, SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows,
+    decoded_bytes,
 };
+pub use self::scan_batch::{ScanBatch, ScanColumn};
 pub use self::seal::finish_sealed;
 pub(crate) use self::seal::{DETACHED_SEAL_SUFFIX, SealedFooter, make_detached_seal};
 pub use self::snapshot::Table;
