@@ -86,7 +86,7 @@ def index_bytes(cluster: Cluster) -> int:
 
 
 def megabytes(sizes: list[int]) -> str:
-    return ", ".join(f"{size / 1e6:,.1f}" for size in sizes) + " MB"
+    return ", ".join(f"{size / 1e6:,.2f}" for size in sizes) + " MB"
 
 
 class Lookup:
@@ -146,7 +146,10 @@ def size(firstlight: Firstlight, scratch: Path, options: argparse.Namespace) -> 
             cluster.down()
             began = time.monotonic()
             cluster.up()
-            print(f"A restart: {time.monotonic() - began:.1f} s; its first lookup: {lookup.time(cluster.api):.2f} s")
+            print(f"A restart: {time.monotonic() - began:.1f} s", end="; ")
+            for node in cluster.nodes:
+                node.api.run("SELECT * FROM scans LIMIT 0")
+            print(f"{time.monotonic() - began:.1f} s until every node has answered")
             print(f"Then resident: {megabytes([memory_bytes(node.pid, 'VmRSS') for node in cluster.nodes])}")
             add_one_file(cluster, store, lookup)
             listings = store.listings.value

@@ -107,9 +107,10 @@ async fn loading_a_program_is_charged_to_its_job() {
     let code = Code::Registered { name: "hog".into(), argument: String::new(), timeout: 60 * TIMEOUT };
     let program = Some(UserProgram { input: Source::Lines(input.to_str().unwrap().into()), code });
     let (submission, abandoned) = (Submission { program, ..Submission::default() }, Default::default());
-    let ending = match cluster.first().submitter.submit(JobId(rand::random()), false, "ann", submission, &abandoned).await {
-        Ok(accepted) => format!("{:?}", cluster.last_job_state(accepted.job.id).await.ending),
-        Err(refusal) => format!("{refusal:?}"),
-    };
+    let ending =
+        match cluster.first().submitter.submit(JobId(rand::random()), false, "ann", submission, &abandoned).await {
+            Ok(accepted) => format!("{:?}", cluster.last_job_state(accepted.job.id).await.ending),
+            Err(refusal) => format!("{refusal:?}"),
+        };
     assert!(ending.contains("ran out of memory"), "{ending}");
 }
