@@ -3,7 +3,7 @@
 import { useState } from "preact/hooks";
 import type { JobSummary } from "../api/types";
 import { usePolled } from "../api/usePolled";
-import { counted, grouped, percent } from "../figures";
+import { counted, percent } from "../figures";
 import { Empty } from "../parts";
 
 const SHOWN_MAX = 200;
@@ -18,8 +18,9 @@ const BADGES = {
 const moment = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
 
 export function JobsPage() {
-  const { data: jobs, error } = usePolled<JobSummary[]>("jobs", 2_000);
   const [filter, setFilter] = useState("");
+  const path = `jobs?limit=${SHOWN_MAX}&matching=${encodeURIComponent(filter)}`;
+  const { data: jobs, error } = usePolled<JobSummary[]>(path, 2_000);
   const matching = (jobs ?? [])
     .filter(({ job, user, name, sql }) =>
       `${job} ${user} ${name ?? ""} ${sql}`.toLowerCase().includes(filter.toLowerCase()),
@@ -40,7 +41,7 @@ export function JobsPage() {
       <section class="card list jobs">
         {!jobs ? (
           <Empty title={error ? "The jobs cannot be listed" : "Loading…"}>{error}</Empty>
-        ) : jobs.length === 0 ? (
+        ) : jobs.length === 0 && !filter ? (
           <Empty title="No jobs yet">
             <a href="#/">Run a query</a>, and it will be here.
           </Empty>
@@ -65,11 +66,7 @@ export function JobsPage() {
           </table>
         )}
       </section>
-      {matching.length > SHOWN_MAX && (
-        <p class="notes">
-          The first {SHOWN_MAX} of {grouped(matching.length)}. Filter to find the others.
-        </p>
-      )}
+      {matching.length >= SHOWN_MAX && <p class="notes">These are the first {SHOWN_MAX}. Filter to find others.</p>}
     </main>
   );
 }
