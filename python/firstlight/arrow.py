@@ -15,7 +15,7 @@ from functools import partial
 from itertools import accumulate
 from math import isnan
 from numbers import Real
-from typing import TYPE_CHECKING, Any
+from typing import IO, TYPE_CHECKING, Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -38,16 +38,17 @@ def from_json(rows: list[dict[str, Any]], columns: list[Column]) -> pa.Table:
     return pa.table({name: (_decoder(type_) or pa.array)([row[name] for row in rows]) for name, type_ in columns})
 
 
-def count_rows(stream: bytes) -> int | None:
-    """The rows in an Arrow stream, or `None` if it ends within a batch."""
-    with suppress(pa.ArrowInvalid, OSError):
-        return sum(len(batch) for batch in pa.ipc.open_stream(stream))
-    return None
+def read_result(stream: IO[bytes], columns: list[Column], row_count: int) -> pa.Table | None:
+    """A result's Arrow stream, in the types that `from_json` would give, so that they do not depend on its size.
 
-
-def read_result(stream: bytes, columns: list[Column]) -> pa.Table:
-    """A result's Arrow stream, in the types that `from_json` would give, so that they do not depend on its size."""
-    table = pa.ipc.open_stream(stream).read_all()
+    `None` if the stream ends before `row_count` rows.
+    """
+    try:
+        table = pa.ipc.open_stream(stream).read_all()
+    except pa.ArrowInvalid:
+        return None
+    if len(table) != row_count:
+        return None
     return pa.table({name: _in_usual_type(table[name], type_) for name, type_ in columns})
 
 

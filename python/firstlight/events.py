@@ -7,8 +7,9 @@ has less, and each window passes once, whichever nodes they came from. Reading m
 import time
 from collections.abc import Callable, Iterator
 from contextlib import closing
+from typing import IO
 
-from firstlight.nodes import PLANNING, RESTART, SILENCE_S, Json, Nodes, Reply, Request, UnavailableError, route
+from firstlight.nodes import PLANNING, RESTART, SILENCE_S, Json, Nodes, Reply, Request, Result, UnavailableError, route
 
 
 class Events:
@@ -113,17 +114,17 @@ def events_of(job: str, after: int) -> Request:
     return Request("GET", f"{route('jobs', job, 'events')}?after={after}&omit_large=true", follows=True)
 
 
-def fetch_result(nodes: Nodes, job: str, is_whole: Callable[[bytes], bool]) -> bytes:
-    """An ended job's rows, as an Arrow stream. If a node fails halfway, another is asked for all of it.
+def fetch_result(nodes: Nodes, job: str, read: Callable[[IO[bytes]], Result | None]) -> Result:
+    """What `read` makes of an ended job's Arrow stream. If a node fails halfway, another is asked for all of it.
 
-    A proxy may pass on a cut reply as a whole one, so only `is_whole` can tell.
+    A proxy may pass on a cut reply as a whole one, so only `read` can tell: it gives `None` if rows are missing.
     """
     request = Request("GET", route("jobs", job, "result"), follows=True, accept="application/vnd.apache.arrow.stream")
     failing_since = None
     while True:
         with closing(nodes.send(request, RESTART)) as reply:
-            if (stream := reply.body()) and is_whole(stream):
-                return stream
+            if (result := reply.read_with(read)) is not None:
+                return result
         failing_since = failing_since or time.monotonic()
         if time.monotonic() - failing_since > RESTART.total_s:
             raise UnavailableError(f"no node could send all the result of job {job}; the last was {reply.url}")

@@ -13,13 +13,13 @@ import ssl
 import threading
 import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property, partial
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
-from typing import TYPE_CHECKING, Any
+from typing import IO, TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote, urlsplit
 
 from firstlight.display import escaped
@@ -29,6 +29,7 @@ if TYPE_CHECKING:
 
 Location = str | os.PathLike[str]
 Json = dict[str, Any]
+Result = TypeVar("Result")
 
 #: An idle stream carries a keepalive twice a second. After this much silence, its node is frozen or cut off.
 SILENCE_S = 2.0
@@ -157,10 +158,10 @@ class Reply:
             while (line := self._response.readline()).endswith(b"\n"):
                 yield json.loads(line)
 
-    def body(self) -> bytes | None:
-        """The whole body, or `None` if the connection breaks or falls silent first."""
+    def read_with(self, read: Callable[[IO[bytes]], Result | None]) -> Result | None:
+        """What `read` makes of the body as it arrives, or `None` if the connection breaks or falls silent first."""
         with suppress(OSError, HTTPException):
-            return self._response.read()
+            return read(self._response)
         return None
 
     def cluster_time_s(self) -> int:

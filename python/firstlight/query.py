@@ -182,10 +182,10 @@ class Query:
         """The node leaves a large exact answer's rows out of its event, and they are fetched as Arrow."""
         if event["type"] != "final" or "output" in event or len(event["rows"]) == event["row_count"]:
             return Answer(self.columns, event)
-        from firstlight.arrow import count_rows, read_result
+        from firstlight.arrow import read_result
 
-        stream = fetch_result(self._nodes, self.job, lambda it: count_rows(it) == event["row_count"])
-        return Answer(self.columns, event, read_result(stream, self.columns))
+        table = fetch_result(self._nodes, self.job, lambda it: read_result(it, self.columns, event["row_count"]))
+        return Answer(self.columns, event, table)
 
     def _cancel(self) -> None:
         if self._end is None and not self._nodes.has_ended():

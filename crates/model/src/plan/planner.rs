@@ -26,8 +26,8 @@ pub enum SqlEdition {
     /// That of the plans that name none.
     #[default]
     First,
-    /// A timestamp as text has no `T`, `GROUP BY ALL` ignores uncorrelated subqueries, and a percentile of a
-    /// `DECIMAL(38,0)` is a decimal.
+    /// A timestamp as text has no `T`, `GROUP BY ALL` ignores uncorrelated subqueries, a percentile of a
+    /// `DECIMAL(38,0)` is a decimal, and `ANY` of an empty list is always false.
     Second,
 }
 

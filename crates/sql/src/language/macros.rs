@@ -7,6 +7,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::DuckDbDialect;
 use datafusion::sql::sqlparser::parser::Parser;
+use firstlight_model::SqlEdition;
 
 use super::untyped_text::TIME_BESIDE;
 use super::walk::visit_expressions_mut;
@@ -109,10 +110,12 @@ pub(super) fn expand(call: &Function) -> Result<Option<Expr>> {
 }
 
 /// Expands `value = ANY(list)` and similar comparisons. If no item matches and one is NULL, the answer must be NULL,
-/// where DataFusion's is false.
-pub(super) fn any_in_list(value: &Expr, comparison: &BinaryOperator, list: &Expr) -> Result<Expr> {
+/// where DataFusion's is false. If the list is empty it must be false, even for a value that is NULL.
+pub(super) fn any_in_list(value: &Expr, comparison: &BinaryOperator, list: &Expr, edition: SqlEdition) -> Result<Expr> {
     // For a constant list without a NULL this folds to the plain test, which a table's statistics can decide.
     let definition = format!("(($1 {comparison} ANY($2)) OR (array_position($2, NULL) IS NOT NULL AND NULL))");
+    let definition =
+        if edition == SqlEdition::First { definition } else { format!("({definition} AND array_length($2) <> 0)") };
     Ok(substitute(parse(&definition)?, &[value, list]))
 }
 

@@ -138,7 +138,7 @@ impl Query {
     /// Plans `sql` with the meaning that it has in `edition`.
     pub(super) fn in_edition(edition: SqlEdition, sql: &str, tables: &Tables, now: DateTime<Utc>) -> Result<Query> {
         let plan = |syntax| Query::of(syntax, edition, tables, now);
-        let syntax = Syntax::parse(sql)?;
+        let syntax = Syntax::in_edition(edition, sql)?;
         // DataFusion confuses a column of a subquery that has no alias with any table's column of the same name.
         let with_aliases = |error: Error| {
             let mut named = syntax.clone();

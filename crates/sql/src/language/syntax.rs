@@ -14,6 +14,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect};
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
+use firstlight_model::SqlEdition;
 
 use super::allowed::ONLY_QUERIES;
 use super::walk::walk_mut;
@@ -107,9 +108,13 @@ fn spell_out_isnull(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 
 impl Syntax {
     pub(crate) fn parse(sql: &str) -> Result<Syntax> {
+        Syntax::in_edition(SqlEdition::LATEST, sql)
+    }
+
+    pub(crate) fn in_edition(edition: SqlEdition, sql: &str) -> Result<Syntax> {
         let mut query = parse_query(&DuckDbDialect, sql)?;
         allowed::check(&query)?;
-        let mut normalizer = Normalizer::default();
+        let mut normalizer = Normalizer { edition, ..Normalizer::default() };
         if let ControlFlow::Break(error) = walk_mut(&mut query, &mut normalizer) {
             return Err(error);
         }
@@ -140,6 +145,7 @@ impl Syntax {
 /// Rewrites the syntax tree in one traversal, and collects what [`Syntax`] reports about it.
 #[derive(Default)]
 struct Normalizer {
+    edition: SqlEdition,
     places: HashMap<String, Span>,
     spellings: HashMap<String, String>,
     folded_fields: HashSet<String>,
@@ -251,7 +257,7 @@ impl VisitorMut for Normalizer {
                 Ok(None)
             }
             Expr::AnyOp { left, compare_op, right, .. } if !matches!(**right, Expr::Subquery(_)) => {
-                macros::any_in_list(left, compare_op, right).map(Some)
+                macros::any_in_list(left, compare_op, right, self.edition).map(Some)
             }
             // The parser takes a unit that it does not know for an alias, so `INTERVAL 3 decades` would be 3 seconds.
             Expr::Interval(ast::Interval { value, leading_field: None, .. })
