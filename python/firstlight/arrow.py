@@ -12,10 +12,11 @@ from contextlib import suppress
 from datetime import datetime, time
 from decimal import Decimal
 from functools import partial
+from io import IOBase
 from itertools import accumulate
 from math import isnan
 from numbers import Real
-from typing import IO, TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -38,7 +39,7 @@ def from_json(rows: list[dict[str, Any]], columns: list[Column]) -> pa.Table:
     return pa.table({name: (_decoder(type_) or pa.array)([row[name] for row in rows]) for name, type_ in columns})
 
 
-def read_result(stream: IO[bytes], columns: list[Column], row_count: int) -> pa.Table | None:
+def read_result(stream: IOBase, columns: list[Column], row_count: int) -> pa.Table | None:
     """A result's Arrow stream, in the types that `from_json` would give, so that they do not depend on its size.
 
     `None` if the stream ends before `row_count` rows.

@@ -7,7 +7,7 @@ has less, and each window passes once, whichever nodes they came from. Reading m
 import time
 from collections.abc import Callable, Iterator
 from contextlib import closing
-from typing import IO
+from io import IOBase
 
 from firstlight.nodes import PLANNING, RESTART, SILENCE_S, Json, Nodes, Reply, Request, Result, UnavailableError, route
 
@@ -114,7 +114,7 @@ def events_of(job: str, after: int) -> Request:
     return Request("GET", f"{route('jobs', job, 'events')}?after={after}&omit_large=true", follows=True)
 
 
-def fetch_result(nodes: Nodes, job: str, read: Callable[[IO[bytes]], Result | None]) -> Result:
+def fetch_result(nodes: Nodes, job: str, read: Callable[[IOBase], Result | None]) -> Result:
     """What `read` makes of an ended job's Arrow stream. If a node fails halfway, another is asked for all of it.
 
     A proxy may pass on a cut reply as a whole one, so only `read` can tell: it gives `None` if rows are missing.

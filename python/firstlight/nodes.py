@@ -19,7 +19,8 @@ from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property, partial
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
-from typing import IO, TYPE_CHECKING, Any, TypeVar
+from io import IOBase
+from typing import TYPE_CHECKING, Any, TypeVar
 from urllib.parse import quote, urlsplit
 
 from firstlight.display import escaped
@@ -158,7 +159,7 @@ class Reply:
             while (line := self._response.readline()).endswith(b"\n"):
                 yield json.loads(line)
 
-    def read_with(self, read: Callable[[IO[bytes]], Result | None]) -> Result | None:
+    def read_with(self, read: Callable[[IOBase], Result | None]) -> Result | None:
         """What `read` makes of the body as it arrives, or `None` if the connection breaks or falls silent first."""
         with suppress(OSError, HTTPException):
             return read(self._response)
