@@ -9,10 +9,12 @@
 //! [random groups](super::replicates) in their place. [`Moments`] reads either kind.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
-use firstlight_model::{BlockId, Level};
+use firstlight_model::{BlockId, EXTREME_LEVEL, Level};
 
 use super::measures::Observation;
+use super::products;
 use super::replicates::{self, REPLICATES, ReplicateTotals};
 use super::state::{GroupedRows, State};
 
@@ -26,13 +28,17 @@ const FIRST_REPLICATE_PART: BlockId = 0x80;
 /// Each moment takes a pass over the rows. With more than this many for each measure, random groups cost less.
 const MAX_MOMENTS_PER_MEASURE: usize = 16;
 
-/// Adding to a group's sum waits for the last addition to it, so a pass over the rows adds up this many side by side.
-const PRODUCTS_PER_PASS: usize = 4;
-/// A pass multiplies out this many rows at a time, which stay in the processor's nearest cache.
-const TILE_ROWS: usize = 256;
-
 /// The number under which rows are observed that were not sampled at all, but read whole before the first answer.
 pub const READ_WHOLE: BlockId = FIRST_LEVEL_NUMBER - 1;
+
+/// The level under which one of the table's own blocks observes its sampled rows once more. With that block read, they
+/// stand for no other rows. They are already in the state, so an observation of this level adds nothing to it.
+pub const RETIRED: Level = EXTREME_LEVEL - 1;
+
+/// Whether an observation with this number is of [`RETIRED`] rows.
+pub fn is_retired(number: BlockId) -> bool {
+    (level_number(RETIRED)..level_number(RETIRED + 1)).contains(&number)
+}
 
 /// The number under which the random group is observed that `hash` picks among those of a level.
 pub fn replicate_number(level: Level, hash: u64) -> BlockId {
@@ -82,7 +88,7 @@ pub fn level_number(level: Level) -> BlockId {
 }
 
 /// Whether an observation with this number is of a level, rather than of one of the table's blocks.
-pub fn is_level_number(number: BlockId) -> bool {
+pub(super) fn is_level_number(number: BlockId) -> bool {
     number >= FIRST_LEVEL_NUMBER
 }
 
@@ -175,12 +181,7 @@ impl MomentLayout {
         rows: &GroupedRows,
         totals: Vec<Vec<f64>>,
     ) -> Vec<(BlockId, Vec<Vec<f64>>)> {
-        let is_factor = |measure: usize| self.recorded.iter().any(|factors| factors.contains(&measure));
-        let amounts = Vec::from_iter((0..self.measures).map(|it| is_factor(it).then(|| states[it].amounts(rows))));
-        let factors_of =
-            |measures: &Vec<usize>| Vec::from_iter(measures.iter().filter_map(|&it| amounts[it].as_deref()));
-        let products = Vec::from_iter(self.recorded.iter().map(factors_of));
-        let mut sums = products.chunks(PRODUCTS_PER_PASS).flat_map(|products| sum_by_group(products, rows));
+        let mut sums = products::sums(&self.recorded, states, rows, &totals).into_iter();
         // Every observation is as wide as the totals, so the moments are stored that many at a time, padded with zeros.
         let width = totals.len();
         let parts = self
@@ -190,12 +191,13 @@ impl MomentLayout {
         (level_number(level)..).zip(std::iter::once(totals).chain(parts)).collect()
     }
 
-    /// Adds up what one group's observations hold of the levels below `levels`.
-    pub fn sum<'a>(&self, observations: impl Iterator<Item = Observation<'a>>, levels: Level) -> Moments<'_> {
+    /// Adds up what one group's observations hold of some `levels`.
+    pub fn sum<'a>(&self, observations: impl Iterator<Item = Observation<'a>>, levels: Range<Level>) -> Moments<'_> {
         let mut totals = vec![0.0; self.measures];
         let mut recorded = vec![0.0; self.recorded.len()];
         let (mut replicates, mut clusters_seen) = (Vec::new(), 0);
-        for observation in observations.filter(|it| (FIRST_LEVEL_NUMBER..level_number(levels)).contains(&it.block)) {
+        let numbers = level_number(levels.start)..level_number(levels.end);
+        for observation in observations.filter(|it| numbers.contains(&it.block)) {
             if let Some((_, place)) = replicate_of(observation.block) {
                 replicates.resize(self.measures, [0.0; REPLICATES]);
                 replicates.iter_mut().zip(observation.measures).for_each(|(totals, amount)| totals[place] += amount);
@@ -216,26 +218,21 @@ impl MomentLayout {
     }
 }
 
-/// For each of at most [`PRODUCTS_PER_PASS`] `products`, given as columns of factors, its sum over each group's rows.
-fn sum_by_group(products: &[Vec<&[f64]>], rows: &GroupedRows) -> Vec<Vec<f64>> {
-    let mut sums = vec![[0.0; PRODUCTS_PER_PASS]; rows.groups];
-    let mut tile = [[0.0; TILE_ROWS]; PRODUCTS_PER_PASS];
-    for (groups, first_row) in rows.group_of_row.chunks(TILE_ROWS).zip((0..).step_by(TILE_ROWS)) {
-        for (terms, factors) in tile.iter_mut().zip(products) {
-            terms.fill(1.0);
-            for factor in factors {
-                terms.iter_mut().zip(&factor[first_row..]).for_each(|(term, amount)| *term *= amount);
-            }
-        }
-        for (row, &group) in (0..TILE_ROWS).zip(groups) {
-            let sums = &mut sums[group as usize];
-            *sums = std::array::from_fn(|product| sums[product] + tile[product][row]);
-        }
-    }
-    (0..products.len()).map(|product| sums.iter().map(|of_group| of_group[product]).collect()).collect()
-}
-
 impl Moments<'_> {
+    /// The moments of these rows without the `retired` ones, which must be among them.
+    pub fn without(&self, retired: &Moments<'_>) -> Self {
+        // Once no row is left, all that is left of a sum is its rounding.
+        let is_any_left = self.totals[0] > retired.totals[0];
+        let subtract = |sums: &mut [f64], parts: &[f64]| {
+            sums.iter_mut().zip(parts).for_each(|(sum, part)| *sum = if is_any_left { *sum - part } else { 0.0 });
+        };
+        let mut left = self.clone();
+        subtract(&mut left.totals, &retired.totals);
+        subtract(&mut left.recorded, &retired.recorded);
+        subtract(left.replicates.as_flattened_mut(), retired.replicates.as_flattened());
+        left
+    }
+
     /// The sum of a measure over the group's rows.
     pub fn total(&self, measure: usize) -> f64 {
         self.totals[measure]
@@ -257,15 +254,15 @@ impl Moments<'_> {
         self.get(self.layout.cubes[measure])
     }
 
-    /// The sums of the squares and of the cubes of the deviations from a mean, given the measures behind it.
-    pub fn central_moments(&self, count: usize, sum: usize) -> (f64, f64) {
-        let (rows, mean) = (self.total(count), self.total(sum) / self.total(count));
+    /// The sums of the squares and of the cubes of the deviations from `mean`, given the measures behind it.
+    pub fn moments_about(&self, mean: f64, count: usize, sum: usize) -> (f64, f64) {
         if self.is_replicated() {
             let deviations = std::array::from_fn(|it| self.replicates[sum][it] - mean * self.replicates[count][it]);
             return (replicates::sum_of_products(&deviations, &deviations), replicates::sum_of_cubes(&deviations));
         }
-        let squares = self.product(sum, sum);
-        (squares - rows * mean * mean, self.cube(sum) - 3.0 * mean * squares + 2.0 * rows * mean.powi(3))
+        let (rows, total, squares) = (self.total(count), self.total(sum), self.product(sum, sum));
+        let cubes = self.cube(sum) - mean * (3.0 * squares - mean * (3.0 * total - mean * rows));
+        (squares - mean * (2.0 * total - mean * rows), cubes)
     }
 
     /// How many of the rows that a measure counts were drawn together, on average. It is one unless a join repeats rows,

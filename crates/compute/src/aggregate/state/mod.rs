@@ -5,6 +5,7 @@
 
 mod count;
 mod extreme;
+mod limbs;
 mod rows;
 pub(super) mod sampled_values;
 pub(super) mod sketch;
@@ -13,7 +14,10 @@ mod terms;
 mod union;
 pub(super) mod values;
 
-use arrow::array::{ArrayRef, AsArray};
+use std::borrow::Cow;
+
+use arrow::array::{ArrayData, ArrayRef, AsArray, make_array};
+use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Int64Type};
 
 pub(super) use self::rows::{GroupedRows, Selection};
@@ -21,6 +25,7 @@ pub(super) use self::sum::{Addend, Sum};
 use super::alignment::Alignment;
 use super::column::{Column, for_each_null};
 use super::encoding::Encoding;
+use super::error::failure;
 use crate::error::Result;
 
 /// One column of state. Calls that need equal states share one.
@@ -46,6 +51,15 @@ pub(super) struct ComparedArgument {
     pub argument: usize,
     pub encoding: Encoding,
     pub selection: Selection,
+}
+
+/// What the rows add to a measure, as doubles.
+pub(super) struct Addends<'a> {
+    /// Each row's group, or the discard group.
+    pub routes: Cow<'a, [u32]>,
+    /// With `codes`, a dictionary. Without, a value for each row.
+    pub values: ScalarBuffer<f64>,
+    pub codes: Option<ScalarBuffer<u16>>,
 }
 
 impl ComparedArgument {
@@ -80,6 +94,25 @@ impl State {
         amounts
     }
 
+    /// Like [`State::amounts`], without a copy for each row where that can be helped.
+    pub fn addends<'a>(&self, rows: &'a GroupedRows) -> Addends<'a> {
+        if let State::Sum(Sum { argument, addend, selection }) = self
+            && !matches!(addend, Addend::Product(_))
+            && let Ok((values, codes)) = rows.encoded_doubles(*argument)
+        {
+            return Addends { routes: rows.route(selection), values, codes };
+        }
+        Addends { routes: rows.route(&Selection::default()), values: self.amounts(rows).into(), codes: None }
+    }
+
+    /// Whether this is the sum behind a rate, as far as its argument's dictionary shows.
+    pub fn adds_only_zero_or_one(&self, rows: &GroupedRows) -> bool {
+        // With more decimals, the total as a double need not be the count of ones.
+        const SCALE_MAX: i8 = 6;
+        let State::Sum(Sum { argument, addend, .. }) = self else { return false };
+        !matches!(addend, Addend::Product(_)) && addend.scale() <= SCALE_MAX && rows.is_zero_or_one(*argument)
+    }
+
     pub fn stored_type(&self) -> DataType {
         match self {
             State::Count(_) => DataType::Int64,
@@ -98,6 +131,16 @@ impl State {
             State::Sum(_) | State::Extreme { .. } => 8,
             State::Sketch(_) | State::Values { counted: false, .. } => 24,
             State::Values { counted: true, .. } => 32,
+        }
+    }
+
+    /// The column for so many `groups` that have no rows, which changes nothing that it is merged with.
+    pub fn of_no_rows(&self, groups: usize) -> Result<ArrayRef> {
+        let nulls = ArrayData::new_null(&self.stored_type(), groups);
+        match self {
+            State::Extreme { .. } => Ok(make_array(nulls)),
+            // Under the NULLs are zeros, empty lists and empty strings.
+            _ => nulls.into_builder().nulls(None).build().map(make_array).map_err(failure),
         }
     }
 
