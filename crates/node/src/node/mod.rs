@@ -144,6 +144,11 @@ impl Node {
         retry_transient(|| rollback_detector.fence()).await?;
         let migrations = Migrations { meta: meta.clone(), streams: streams.clone() };
 
+        let (columns, index_bytes) = (settings.column_cache(), settings.index_bytes());
+        limit_cached_footers(index_bytes / 2);
+        let catalog = Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), columns, index_bytes, cache));
+        Box::pin(catalog.load_indexes()).await;
+
         // Join the cluster. What peers send from now on waits in `incoming` until the router runs.
         let opened = retry_transient(|| before_joining(meta.clone())).await?;
         let id = membership::claim_id(&meta, &settings.name).await?;
@@ -162,9 +167,6 @@ impl Node {
 
         let stream_listings = retry_transient(|| streams.watch()).await?;
         let clock = MonotonicClock::start();
-        let (columns, index_bytes) = (settings.column_cache(), settings.index_bytes());
-        limit_cached_footers(index_bytes / 2);
-        let catalog = Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), columns, index_bytes, cache));
         let record_quota = RecordQuota::new(settings.kept_records.as_u64(), settings.retention);
         let records = Arc::new(JobRecords::open(meta, store.clone(), membership.id(), record_quota).await?);
         let pool = Pool::start(limits.threads, budget.clone()).context("cannot start the compute threads")?;
