@@ -78,7 +78,10 @@ impl CutSample<'_> {
         let mut columns = Vec::with_capacity(outputs.len());
         for output in outputs {
             let cells = shown.cells(output, bias)?;
-            grades.iter_mut().zip(&cells).for_each(|(grade, cell)| grade.add(output, cell, self.until_error));
+            grades
+                .iter_mut()
+                .zip(&cells)
+                .for_each(|(grade, cell)| grade.add(output.is_decisive, cell, self.until_error));
             columns.push(ColumnIntervals {
                 low: cells.iter().map(|cell| Some(cell.ok()?.low)).collect(),
                 high: cells.iter().map(|cell| Some(cell.ok()?.high)).collect(),
@@ -90,7 +93,7 @@ impl CutSample<'_> {
     }
 
     /// What is needed to compute variances for the rows of `page`, or the reason why the sample is too small for that.
-    fn groups<'a>(
+    pub(super) fn groups<'a>(
         &'a self,
         aggregation: &'a Aggregation,
         page: &Page,

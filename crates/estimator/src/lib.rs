@@ -36,6 +36,7 @@
 //! | Percentiles from rows | Woodruff's intervals | `percentiles` |
 //! | What the sample missed | The rule of three, at true bounds | `unseen`, `outlying_keys` |
 //! | Intervals | Student's t, widened for skew and selection bias | `margin`, `selection_bias`, `intervals` |
+//! | Values of several groups | Balanced replication of the margins | `replicates` |
 //! | When to stop | A grade for each row, and limits for the hidden ones | `precision`, `limits` |
 //! | Shared types | Columns and cells, why a cell has no interval, conversions | `cell`, `sampling_error`, `reason`, `floats` |
 
@@ -55,6 +56,7 @@ mod outlying_keys;
 mod percentiles;
 mod precision;
 mod reason;
+mod replicates;
 mod residuals;
 mod row_sample;
 mod sampling_error;
@@ -75,8 +77,9 @@ pub use self::estimator::{Estimator, observed_ranks};
 pub use self::intervals::{ColumnIntervals, Intervals};
 pub use self::key_sample::{InnerGroups, KeyDesign};
 pub use self::limits::Limits;
-pub use self::precision::{has_few_loose_rows, precision, shortfall};
+pub use self::precision::{has_few_loose_rows, precision, shortfall, with_column};
 pub use self::reason::{Reason, is_estimable_from_rows};
+pub use self::replicates::{REPLICATES, Replicates, half_width};
 pub use self::row_sample::{MIN_ROWS_FOR_ALL_GROUPS, unseen_share};
 pub use self::scan_order::prioritize_scan;
 pub use self::selection_bias::Selection;

@@ -6,7 +6,7 @@
 use arrow::array::UInt64Array;
 use firstlight_compute::{Precision, ProgramAnswer};
 
-use super::cell::{CellEstimate, MIN_GROUP_SHARE, OutputColumn};
+use super::cell::{CellEstimate, MIN_GROUP_SHARE};
 use super::linearisation::Groups;
 use super::reason::Reason;
 use super::unseen::unseen_blocks;
@@ -92,6 +92,32 @@ pub fn shortfall(grades: &UInt64Array, top_k: bool) -> f64 {
     (steps_by(|_| 1.0).max(steps_by(|grade| grade.rows.into())) as f64 / STEPS_PER_DOUBLING).exp2()
 }
 
+/// The `grades` of some rows, with one more column of `cells` counted. Each is a value and its half-width, which is
+/// infinite if it has no interval, or else `None` if it needs none. Rows that had no grades all weigh the same.
+pub fn with_column(
+    grades: Option<&UInt64Array>,
+    cells: &[Option<(f64, f64)>],
+    is_decisive: bool,
+    until_error: Option<f64>,
+) -> UInt64Array {
+    let blank = Grade { rows: 1.0, is_group_set_stable: true, ..Grade::new(None, 0) };
+    let grades = grades.cloned().unwrap_or_else(|| UInt64Array::from_value(blank.into(), cells.len()));
+    let with_cell = |(bits, cell): (Option<u64>, &Option<(f64, f64)>)| {
+        let mut grade = Grade::from(bits?);
+        if let &Some((value, half_width)) = cell {
+            let cell =
+                CellEstimate { value, low: value - half_width, high: value + half_width, error_scale: value.abs() };
+            grade.add(
+                is_decisive,
+                &if half_width.is_finite() { Ok(cell) } else { Err(Reason::RareGroup) },
+                until_error,
+            );
+        }
+        Some(u64::from(grade))
+    };
+    grades.iter().zip(cells).map(with_cell).collect()
+}
+
 /// Leaves out the groups that are too small to count.
 fn retain_scored(grades: &mut Vec<Grade>, top_k: bool) {
     let min_rows = MIN_GROUP_SHARE * grades.iter().map(|grade| f64::from(grade.rows)).sum::<f64>();
@@ -153,12 +179,7 @@ impl Grade {
     }
 
     /// Counts one of the row's cells.
-    pub(super) fn add(
-        &mut self,
-        output: &OutputColumn<'_>,
-        cell: &Result<CellEstimate, Reason>,
-        until_error: Option<f64>,
-    ) {
+    pub(super) fn add(&mut self, is_decisive: bool, cell: &Result<CellEstimate, Reason>, until_error: Option<f64>) {
         self.can_have_intervals |= !cell.is_err_and(Reason::is_permanent);
         if cell.is_err_and(Reason::is_permanent) {
             self.has_loose_cell = true;
@@ -166,8 +187,8 @@ impl Grade {
         }
         let is_within = |error: f64| cell.is_ok_and(|cell| (cell.high - cell.low) / 2.0 <= error * cell.error_scale);
         self.is_sufficient &= until_error.is_some_and(is_within);
-        self.has_loose_cell |= !output.is_decisive && !is_within(until_error.unwrap_or(0.0).max(USABLE_ERROR));
-        if output.is_decisive && self.cells < u8::MAX {
+        self.has_loose_cell |= !is_decisive && !is_within(until_error.unwrap_or(0.0).max(USABLE_ERROR));
+        if is_decisive && self.cells < u8::MAX {
             self.cells += 1;
             self.narrow_cells += u8::from(is_within(USABLE_ERROR));
             self.sure_cells += u8::from(is_within(SURE_ERROR));

@@ -20,7 +20,7 @@ use super::reason::Reason;
 use super::sampling_error::{ErrorComponent, SamplingError};
 
 /// A group must have been seen in this many rows for a normal approximation, even one widened for skew.
-const MIN_GROUP_ROWS: f64 = 10.0;
+pub(super) const MIN_GROUP_ROWS: f64 = 10.0;
 /// A lone count of events needs this many of them. A rate has an interval even with none.
 const MIN_EVENTS: f64 = 4.0;
 /// Raw moments cancel where a mean dwarfs its spread. This share of their size is added to a variance for what is lost.
@@ -35,8 +35,7 @@ pub fn unseen_share(sampled_rows: u64) -> f64 {
     1.0 - 0.05_f64.powf(1.0 / sampled_rows as f64)
 }
 
-/// One group's error components: the Cholesky factors of the covariance matrix of its estimates. `moments` are those
-/// of all its sampled rows.
+/// One group's error components, if enough of it has been seen. `moments` are those of all its sampled rows.
 pub(super) fn components(
     groups: &Groups<'_>,
     moments: &Moments<'_>,
@@ -68,7 +67,16 @@ pub(super) fn components(
     if !is_sampled_enough && !estimates.iter().all(is_mostly_exact) {
         return Err(Reason::RareGroup);
     }
+    factors(groups, moments, estimates, row)
+}
 
+/// The Cholesky factors of the covariance matrix of one group's estimates.
+pub(super) fn factors(
+    groups: &Groups<'_>,
+    moments: &Moments<'_>,
+    estimates: &[CallEstimate<'_>],
+    row: usize,
+) -> Result<Vec<ErrorComponent>, Reason> {
     let (unread, active) = (groups.frames[row].unread(), groups.active.get(row).unwrap_or(moments));
     let gradients = Vec::from_iter(estimates.iter().map(|estimate| estimate.gradient(row)));
     let mut components: Vec<ErrorComponent> = Vec::with_capacity(estimates.len());

@@ -1,7 +1,8 @@
 //! Decides which columns of an early answer can have confidence intervals, and has the estimator compute them.
 //!
 //! Invariant: a column gets an interval only if it is a function of one group's keys and aggregates, and the interval
-//! is computed for that whole function. A column that also depends on other rows or tables gets a reason instead.
+//! is computed for that whole function. A column that also depends on other rows or tables gets a reason instead,
+//! which [replicates](super::derived) may lift.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,8 +11,8 @@ use arrow::array::{Array, ArrayRef, AsArray, Float64Array, UInt32Array, UInt64Ar
 use arrow::compute::{cast, interleave, take_record_batch};
 use arrow::datatypes::{DataType, Float64Type, Int32Type, UInt64Type};
 use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
+use firstlight_compute::Page;
 use firstlight_compute::aggregate::Aggregation;
-use firstlight_compute::{Page, Precision};
 use firstlight_estimator::{CutSample, OutputColumn, Quantity, Reason, Selection};
 use firstlight_model::api::Column;
 
@@ -235,34 +236,18 @@ impl IntervalAnalysis {
         self.estimated().zip(pairs.map(|pair| pair.each_ref().map(AsArray::as_primitive::<Float64Type>))).collect()
     }
 
-    /// The precision of a whole answer, from the grades that its rows carry.
-    pub(crate) fn precision(&self, rows: &RowBatch) -> Precision {
-        if self.estimated.is_empty() {
-            return Precision::Usable;
-        }
-        firstlight_estimator::precision(&grades_of(rows), self.is_top_k())
+    /// The grades that `rows` carry, if any column is estimated. A row that an outer join added has none.
+    pub(crate) fn grades(&self, rows: &RowBatch) -> Option<UInt64Array> {
+        let carried = || {
+            rows.carried
+                .last()
+                .map_or_else(|| UInt64Array::new_null(rows.count), |it| it.as_primitive::<UInt64Type>().clone())
+        };
+        (!self.estimated.is_empty()).then(carried)
     }
 
-    /// Whether the cells that [`IntervalAnalysis::precision`] does not wait for have narrow intervals too.
-    pub(crate) fn has_few_loose_rows(&self, rows: &RowBatch) -> bool {
-        self.estimated.is_empty() || firstlight_estimator::has_few_loose_rows(&grades_of(rows), self.is_top_k())
-    }
-
-    fn is_top_k(&self) -> bool {
+    /// Whether the answer is the first rows in the order of an estimate.
+    pub(crate) fn is_top_k(&self) -> bool {
         self.limited && !self.ranked_by.is_empty()
     }
-
-    /// About how many times as many rows the answer needs to be usable.
-    pub(crate) fn shortfall(&self, rows: &RowBatch) -> f64 {
-        if self.estimated.is_empty() {
-            return 1.0;
-        }
-        firstlight_estimator::shortfall(&grades_of(rows), self.is_top_k())
-    }
-}
-
-/// The grades that `rows` carry. A row that an outer join added has none, and is skipped.
-fn grades_of(rows: &RowBatch) -> UInt64Array {
-    let grades = rows.carried.last().into_iter().flat_map(|grades| grades.as_primitive::<UInt64Type>()).flatten();
-    UInt64Array::from_iter_values(grades)
 }

@@ -4,6 +4,7 @@
 //! - [`union_scan`]: which branches of a `UNION ALL` are sampled together.
 //! - [`branches`]: expressions that differ between the branches of a union of aggregates.
 //! - [`intervals`]: which columns of an estimate can have confidence intervals.
+//! - [`derived`]: which of those that are computed from several groups can too.
 //! - [`proportions`]: which of those columns are proportions, whose errors are judged in points.
 //! - [`sample_key`]: what more can be estimated if the table is sampled by a column.
 //! - [`scaling`]: which values are only over the rows read so far, and which mix those with totals of the whole input.
@@ -16,6 +17,7 @@
 mod argument_bounds;
 pub(crate) mod block_statistics;
 pub(crate) mod branches;
+pub(crate) mod derived;
 mod interval_arithmetic;
 pub(crate) mod intervals;
 pub(crate) mod joined_tables;

@@ -113,12 +113,12 @@ impl Nested {
     }
 }
 
-fn has_grouping_sets(node: &Aggregate) -> bool {
+pub(super) fn has_grouping_sets(node: &Aggregate) -> bool {
     node.group_expr.iter().any(|key| matches!(key, Expr::GroupingSet(_)))
 }
 
 /// Each call's function and arguments.
-fn calls_of(node: &Aggregate) -> Option<Vec<(Function, Vec<Expr>)>> {
+pub(super) fn calls_of(node: &Aggregate) -> Option<Vec<(Function, Vec<Expr>)>> {
     let call = |expr: &Expr| match expr.clone().unalias_nested().data {
         Expr::AggregateFunction(call) => function_of(&call).ok().map(|(function, inputs)| (function, inputs.to_vec())),
         _ => None,

@@ -16,6 +16,7 @@ use firstlight_estimator::{Reason, is_estimable_from_rows};
 use firstlight_model::Plan;
 
 use super::branches;
+use super::derived::is_scaled_roll_up;
 use super::sample_key::KeyUse;
 use super::split::{PlanSplit, key_columns};
 use crate::error::Result;
@@ -88,9 +89,10 @@ impl Scaling {
         let key_counts = key_use.as_ref().map_or(&[][..], |it| &it.design.key_counts);
         // The inner groups of whole keys are complete, so to the outer aggregate they are plain rows.
         let split = key_use.as_ref().and_then(|it| it.nested.as_ref()).map_or(split, |nested| &nested.outer);
+        let is_scaled = split.is_estimated() || is_scaled_roll_up(split, plan);
         Scaling::along(&split.path, &|place, function| {
             let is_estimable = Reason::of(function).is_none() || has_sample && is_estimable_from_rows(function);
-            split.is_estimated() && (is_estimable || key_counts.contains(&place))
+            is_scaled && (is_estimable || key_counts.contains(&place))
         })
     }
 
@@ -206,6 +208,10 @@ impl Relation {
         // Grouping sets have one more key, which tells them apart.
         self.columns.resize(key_columns(node), Inputs::empty());
         self.has_mixed_rows |= any_is_mixed(&self.columns);
+        // Over groups, only a sum of their totals is an estimate.
+        let is_over_groups = self.is_grouped;
+        let is_estimated =
+            |place, function| is_estimated(place, function) && (!is_over_groups || function == Function::Sum);
         for (place, call) in node.aggr_expr.iter().enumerate() {
             let arguments = inputs_of(call, inputs)?.across_rows();
             let own = match call.clone().unalias_nested().data {

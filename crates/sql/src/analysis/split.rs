@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Aggregate, LogicalPlan};
 use firstlight_model::BlockSet;
 
 use crate::error::Result;
-use crate::operators::lineage::Lineage;
+use crate::operators::lineage::{Lineage, Origin};
 use crate::operators::{Operator, RowLimit, ScanPath, renaming};
 
 /// A single-stage plan, divided by where each operator runs. The fields are in the order of execution.
@@ -77,6 +77,9 @@ impl PlanSplit {
             }
             lineage.pass(operator);
         }
+        // The calls behind columns that span groups are all replicated together.
+        let spanning = lineage.columns.iter().filter(|origin| matches!(origin, Origin::Opaque(_)));
+        joint.push(spanning.flat_map(|origin| lineage.sources(origin)).filter_map(|it| it.checked_sub(keys)).collect());
         joint
     }
 

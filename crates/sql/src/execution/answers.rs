@@ -2,15 +2,13 @@
 //!
 //! Invariant: an error over part of the input costs only that early answer, and never fails the job.
 
-use std::collections::BTreeSet;
-
-use arrow::array::Array;
 use bytes::Bytes;
-use firstlight_compute::{ArrowRows, Coverage, Pages, Precision, ProgramAnswer, ResultSpill};
+use firstlight_compute::{Coverage, Pages, Precision, ProgramAnswer, ResultSpill};
 use firstlight_estimator::{Estimator, MIN_ROWS_FOR_ALL_GROUPS, unseen_share};
 use firstlight_model::api::Column;
 use firstlight_model::{Failure, Plan};
 
+use super::early_answer::Errors;
 use super::estimator_setup::{estimator_for, union_estimator};
 use super::finisher::{AnswerRows, Finisher};
 use super::known_count;
@@ -18,14 +16,14 @@ use super::large_result::LargeResult;
 use super::output::{Destination, destination, encoded, exact};
 use super::partial_result::{CandidateRows, PartialResult};
 use super::reducer::Reducer;
+use super::replication::{ReplicatedGroups, Spread};
 use super::undecided::Undecided;
+use crate::analysis::derived::{DerivedColumns, is_scaled_roll_up};
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::split::PlanSplit;
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
-use crate::operators::Grouping;
-
-const NOTHING_YET: &str = "no row has qualified yet";
+use crate::operators::{Grouping, RowBatch};
 
 /// Builds answers from the state of a query's first aggregate: the reduce and finish phases.
 ///
@@ -38,6 +36,7 @@ pub(crate) struct AnswerBuilder {
     /// Absent if the coordinator's operators need all their rows at once.
     large_result: Option<LargeResult>,
     analysis: IntervalAnalysis,
+    derived: Option<DerivedColumns>,
     /// Scales early answers up. Without it, an early answer is the result over the blocks read so far.
     estimator: Option<Estimator>,
     /// Whether the scan starts with the table's kept sample.
@@ -46,7 +45,7 @@ pub(crate) struct AnswerBuilder {
     has_keys: bool,
     /// The table's rows, if they are all that the query counts.
     known_count: Option<u64>,
-    may_stop_early: bool,
+    until_error: Option<f64>,
     /// Whether early answers also include their unscaled rows, which a client can verify.
     receipt: bool,
 }
@@ -81,12 +80,14 @@ impl AnswerBuilder {
         result_spill: &ResultSpill,
         estimator: impl FnOnce() -> Result<Estimator>,
     ) -> Result<AnswerBuilder> {
-        let estimator = (split.is_estimated() && !plan.options.blocking).then(estimator).transpose()?;
+        let is_scaled = split.is_estimated() || is_scaled_roll_up(split, plan);
+        let estimator = (is_scaled && !plan.options.blocking).then(estimator).transpose()?;
         let large_result =
             LargeResult::before(&split.on_coordinator, split.reduced_schema(), plan.reducers, result_spill)?;
         // Under a second aggregate reducers send aggregate state, which cannot be merged as sorted rows.
         let large_result = large_result.filter(|_| split.regrouping.is_none());
-        Ok(AnswerBuilder { estimator, large_result, ..AnswerBuilder::unscaled(split, plan, columns)? })
+        let derived = DerivedColumns::of(split, plan);
+        Ok(AnswerBuilder { estimator, large_result, derived, ..AnswerBuilder::unscaled(split, plan, columns)? })
     }
 
     /// A builder that never scales or spills, as continuous queries need.
@@ -96,11 +97,12 @@ impl AnswerBuilder {
             finisher: Finisher::new(split)?,
             large_result: None,
             analysis: IntervalAnalysis::new(split, &columns)?,
+            derived: None,
             estimator: None,
             has_sample: plan.scan.has_sample(),
             has_keys: split.grouping.as_ref().is_some_and(|node| !node.group_expr.is_empty()),
             known_count: known_count::of(split),
-            may_stop_early: plan.options.until_error.is_some(),
+            until_error: plan.options.until_error.map(|share| share.fraction()),
             receipt: plan.options.receipt,
             columns,
             destination: destination(plan),
@@ -181,12 +183,18 @@ impl AnswerBuilder {
             })?;
             return Ok(PartialResult { groups, plain, ..PartialResult::default() });
         }
-        match self.estimator.as_ref().filter(|_| !coverage.complete) {
-            Some(estimator) => {
-                self.reducer.scaled(grouping, state, (&self.analysis, &estimator.at(coverage)?), self.receipt)
+        let Some(estimator) = self.estimator.as_ref().filter(|_| !coverage.complete) else {
+            return self.reducer.plain(grouping, state, coverage.complete);
+        };
+        let (sample, mut replicated) = (estimator.at(coverage)?, ReplicatedGroups::default());
+        let replicating = state.map(|page| {
+            if let (Some(derived), Ok(page)) = (&self.derived, &page) {
+                replicated.add(&derived.calls, &sample, &grouping.aggregation, page)?;
             }
-            None => self.reducer.plain(grouping, state, coverage.complete),
-        }
+            page
+        });
+        let partial = self.reducer.scaled(grouping, Box::new(replicating), (&self.analysis, &sample), self.receipt)?;
+        Ok(PartialResult { replicated: replicated.encode()?, ..partial })
     }
 
     fn merge(
@@ -217,7 +225,7 @@ impl AnswerBuilder {
                 unseen_share: self.has_sample.then_some(0.0),
                 intervals: Some(known_count::intervals(&self.columns, &self.analysis, &shown.rows)?),
                 unscaled_rows,
-                precision: if self.may_stop_early { Precision::Sufficient } else { Precision::Usable },
+                precision: if self.until_error.is_some() { Precision::Sufficient } else { Precision::Usable },
                 is_usable: true,
                 ..ProgramAnswer::plain(shown.row_count as u64, encoded(&self.columns, &shown.rows)?)
             });
@@ -228,16 +236,11 @@ impl AnswerBuilder {
             plain()?
         };
 
-        let (mut no_interval, mut so_far) = (self.analysis.no_interval.clone(), BTreeSet::new());
-        for (place, name) in self.analysis.estimated().enumerate() {
-            // Partitions may give different reasons. Taking the least makes the choice independent of their order.
-            if let Some(reason) = partials.iter().filter_map(|partial| *partial.reasons.get(place)?).min() {
-                no_interval.insert(name.to_owned(), reason.to_string());
-                so_far.extend(reason.is_value_so_far().then(|| name.to_owned()));
-            } else if partials.iter().all(|partial| partial.groups == 0) {
-                no_interval.insert(name.to_owned(), NOTHING_YET.to_owned());
-                so_far.insert(name.to_owned());
-            }
+        let (mut errors, spread) =
+            (Errors::new(&self.analysis, partials, &shown.rows), self.spread(grouping, partials, &shown.rows)?);
+        for &(place, _) in self.derived.iter().flat_map(|derived| &derived.columns) {
+            let own = spread.columns.iter().find(|column| column.place == place);
+            errors.add_derived(&self.columns[place].name, own, self.until_error);
         }
         let sampled_rows = self
             .has_sample
@@ -253,35 +256,37 @@ impl AnswerBuilder {
         });
         // An estimate that holds only its first rows cannot stand for the whole answer.
         let is_cut_short = shown.row_count > shown.rows.count;
-        let bounds = self.analysis.bounds(&shown.rows);
-        let has_intervals =
-            |name: &str| bounds.iter().any(|(own, [low, _])| *own == name && low.null_count() < low.len());
-        let without_intervals = Vec::from_iter(no_interval.keys().filter(|name| !has_intervals(name)));
-        // A value so far is marked as one. Any other would be taken to be within `until_error`, which nothing vouches for.
-        let has_unknown_error = without_intervals.iter().any(|&name| !so_far.contains(name));
-        let at_most = match (may_lack_groups, undecided.forbids_stopping || is_cut_short || has_unknown_error) {
+        // Where the reducers judge which groups are shown, they allow for near ties, and the replicates do not.
+        let unjudged = if self.reducer.membership.is_none() { spread.hidden_rows } else { 0 };
+        let at_most = match (may_lack_groups, undecided.forbids_stopping || unjudged > 0 || is_cut_short) {
             (true, _) => Precision::Imprecise,
             (false, true) => Precision::Usable,
             (false, false) => Precision::Sufficient,
         };
-        let precision = self.analysis.precision(&shown.rows).min(at_most);
-        let is_usable = precision > Precision::Imprecise
-            && without_intervals.is_empty()
-            && self.analysis.has_few_loose_rows(&shown.rows);
-        let excess_variance = self.analysis.shortfall(&shown.rows);
-        let forecast = |estimator: &Estimator| estimator.rows_needed(coverage, excess_variance, for_all_groups);
-        Ok(ProgramAnswer {
-            shortfall: self.estimator.as_ref().map_or(excess_variance, forecast),
+        let answer = ProgramAnswer {
             // Without `GROUP BY` there is no group that could be missing.
             unseen_share: sampled_rows.map(|rows| if self.has_keys { unseen_share(rows) } else { 0.0 }),
-            intervals: Some(ArrowRows::intervals(&bounds, shown.rows.count)?),
-            no_interval,
-            so_far,
-            undecided_groups: undecided.hidden_groups,
+            undecided_groups: undecided.hidden_groups + unjudged,
             unscaled_rows,
-            precision,
-            is_usable,
             ..ProgramAnswer::plain(shown.row_count as u64, encoded(&self.columns, &shown.rows)?)
-        })
+        };
+        let mut answer = errors.describe(answer, shown.rows.count, at_most)?;
+        if let Some(estimator) = &self.estimator {
+            answer.shortfall = estimator.rows_needed(coverage, answer.shortfall, for_all_groups);
+        }
+        Ok(answer)
+    }
+
+    /// How the `shown` rows vary between the replicates, if the answer has derived columns.
+    fn spread(&self, grouping: &Grouping, partials: &[PartialResult], shown: &RowBatch) -> Result<Spread> {
+        let Some(derived) = &self.derived else { return Ok(Spread::default()) };
+        let finish = |groups| Ok(self.finisher.of_groups(groups, &self.reducer, false)?.rows);
+        match Spread::of(derived, partials, (grouping.aggregation.functions().len(), shown), finish)
+            .map_err(Failure::from)
+        {
+            // An expression that fails only at a replicate's values costs the intervals, and not the answer.
+            Err(Failure::Permanent(_)) => Ok(Spread::default()),
+            outcome => Ok(outcome?),
+        }
     }
 }

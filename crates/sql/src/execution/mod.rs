@@ -11,6 +11,7 @@
 
 pub(crate) mod answers;
 pub(crate) mod caveats;
+mod early_answer;
 mod estimator_setup;
 pub(crate) mod finisher;
 mod known_count;
@@ -20,6 +21,7 @@ pub(crate) mod output;
 pub(crate) mod partial_result;
 pub(crate) mod program;
 mod reducer;
+pub(crate) mod replication;
 pub(crate) mod sample_reader;
 pub(crate) mod sampled_scan;
 pub(crate) mod scan_filter;

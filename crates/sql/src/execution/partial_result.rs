@@ -20,6 +20,8 @@ pub(crate) struct PartialResult {
     pub plain: CandidateRows,
     /// The rows of an estimate: scaled up, and carrying their intervals.
     pub scaled: CandidateRows,
+    /// Every group with its [replicates](super::replication), if the answer has derived columns.
+    pub replicated: CandidateRows,
     /// For each estimated column, why some of its cells have no interval.
     pub reasons: Vec<Option<Reason>>,
     /// How many qualifying rows the partition has in the whole levels of the table's kept sample.

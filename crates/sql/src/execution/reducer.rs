@@ -64,9 +64,7 @@ impl Reducer {
             )?;
         }
         let plain = match &self.regrouping {
-            Some(regrouping) => {
-                CandidateRows::new(0, Some(regrouping.aggregation.combine(&regrouped)?.batch().clone().into()))?
-            }
+            Some(regrouping) => state_of(regrouping, &regrouped)?,
             None => CandidateRows::new(best.offered, best.into_rows()?)?,
         };
         Ok(PartialResult { groups, plain, ..PartialResult::default() })
@@ -80,6 +78,9 @@ impl Reducer {
         (analysis, sample): (&IntervalAnalysis, &CutSample<'_>),
         receipt: bool,
     ) -> Result<PartialResult> {
+        if let Some(regrouping) = &self.regrouping {
+            return self.rolled_up((grouping, regrouping), state, sample, receipt);
+        }
         let aggregation = &grouping.aggregation;
         let mut best = self.top_k.start(false);
         let mut largest = self.membership.as_ref().map(|it| (it, LargestGroups::new(aggregation, it, self.reducers)));
@@ -119,6 +120,29 @@ impl Reducer {
         Ok(partial)
     }
 
+    /// Like [`Reducer::scaled`], for a second aggregate that adds up the scaled totals of the first.
+    fn rolled_up(
+        &self,
+        (grouping, regrouping): (&Grouping, &Grouping),
+        state: Pages<'_>,
+        sample: &CutSample<'_>,
+        receipt: bool,
+    ) -> Result<PartialResult> {
+        let (mut partial, mut scaled, mut plain) = (PartialResult::default(), Vec::new(), Vec::new());
+        for page in state {
+            let page = page?;
+            partial.groups += page.rows();
+            partial.sampled_rows += sample.sampled_rows(&grouping.aggregation, &page).unwrap_or(0);
+            let (keys, values) = sample.evaluate(&grouping.aggregation, &page)?;
+            let groups = RowBatch::new([keys, values].concat(), page.rows());
+            self.pipeline.run(groups, &mut |rows| regrouping.fold(&mut scaled, &rows))?;
+            if receipt {
+                self.pipeline.run(grouping.evaluate(&page)?, &mut |rows| regrouping.fold(&mut plain, &rows))?;
+            }
+        }
+        Ok(PartialResult { scaled: state_of(regrouping, &scaled)?, plain: state_of(regrouping, &plain)?, ..partial })
+    }
+
     fn check_size(&self, bytes: usize) -> Result<()> {
         if bytes > self.max_bytes { Err(too_many_rows()) } else { Ok(()) }
     }
@@ -140,6 +164,11 @@ impl Reducer {
         })?;
         Ok(passed)
     }
+}
+
+/// The state of a second aggregate, as the coordinator is sent it.
+fn state_of(regrouping: &Grouping, pages: &[Page]) -> Result<CandidateRows> {
+    CandidateRows::new(0, Some(regrouping.aggregation.combine(pages)?.batch().clone().into()))
 }
 
 /// The groups of one partition that may appear in an estimate.

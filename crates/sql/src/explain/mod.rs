@@ -6,8 +6,10 @@ pub(crate) mod staged;
 use std::collections::BTreeMap;
 
 use datafusion::logical_expr::LogicalPlan;
+use firstlight_model::api::Column;
 use firstlight_model::{Plan, Scan};
 
+use crate::analysis::derived::{DerivedColumns, is_scaled_roll_up};
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::scaling::Scaling;
@@ -57,18 +59,23 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     let nested = KeyUse::of(&split).filter(|_| scan.has_sample()).and_then(|key_use| key_use.nested);
     let estimated = nested.as_ref().map_or(&split, |nested| &nested.outer);
     let caveats = Caveats::new(&Scaling::of(&split, plan)?, &query.columns);
-    lines.extend(early_answers(estimated, &IntervalAnalysis::new(estimated, &query.columns)?, &caveats, plan));
+    lines.extend(early_answers(estimated, &query.columns, &caveats, plan)?);
     Ok(lines.join("\n"))
 }
 
 /// Describes which columns of an early answer are scaled up and get intervals, and why the others do not.
-fn early_answers(split: &PlanSplit, analysis: &IntervalAnalysis, caveats: &Caveats, plan: &Plan) -> Vec<String> {
+fn early_answers(split: &PlanSplit, columns: &[Column], caveats: &Caveats, plan: &Plan) -> Result<Vec<String>> {
     if plan.options.blocking {
-        return vec!["  None: this is a blocking run".to_owned()];
+        return Ok(vec!["  None: this is a blocking run".to_owned()]);
     }
     let mut lines = Vec::new();
-    let estimated: Vec<&str> = analysis.estimated().collect();
-    let is_scaled = split.is_estimated() && plan.is_observed();
+    let analysis = IntervalAnalysis::new(split, columns)?;
+    let (mut estimated, mut no_interval) = (Vec::from_iter(analysis.estimated()), analysis.no_interval.clone());
+    for (place, _) in DerivedColumns::of(split, plan).into_iter().flat_map(|derived| derived.columns) {
+        no_interval.remove(&columns[place].name);
+        estimated.push(&columns[place].name);
+    }
+    let is_scaled = split.is_estimated() && plan.is_observed() || is_scaled_roll_up(split, plan);
     if is_scaled && !estimated.is_empty() {
         lines.push(format!("  Estimated, with intervals wherever honest ones exist: {}", estimated.join(", ")));
     } else if is_scaled {
@@ -76,8 +83,8 @@ fn early_answers(split: &PlanSplit, analysis: &IntervalAnalysis, caveats: &Cavea
     } else {
         lines.push("  The result so far, not scaled up".to_owned());
     }
-    lines.extend(missing_intervals(analysis.no_interval.clone(), caveats));
-    lines
+    lines.extend(missing_intervals(no_interval, caveats));
+    Ok(lines)
 }
 
 fn missing_intervals(mut no_interval: BTreeMap<String, String>, caveats: &Caveats) -> impl Iterator<Item = String> {

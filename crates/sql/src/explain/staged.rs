@@ -4,7 +4,6 @@ use datafusion::logical_expr::LogicalPlan;
 use firstlight_model::{Input, Plan};
 
 use super::{describe_operator, early_answers, indented, missing_intervals};
-use crate::analysis::intervals::IntervalAnalysis;
 use crate::error::Result;
 use crate::language::Query;
 use crate::staged::physical_plan::{Branch, BranchSource, Cuts, FinalStep, OutputMode, RowOrder};
@@ -63,7 +62,7 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
             lines.extend(aggregate.above.iter().flat_map(describe_operator));
             lines.push("\nEarly answers".to_owned());
             let split = aggregate.split()?;
-            lines.extend(early_answers(&split, &IntervalAnalysis::new(&split, &query.columns)?, &caveats, plan));
+            lines.extend(early_answers(&split, &query.columns, &caveats, plan)?);
         }
     }
     Ok(lines.join("\n"))

@@ -53,6 +53,11 @@ impl Lineage {
                     window.window_expr.iter().map(|function| Origin::Opaque(self.sources(&self.origin(function))));
                 ours.into_iter().chain(computed).collect()
             }
+            // Grouping sets have more columns than expressions.
+            (LogicalPlan::Aggregate(node), _) if node.group_expr.len() + node.aggr_expr.len() == width => {
+                let exprs = node.group_expr.iter().chain(&node.aggr_expr);
+                exprs.map(|expr| Origin::Opaque(self.sources(&self.origin(expr)))).collect()
+            }
             (LogicalPlan::Join(join), side) => match (join.join_type, side) {
                 (JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark, 0)
                 | (JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark, 1) => foreign(width),

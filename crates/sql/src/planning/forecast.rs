@@ -63,10 +63,15 @@ impl StateForecast {
         StateForecast { state_bytes, ..StateForecast::DEFAULT }
     }
 
+    /// How many groups there will be. It is not finite if no planning sample showed that.
+    pub(super) fn groups(&self) -> f64 {
+        self.state_bytes / self.group_bytes
+    }
+
     /// The largest share of the table's rows that is worth reading from its kept sample.
     pub(super) fn affordable_share(&self, split: &PlanSplit) -> f64 {
         let Some(rows) = self.rows else { return 1.0 };
-        match affordable_share(self.state_bytes / self.group_bytes, rows) {
+        match affordable_share(self.groups(), rows) {
             // The keys' ranges take a pass over the index, so they are consulted only when they could matter.
             ..1.0 => affordable_share(max_groups(split).unwrap_or(f64::MAX), rows),
             whole => whole,

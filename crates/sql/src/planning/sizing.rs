@@ -14,11 +14,13 @@ use super::kept_sample::NeededSample;
 use super::sample;
 use super::union_sample::starting_with_samples;
 use crate::analysis::block_statistics::{block_statistics, union_statistics};
+use crate::analysis::derived::is_roll_up;
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
 use crate::execution::mapper::Mapper;
+use crate::execution::replication::REPLICATED_GROUPS_MAX;
 use crate::language::{Query, Tables};
 use crate::operators::limits::{MAX_ROWS, too_many_rows};
 use crate::operators::{Operator, ScanPath, local};
@@ -55,10 +57,11 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     }
     set_scan(&mut plan, request, &split.path, needed);
 
+    let rolls_up = is_roll_up(&split) && KeyUse::of(&split).is_none();
     let run_sample = || {
         let evaluated = PlanSplit::of(&local::evaluate_subqueries(query.plan.clone())?);
         // Every node holds the lowest level of the table's sample, and unlike a block it is typical of a sorted table.
-        let kept = split.is_estimated().then(|| NeededSample::of(&split.path, &plan, 0.0)).flatten();
+        let kept = (split.is_estimated() || rolls_up).then(|| NeededSample::of(&split.path, &plan, 0.0)).flatten();
         let scanned = kept.as_ref().map_or_else(|| plan.clone(), |kept| kept.start(plan.clone()));
         let mapper = Mapper::new(evaluated.as_ref().unwrap_or(&split), &scanned)?;
         // A corrupt block is left for the job to report. Otherwise the seed, which picks the first block, would decide
@@ -88,6 +91,11 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         if let Some(with_sample) = starting_with_sample(&plan, request, &split.path, 1.0) {
             return Ok(with_sample);
         }
+    }
+    if rolls_up && !options.blocking && forecast.groups() <= REPLICATED_GROUPS_MAX as f64 {
+        // Blocks give a roll-up no intervals.
+        let estimated = with_estimates(plan.clone(), request, &split, Some(&forecast));
+        return Ok(if estimated.scan.has_sample() { estimated } else { plan });
     }
     if !estimable || !split.is_estimated() || options.blocking {
         return Ok(plan);
