@@ -81,7 +81,7 @@ def test_part_of_one_period_is_not_subtracted_from_all_of_another(cluster):
     assert "withheld" not in final
 
 
-def test_an_estimate_beside_a_maximum_may_stop_but_is_not_counted_as_usable(cluster):
+def test_an_estimate_beside_a_value_so_far_may_stop_but_is_not_counted_as_usable(cluster):
     def stop_with(column):
         metric = "firstlight_usable_estimate_seconds_count"
         before = cluster.api.metrics()[metric]
@@ -89,7 +89,9 @@ def test_an_estimate_beside_a_maximum_may_stop_but_is_not_counted_as_usable(clus
         return last["type"], last["usable"], cluster.api.metrics()[metric] - before
 
     assert stop_with("avg(kg)") == ("stopped", True, 1)
-    assert stop_with("max(kg)") == ("stopped", False, 0)
+    assert stop_with("max(kg)") == ("stopped", True, 1)
+    assert stop_with("max(lane)") == ("stopped", False, 0)
+    assert stop_with("max(kg) FILTER (WHERE kg * 2 < 5)") == ("stopped", False, 0)
 
 
 def test_the_postgres_port_returns_no_value_so_far(cluster):

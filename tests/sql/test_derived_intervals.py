@@ -106,3 +106,14 @@ def test_what_depends_on_unseen_or_correlated_groups_has_no_interval(cluster, sq
     first, *_ = estimates(events)
     assert "x" in first["no_interval"]
     assert not any("x" in intervals for intervals in first["intervals"])
+
+
+def test_a_minimum_and_a_maximum_have_certain_intervals_and_are_so_far_while_those_are_wide(cluster):
+    calls = "count(*) AS n, max(charge) AS most, min(charge) AS least, max(day) AS last_day"
+    events = run(cluster, f"SELECT day // 10 AS k, {calls} FROM t GROUP BY 1 ORDER BY 1")
+    assert estimates(events)
+    for estimate in estimates(events):
+        assert estimate["so_far"] == ["last_day"]
+        for row, intervals in zip(events[-1]["rows"], estimate["intervals"], strict=True):
+            assert intervals["most"] == [row["most"]] * 2, "it is among the extreme rows"
+            assert all(intervals[name][0] <= row[name] <= intervals[name][1] for name in ("least", "last_day"))

@@ -12,6 +12,8 @@ pub struct OutputColumn<'a> {
     pub name: &'a str,
     /// The calls that the column uses, by their position in the aggregation, each once.
     pub calls: Vec<usize>,
+    /// Whether the column is just the value of one call.
+    pub is_bare_call: bool,
     /// What the column measures, which decides how its error is judged.
     pub quantity: Quantity,
     /// Whether the answer counts as imprecise while this column is. In a top-k answer, only the ranking column does.
@@ -48,4 +50,11 @@ pub(super) struct CellEstimate {
     pub(super) high: f64,
     /// The denominator of the cell's relative error.
     pub(super) error_scale: f64,
+}
+
+impl CellEstimate {
+    /// Whether the interval's half-width is at most this relative `error`.
+    pub(super) fn is_within(self, error: f64) -> bool {
+        (self.high - self.low) / 2.0 <= error * self.error_scale
+    }
 }

@@ -13,7 +13,7 @@ use super::floats::{floats, from_floats};
 use super::linearisation::{CallEstimate, Groups};
 use super::margin::{self, MIN_BLOCKS_FOR_INTERVALS, Margin};
 use super::percentiles::{PercentileEstimate, Percentiles};
-use super::precision::{Grade, proportion_error_scale};
+use super::precision::{Grade, USABLE_ERROR, proportion_error_scale};
 use super::reason::Reason;
 use super::selection_bias::{Selection, SelectionBias};
 use super::trials::{TRIAL_SHARES, turns};
@@ -77,15 +77,20 @@ impl CutSample<'_> {
 
         let mut columns = Vec::with_capacity(outputs.len());
         for output in outputs {
-            let cells = shown.cells(output, bias)?;
-            grades
-                .iter_mut()
-                .zip(&cells)
-                .for_each(|(grade, cell)| grade.add(output.is_decisive, cell, self.until_error));
+            let certain = shown.extreme_cells(self, output)?;
+            // Reading on may never narrow a maximum, so a wide one is graded and marked as a value so far. It lies at one
+            // end of its interval, so the whole width counts as its error.
+            let tolerance = self.until_error.unwrap_or(USABLE_ERROR) / 2.0;
+            let is_loose = |cell: &Result<CellEstimate, Reason>| !cell.is_ok_and(|cell| cell.is_within(tolerance));
+            let is_so_far = certain.iter().flatten().any(is_loose);
+            let cells = certain.map_or_else(|| shown.cells(output, bias), Ok)?;
+            for (grade, cell) in grades.iter_mut().zip(&cells).filter(|(_, cell)| !is_so_far || is_loose(cell)) {
+                grade.add(output.is_decisive, if is_so_far { &Err(Reason::Extreme) } else { cell }, self.until_error);
+            }
             columns.push(ColumnIntervals {
                 low: cells.iter().map(|cell| Some(cell.ok()?.low)).collect(),
                 high: cells.iter().map(|cell| Some(cell.ok()?.high)).collect(),
-                reason: cells.iter().filter_map(|cell| cell.err()).min(),
+                reason: cells.iter().filter_map(|cell| cell.err()).chain(is_so_far.then_some(Reason::Extreme)).min(),
                 cells: cells.into_iter().map(Result::ok).collect(),
             });
         }
@@ -185,6 +190,16 @@ impl ShownRows<'_> {
     fn percentile(&self, call: usize) -> Option<PercentileEstimate<'_>> {
         let (sampled, groups) = (self.percentiles.get(&call)?, self.groups.as_ref().ok()?);
         Some(PercentileEstimate { sampled, groups, columns: &self.columns, column: self.keys + call })
+    }
+
+    /// The certain intervals of a column that is a bare minimum or maximum, if `sample` gives those.
+    fn extreme_cells(
+        &self,
+        sample: &CutSample<'_>,
+        output: &OutputColumn<'_>,
+    ) -> Result<Option<Vec<Result<CellEstimate, Reason>>>> {
+        let (&[call], true) = (&output.calls[..], output.is_bare_call) else { return Ok(None) };
+        sample.extreme_cells((call, self.aggregation.functions()[call]), &self.columns[self.keys + call])
     }
 
     fn is_number(&self, call: usize) -> bool {

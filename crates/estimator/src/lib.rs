@@ -34,6 +34,7 @@
 //! | Variances from blocks | Successive differences | `residuals` |
 //! | Samples of keys | Allowances for heavy hitters | `key_sample`, `large_keys` |
 //! | Percentiles from rows | Woodruff's intervals | `percentiles` |
+//! | Minima and maxima | The index's bounds | `extremes` |
 //! | What the sample missed | The rule of three, at true bounds | `unseen`, `outlying_keys` |
 //! | Intervals | Student's t, widened for skew and selection bias | `margin`, `selection_bias`, `intervals` |
 //! | Values of several groups | Balanced replication of the margins | `replicates` |
@@ -44,6 +45,7 @@ mod block_statistics;
 mod cell;
 mod cut_sample;
 mod estimator;
+mod extremes;
 mod floats;
 mod frame;
 mod intervals;

@@ -12,7 +12,7 @@ use super::reason::Reason;
 use super::unseen::unseen_blocks;
 
 /// An estimate is usable once all but a tenth of its cells are within 5%, both in their intervals and in truth.
-const USABLE_ERROR: f64 = 0.05;
+pub(super) const USABLE_ERROR: f64 = 0.05;
 /// The share of cells that may be outside [`USABLE_ERROR`] in a usable estimate.
 const BAD_SHARE: f64 = 0.1;
 /// A cell whose interval is only just narrow enough may still be off by more than [`USABLE_ERROR`]. For a cell this
@@ -185,7 +185,7 @@ impl Grade {
             self.has_loose_cell = true;
             return;
         }
-        let is_within = |error: f64| cell.is_ok_and(|cell| (cell.high - cell.low) / 2.0 <= error * cell.error_scale);
+        let is_within = |error: f64| cell.is_ok_and(|cell| cell.is_within(error));
         self.is_sufficient &= until_error.is_some_and(is_within);
         self.has_loose_cell |= !is_decisive && !is_within(until_error.unwrap_or(0.0).max(USABLE_ERROR));
         if is_decisive && self.cells < u8::MAX {

@@ -241,6 +241,7 @@ pub fn plain(name: &'static str, call: usize) -> OutputColumn<'static> {
             MEAN => Quantity::Mean { whole: 1.0 },
             _ => Quantity::Amount,
         },
+        is_bare_call: true,
         calls: vec![call],
         evaluate: Box::new(move |columns| Ok(columns[KEYS + call].clone())),
     }
@@ -257,6 +258,7 @@ pub fn formula(name: &'static str, calls: &[usize], of: fn(&[f64]) -> f64) -> Ou
         is_decisive: true,
         name,
         quantity: Quantity::Amount,
+        is_bare_call: false,
         calls: calls.to_vec(),
         evaluate: Box::new(evaluate),
     }

@@ -63,7 +63,11 @@ impl<'a> BoundsBuilder<'a> {
         let mut arguments = BTreeMap::new();
         for (place, call) in node.aggr_expr.iter().enumerate() {
             let Expr::AggregateFunction(call) = call.clone().unalias_nested().data else { continue };
-            if let Ok((Function::Sum | Function::Mean | Function::Variance { .. }, _)) = function_of(&call) {
+            let is_bounded = function_of(&call).is_ok_and(|(function, _)| match function {
+                Function::Min | Function::Max => self.sample.is_some(),
+                _ => matches!(function, Function::Sum | Function::Mean | Function::Variance { .. }),
+            });
+            if is_bounded {
                 self.nodes_left = MAX_NODES;
                 arguments.insert(place, self.argument(&call, depth)?);
             }

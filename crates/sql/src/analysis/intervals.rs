@@ -223,6 +223,7 @@ impl IntervalAnalysis {
                 name: &column.name,
                 quantity: column.quantity,
                 calls: column.calls.clone(),
+                is_bare_call: column.formula.try_as_col().is_some(),
                 is_decisive,
                 evaluate: Box::new(evaluate),
             })

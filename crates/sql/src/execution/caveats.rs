@@ -54,9 +54,16 @@ impl Caveats {
     }
 
     pub(crate) fn apply(&self, mut answer: ProgramAnswer) -> Result<ProgramAnswer> {
+        // The estimator has the last word on a value so far that it has bounded, such as a maximum.
+        let mut unbounded = self.so_far.clone();
+        if let Some(intervals) = answer.intervals.as_ref().filter(|_| !unbounded.is_empty()) {
+            let bounded = intervals.decode()?.schema();
+            unbounded.retain(|name| answer.no_interval.contains_key(name) || bounded.index_of(name).is_err());
+        }
         self.add_reasons(&mut answer.no_interval);
-        answer.so_far = &(&answer.so_far | &self.so_far) - &self.withheld;
-        answer.is_usable &= self.reasons.is_empty() && !self.has_mixed_order;
+        answer.no_interval.retain(|name, _| unbounded.contains(name) || !self.so_far.contains(name));
+        answer.so_far = &(&answer.so_far | &unbounded) - &self.withheld;
+        answer.is_usable &= unbounded.is_empty() && self.withheld.is_empty() && !self.has_mixed_order;
         if self.has_mixed_order || !self.withheld.is_empty() {
             answer.precision = answer.precision.min(Precision::Usable);
         }

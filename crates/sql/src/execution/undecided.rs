@@ -216,7 +216,14 @@ impl Judge<'_> {
             Ok(formula.evaluate(&RowBatch::new(group.to_vec(), group[0].len())).map_err(Error::from)?)
         };
         let (calls, quantity) = (estimate.calls.clone(), estimate.quantity);
-        let output = OutputColumn { name: "", calls, quantity, is_decisive: true, evaluate: Box::new(evaluate) };
+        let output = OutputColumn {
+            name: "",
+            calls,
+            is_bare_call: false,
+            quantity,
+            is_decisive: true,
+            evaluate: Box::new(evaluate),
+        };
         Ok(self.sample.limits(self.aggregation, page, output)?)
     }
 }
