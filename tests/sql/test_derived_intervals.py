@@ -68,7 +68,7 @@ def test_the_honesty_gate(cluster, tables):
         for name, truth in truths.items():
             events = run(cluster, truth.query.sql, seed=seed, reducers=1 + seed % 3)
             first = first_with_intervals(events)
-            assert not first["no_interval"], name
+            assert "no_interval" not in first, name
             gates[name, "first"].add(truth, derived_only(first))
             gates[name, "last"].add(truth, derived_only(estimates(events)[-1]))
     report = "\n".join(f"{name}, {answer}: {gate}" for (name, answer), gate in gates.items())
@@ -77,13 +77,15 @@ def test_the_honesty_gate(cluster, tables):
 
 
 def test_a_sum_of_counts_stops_early_and_is_nearly_as_narrow_as_one_count(cluster):
-    nested = f"SELECT region, sum(n) AS n, count(*) AS depots FROM {DEPOTS} GROUP BY 1 ORDER BY 1"
+    nested = f"SELECT region, sum(n) AS n FROM {DEPOTS} GROUP BY 1 ORDER BY 1"
     flat = "SELECT region, count(*) AS n FROM t JOIN depots USING (depot) GROUP BY 1 ORDER BY 1"
     stopped, plain = (run(cluster, sql, until_error="20%", receipt=True)[-1] for sql in (nested, flat))
-    assert (stopped["type"], stopped["so_far"]) == ("stopped", ["depots"])
+    assert (stopped["type"], stopped["usable"]) == ("stopped", True)
     assert sum(row["n"] for row in stopped["receipt"]["rows"]) == round(stopped["coverage"] * ROWS)
     for own, other in zip(stopped["intervals"], plain["intervals"], strict=True):
         assert 0.8 < (own["n"][1] - own["n"][0]) / (other["n"][1] - other["n"][0]) < 1.6
+    first, *_ = estimates(run(cluster, nested.replace("AS n FROM (", "AS n, count(*) AS depots FROM (")))
+    assert first["so_far"] == ["depots"]
 
 
 @pytest.mark.parametrize(

@@ -97,7 +97,7 @@ def test_a_job_takes_the_levels_that_its_question_needs_and_keeps_the_lowest(clu
     easy = "SELECT k % 2, sum(k) FROM t GROUP BY 1"
     assert share_taken(easy) == pytest.approx(1 / 8, rel=0.05)
     assert share_taken(easy, until_error="5%") == pytest.approx(1 / 2, rel=0.05)
-    assert share_taken("SELECT k, sum(k) FROM t WHERE stripe % 4 = 0 GROUP BY 1") == pytest.approx(1 / 2, rel=0.05)
+    assert share_taken("SELECT k, sum(k) FROM t WHERE stripe % 8 = 0 GROUP BY 1") == pytest.approx(1 / 2, rel=0.05)
     assert share_taken("SELECT sum(stripe) FROM t WHERE k % 500 = 7") == pytest.approx(1 / 2, rel=0.05)
     # This needs an eighth of the table's blocks, and every block of each level that it takes.
     assert 0 < share_taken("SELECT k, sum(k) FROM t WHERE stripe = 3 GROUP BY 1") < 1 / 8

@@ -262,7 +262,7 @@ def too_wide(ask: dict, stopped: dict) -> str:
     for row, intervals in zip(rows, stopped.get("intervals", []), strict=False):
         for name, (low, high) in intervals.items() if row.get("n", least) >= least else ():
             size = max(0.02, (row[name] * (1 - row[name])) ** 0.5) if name == "late_rate" else abs(row[name])
-            if (high - low) / 2 > 1.01 * error * size:
+            if (high - low) / 2 > 1.01 * error * size and name not in stopped.get("so_far", []):
                 return f"{name} of {row} is within {low} and {high}, for an error of {error}"
     return ""
 

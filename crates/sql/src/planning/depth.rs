@@ -3,6 +3,8 @@
 //!
 //! Invariant: the depth decides only how soon intervals narrow, and never whether they hold.
 
+use firstlight_compute::Page;
+use firstlight_compute::aggregate::{Aggregation, Formula};
 use firstlight_estimator::{MIN_GROUP_SHARE, MIN_ROWS_FOR_ALL_GROUPS};
 
 /// The share of the table's rows that a job takes if nothing says how many it needs.
@@ -10,8 +12,10 @@ pub(super) const USUAL_SHARE: f64 = 1.0 / 8.0;
 /// A job takes at least this share, and this many of the table's rows, which cost it little and allow for a heavy tail.
 const SHARE_MIN: f64 = 1.0 / 32.0;
 const ROWS_MIN: f64 = 3e6;
-/// With so many sampled rows a group's sum is within 5%, if its values' deviation is up to twice their mean.
-const ROWS_FOR_A_GROUP: f64 = 8000.0;
+/// With so many sampled rows, a group's count or rate is within 5%, with a little to spare.
+const ROWS_FOR_A_GROUP: f64 = 2200.0;
+/// A sum needs more. This many times as many are assumed if its variance is not known, and no more than that if it is.
+const RELATIVE_VARIANCE_MAX: f64 = 8.0;
 
 /// With this many groups, the moments that each level records for each group cost several times the state itself.
 const MANY_GROUPS: f64 = (1 << 18) as f64;
@@ -20,12 +24,30 @@ const ROWS_FOR_MANY_GROUPS: f64 = (8 << 20) as f64;
 /// or this share of its rows if that is more. Its exact answer is then little slower than without a sample.
 const SHARE_FOR_MANY_GROUPS: f64 = 1.0 / 64.0;
 
+/// How many times as many rows as a count the neediest call needs, given a `page` of some rows of the lowest level.
+pub(super) fn relative_variance(aggregation: &Aggregation, page: &Page) -> f64 {
+    let Some(observations) = aggregation.observations(page) else { return 1.0 };
+    let groups = Vec::from_iter((0..page.rows()).map(|row| aggregation.moments().sum(observations.of(row), 0..1)));
+    let of_total = |measure: usize| {
+        let total = |measure: usize| groups.iter().map(|it| it.total(measure)).sum::<f64>();
+        total(0) * groups.iter().map(|it| it.product(measure, measure)).sum::<f64>() / total(measure).powi(2)
+    };
+    let of_call = |formula: &Formula| match *formula {
+        Formula::Mean { count, sum } if groups.iter().all(|it| it.is_zero_or_one(count, sum)) => of_total(count),
+        Formula::Mean { count, sum } => of_total(sum) - of_total(count),
+        Formula::Count { count: measure }
+        | Formula::Sum { sum: measure, .. }
+        | Formula::Variance { squares: measure, .. } => of_total(measure),
+    };
+    aggregation.formulas().iter().flatten().map(|it| of_call(it).min(RELATIVE_VARIANCE_MAX)).fold(1.0, f64::max)
+}
+
 /// How many qualifying rows a usable estimate needs, given the sizes of the groups among some random ones.
-pub(super) fn rows_for_usable(group_sizes: &[f64]) -> f64 {
+pub(super) fn rows_for_usable(group_sizes: &[f64], relative_variance: f64) -> f64 {
     let rows: f64 = group_sizes.iter().sum();
     // A group that was seen once or twice suggests smaller ones.
     let smallest = group_sizes.iter().map(|size| (size - 2.0) / rows).reduce(f64::min).unwrap_or(0.0);
-    (ROWS_FOR_A_GROUP / smallest.max(MIN_GROUP_SHARE)).max(2.0 * MIN_ROWS_FOR_ALL_GROUPS as f64)
+    (ROWS_FOR_A_GROUP * relative_variance / smallest.max(MIN_GROUP_SHARE)).max(2.0 * MIN_ROWS_FOR_ALL_GROUPS as f64)
 }
 
 /// The share of a table of so many rows that a job takes, given the share that it is forecast to have `needed`.

@@ -7,16 +7,18 @@ use arrow::compute::{cast, max, min};
 use arrow::datatypes::{DataType, Float64Type};
 use datafusion::logical_expr::Expr;
 use firstlight_compute::Page;
+use firstlight_compute::aggregate::Observe;
 use firstlight_estimator::Role;
 use firstlight_model::{BlockId, Plan, mix};
 
-use super::depth::{USUAL_SHARE, affordable_share, rows_for_usable};
+use super::depth::{USUAL_SHARE, affordable_share, relative_variance, rows_for_usable};
 use super::kept_sample::NeededSample;
 use super::sizing::STATE_BYTES_FOR_A_REDUCER;
 use crate::analysis::block_statistics::block_statistics;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::execution::mapper::Mapper;
+use crate::execution::units::aggregate_chunk;
 use crate::operators::RowBatch;
 
 const SAMPLE_ROWS: usize = 1 << 14;
@@ -87,9 +89,8 @@ impl StateForecast {
     ) -> Result<StateForecast> {
         let Some(first) = plan.scan.in_order().next() else { return Ok(StateForecast::TINY) };
         let has_keys = split.grouping.as_ref().is_none_or(|node| !node.group_expr.is_empty());
-        let is_deep = split.path.table.sample().is_some_and(|it| f64::from(it.design().one_in) * USUAL_SHARE < 1.0);
         match kept {
-            Some(kept) if has_keys || is_deep => of_random_rows(mapper, split, plan, kept, has_keys),
+            Some(kept) if has_keys || is_deep(split) => of_random_rows(mapper, split, plan, kept, has_keys),
             None if has_keys => of_a_block(mapper, split, plan, first.block),
             _ => Ok(StateForecast::TINY),
         }
@@ -112,6 +113,14 @@ impl PassedRows {
         })
     }
 
+    /// The [`relative_variance`] of the first kept rows.
+    fn relative_variance(&self, mapper: &Mapper) -> Result<f64> {
+        let (page, ()) = aggregate_chunk(&mapper.grouping, Some(Observe::Level(0)), |sink, _| {
+            self.kept.iter().try_for_each(|rows| sink(rows.slice(0, 2 * MIN_RANDOM_ROWS)))
+        })?;
+        Ok(relative_variance(&mapper.grouping.aggregation, &page))
+    }
+
     /// The state of the kept rows that `is_wanted` picks by their numbers, and how many those are.
     fn state_of(&self, mapper: &Mapper, is_wanted: impl Fn(usize) -> bool) -> Result<(Page, f64)> {
         let (mut grouper, mut first, mut count) = (mapper.grouping.aggregation.grouper(), 0, 0);
@@ -123,6 +132,11 @@ impl PassedRows {
         }
         Ok((grouper.finish(None)?, count as f64))
     }
+}
+
+/// Whether the table's sample has more levels than a job usually takes.
+fn is_deep(split: &PlanSplit) -> bool {
+    split.path.table.sample().is_some_and(|it| f64::from(it.design().one_in) * USUAL_SHARE < 1.0)
 }
 
 fn bytes_of(page: &Page) -> f64 {
@@ -174,7 +188,9 @@ fn of_random_rows(
         read += 1;
     }
     let rows_in_job = (passed.count + 1) as f64 * blocks.len() as f64 / read.max(1) as f64 / share;
-    let share_for = |group_sizes: &[f64]| Some(rows_for_usable(group_sizes) / rows_in_job);
+    let variance = if is_deep(split) { passed.relative_variance(mapper)? } else { 1.0 };
+    let share_for =
+        |group_sizes: &[f64]| Some(rows_for_usable(group_sizes, variance) / rows_in_job).filter(|_| is_deep(split));
     if !has_keys {
         return Ok(StateForecast { needed_share: share_for(&[rows_in_job]), ..StateForecast::TINY });
     }

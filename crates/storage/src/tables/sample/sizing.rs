@@ -17,7 +17,8 @@ struct Budget {
     bytes: f64,
 }
 
-const DEEP: Budget = Budget { one_in_min: 2, bytes: 32e9 };
+/// A sampled row costs about twice what a plain one does, so half of the rows would take as long as the exact answer.
+const DEEP: Budget = Budget { one_in_min: 4, bytes: 32e9 };
 /// For a sample that every job must read whole, that is rewritten all day, or whose table is quick to read anyway.
 const SHALLOW: Budget = Budget { one_in_min: 9, bytes: 2e9 };
 /// The whole of a table of fewer rows is no more than a large table's hardest questions read of its sample.
@@ -69,6 +70,6 @@ mod tests {
         let gigabytes = [0.0, 9.2, 12.0, 20.0, 37.0, 55.0, 150.0, 30_000.0];
         let one_in = |budget| gigabytes.map(|gigabytes| one_in_for(budget, gigabytes * 1e9, gigabytes * 1.6e9));
         assert_eq!(one_in(&SHALLOW), [9, 9, 10, 16, 28, 28, 28, 28]);
-        assert_eq!(one_in(&DEEP), [2, 2, 2, 2, 2, 3, 8, 28]);
+        assert_eq!(one_in(&DEEP), [4, 4, 4, 4, 4, 4, 8, 28]);
     }
 }
