@@ -30,6 +30,15 @@ Half-widths at 90% read against the sample's, and the share of intervals that he
 
 The last row is the room for 3.7 unseen rows at the bound, which does not shrink.
 
+Through the binary (`make bench NAME=narrowing`): 20 questions on 40 million `compacted` rows with a sample of 1/28, every answer checked, on a shared machine.
+
+| | Width at 50%; 90% | Held | Usable before exact | CPU against `--blocking`, three runs |
+| --- | --- | --- | --- | --- |
+| Before | 1.00; 1.00 | 95.8% | 8 | 1.51, 1.23, 1.31 |
+| Narrowing alone | 0.80; 0.40 | 96.2% | 12 | 1.51, 1.28, 1.39 |
+
+The second build was only lightly optimised, so compare ratios with care.
+
 ## Wrong guesses
 
 - I expected widths to be monotonic. Three things made them grow, and are mended: degrees of freedom taken from the few active rows, a

@@ -25,7 +25,7 @@ At 1/2, the questions that had frozen were usable at 1.65 times their ideal on a
 
 ## Choice
 
-The default is up to 1/2 within 32 GB, and each job takes only the levels that it needs (`planning/depth.rs`). At 30 TB it is still 1/28, within 6%
+The default is up to 1/4 within 32 GB, and each job takes only the levels that it needs (`planning/depth.rs`). At 30 TB it is still 1/28, within 6%
 of the bytes, which for 2 trillion rows is 71 billion rows in 20 levels. Text, streams and samples by key keep 1/9: their levels cannot be left out, or are
 rewritten all day. So do tables of under 34 million rows.
 

@@ -24,6 +24,9 @@ How many? In a simulation of 30 counts, with random signs and 1,500 samples, the
 
 Each replicate runs the upper plan, so I chose 32, balanced their signs, and widened by 10%.
 
+Through the binary, over 20 samples, 96.7% to 100% of first intervals held in six forms, and none was far off. Sums of sums are the most cautious, since
+each inner group brings its own room for unseen rows.
+
 ## What must have none
 
 - **Anything that counts groups.** A sample can lack any number of small ones: 20 rows with wrong dates would cut a "daily mean" by 40%. So a second
