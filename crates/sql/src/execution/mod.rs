@@ -24,6 +24,7 @@ mod reducer;
 pub(crate) mod replication;
 pub(crate) mod sample_reader;
 pub(crate) mod sampled_scan;
+mod scan_condition;
 pub(crate) mod scan_filter;
 pub(crate) mod scan_reader;
 pub(crate) mod thinning;

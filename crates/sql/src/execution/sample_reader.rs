@@ -3,21 +3,22 @@
 //! Invariant: a job whose scan starts with the sample leaves the sampled rows out of every block of the table, so each
 //! record is mapped once. In a scan, the sample's blocks are numbered after the table's.
 
+use std::cell::LazyCell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
-use arrow::compute::{cast, filter_record_batch};
+use arrow::array::{ArrayRef, AsArray, BooleanArray, UInt32Array};
+use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use firstlight_compute::aggregate::{Observe, READ_WHOLE, replicate_number, single_row_number};
 use firstlight_compute::{Fetch, budget};
-use firstlight_model::{BlockId, EXTREME_LEVEL, Scan, mix};
-use firstlight_storage::tables::{DrawnRows, Sample, SampleDesign, UnsampledRows};
+use firstlight_model::{BlockId, BlockSet, EXTREME_LEVEL, Scan, mix};
+use firstlight_storage::tables::{DrawnRows, Sample, SampleDesign, ScanBatch, UnsampledRows};
 
 use super::sampled_scan::SampledScan;
 use super::scan_filter::{BlockFilter, ScanFilter};
 use crate::error::Result;
-use crate::operators::{RowBatch, ScanPath, Sink};
+use crate::operators::{Pruner, RowBatch, ScanPath, Sink};
 
 pub(crate) struct SampleReader {
     pub scan: SampledScan,
@@ -25,7 +26,7 @@ pub(crate) struct SampleReader {
     scan_filter: ScanFilter,
     /// The table's blocks that are wholly in the sample, and that statistics rule out. The plan lists no block of that
     /// kind, needed or not, so their rows count as covered. But they must not reach a filter that could fail on them.
-    pruned: Vec<BlockId>,
+    pruned: BlockSet,
     /// Whether drawn rows carry their random groups, as their [sampling units](super::units).
     pub assigns_units: bool,
 }
@@ -34,11 +35,8 @@ impl SampleReader {
     /// The reader for a scan that starts with the sample. `live` marks the columns that are read after the filter.
     pub(crate) fn new(path: &ScanPath, scan: &Scan, live: &[bool]) -> Result<Option<SampleReader>> {
         let Some(scan) = SampledScan::of(&path.table, scan) else { return Ok(None) };
-        let mut pruned = Vec::from_iter((0..path.table.block_count()).filter(|&block| scan.weight(block) == 0));
-        if !pruned.is_empty() {
-            let needed = path.needed_blocks();
-            pruned.retain(|&block| !needed.contains(block));
-        }
+        let pruner = LazyCell::new(|| Pruner::new(path));
+        let pruned = scan.sample.wholly_sampled(&path.table).iter().filter(|&block| pruner.rules_out(block)).collect();
         let scan_filter = ScanFilter::new(&over_sample(path, &scan.sample), live)?;
         // The rows of one key were drawn together.
         let assigns_units = scan.sample.design().key.is_some();
@@ -67,7 +65,7 @@ impl SampleReader {
     pub(crate) fn retire(
         &self,
         (own_block, drawn): (BlockId, &mut DrawnRows),
-        batch: &RecordBatch,
+        batch: &ScanBatch,
         is_unsampled: &BooleanArray,
         filter: &BlockFilter,
     ) -> Result<RowBatch> {
@@ -76,7 +74,7 @@ impl SampleReader {
             let unit = |(position, key_byte)| unit_of(self.scan.sample.design(), own_block, position, key_byte);
             Arc::new(UInt32Array::from_iter_values(drawn.identify(&is_drawn).map(unit))) as ArrayRef
         });
-        filter.apply_carrying(filter_record_batch(batch, &is_drawn)?, Vec::from_iter(units), None)
+        filter.apply_carrying(batch.filter(is_drawn.values())?, Vec::from_iter(units), None)
     }
 
     /// The columns that the query decodes from one of the sample's blocks.
@@ -100,7 +98,7 @@ impl SampleReader {
     /// Gives `sink` the rows of a part of one of the sample's blocks that pass the scan filter.
     pub(crate) fn read(&self, sample_block: BlockId, fractions: &Range<f64>, sink: Sink<'_>) -> Result<()> {
         let filter = self.scan_filter.for_block(sample_block);
-        let batches = self.scan.sample.read(&self.scan.table, sample_block, &filter.columns, &budget::check)?;
+        let batches = self.scan.sample.read_packed(&self.scan.table, sample_block, &filter.columns, &budget::check)?;
         let needed = self.scan.needed_rows(sample_block, &self.pruned);
         let (wanted, mut first_row) = (self.scan.rows_of_part(sample_block, fractions, needed), 0);
         let units = self.units(sample_block)?;
@@ -111,7 +109,7 @@ impl SampleReader {
             // The filter would reject the rows of skipped blocks, but might first fail on one, as a cast does on a value
             // from before a column was cleaned up. A query that succeeds without the sample must succeed with it.
             if let Some(wanted) = wanted.take_if(|_| filter.can_fail()) {
-                batch = filter_record_batch(&batch, &wanted)?;
+                batch = batch.filter(wanted.values())?;
                 carried = carried.map(|it| arrow::compute::filter(&it, &wanted)).transpose()?;
             }
             first_row += rows;

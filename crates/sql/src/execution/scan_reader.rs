@@ -95,7 +95,7 @@ impl ScanReader {
         let mut unsampled = self.sample.as_ref().map(|sample| sample.unsampled_rows(block)).transpose()?;
         let retiring = self.sample.as_ref().filter(|_| self.retires);
         let mut drawn = retiring.map(|sample| sample.drawn_rows(block)).transpose()?;
-        for batch in batches.by_ref() {
+        while let Some(batch) = batches.next_packed() {
             let batch = batch?;
             let wanted = unsampled.as_mut().map(|rows| rows.next_rows(batch.num_rows())).transpose()?;
             if let (Some(sample), Some(drawn), Some(wanted)) = (retiring, &mut drawn, &wanted) {

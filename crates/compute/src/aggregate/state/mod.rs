@@ -5,6 +5,7 @@
 
 mod count;
 mod extreme;
+mod limbs;
 mod rows;
 pub(super) mod sampled_values;
 pub(super) mod sketch;
@@ -13,7 +14,10 @@ mod terms;
 mod union;
 pub(super) mod values;
 
+use std::borrow::Cow;
+
 use arrow::array::{ArrayData, ArrayRef, AsArray, make_array};
+use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Int64Type};
 
 pub(super) use self::rows::{GroupedRows, Selection};
@@ -49,6 +53,15 @@ pub(super) struct ComparedArgument {
     pub selection: Selection,
 }
 
+/// What the rows add to a measure, as doubles.
+pub(super) struct Addends<'a> {
+    /// Each row's group, or the discard group.
+    pub routes: Cow<'a, [u32]>,
+    /// With `codes`, a dictionary. Without, a value for each row.
+    pub values: ScalarBuffer<f64>,
+    pub codes: Option<ScalarBuffer<u16>>,
+}
+
 impl ComparedArgument {
     fn column(&self, rows: &GroupedRows) -> Result<Column> {
         Column::new(&self.encoding, rows.batches(self.argument))
@@ -79,6 +92,25 @@ impl State {
         };
         for_each_null(rows.mask(selection).as_ref(), |row| amounts[row] = 0.0);
         amounts
+    }
+
+    /// Like [`State::amounts`], without a copy for each row where that can be helped.
+    pub fn addends<'a>(&self, rows: &'a GroupedRows) -> Addends<'a> {
+        if let State::Sum(Sum { argument, addend, selection }) = self
+            && !matches!(addend, Addend::Product(_))
+            && let Ok((values, codes)) = rows.encoded_doubles(*argument)
+        {
+            return Addends { routes: rows.route(selection), values, codes };
+        }
+        Addends { routes: rows.route(&Selection::default()), values: self.amounts(rows).into(), codes: None }
+    }
+
+    /// Whether this is the sum behind a rate, as far as its argument's dictionary shows.
+    pub fn adds_only_zero_or_one(&self, rows: &GroupedRows) -> bool {
+        // With more decimals, the total as a double need not be the count of ones.
+        const SCALE_MAX: i8 = 6;
+        let State::Sum(Sum { argument, addend, .. }) = self else { return false };
+        !matches!(addend, Addend::Product(_)) && addend.scale() <= SCALE_MAX && rows.is_zero_or_one(*argument)
     }
 
     pub fn stored_type(&self) -> DataType {
