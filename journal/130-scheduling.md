@@ -28,12 +28,13 @@ cannot be interrupted. Its costs are a model. Each row is one seed of 30 s on 40
 | old | the same, with a cold sample | 0.83 | 24.4 | 20.5 | 14.5 |
 | old | twice the arrivals | 0.44 | 6.27 | 24.6 | |
 | classes and floors alone | four heavy jobs | 0.51 | 12.2 | 8.15 | |
-| new | no heavy job | 0.21 | 0.89 | | |
-| new | four heavy jobs | 0.28 | 1.08 | 6.6 | 5.6 |
-| new | twice the arrivals | 0.23 | 1.24 | 7.6 | |
+| new | four heavy jobs | 0.30 | 1.51 | 7.73 | 6.4 |
+| new | the same, with a cold sample | 0.50 | 3.10 | 9.26 | 7.7 |
+| new | four times the arrivals | 0.22 | 1.26 | 24.6 | 9.3 |
+| new | four heavy jobs, on 1,000 nodes | 0.21 | 0.95 | 30 or more | 36.8 |
 
-The new rows were taken while refreshes still went cheapest first. The old policy's runs at four times the arrivals, and on 1,000
-nodes, did not end in the 170 s allowed.
+The old policy's runs at four times the arrivals, and on 1,000 nodes, did not end in the 170 s allowed. The new rows are of 62d8fa07,
+before a wide scan's tail was shared out. In them, only 2 or 3 exact jobs finished in each run.
 
 ## The options
 
@@ -51,3 +52,6 @@ nodes, did not end in the 170 s allowed.
 - Refreshes may take 40% of a node while one is overdue, not the design's 15%. The promise of 10 s was put first.
 - A cold sample still costs an opening its reads. Only the cache of columns can mend that.
 - Exact answers on unequal nodes wait for their stragglers.
+- On 1,000 simulated nodes, lookups and the longest refresh were far too slow. That was not traced.
+- The open-loop benchmark has not been run on the new policy, and [the 80 analysts](bugs/jobs-answers-are-late-under-80-analysts.md) can still be late.
+- The command and the Rust client retry a 429 within 300 ms, whatever its `Retry-After`.

@@ -16,5 +16,8 @@ On an idle machine whose cores were not shared, four runs each of c8e7282 and 9b
 **Cause.** Not traced. The load takes all four cores, and [the scheduler's last fix](jobs-refresh-is-late-when-time-is-stolen.md) left little margin.
 That the machine's speed decides is inferred.
 
-**Tried.** Only that fix. The test's limits and load are unchanged, but its case of 80 analysts is now an expected failure. That is not strict, so
-the case guards neither promise until this is fixed. Its control must still pass.
+**Tried.** That fix, and then [a new policy](../130-scheduling.md). With it the test ran three times, on lightly optimised builds, on cores that
+other work shared (a load average of about 50 to 75). It passed once. In the other runs 5 and 3 jobs of 84 were late, and the first of them waited 10.2 and
+12.4 s for a refresh. It has not run on cores of its own. Its limits and load are unchanged, and it is no longer an expected failure.
+
+A queued job is urged 5 s after its last answer, however long its answers take. The next step is to urge a slow one sooner.
