@@ -129,7 +129,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_basis.py::test_the_postgres_notice_names_undecided_groups` no longer asks for a distinct count, nor demands the notice that it "is not an estimate": [that port now returns no value so far](estimates-mixed-scales.md). Second reader, by reading and running: stricter. Its other assertion is unchanged, and `test_the_postgres_port_returns_no_value_so_far` demands the exact values instead.
 - `tests/sql/test_values.py` and `tests/sql/test_subqueries.py`: the tests of [long decimals](sql-median-of-a-long-decimal-is-rounded.md) and [`GROUP BY ALL`](sql-group-by-all-beside-a-subquery.md) lose their marks and gain cases, and that of set operations no longer replaces a `T` before it compares. The fuzzer's grammar gains two forms. Second reader, by reading and running: stricter; every old case is still there.
 - `crates/sql/src/tests/unknowns.rs::whatever_is_not_scaled_up_is_marked_as_so_far` demanded that `count(*) / approx_distinct(id)` be shown as a value so far, but [it mixes scales](estimates-mixed-scales.md). `mixed.rs` now demands that it is withheld, and a ratio of two values so far takes its place. It awaits a second reader.
-- `tests/api/test_postgres.py`: `test_a_setting_that_would_change_answers_is_refused_rather_than_ignored` demanded that `Asia/Tokyo` be refused, and the JDBC test that a driver in Tokyo could not connect. [A named zone is now accepted](../191-tools-on-the-postgres-port.md), and each query that it bears on is refused instead. The first test now uses a name that is no zone, and keeps its offsets. The second runs all its steps in Tokyo's zone. `tests/api/test_dashboards.py` demands the refusal of ten queries that depend on the zone. `test_jdbc_reads_a_value_as_an_object` only loses its mark. Awaits a second reader.
+- `tests/api/test_postgres.py`: `test_a_setting_that_would_change_answers_is_refused_rather_than_ignored` demanded that `Asia/Tokyo` be refused, and the JDBC test that a driver in Tokyo could not connect. [A named zone is now accepted](../191-tools-on-the-postgres-port.md), and each query that it bears on is refused instead. The first test now uses a name that is no zone, and keeps its offsets. The second runs all its steps in Tokyo's zone. `tests/api/test_dashboards.py` demands the refusal of ten queries that depend on the zone. `test_jdbc_reads_a_value_as_an_object` only loses its mark. Second reader, by reading and running them: two things were lost, and `test_dashboards.py` now demands both. The refusal says how to overrule the driver's zone, and a query of the catalog, such as `SELECT current_user, now()::date`, does not give UTC's date. With those, as strict.
 - `tests/sql/test_csv.py`, for [the one rule for a header](../102-one-rule-for-a-header.md): 24 cases of `test_what_cannot_be_told_is_refused_with_the_option_that_settles_it`, and the three of pandas' numbered names, demanded a refusal. They now demand a warning that says what was assumed and names the option, and the same count with that option. Three cases of the expected failure `test_the_first_line_of_a_lone_file_is_not_guessed_wrongly` join them, and the fourth now asserts the rule. That is weaker by decision. Awaits a second reader.
 - `tests/sql/slt/casts.slt` demanded that `length(list)` be refused, and now demands its value. In `crates/storage/src/tables/tests/text.rs`, a JSON array is now a list, and since two objects on a line are now two records, the bad line is an object and a number. Awaits a second reader.
 - `tests/external/test_topic_history.py::test_a_fast_producer_makes_no_record_of_a_topics_history_late`, the case `old` of `tests/faults/test_stream_clocks.py::test_a_batch_counts_once_if_its_node_restarts_after_the_clusters_clock_was_set_back`, and the case `3` of `tests/faults/test_stream_recovery.py::test_a_reader_that_resumes_by_name_skips_no_window_of_a_recovered_stream` only lose their marks. `tests/streams/test_streams.py::test_a_log_that_has_lost_what_was_not_read_stops_the_stream` also demands [the warning on both tables](streams-halted-table-looks-whole.md). Second reader, by reading and running them: stricter; no limit, timing or workload changed.

@@ -317,7 +317,8 @@ class Nodes:
                         if reply.status < 500 and reply.status != 429:
                             raise FirstlightError(reply.refusal())
                         last_error, reached_at = f"{url}: {reply.refusal()}", time.monotonic()
-                        asked_s = min(reply.retry_after_s(), max(0, began + timeouts.total_s - reached_at))
+                        left_s = began + timeouts.total_s - reached_at
+                        asked_s = max(asked_s, min(reply.retry_after_s(), left_s))
                     except (OSError, HTTPException) as error:
                         last_error, reached_at = f"{url}: {error!r}", time.monotonic()
                     except _UnreachableError as error:

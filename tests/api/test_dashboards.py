@@ -119,8 +119,11 @@ def test_a_time_zone_is_accepted_and_no_answer_that_it_bears_on_is_given_in_utc(
             "SELECT 1 FROM shifts WHERE due IN (SELECT began FROM shifts)",
             "SELECT 1 FROM shifts WHERE due < TIMESTAMPTZ '2026-12-02 00:00:00+09'",
             "SELECT current_date",
+            "SELECT current_user, now()::date",
+            "SELECT version(), current_timestamp",
+            "SELECT 1 FROM shifts a JOIN shifts b ON a.began = b.due",
         ]:
-            with pytest.raises(errors.FeatureNotSupported, match="Asia/Tokyo"):
+            with pytest.raises(errors.FeatureNotSupported, match=r"(?s)Asia/Tokyo.*options=-cTimeZone=UTC"):
                 db.execute(sql)
         db.execute("SET TIME ZONE 'Etc/UTC'")
         began, day = db.execute("SELECT began, date_part('day', began) FROM shifts").fetchone()

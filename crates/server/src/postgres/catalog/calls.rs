@@ -8,6 +8,7 @@ use super::snapshot::{CatalogSnapshot, oid_of};
 use super::tables::{self, DATABASE};
 use crate::postgres::error::{Error, Result, code};
 use crate::postgres::parameters::quoted;
+use crate::postgres::supported_settings::needs_utc;
 use crate::postgres::types::Type;
 
 /// The functions that SQL calls without parentheses.
@@ -38,6 +39,9 @@ pub(super) fn expand(snapshot: &CatalogSnapshot, name: &str, arguments: &[&Expr]
         ("current_schema", _) => quoted("public"),
         ("current_schemas", _) => "ARRAY['pg_catalog', 'public']".to_owned(),
         ("current_user" | "current_role" | "session_user" | "user", _) => quoted(user),
+        ("now" | "current_timestamp", _) if let Some(zone) = settings.get("timezone").filter(|it| *it != "UTC") => {
+            return Err(needs_utc(zone));
+        }
         ("pg_backend_pid", _) => session.to_string(),
         ("pg_encoding_to_char" | "pg_client_encoding", _) => quoted("UTF8"),
         ("pg_is_in_recovery" | "pg_is_other_temp_schema" | "pg_relation_is_publishable", _) => "false".to_owned(),
