@@ -60,6 +60,15 @@ def test_a_glob_is_refused_only_if_it_reaches_into_a_table_with_a_log(tmp_path):
         assert "Delta" in refusal(tmp_path / glob)
 
 
+@pytest.mark.parametrize(("kind", "log"), [("Iceberg", "metadata/v1.metadata.json"), ("Paimon", "snapshot/snapshot-1")])
+def test_a_glob_cannot_step_around_a_tables_log(store, tmp_path, kind, log):
+    files = {f"lake/{log}": b"{}", "lake/data/a.csv": b"n\n2\n", "a.csv": b"n\n1\n"}
+    assert kind in refusal(folder_of(tmp_path, files) / "*/data/*.csv")
+    store.objects = {f"t/{name}": content for name, content in files.items()}
+    assert kind in client_of(store).attempt("sql", TOTAL, table="t=s3://data/t/*/data/*.csv").stderr
+    assert total_at(store, "t/*.csv") == 1
+
+
 def test_a_glob_takes_in_new_files_and_commands_cannot_write_to_them(tmp_path):
     folder = folder_of(tmp_path / "t", {"day=1/a.csv": "n\n1\n"})
     with running_cluster(FIRSTLIGHT, tmp_path / "cluster", nodes=1, **SMALL) as cluster:

@@ -7,6 +7,8 @@ use std::path::Path;
 use firstlight_model::Failure;
 use glob::{MatchOptions, Pattern};
 
+use super::transactional::may_hold_log;
+
 /// Chooses among the paths below a folder. The default takes them all.
 #[derive(Default)]
 pub struct Glob {
@@ -59,8 +61,9 @@ impl Glob {
         self.whole.as_ref().is_none_or(|whole| paths.any(|path| whole.matches_with(&path.to_string_lossy(), options)))
     }
 
-    /// Whether anything in the folder could match.
+    /// Whether anything in the folder could match, or could be the log of something that does.
     pub fn enters(&self, folder: &Path) -> bool {
+        let folder = folder.parent().filter(|_| may_hold_log(folder)).unwrap_or(folder);
         self.levels.iter().zip(folder).all(|(level, name)| level.matches(&name.to_string_lossy()))
     }
 }

@@ -30,6 +30,11 @@ static LOGS: [LogFolder; 5] = [
     LogFolder { format: "Paimon", folder: "snapshot", entry: Some(is_paimon_snapshot) },
 ];
 
+/// Whether some format keeps its log in a folder of this name.
+pub fn may_hold_log(folder: &Path) -> bool {
+    LOGS.iter().any(|log| folder.ends_with(log.folder))
+}
+
 /// `v3.metadata.json` or `00003-UUID.metadata.json`, with `.gz` before or after if it is compressed.
 pub fn is_iceberg_metadata(name: &str) -> bool {
     name.trim_end_matches(".gz").ends_with(".metadata.json")
