@@ -55,6 +55,8 @@ def test_a_stream_that_does_not_fit_is_refused_with_the_cause(cluster, tmp_path)
     assert "no stream named other" in refusal("other")
     assert "depot is BIGINT in the table, and VARCHAR in the stream" in refusal(depot=[1] * 41)
     assert "no TIMESTAMP called scan_time" in refusal(scan_time=["x"] * 41)
+    within_a_tick = AT_30 | {"cut_over": "2026-01-01 00:00:30.0005"}
+    assert "round the cut-over" in cluster.fail("table", "add", "t", history(tmp_path), **within_a_tick)
 
 
 def test_nothing_reads_the_history_as_if_it_were_the_whole(cluster, tmp_path):

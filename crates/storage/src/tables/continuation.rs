@@ -16,8 +16,17 @@ impl Table {
         let path = &self.definition().path;
         let refuse = |why| Err(Failure::Permanent(format!("the stream {stream} cannot continue {path}: {why}")));
         let type_of_time = find_field(self.schema().fields(), time).map(|(_, field)| field.data_type());
-        if !matches!(type_of_time, Some(DataType::Timestamp(..))) {
+        let Some(DataType::Timestamp(unit, _)) = type_of_time else {
             return refuse(format!("the table has no TIMESTAMP called {time}, which is the stream's time"));
+        };
+        // Within one tick, nothing tells on which side of the cut-over a row is.
+        let (ticks, tick_nanoseconds) = match unit {
+            TimeUnit::Second => ("seconds", 1_000_000_000),
+            TimeUnit::Millisecond => ("milliseconds", 1_000_000),
+            _ => ("nanoseconds", 1),
+        };
+        if !continuation.cut_over.timestamp_subsec_nanos().is_multiple_of(tick_nanoseconds) {
+            return refuse(format!("its {time} has only whole {ticks}: round the cut-over to those"));
         }
         for field in self.schema().fields() {
             if let Some((_, of_stream)) = find_field(live.schema().fields(), field.name())
