@@ -46,4 +46,4 @@ because the pilot for extreme rows read blocks from all over the table. It now p
 
 The compactions that are not recognised are listed in
 [the manual](../docs/tables.md#compactions). The likeliest is one with several outputs that a small table sees one at a time. Recognising it needs a test that a
-new file's rows are a *subset* of older files', which no count can screen, so every append within old bounds would be read. A table format is the cure.
+new file's rows are a *subset* of older files', which no count can screen, so every append within old bounds would be read. A table format is the cure. [Entry 188](188-what-the-bytes-can-tell.md) builds that test, within limits.

@@ -238,6 +238,80 @@ def test_a_new_file_with_the_size_and_bounds_of_older_ones_is_no_compaction_unle
     assert answer(cluster) == (46, "")
 
 
+QUARTERS = [range(first, 2000, 4) for first in range(4)]
+
+
+def write_numbered(folder, stem: str, suffix: str, parts, first: int = 0):
+    return folder_of(folder, {f"{stem}-{n}.{suffix}": content(suffix, it) for n, it in enumerate(parts, first)})
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+@pytest.mark.parametrize(
+    ("inputs", "outputs"),
+    [
+        pytest.param(range(4), [range(700), range(700, 2000)], id="one output at a time"),
+        pytest.param(range(4), [range(n, n + 500) for n in range(0, 2000, 500)], id="as many outputs as inputs"),
+        pytest.param([0, 2], [range(0, 2000, 2)], id="every other file"),
+        pytest.param([0, 3], [[*QUARTERS[0], *QUARTERS[3]]], id="the outermost files"),
+    ],
+)
+def test_a_compaction_is_recognised_by_its_rows(cluster, tmp_path, suffix, inputs, outputs):
+    cluster.add_table("t", write_numbered(tmp_path, "part", suffix, QUARTERS), follow_removals=True)
+    for number, rows in enumerate(outputs):
+        write_numbered(tmp_path, "merged", suffix, [rows], number)
+        total, warning = answer(cluster)
+        assert (total, "merged-0" in warning) == (sum(range(2000)), True)
+    for number in inputs:
+        (tmp_path / f"part-{number}.{suffix}").unlink()
+        assert answer(cluster)[0] == sum(range(2000))
+    assert answer(cluster) == (sum(range(2000)), "")
+
+
+def test_a_compaction_may_spell_its_text_otherwise(cluster, tmp_path):
+    cluster.add_table("t", write_numbered(tmp_path, "part", "csv", QUARTERS), follow_removals=True)
+    write_numbered(tmp_path, "merged", "csv", [[f'"{n}"' for n in range(2000)]])
+    for number in range(4):
+        assert answer(cluster)[0] == sum(range(2000))
+        (tmp_path / f"part-{number}.csv").unlink()
+    assert answer(cluster) == (sum(range(2000)), "")
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+def test_a_compaction_that_drops_rows_is_held_back(cluster, tmp_path, suffix):
+    cluster.add_table("t", write_numbered(tmp_path, "part", suffix, QUARTERS))
+    write_numbered(tmp_path, "merged", suffix, [range(1900)])
+    assert answer(cluster)[0] == sum(range(2000))
+    for number in range(4):
+        (tmp_path / f"part-{number}.{suffix}").unlink()
+        assert "is gone" in cluster.fail("sql", SUM)
+    cluster.add_table("t", tmp_path)
+    assert answer(cluster) == (sum(range(1900)), "")
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+def test_a_table_may_be_added_in_the_middle_of_a_compaction(cluster, tmp_path, suffix):
+    write_numbered(tmp_path, "part", suffix, [*QUARTERS, range(2000)])
+    for reset, times in [(None, 1), (True, 2)]:
+        cluster.add_table(f"first_{suffix}", tmp_path, reset=reset)
+        assert answer(cluster, SUM.replace("FROM t", f"FROM first_{suffix}"))[0] == times * sum(range(2000))
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+@pytest.mark.parametrize(
+    ("older", "new"),
+    [
+        pytest.param(QUARTERS, QUARTERS[1], id="a copy of one file"),
+        pytest.param(QUARTERS[:3], [7, *range(0, 1900, 2)], id="one new row"),
+        pytest.param(QUARTERS, list(range(50)) * 9, id="few different rows"),
+        pytest.param(QUARTERS * 2, range(900), id="rows that recur anyway"),
+    ],
+)
+def test_an_append_may_repeat_older_rows(cluster, tmp_path, suffix, older, new):
+    cluster.add_table("t", write_numbered(tmp_path, "part", suffix, older))
+    write_numbered(tmp_path, "new", suffix, [new])
+    assert answer(cluster) == (sum(map(sum, [*older, new])), "")
+
+
 @pytest.mark.parametrize("suffix", ["parquet", "csv"])
 def test_a_lost_file_fails_by_name_only_the_queries_that_need_it(cluster, tmp_path, suffix):
     files = {f"day={day}/{day}.{suffix}": content(suffix, [10**day] * 50) for day in range(3)}

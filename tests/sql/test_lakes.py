@@ -18,6 +18,7 @@ from pyiceberg.catalog.rest import RestCatalog
 from pyroaring import BitMap64
 
 import firstlight
+from support import column_cache
 from support.cluster import running_cluster
 from support.events import final
 from support.files import FIRSTLIGHT, SMALL, folder_of, parquet
@@ -191,11 +192,17 @@ def needing(feature: str) -> dict:
     return {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7} | features}
 
 
+@pytest.fixture(params=[{"memory": column_cache.ROOMY, "cache": "0"}, {"cache": "1GiB"}], ids=["in memory", "on disk"])
+def caching(request, tmp_path_factory):
+    with running_cluster(FIRSTLIGHT, tmp_path_factory.mktemp("caching"), nodes=2, **SMALL | request.param) as cluster:
+        yield cluster
+
+
 @pytest.mark.parametrize("sample_by", [None, "id"])
-def test_deletes_from_a_row_group_of_several_cached_blocks(cluster, tmp_path, sample_by):
-    ids = np.arange(600_000)
+def test_deletes_from_a_row_group_of_several_cached_blocks(caching, tmp_path, sample_by):
+    cluster, ids = caching, np.arange(600_000)
     rows = pa.table({"id": ids, "bay": (ids % 5).astype(str), "kg": pa.array(10**9 // (1 + ids % 9973), mask=ids < 9)})
-    lake, deleted = Delta(tmp_path, rows.schema), set()
+    lake, deleted, answers = Delta(tmp_path, rows.schema), set(), {}
     lake.append(rows)
     cluster.add_table("t", lake.root, sample="1/4", sample_by=sample_by)
     assert cluster.api.json("GET", "/v1/tables/t")["blocks"] > 2
@@ -205,10 +212,15 @@ def test_deletes_from_a_row_group_of_several_cached_blocks(cluster, tmp_path, sa
         deleted.update(more)
         delete_positions(lake, deleted)
         theirs = pa.table(deltalake.QueryBuilder().register("t", lake.table).execute(sql)).to_pylist()
-        for _ in range(3):
+        answers[lake.versions[-1]], hits = theirs, column_cache.hits(node.api for node in cluster.nodes)
+        for _ in range(4):
             assert final(cluster.api.run(sql))["rows"] == theirs
             assert final(cluster.api.run("SELECT count(*) AS n FROM t"))["rows"] == [{"n": 600_000 - len(deleted)}]
             cluster.run("table", "wait", "t")
+        assert not theirs or column_cache.hits(node.api for node in cluster.nodes) > hits
+    for version, theirs in answers.items():
+        cluster.add_table("t", lake.root, snapshot=version)
+        assert [final(cluster.api.run(sql))["rows"] for _ in range(3)] == [theirs] * 3
 
 
 def test_a_delta_feature_that_is_not_known_stops_the_tables_queries(cluster, tmp_path):
@@ -269,16 +281,38 @@ def test_files_that_iceberg_imported_are_read_by_its_name_mapping(cluster, tmp_p
     assert "two of its columns are a" in cluster.fail("sql", "SELECT * FROM t")
 
 
-@pytest.mark.parametrize("cause", ["a failed commit", "a dropped table"])
+@pytest.mark.parametrize("cause", ["a failed commit", "a catalog that was set back", "a dropped table"])
 def test_an_iceberg_root_is_refused_if_only_the_catalog_can_tell_what_is_current(cluster, tmp_path, cause):
     lake = with_numbers(Iceberg, tmp_path, 1)
     if cause == "a failed commit":
         shutil.copy(next(lake.root.glob("metadata/00001-*")), lake.root / "metadata/00001-rival.metadata.json")
+    elif cause == "a catalog that was set back":
+        earlier = lake.table.metadata_location
+        lake.append(numbers(2))
+        lake.append(numbers(3))
+        lake.catalog.drop_table(lake.NAME)
+        lake.catalog.register_table(lake.NAME, earlier)
+        lake.append(numbers(4))
     else:
         lake.append(numbers(2))
         lake = with_numbers(Iceberg, tmp_path, 3)
     assert "only its catalog knows" in cluster.fail("table", "add", "t", lake.root)
     cluster.add_table("t", lake.table.metadata_location.removeprefix("file://"))
+    assert_current(cluster, lake)
+
+
+@pytest.mark.parametrize("is_by_number", [True, False])
+def test_an_iceberg_commit_counts_only_once_the_hint_names_it(cluster, tmp_path, is_by_number):
+    def publish() -> None:
+        name = Path(lake.table.metadata_location).name
+        (lake.root / "metadata/version-hint.text").write_text(f"{int(name[:5])}\n" if is_by_number else name)
+
+    lake = with_numbers(Iceberg, tmp_path, 1)
+    publish()
+    cluster.add_table("t", lake.root)
+    lake.append(numbers(2))
+    assert "only its catalog knows" in cluster.fail("sql", "SELECT * FROM t")
+    publish()
     assert_current(cluster, lake)
 
 

@@ -66,13 +66,14 @@ impl Catalog {
             Some(former) if !table.reset => self.files_of(&name, former.version).await.ok(),
             _ => None,
         };
+        let occasion = if table.reset { Occasion::Reset } else { Occasion::Add };
         let NewTable { mut definition, sampling, following, .. } = with_kept_options(table, former.as_ref(), &previous);
         let live =
             OptionFuture::from(definition.continuation.as_mut().map(|it| self.complete(it))).await.transpose()?;
         let (began, sample_by) = (Utc::now(), sampling.sample_by.clone());
         let former_key = former.and_then(|former| former.sample?.design.key);
         let index = move || {
-            let snapshot = source_of(&definition)?.snapshot(previous.as_deref(), Occasion::Add)?;
+            let snapshot = source_of(&definition)?.snapshot(previous.as_deref(), occasion)?;
             live.iter().try_for_each(|live| snapshot.table.check_continued_by(live))?;
             let key = sample_by.map(|column| snapshot.table.sample_key(&column, former_key.as_ref())).transpose()?;
             Ok((snapshot, key))

@@ -17,7 +17,7 @@ use firstlight_model::Failure;
 use firstlight_model::api::TableDefinition;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::compaction::{self, Compaction};
+use super::compaction::{self, Compaction, Found};
 use super::unfinished::is_unfinished;
 use super::{CHEAP_FILES_MAX, Occasion, Snapshot, SnapshotSource, SourceState};
 use crate::objects::Address;
@@ -151,7 +151,7 @@ impl Comparison<'_> {
     fn index(&self) -> Result<(Table, Selection), Failure> {
         let unfinished = self.unfinished_files()?;
         let known = self.previous.map_or(&[][..], |previous| &previous.index.layout.refresh_info.compactions);
-        let mut selection = self.select(&unfinished, known);
+        let mut selection = self.select(&unfinished, known, Vec::new());
         let reusable = self.previous.filter(|it| it.definition().reads_like(self.definition) && !it.is_outdated());
         if let Some(unchanged) =
             reusable.filter(|it| self.occasion != Occasion::Add && selection.is_indexed_by(&it.index))
@@ -159,14 +159,17 @@ impl Comparison<'_> {
             return Ok((unchanged.clone(), selection));
         }
         let mut table = self.build(reusable, &selection)?;
-        let Some(previous) = self.previous else { return Ok((table, selection)) };
+        // In a first version each file is compared with every other, which only a small table can afford.
+        if self.previous.is_none() && (self.occasion == Occasion::Reset || self.listed.len() > CHEAP_FILES_MAX) {
+            return Ok((table, selection));
+        }
         // Only an index of the new files can show that they are compactions.
-        let found = compaction::find(previous, &table)?;
-        if !found.is_empty() {
-            selection = self.select(&unfinished, &[known, &found].concat());
+        let Found { compactions, partial_outputs } = compaction::find(self.previous, &table)?;
+        if !compactions.is_empty() || !partial_outputs.is_empty() {
+            selection = self.select(&unfinished, &[known, &compactions].concat(), partial_outputs);
             table = self.build(reusable, &selection)?;
         }
-        if self.occasion != Occasion::Add && !previous.is_outdated() {
+        if let Some(previous) = self.previous.filter(|it| self.occasion != Occasion::Add && !it.is_outdated()) {
             refuse_other_reading(previous, &table)?;
         }
         Ok((table, selection))
@@ -188,12 +191,18 @@ impl Comparison<'_> {
         let unfinished = Vec::from_iter(found.into_iter().flatten());
         // A program may add a file that it has flushed and not closed. A table of nothing would be no use to it.
         let is_all = || self.listed.iter().filter(|file| has_data(file)).all(|file| unfinished.contains(file));
-        Ok(if self.occasion == Occasion::Add && is_all() { Vec::new() } else { unfinished })
+        Ok(if matches!(self.occasion, Occasion::Add | Occasion::Reset) && is_all() { Vec::new() } else { unfinished })
     }
 
-    fn select(&self, unfinished: &[FileEntry], compactions: &[Compaction]) -> Selection {
+    fn select(
+        &self,
+        unfinished: &[FileEntry],
+        compactions: &[Compaction],
+        partial_outputs: Vec<FileEntry>,
+    ) -> Selection {
         let (listed, indexed) = (HashSet::<_>::from_iter(self.listed), HashSet::<_>::from_iter(self.previous_files()));
-        let mut selection = Selection { unfinished: unfinished.to_vec(), ..Selection::default() };
+        let mut selection =
+            Selection { unfinished: unfinished.to_vec(), duplicates: partial_outputs, ..Selection::default() };
         for compaction @ Compaction { inputs, outputs } in compactions {
             let remaining = Vec::from_iter(inputs.iter().filter(|file| listed.contains(file)).cloned());
             if remaining.is_empty() || !outputs.iter().all(|file| listed.contains(file)) {

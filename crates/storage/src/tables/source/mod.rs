@@ -62,6 +62,8 @@ pub struct SourceState(u128);
 pub enum Occasion {
     /// An administrator is adding the table, and so accepts that files are gone, or that columns have other types.
     Add,
+    /// The same, with no previous version, and with every file counted, even both sides of a compaction.
+    Reset,
     /// The cluster is checking the table, and nobody is looking.
     Check {
         /// See [`FollowOptions`](firstlight_model::api::FollowOptions).

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use firstlight_model::Failure;
 use flate2::read::MultiGzDecoder;
-use iceberg::spec::{SnapshotReference, TableMetadata};
+use iceberg::spec::{MetadataLog, SnapshotReference, TableMetadata};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -20,6 +20,7 @@ use crate::tables::source::log::{digest, places, refusal};
 use crate::tables::transactional::{is_iceberg_metadata, is_of_iceberg_log};
 
 const FOLDER: &str = "metadata";
+const HINT: &str = "version-hint.text";
 const GZIP_MAGIC: [u8; 2] = [0x1f, 0x8b];
 
 pub(super) struct Metadata {
@@ -37,6 +38,8 @@ pub(super) struct Metadata {
 struct Outline {
     table_uuid: Option<String>,
     refs: Option<HashMap<String, SnapshotReference>>,
+    last_updated_ms: Option<i64>,
+    metadata_log: Option<Vec<MetadataLog>>,
 }
 
 /// A table's metadata files, from the lowest number.
@@ -121,25 +124,47 @@ impl Listing {
         if let Some(rival) = earlier.last().filter(|rival| rival.number == latest.number) {
             return Err(ambiguous(rival));
         }
-        // A table that is dropped and created again in the same place counts from zero.
+        if let Some(rival) = self.hinted(root, latest)?.filter(|&hinted| hinted != latest) {
+            return Err(ambiguous(rival));
+        }
+        // A table that is dropped and created again in the same place counts from zero. One that its catalog has set back
+        // counts on from an earlier number, and so has two files of each number since.
         let json = latest.read()?;
-        let firsts = earlier.chunk_by(|a, b| a.number == b.number).next().filter(|firsts| firsts.len() > 1);
+        let ours: Outline = parse(&latest.place, &json)?;
+        let by_number = || earlier.chunk_by(|a, b| a.number == b.number);
+        let twins = by_number().take(1).chain(by_number().rfind(|files| files.len() > 1));
         let newest = earlier.iter().filter(|file| file.written > latest.written).max_by_key(|file| file.written);
-        for rival in firsts.into_iter().flatten().chain(newest) {
-            let (ours, theirs): (Outline, Outline) =
-                (parse(&latest.place, &json)?, parse(&rival.place, &rival.read()?)?);
-            if ours.table_uuid != theirs.table_uuid {
+        for rival in twins.filter(|files| files.len() > 1).flatten().chain(newest) {
+            let theirs: Outline = parse(&rival.place, &rival.read()?)?;
+            let is_ancestor = ours.metadata_log.iter().flatten().any(|it| it.metadata_file.ends_with(rival.name()));
+            if ours.table_uuid != theirs.table_uuid || (theirs.last_updated_ms > ours.last_updated_ms && !is_ancestor) {
                 return Err(ambiguous(rival));
             }
         }
         Ok((&latest.place, json))
     }
+
+    /// The file that the table's hint names, by its number or its name. With no catalog, a file is committed by getting
+    /// a name such as `v7`, so there the hint can only lag.
+    fn hinted(&self, root: &str, latest: &MetadataFile) -> Result<Option<&MetadataFile>, Failure> {
+        let place = places::join(root, &format!("{FOLDER}/{HINT}"));
+        if latest.name().starts_with('v') || self.0.len() == 1 || places::look_up(&place)?.is_none() {
+            return Ok(None);
+        }
+        let bytes = places::read(&place)?;
+        let hint = str::from_utf8(&bytes).unwrap_or_default().trim();
+        let stem = hint.rsplit('/').next().and_then(|name| name.split('.').next());
+        Ok(self.0.iter().rfind(|file| hint.parse() == Ok(file.number) || file.name().split('.').next() == stem))
+    }
 }
 
 impl MetadataFile {
+    fn name(&self) -> &str {
+        self.place.rsplit('/').next().unwrap_or_default()
+    }
+
     fn is_draft(&self) -> bool {
-        let name = self.place.rsplit('/').next().and_then(|name| name.split('.').next());
-        name.is_some_and(|stem| uuid::Uuid::try_parse(stem).is_ok())
+        self.name().split('.').next().is_some_and(|stem| uuid::Uuid::try_parse(stem).is_ok())
     }
 
     fn read(&self) -> Result<Bytes, Failure> {

@@ -2,7 +2,10 @@
 //!
 //! The indexes screen the candidates: the inputs are neighbours among the files of the outputs' partition that lie within
 //! the outputs' bounds, and their rows add up exactly (for text, their bytes). Rows that are read from both sides then
-//! confirm the match, so an ordinary append is never held back for its size alone.
+//! confirm the match, so an ordinary append is never held back for its size alone. [`origins`] looks for the
+//! compactions whose sizes do not add up.
+
+mod origins;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::ops::Range;
@@ -27,12 +30,14 @@ use crate::tables::{ColumnStatistics, Format, Table, partitions};
 const KEPT_HASHES: u64 = 4 << 20;
 /// Parquet outputs with more rows are not read. So large a count does not match by chance, beside every column's bounds.
 const READ_ROWS_MAX: u64 = 256 << 20;
+/// Fewer different rows than this may well be written twice on purpose.
+const DISTINCT_ROWS_MIN: usize = 256;
 
 /// Files that hold the same rows.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Compaction {
     pub(super) inputs: Vec<FileEntry>,
-    /// Fewer than the inputs, and at least one.
+    /// At least one.
     pub(super) outputs: Vec<FileEntry>,
 }
 
@@ -48,32 +53,62 @@ struct IndexedFile<'a> {
 }
 
 struct Search<'a> {
-    previous: &'a Table,
+    previous: Option<&'a Table>,
     table: &'a Table,
     /// The files of both versions, in order. An input may be gone already, or be as new as its output.
     files: Vec<IndexedFile<'a>>,
-    /// For each file that can be read, its first block in `table`.
-    first_blocks: HashMap<&'a FileEntry, BlockId>,
+    /// For each file that can be read, its blocks in `table`.
+    readable: HashMap<&'a FileEntry, Range<BlockId>>,
+}
+
+/// What a search has found among the new files.
+#[derive(Default)]
+pub(super) struct Found {
+    pub compactions: Vec<Compaction>,
+    /// Files that have only rows of older ones, but not all of those, and so cannot replace them.
+    pub partial_outputs: Vec<FileEntry>,
 }
 
 /// The compactions whose outputs `table` has gained since `previous`, and some of whose inputs it has too.
-pub(super) fn find(previous: &Table, table: &Table) -> Result<Vec<Compaction>, Failure> {
-    let (mut files, mut new) = (files_of(previous), files_of(table));
-    let first_blocks = new.iter().filter(|file| !file.is_lost).map(|file| (file.entry, file.blocks.start)).collect();
+pub(super) fn find(previous: Option<&Table>, table: &Table) -> Result<Found, Failure> {
+    let (mut files, mut new) = (previous.map(files_of).unwrap_or_default(), files_of(table));
+    let readable = new.iter().filter(|file| !file.is_lost).map(|file| (file.entry, file.blocks.clone())).collect();
     let known = HashSet::<_>::from_iter(files.iter().map(|file| file.entry));
     new.retain(|file| !known.contains(file.entry));
     files.extend(new.iter().cloned());
     files.sort_by(|a, b| natural_order(&a.entry.path, &b.entry.path));
-    let search = Search { previous, table, files, first_blocks };
+    let search = Search { previous, table, files, readable };
 
     let alone = in_parallel(&new, |file| search.compaction_into(std::slice::from_ref(file)))?;
     let mut by_partition = BTreeMap::<_, Vec<_>>::new();
     for (file, _) in new.iter().zip(&alone).filter(|(_, found)| found.is_none()) {
         by_partition.entry(partitions::folder_of(&file.entry.path)).or_default().push(file.clone());
     }
-    let groups = Vec::from_iter(by_partition.into_values().filter(|files| files.len() > 1));
-    let together = in_parallel(&groups, |files| search.compaction_into(files))?;
-    Ok(alone.into_iter().chain(together).flatten().collect())
+    let together = in_parallel(&Vec::from_iter(by_partition), |(partition, files)| {
+        match if files.len() > 1 { search.compaction_into(files)? } else { None } {
+            Some(compaction) => Ok(Found { compactions: vec![compaction], ..Found::default() }),
+            None => unless_corrupt(search.trace(partition, files)),
+        }
+    })?;
+    let mut found = Found { compactions: alone.into_iter().flatten().collect(), ..Found::default() };
+    for Found { compactions, partial_outputs } in together {
+        found.compactions.extend(compactions);
+        found.partial_outputs.extend(partial_outputs);
+    }
+    Ok(found)
+}
+
+/// A file that cannot be decoded fails the queries that read it, so its rows cannot count twice.
+fn unless_corrupt<T: Default>(outcome: Result<T, Failure>) -> Result<T, Failure> {
+    match outcome {
+        Err(failure) if failure.is_retryable() || failure.may_be_of_changed_source() => Err(failure),
+        outcome => Ok(outcome.unwrap_or_default()),
+    }
+}
+
+/// Whether so many `rows` are too varied to recur by chance.
+fn are_distinct(distinct: usize, rows: usize) -> bool {
+    distinct >= DISTINCT_ROWS_MIN && distinct >= rows / 4 * 3
 }
 
 fn files_of(table: &Table) -> Vec<IndexedFile<'_>> {
@@ -95,21 +130,22 @@ impl Search<'_> {
         let mut candidates =
             Vec::from_iter(self.files.iter().filter(|file| file.size < size && file.entry.path.starts_with(partition)));
         let is_output = HashSet::<_>::from_iter(outputs.iter().map(|file| ptr::from_ref(file.entry)));
-        for version in [self.previous, self.table] {
+        let other_sizes =
+            candidates.iter().filter(|it| !is_output.contains(&ptr::from_ref(it.entry))).map(|it| it.size);
+        if other_sizes.sum::<u64>() < size {
+            return Ok(None);
+        }
+        for version in self.previous.into_iter().chain([self.table]) {
             self.keep_within_bounds(&mut candidates, version, outputs);
         }
         candidates.retain(|file| !is_output.contains(&ptr::from_ref(file.entry)));
         let mut runs = runs_of_size(&candidates, size);
-        runs.retain(|run| run.len() > outputs.len() && run.iter().any(|it| self.first_blocks.contains_key(it.entry)));
+        runs.retain(|run| run.len() > outputs.len() && run.iter().any(|it| self.readable.contains_key(it.entry)));
         let is_too_large = self.table.format() == Format::Parquet && size > READ_ROWS_MAX;
         let inputs = match runs.first() {
             None => None,
             Some(&run) if is_too_large => Some(run),
-            Some(_) => match self.first_copied(&runs, outputs, size) {
-                Err(failure) if failure.is_retryable() || failure.may_be_of_changed_source() => return Err(failure),
-                // A file that cannot be decoded fails the queries that read it, so its rows cannot count twice.
-                outcome => outcome.unwrap_or(None),
-            },
+            Some(_) => unless_corrupt(self.first_copied(&runs, outputs, size))?,
         };
         Ok(inputs.map(|inputs| Compaction {
             inputs: inputs.iter().map(|file| file.entry.clone()).collect(),
@@ -151,6 +187,12 @@ impl Search<'_> {
         }
     }
 
+    /// The columns that no folder of an `input` sets. A compaction may merge partitions, as of hours into their day.
+    fn stored_columns(&self, input: &IndexedFile) -> Vec<usize> {
+        let fields = self.table.schema().fields();
+        (0..fields.len()).filter(|&column| !partitions::sets(&input.entry.path, fields[column].name())).collect()
+    }
+
     /// The first of `runs` in which each file that is still there starts with a block of rows that the outputs have.
     fn first_copied<'r, 'f>(
         &self,
@@ -158,20 +200,21 @@ impl Search<'_> {
         outputs: &[IndexedFile],
         size: u64,
     ) -> Result<Option<&'r [&'f IndexedFile<'f>]>, Failure> {
-        // A compaction may merge partitions, as of hours into their day.
-        let (fields, path) = (self.table.schema().fields(), &runs[0][0].entry.path);
-        let columns =
-            Vec::from_iter((0..fields.len()).filter(|&column| !partitions::sets(path, fields[column].name())));
-        let hashes = |block| row_hashes(self.table, block, &columns, size.div_ceil(KEPT_HASHES));
+        let columns = self.stored_columns(runs[0][0]);
+        let hashes = |block| row_hashes(self.table, block, &columns, size.div_ceil(KEPT_HASHES), usize::MAX);
         let blocks = Vec::from_iter(outputs.iter().flat_map(|file| file.blocks.clone()));
-        let mut copies = HashMap::<u64, u64>::new();
+        let mut copies = HashMap::<u64, usize>::new();
         for hash in in_parallel(&blocks, |&block| hashes(block))?.into_iter().flatten() {
             *copies.entry(hash).or_default() += 1;
         }
+        // With no earlier version, nothing shows that the outputs came after the inputs.
+        if self.previous.is_none() && !are_distinct(copies.len(), copies.values().sum()) {
+            return Ok(None);
+        }
         'runs: for &run in runs {
             let mut unmatched = HashMap::new();
-            for &block in run.iter().filter_map(|file| self.first_blocks.get(file.entry)) {
-                for hash in hashes(block)? {
+            for blocks in run.iter().filter_map(|file| self.readable.get(file.entry)) {
+                for hash in hashes(blocks.start)? {
                     match unmatched.entry(hash).or_insert_with(|| copies.get(&hash).copied().unwrap_or(0)) {
                         0 => continue 'runs,
                         count => *count -= 1,
@@ -208,12 +251,18 @@ fn runs_of_size<'r, 'f>(files: &'r [&'f IndexedFile<'f>], size: u64) -> Vec<&'r 
 }
 
 /// The hashes of a block's rows that are multiples of `one_in`, so that both sides of a compaction keep the same rows.
-fn row_hashes(table: &Table, block: BlockId, columns: &[usize], one_in: u64) -> Result<Vec<u64>, Failure> {
+fn row_hashes(
+    table: &Table,
+    block: BlockId,
+    columns: &[usize],
+    one_in: u64,
+    batches_max: usize,
+) -> Result<Vec<u64>, Failure> {
     let failure = |error: ArrowError| Failure::Permanent(format!("cannot compare rows: {error}"));
     let types = Vec::from_iter(columns.iter().map(|&column| table.schema().field(column).data_type()));
     let converter = RowConverter::new(types.iter().map(|&it| SortField::new(it.clone())).collect()).map_err(failure)?;
     let mut hashes = Vec::new();
-    for batch in table.batches(block, columns)? {
+    for batch in table.batches(block, columns)?.take(batches_max) {
         let plain =
             batch?.columns().iter().zip(&types).map(|(values, to)| cast(values, to)).collect::<Result<Vec<_>, _>>();
         let rows = plain.and_then(|plain| converter.convert_columns(&plain)).map_err(failure)?;
