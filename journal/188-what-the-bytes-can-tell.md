@@ -25,4 +25,4 @@ with a lower number but a later time. A catalog that is set back leaves the seco
 ## Deleted rows and the cache of columns
 
 The cache holds a block's stored rows, under a key that covers its deleted ones, and the filter comes after it. The test of that ran on nodes too small to have a cache in memory.
-It now runs with only that one, and with only the disk's, demands hits, and goes back through every version.
+It now runs with that one, and with only the disk's, demands hits, and goes back through every version.

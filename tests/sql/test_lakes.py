@@ -192,8 +192,9 @@ def needing(feature: str) -> dict:
     return {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7} | features}
 
 
-@pytest.fixture(params=[{"memory": column_cache.ROOMY, "cache": "0"}, {"cache": "1GiB"}], ids=["in memory", "on disk"])
+@pytest.fixture(params=[{"memory": column_cache.ROOMY}, {}], ids=["in memory", "on disk"])
 def caching(request, tmp_path_factory):
+    """A small node keeps columns only on its disk."""
     with running_cluster(FIRSTLIGHT, tmp_path_factory.mktemp("caching"), nodes=2, **SMALL | request.param) as cluster:
         yield cluster
 
