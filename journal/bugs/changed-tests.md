@@ -123,13 +123,19 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_returning_nodes.py::test_a_node_of_a_lost_cluster_takes_no_records_of_a_recovered_stream`: it demanded an empty table if the woken node gave no reply, but a node that exits may have logged the batch. Such a batch is now repeated under its key, and the table must always have the record once. An acknowledged batch is not repeated. Second reader: the old test was wrong, since a batch with no reply may be stored or not. The new one is stricter: both cases must now end with the record once, a refusal for good still fails it, and it fails on the build before the fix.
 - `tests/api/test_result.py::test_python_takes_no_cut_result_for_a_whole_one`: its proxy has moved to a function that a second test shares. `tests/faults/failing_stat.c` can now fail folders too, if a test asks for it. No case or assertion changed. Second reader, by reading: as strict; the old cut is the first batch, as before.
 - `tests/sql/test_sample_estimates.py::test_intervals_do_not_widen_when_the_tables_own_blocks_begin`: it needs two estimates after the sample, and both cases once had only one. Its filter was meant to be costly, but on idle cores the job took 70 ms. The filter now reads a column of many values, and 24 runs had 9 to 38 further estimates. No assertion changed. Second reader, by reading: the old test was wrong, and the new one is at least as strict. It still depends on timing, with more margin.
+- The fault and streaming tests that sent a bare `SIGSTOP` now call `freeze` (4bf6d3a4). Second reader, by reading: as strict. Each stops the same processes, and a stop now lasts at least its stated time from when it took hold. `slowed` keeps its bare signals, and so its rhythm.
+- `tests/faults/test_{lost_sample_index,moved_cluster,sample_faults}.py` hold their jobs at a pause point (53963168). Second reader, by reading: as strict. Their costly filters, faults and assertions stay, and the job is now sure to be running when the fault strikes. The tests of estimates in `tests/sql` trade a costly filter for `paced`, with no assertion changed. `assert_usable_from_a_sample` has a third of the seeds to find its estimates in, which is stricter.
+- Measured tests have two cores of their own, not four, except `test_faults.py` and the 80 analysts (03e7e4d2). Second reader, by reading: as strict or stricter. The limits are the same, and the tests that measure memory name their nodes' threads, so fewer cores do not lighten them. The runner puts every test in one lane, and retries none.
+- `known_bug` names its exception (cac88036). Second reader, by reading and running: stricter, but five marks named none, and the default accepted any crash. It now accepts only a failed assertion.
+- The fault runs, the fuzzer and the audit gain cases with the cache of columns on (df4adfb2). Second reader, by reading: the old cases keep their memory, seeds and faults, and each new one fails if the cache was not used.
+- Servers' ports moved below 7,000, and a node may be given one (8c884618, c9f461d4). Second reader, by reading: no test is changed. Browsers refuse fourteen of those ports, which could have failed a test of the page at random, so they are now left out.
 - `tests/api/test_stale_tables.py` is replaced by `tests/api/test_following.py`, since [tables follow their folders](../115-following-a-folder.md). Second reader, by reading and running: stricter. Each of its four tests has a successor that demands the right value where it took an error or a warning, and every client is still shown a warning. That warning is no longer tested on the smaller side of a join.
 - For the same reason, four tests of `tests/sql/test_tables.py`, three of `tests/external/test_hdfs_changes.py` and `check_changes_are_noticed` of `tests/external/test_stores.py` demand the new files' answer where they demanded an error. Second reader, by reading and running: as strict; stale values still fail each. The store's test no longer changes a file that its query skips, which `test_a_changed_file_is_noticed_even_if_its_old_statistics_rule_it_out` does on a disk.
 - `tests/api/test_containment.py` accepts one refusal where it took two, and `tests/audit/batch/clients.py` expects a file to count once it is in the folder. `tests/external/test_store_overload.py` adds its table with `--check-every 1h`. Second reader, by reading: the first two are stricter. The last keeps its limits and its workload: its small table is still listed for every query, and only the new periodic listing is kept out of its counts.
 - `tests/api/test_basis.py::test_the_postgres_notice_names_undecided_groups` no longer asks for a distinct count, nor demands the notice that it "is not an estimate": [that port now returns no value so far](estimates-mixed-scales.md). Second reader, by reading and running: stricter. Its other assertion is unchanged, and `test_the_postgres_port_returns_no_value_so_far` demands the exact values instead.
 - `tests/sql/test_values.py` and `tests/sql/test_subqueries.py`: the tests of [long decimals](sql-median-of-a-long-decimal-is-rounded.md) and [`GROUP BY ALL`](sql-group-by-all-beside-a-subquery.md) lose their marks and gain cases, and that of set operations no longer replaces a `T` before it compares. The fuzzer's grammar gains two forms. Second reader, by reading and running: stricter; every old case is still there.
 - `crates/sql/src/tests/unknowns.rs::whatever_is_not_scaled_up_is_marked_as_so_far` demanded that `count(*) / approx_distinct(id)` be shown as a value so far, but [it mixes scales](estimates-mixed-scales.md). `mixed.rs` now demands that it is withheld, and a ratio of two values so far takes its place. It awaits a second reader.
-- `tests/api/test_postgres.py`: `test_a_setting_that_would_change_answers_is_refused_rather_than_ignored` demanded that `Asia/Tokyo` be refused, and the JDBC test that a driver in Tokyo could not connect. [A named zone is now accepted](../191-tools-on-the-postgres-port.md), and each query that it bears on is refused instead. The first test now uses a name that is no zone, and keeps its offsets. The second runs all its steps in Tokyo's zone. `tests/api/test_dashboards.py` demands the refusal of ten queries that depend on the zone. `test_jdbc_reads_a_value_as_an_object` only loses its mark. Awaits a second reader.
+- `tests/api/test_postgres.py`: `test_a_setting_that_would_change_answers_is_refused_rather_than_ignored` demanded that `Asia/Tokyo` be refused, and the JDBC test that a driver in Tokyo could not connect. [A named zone is now accepted](../191-tools-on-the-postgres-port.md), and each query that it bears on is refused instead. The first test now uses a name that is no zone, and keeps its offsets. The second runs all its steps in Tokyo's zone. `tests/api/test_dashboards.py` demands the refusal of ten queries that depend on the zone. `test_jdbc_reads_a_value_as_an_object` only loses its mark. Second reader, by reading and running them: two things were lost, and `test_dashboards.py` now demands both. The refusal says how to overrule the driver's zone, and a query of the catalog, such as `SELECT current_user, now()::date`, does not give UTC's date. With those, as strict.
 - `tests/sql/test_csv.py`, for [the one rule for a header](../102-one-rule-for-a-header.md): 24 cases of `test_what_cannot_be_told_is_refused_with_the_option_that_settles_it`, and the three of pandas' numbered names, demanded a refusal. They now demand a warning that says what was assumed and names the option, and the same count with that option. Three cases of the expected failure `test_the_first_line_of_a_lone_file_is_not_guessed_wrongly` join them, and the fourth now asserts the rule. That is weaker by decision. Awaits a second reader.
 - `tests/sql/slt/casts.slt` demanded that `length(list)` be refused, and now demands its value. In `crates/storage/src/tables/tests/text.rs`, a JSON array is now a list, and since two objects on a line are now two records, the bad line is an object and a number. Awaits a second reader.
 - `tests/external/test_topic_history.py::test_a_fast_producer_makes_no_record_of_a_topics_history_late`, the case `old` of `tests/faults/test_stream_clocks.py::test_a_batch_counts_once_if_its_node_restarts_after_the_clusters_clock_was_set_back`, and the case `3` of `tests/faults/test_stream_recovery.py::test_a_reader_that_resumes_by_name_skips_no_window_of_a_recovered_stream` only lose their marks. `tests/streams/test_streams.py::test_a_log_that_has_lost_what_was_not_read_stops_the_stream` also demands [the warning on both tables](streams-halted-table-looks-whole.md). Second reader, by reading and running them: stricter; no limit, timing or workload changed.
@@ -139,3 +145,7 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/streams/test_held_up_senders.py`: the tests of a batch that is still arriving and of refusals after a freeze now ask for an `idle` of 5 s, which was the default. With [the new default](../105-a-pause-is-not-an-end.md), the first waited in vain for the clock, and neither could have made a record late. So does `tests/api/test_python.py::test_windows_are_followed_and_resumed`, which reads the last window of a load. `tests/streams/test_senders.py::test_both_senders_halve_a_batch_with_too_many_lines_for_a_wide_stream` sends only bad lines, so it now demands [exit code 1 and its message](clients-send-of-only-rejected-lines-succeeds.md). Awaits a second reader.
 - `crates/estimator/src/tests/rows.rs`: the test that blocks take over only where they are well mixed is replaced by one that intervals narrow on the same three tables, since [the handover is gone](../170-narrowing.md). The honesty gate keeps its limits, and gains a cut at 99% and three late answers that must each pass alone. One limit is wider: a single run's intervals may be 5% wider than the sample's, and not 1%, which assumed a frozen estimate. The case of rare events is nearly all room for unseen rows, now moves with its estimates, and first failed at 1.8%. In return the median over the seeds must be no wider. `crates/model/src/scan/sample.rs` loses its assertion about the deleted `own_part_of`, and `storage`'s test of the default share has the new defaults. They await a second reader.
 - `tests/faults/test_large_values.py::test_a_command_can_signal_what_it_has_started_on_a_kernel_without_landlock`: its shell ends its child by SIGTERM, since [a SIGKILL there now fails the attempt](programs-killed-pipeline-member.md). Its Python mapper still sends SIGKILL, to a process and to a group. Awaits a second reader.
+- `tests/api/test_misleading_estimates.py::test_an_estimate_beside_a_value_so_far_may_stop_but_is_not_counted_as_usable`: its `max(kg)` now has [a narrow, certain interval](../173-what-has-no-interval-yet.md), and is usable. Two maxima that have none take its place, with the old expectation. The audit's check that a job stops only when tight passes over values so far, which had no intervals before. Each awaits a second reader.
+- `crates/node/src/scheduler/run_queue/tests.rs` went with [the policy that it described](../130-scheduling.md). `crates/protocol/src/scheduling/tests.rs` demands the new policy's shares and orders. Three rules have no successor: a brief build's larger share, the scaling of a cheap refresh by the node's slowdown, and the short queries' quarter. The tests of `scheduler/pool.rs` set up their jobs in the new terms. Awaits a second reader.
+- `test_a_large_distinct_count_gives_up_its_thread`, `test_a_query_that_fits_a_node_alone_does_not_fail_beside_others` and the 80 analysts of `test_deadlines.py` lose their marks, and nothing else. Awaits a second reader.
+- `crates/sim/tests/stories/starvation.rs::a_partition_that_meets_a_second_slow_node_is_moved_again` demanded two moves even if the second fault came too late to slow anything. With the new policy's timing, one seed of ten goes from 42% to its last cut, and ends 0.8 s after that fault. The faults, seeds and limit stay, but a job that ends within 1 s of the fault must have one move. A job twice as long is added, which must have two on every seed. Awaits a second reader.

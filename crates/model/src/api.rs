@@ -68,10 +68,13 @@ pub enum Event<Rows> {
     Provisional(Provisional<Rows>),
     /// A change of status that is not an answer.
     Status {
-        /// `recovering`, or `running` once that is over; or `waiting`, while an exact answer waits for a store.
+        /// `recovering` or `queued`, and `running` once that is over; or `waiting`, while an answer is late.
         state: String,
         /// For people to read.
         message: String,
+        /// A queued job's place in line to finish, where 1 is next.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        place: Option<u32>,
     },
     /// The job failed. It ends the stream.
     Error {
@@ -126,7 +129,7 @@ impl<Rows> Event<Rows> {
                 let windows = windows.collect::<Result<_, E>>()?;
                 Event::Provisional(Provisional { job, published, offsets, records, watermark, windows })
             }
-            Event::Status { state, message } => Event::Status { state, message },
+            Event::Status { state, message, place } => Event::Status { state, message, place },
             Event::Error { message, code, resubmit } => Event::Error { message, code, resubmit },
         })
     }
@@ -467,6 +470,17 @@ pub enum BlockReceipt {
     Bytes { file: String, start: u64, end: u64 },
     /// Rows of one of the sample's files, which `sample` gives by its place in the plan's list.
     Sampled { sample: u32, first_row: u64, rows: u64 },
+}
+
+/// The parameters of `GET /v1/jobs`. With none, it lists every job.
+#[derive(Clone, Debug, Default, Deserialize)]
+pub struct JobPage {
+    /// The most ended jobs to list. They are the latest to have been submitted.
+    pub limit: Option<usize>,
+    /// Only ended jobs that were submitted before this. Without it, every running job is listed too.
+    pub before: Option<DateTime<Utc>>,
+    /// Only jobs whose id, user, name or query has this text, in any case.
+    pub matching: Option<String>,
 }
 
 /// One of the list that `GET /v1/jobs` returns.

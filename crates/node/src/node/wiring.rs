@@ -25,7 +25,7 @@ use crate::cluster::quarantine::AlarmRecorder;
 use crate::cluster::records::{AnswerQuota, JobRecords};
 use crate::cluster::rollback::RollbackDetector;
 use crate::cluster::store_watch::StoreWatch;
-use crate::coordinator::{self, CoordinatorRegistry, CoordinatorRunner, Takeover};
+use crate::coordinator::{self, CoordinatorRegistry, CoordinatorRunner, Takeover, WaitlistDriver};
 use crate::jobs::job::Jobs;
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::output::Outputs;
@@ -35,13 +35,14 @@ use crate::operations::garbage::GarbageCollector;
 use crate::operations::monitor::Monitor;
 use crate::operations::planning::Planner;
 use crate::operations::samples::SampleKeeper;
+use crate::operations::spreading::Spreader;
 use crate::operations::submit::{SubmitCounter, Submitter};
 use crate::scheduler::Pool;
 use crate::streams::continuous::ContinuousPlanner;
 use crate::streams::freezes::Freezes;
 use crate::streams::ingest::Ingest;
 use crate::streams::sequencing::Sequencing;
-use crate::worker::{WorkerServices, Workers};
+use crate::worker::{ReportOutbox, WorkerServices, Workers};
 
 /// The services from which a node's parts are built.
 pub(super) struct Wiring {
@@ -119,10 +120,13 @@ impl Wiring {
         let runner = self.coordinator_runner();
         let takeover = self.takeover(runner.clone());
         let monitor = self.monitor(workers.clone());
+        let jobs = self.jobs_api(runner.clone(), workers.clone());
         let router = Router {
+            submitter: jobs.submitter.clone(),
             workers: workers.clone(),
             coordinators: self.coordinators.clone(),
             takeover: takeover.clone(),
+            waitlist: runner.waitlist.clone(),
             monitor: monitor.clone(),
             streams: self.streams.clone(),
             health: self.health.clone(),
@@ -130,10 +134,10 @@ impl Wiring {
             lifecycle: self.lifecycle.clone(),
         };
         self.lifecycle.spawn_vital("the router", router.run(incoming));
+        self.lifecycle.spawn_vital("the waitlist's timer", runner.waitlist.clone().run());
         self.lifecycle.spawn_vital("the workers' timer", workers.clone().tick());
         self.lifecycle.spawn_vital("the watch for orphaned jobs", takeover.take_over_orphans());
 
-        let jobs = self.jobs_api(runner, workers.clone());
         let sample_keeper = SampleKeeper {
             catalog: self.catalog.clone(),
             records: self.records.clone(),
@@ -160,6 +164,7 @@ impl Wiring {
 
     fn workers(&self) -> Arc<Workers> {
         Arc::new(Workers::new(WorkerServices {
+            reports: ReportOutbox::new(self.exchange.clone(), self.health.clone()),
             clock: self.clock,
             lifecycle: self.lifecycle.clone(),
             metrics: self.metrics.clone(),
@@ -176,7 +181,16 @@ impl Wiring {
     }
 
     fn coordinator_runner(&self) -> Arc<CoordinatorRunner> {
+        let waitlist = Arc::new(WaitlistDriver {
+            waitlist: Default::default(),
+            coordinators: self.coordinators.clone(),
+            membership: self.membership.clone(),
+            health: self.health.clone(),
+            exchange: self.exchange.clone(),
+            clock: self.clock,
+        });
         Arc::new(CoordinatorRunner {
+            waitlist,
             answer_quota: self.answer_quota.clone(),
             inline_result_bytes: self.inline_result_bytes,
             rollback_detector: self.rollback_detector.clone(),
@@ -247,7 +261,8 @@ impl Wiring {
             cluster_clock: self.cluster_clock.clone(),
             freezes,
             metrics: self.metrics.clone(),
-            parsers: Semaphore::new(threads),
+            parsers: Arc::new(Semaphore::new(threads)),
+            pool: self.pool.clone(),
             notified: Default::default(),
         });
         StreamsApi {
@@ -281,7 +296,7 @@ impl Wiring {
             pool: self.pool.clone(),
             hosting: self.loader.hosting.clone(),
             outputs: self.outputs.clone(),
-            shares: Default::default(),
+            turns: Default::default(),
             // One of the submits is the one that is being planned.
             is_busy: Box::new(move || submits.count() > 1 || coordinators.count() + workers.count() > 0),
         });
@@ -310,8 +325,10 @@ impl Wiring {
             exchange: self.exchange.clone(),
             lifecycle: self.lifecycle.clone(),
         };
+        let turn = usize::from(rand::random::<u16>()).into();
         JobsApi {
             planner,
+            spreader: Arc::new(Spreader { submitter: submitter.clone(), health: self.health.clone(), turn }),
             submitter,
             followers,
             jobs: self.jobs.clone(),
