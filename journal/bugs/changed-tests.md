@@ -134,17 +134,21 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/api/test_containment.py` accepts one refusal where it took two, and `tests/audit/batch/clients.py` expects a file to count once it is in the folder. `tests/external/test_store_overload.py` adds its table with `--check-every 1h`. Second reader, by reading: the first two are stricter. The last keeps its limits and its workload: its small table is still listed for every query, and only the new periodic listing is kept out of its counts.
 - `tests/api/test_basis.py::test_the_postgres_notice_names_undecided_groups` no longer asks for a distinct count, nor demands the notice that it "is not an estimate": [that port now returns no value so far](estimates-mixed-scales.md). Second reader, by reading and running: stricter. Its other assertion is unchanged, and `test_the_postgres_port_returns_no_value_so_far` demands the exact values instead.
 - `tests/sql/test_values.py` and `tests/sql/test_subqueries.py`: the tests of [long decimals](sql-median-of-a-long-decimal-is-rounded.md) and [`GROUP BY ALL`](sql-group-by-all-beside-a-subquery.md) lose their marks and gain cases, and that of set operations no longer replaces a `T` before it compares. The fuzzer's grammar gains two forms. Second reader, by reading and running: stricter; every old case is still there.
-- `crates/sql/src/tests/unknowns.rs::whatever_is_not_scaled_up_is_marked_as_so_far` demanded that `count(*) / approx_distinct(id)` be shown as a value so far, but [it mixes scales](estimates-mixed-scales.md). `mixed.rs` now demands that it is withheld, and a ratio of two values so far takes its place. It awaits a second reader.
+- `crates/sql/src/tests/unknowns.rs::whatever_is_not_scaled_up_is_marked_as_so_far` demanded that `count(*) / approx_distinct(id)` be shown as a value so far, but [it mixes scales](estimates-mixed-scales.md). `mixed.rs` now demands that it is withheld, and a ratio of two values so far takes its place. Second reader, by reading: as strict. The old query must now be withheld, which is more than being marked.
 - `tests/api/test_postgres.py`: `test_a_setting_that_would_change_answers_is_refused_rather_than_ignored` demanded that `Asia/Tokyo` be refused, and the JDBC test that a driver in Tokyo could not connect. [A named zone is now accepted](../191-tools-on-the-postgres-port.md), and each query that it bears on is refused instead. The first test now uses a name that is no zone, and keeps its offsets. The second runs all its steps in Tokyo's zone. `tests/api/test_dashboards.py` demands the refusal of ten queries that depend on the zone. `test_jdbc_reads_a_value_as_an_object` only loses its mark. Second reader, by reading and running them: two things were lost, and `test_dashboards.py` now demands both. The refusal says how to overrule the driver's zone, and a query of the catalog, such as `SELECT current_user, now()::date`, does not give UTC's date. With those, as strict.
-- `tests/sql/test_csv.py`, for [the one rule for a header](../102-one-rule-for-a-header.md): 24 cases of `test_what_cannot_be_told_is_refused_with_the_option_that_settles_it`, and the three of pandas' numbered names, demanded a refusal. They now demand a warning that says what was assumed and names the option, and the same count with that option. Three cases of the expected failure `test_the_first_line_of_a_lone_file_is_not_guessed_wrongly` join them, and the fourth now asserts the rule. That is weaker by decision. Awaits a second reader.
-- `tests/sql/slt/casts.slt` demanded that `length(list)` be refused, and now demands its value. In `crates/storage/src/tables/tests/text.rs`, a JSON array is now a list, and since two objects on a line are now two records, the bad line is an object and a number. Awaits a second reader.
+- `tests/sql/test_csv.py`, for [the one rule for a header](../102-one-rule-for-a-header.md): 24 cases of `test_what_cannot_be_told_is_refused_with_the_option_that_settles_it`, and the three of pandas' numbered names, demanded a refusal. They now demand a warning that says what was assumed and names the option, and the same count with that option. Three cases of the expected failure `test_the_first_line_of_a_lone_file_is_not_guessed_wrongly` join them, and the fourth now asserts the rule. That is weaker by decision. Second reader, by reading: weaker, as decided. Every case is kept, and its warning must agree with its count. But 18 that were refused now have a wrong count beside the warning, `Ann,absent` above `Bob,3` has none, and no test pins the default count of the others.
+- `tests/sql/slt/casts.slt` demanded that `length(list)` be refused, and now demands its value. In `crates/storage/src/tables/tests/text.rs`, a JSON array is now a list, and since two objects on a line are now two records, the bad line is an object and a number. Second reader, by reading: as strict.
+- `tests/faults/test_living_table.py`: its loop moved to `faults/living.py`. Second reader, by reading: as strict, with the same analysts, faults and assertions.
+- `crates/storage/src/tables/tests/folders.rs` names format 6 as the unknown one, and a changed file now advises running the job again. Second reader, by reading: as strict. The read must still fail, by name.
+- `tests/sql/test_distant_logs.py`: an expected failure now demands the 5 rows of the folder, since that is [no bug](tables-log-kept-elsewhere.md). Second reader, by reading: reversed by decision, and exact. Nothing in the folder leads to the log.
+- `tests/sql/test_lakes.py::test_deletes_from_a_row_group_of_several_cached_blocks` keeps its assertions, runs on both tiers of the cache, and also demands hits and the answers of earlier versions. Awaits a second reader.
 - `tests/external/test_topic_history.py::test_a_fast_producer_makes_no_record_of_a_topics_history_late`, the case `old` of `tests/faults/test_stream_clocks.py::test_a_batch_counts_once_if_its_node_restarts_after_the_clusters_clock_was_set_back`, and the case `3` of `tests/faults/test_stream_recovery.py::test_a_reader_that_resumes_by_name_skips_no_window_of_a_recovered_stream` only lose their marks. `tests/streams/test_streams.py::test_a_log_that_has_lost_what_was_not_read_stops_the_stream` also demands [the warning on both tables](streams-halted-table-looks-whole.md). Second reader, by reading and running them: stricter; no limit, timing or workload changed.
 - `tests/faults/test_handover.py::test_a_bit_that_flips_after_the_upgrade_in_a_file_that_96875c7_wrote_is_never_shown` replaces a test that flipped the same bit before the upgrade. Second reader, by reading and running it: the old test was wrong, since [nothing stored can show that damage](streams-old-files-have-no-checksums.md). The new one is stricter about later damage. It demands an error that names the file, where any error or the right sum passed; then every row once the bit is back; and all that after a kill during the migration too.
 - `tests/faults/test_restores.py::test_a_restore_of_etcd_together_with_the_shared_store_loses_no_record` loses its mark, and its setup moves to a function. `crates/storage/src/tables/seal.rs::no_flipped_bit_gives_another_value_or_other_statistics` shares its loop with a new test. A test of `crates/node/src/cluster/rollback.rs` names the encoding without a header, which it always wrote. `tests/support/cluster.py` no longer asks whether the build has `--sample`. Second reader, by reading, and running the first: as strict; the steps and assertions are the same.
 - `crates/protocol/src/coordinator/failures.rs::an_outage_of_a_store_is_retried_for_as_long_as_it_lasts_and_a_full_store_is_not` is given typed failures, and no longer two messages to classify. Second reader, by reading and running it: as strict about retries. The classification of both cases has moved to the tests of `crates/storage/src/objects/refusal.rs`.
-- `tests/streams/test_held_up_senders.py`: the tests of a batch that is still arriving and of refusals after a freeze now ask for an `idle` of 5 s, which was the default. With [the new default](../105-a-pause-is-not-an-end.md), the first waited in vain for the clock, and neither could have made a record late. So does `tests/api/test_python.py::test_windows_are_followed_and_resumed`, which reads the last window of a load. `tests/streams/test_senders.py::test_both_senders_halve_a_batch_with_too_many_lines_for_a_wide_stream` sends only bad lines, so it now demands [exit code 1 and its message](clients-send-of-only-rejected-lines-succeeds.md). Awaits a second reader.
+- `tests/streams/test_held_up_senders.py`: the tests of a batch that is still arriving and of refusals after a freeze now ask for an `idle` of 5 s, which was the default. With [the new default](../105-a-pause-is-not-an-end.md), the first waited in vain for the clock, and neither could have made a record late. So does `tests/api/test_python.py::test_windows_are_followed_and_resumed`, which reads the last window of a load. `tests/streams/test_senders.py::test_both_senders_halve_a_batch_with_too_many_lines_for_a_wide_stream` sends only bad lines, so it now demands [exit code 1 and its message](clients-send-of-only-rejected-lines-succeeds.md). Second reader, by reading: as strict. The `idle` restores the conditions that the tests had, and the sender must still account for all 12,000 lines.
 - `crates/estimator/src/tests/rows.rs`: the test that blocks take over only where they are well mixed is replaced by one that intervals narrow on the same three tables, since [the handover is gone](../170-narrowing.md). The honesty gate keeps its limits, and gains a cut at 99% and three late answers that must each pass alone. One limit is wider: a single run's intervals may be 5% wider than the sample's, and not 1%, which assumed a frozen estimate. The case of rare events is nearly all room for unseen rows, now moves with its estimates, and first failed at 1.8%. In return the median over the seeds must be no wider. `crates/model/src/scan/sample.rs` loses its assertion about the deleted `own_part_of`, and `storage`'s test of the default share has the new defaults. They await a second reader.
-- `tests/faults/test_large_values.py::test_a_command_can_signal_what_it_has_started_on_a_kernel_without_landlock`: its shell ends its child by SIGTERM, since [a SIGKILL there now fails the attempt](programs-killed-pipeline-member.md). Its Python mapper still sends SIGKILL, to a process and to a group. Awaits a second reader.
+- `tests/faults/test_large_values.py::test_a_command_can_signal_what_it_has_started_on_a_kernel_without_landlock`: its shell ends its child by SIGTERM, since [a SIGKILL there now fails the attempt](programs-killed-pipeline-member.md). Its Python mapper still sends SIGKILL, to a process and to a group. Second reader, by reading: as strict. The same system call must reach a child, and its exit status is still checked.
 - `tests/api/test_misleading_estimates.py::test_an_estimate_beside_a_value_so_far_may_stop_but_is_not_counted_as_usable`: its `max(kg)` now has [a narrow, certain interval](../173-what-has-no-interval-yet.md), and is usable. Two maxima that have none take its place, with the old expectation. The audit's check that a job stops only when tight passes over values so far, which had no intervals before. Each awaits a second reader.
 - `crates/node/src/scheduler/run_queue/tests.rs` went with [the policy that it described](../130-scheduling.md). `crates/protocol/src/scheduling/tests.rs` demands the new policy's shares and orders. Three rules have no successor: a brief build's larger share, the scaling of a cheap refresh by the node's slowdown, and the short queries' quarter. The tests of `scheduler/pool.rs` set up their jobs in the new terms. Awaits a second reader.
 - `test_a_large_distinct_count_gives_up_its_thread`, `test_a_query_that_fits_a_node_alone_does_not_fail_beside_others` and the 80 analysts of `test_deadlines.py` lose their marks, and nothing else. Awaits a second reader.
