@@ -344,3 +344,15 @@ def test_a_refresh_reads_only_the_new_files(s3, proxy, prefix, firstlight, tmp_p
         assert files_read_after_writing(range(50)) == 50
         assert files_read_after_writing(range(50, 53)) == 3 + 1, "the new ones, and one for the columns of the rest"
         assert final(cluster.sql("SELECT count(DISTINCT day) AS n FROM t"))["rows"] == [{"n": 53}]
+
+
+def test_the_blocks_of_a_large_row_group_fetch_only_their_own_pages(s3, proxy, prefix, firstlight, tmp_path):
+    rows, file = data.select("SELECT (hash(i) % 500)::INT AS bay FROM range(1 << 20) AS numbers(i)"), BytesIO()
+    pq.write_table(rows, file, data_page_size=16 << 10, write_page_index=True)
+    s3.write(f"{prefix}/t/a.parquet", file.getvalue())
+    with cluster_in(f"{s3.url}/{prefix}", through(proxy, firstlight), tmp_path / "cluster") as cluster:
+        cluster.add_table("t", f"{s3.url}/{prefix}/t")
+        proxy.requests.clear()
+        assert final(cluster.sql("SELECT sum(bay) AS n FROM t"))["rows"] == [{"n": sum(rows["bay"].to_pylist())}]
+        # Each of eight blocks needs its pages, and each of three nodes the footer and the dictionary.
+        assert sum(line.startswith("GET") and "a.parquet" in line for line in proxy.requests) <= 8 + 3 * 2

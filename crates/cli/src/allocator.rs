@@ -16,6 +16,7 @@ use mimalloc::sys::mi_option_purge_delay;
 
 use crate::hybrid_allocator::{self, Hybrid};
 use crate::machine::{self, ResidentMemory};
+use crate::spare_blocks;
 
 #[global_allocator]
 static ALLOCATOR: Counting<Hybrid> = Counting(Hybrid);
@@ -37,14 +38,11 @@ const HUGE_PAGES_VARIABLE: &str = "MIMALLOC_ALLOW_THP";
 /// free memory, faulting a gigabyte back in takes seconds.
 const KEEP_FREED_MS: c_long = 60_000;
 
-/// The purge delay near the budget. It outlasts the gap between two chunks, so each reuses the pages of the one before.
-const KEEP_FREED_BRIEFLY_MS: c_long = 50;
-
-/// With less than this left of the budget, or less than a tenth, freed memory is returned at once.
-const MARGIN_MIN: ByteSize = ByteSize::mib(128);
-
 /// Code that has run once stays resident, and there is 90 MB of that. A smaller budget needs the room for state.
 const LEAST_BUDGET_FOR_ALL_CODE: ByteSize = ByteSize::mib(512);
+
+/// Near the budget, one part in this many of what it has beyond that may be in freed blocks that are kept for reuse.
+const REUSED_SHARE: u64 = 20;
 
 /// Code pages are released once after this long, because most start-up code never runs again.
 const START_UP: Duration = Duration::from_secs(2);
@@ -71,30 +69,22 @@ pub fn share_one_heap_if_small(budget: ByteSize) {
     }
 }
 
-/// Starts a thread that polls the resident size, and shortens the purge delay as that nears `budget`.
+/// Starts a thread that polls the resident size, and turns the purge delay off while that is near `budget`.
 pub fn keep_within(budget: ByteSize) -> Result<()> {
     let resident = ResidentMemory::of_this_process()?;
     let near_bytes = budget.as_u64() / 4 * 3;
-    let full_bytes = budget.as_u64().saturating_sub(MARGIN_MIN.as_u64().max(budget.as_u64() / 10)).max(near_bytes);
+    let reused_bytes = (budget.as_u64().saturating_sub(LEAST_BUDGET_FOR_ALL_CODE.as_u64()) / REUSED_SHARE) as usize;
     mimalloc::option_set(mi_option_purge_delay, KEEP_FREED_MS);
     let watch = move || {
-        let (mut last_delay_ms, mut starting_until) = (KEEP_FREED_MS, Some(Instant::now() + START_UP));
+        let (mut was_near, mut starting_until) = (false, Some(Instant::now() + START_UP));
         loop {
-            let resident_bytes = resident.bytes();
-            let (spare_bytes, is_full) = (near_bytes.saturating_sub(resident_bytes), resident_bytes >= full_bytes);
+            let spare_bytes = near_bytes.saturating_sub(resident.bytes());
             let is_near = spare_bytes == 0;
-            let delay_ms = if is_full {
-                0
-            } else if is_near {
-                KEEP_FREED_BRIEFLY_MS
-            } else {
-                KEEP_FREED_MS
-            };
-            if delay_ms != last_delay_ms {
+            if is_near != std::mem::replace(&mut was_near, is_near) {
                 // Purge first: memory that is already queued for purging would never be returned once the delay is 0.
-                mimalloc::collect(delay_ms < last_delay_ms);
-                mimalloc::option_set(mi_option_purge_delay, delay_ms);
-                last_delay_ms = delay_ms;
+                mimalloc::collect(is_near);
+                mimalloc::option_set(mi_option_purge_delay, if is_near { 0 } else { KEEP_FREED_MS });
+                spare_blocks::set_limit(if is_near { reused_bytes } else { 0 });
             }
             if is_near {
                 hybrid_allocator::trim();
@@ -104,12 +94,8 @@ pub fn keep_within(budget: ByteSize) -> Result<()> {
                 machine::release_code_pages();
             }
             let period = Duration::from_millis(spare_bytes / GROWTH_BYTES_PER_MS);
-            // A small node that is full retains nothing, so noticing late that it has shrunk is harmless.
-            thread::sleep(if is_full && full_bytes == near_bytes {
-                POLL_PERIOD_MAX / 4
-            } else {
-                period.clamp(POLL_PERIOD_MIN, POLL_PERIOD_MAX)
-            });
+            // Near the budget nothing is retained, so noticing late that the process has shrunk is harmless.
+            thread::sleep(if is_near { POLL_PERIOD_MAX / 4 } else { period.clamp(POLL_PERIOD_MIN, POLL_PERIOD_MAX) });
         }
     };
     thread::Builder::new().name("memory".into()).spawn(watch).map(drop).context("could not start a thread")

@@ -1,0 +1,81 @@
+"""A query gives the same answer from packed columns, in memory or on the node's disk, as from the files."""
+
+from pathlib import Path
+
+import duckdb
+import pyarrow.parquet as pq
+import pytest
+
+from support import column_cache
+from support.cluster import Cluster, running_cluster
+from support.oracle import Oracle
+from support.processes import wait_until
+from support.promises import assert_promises_kept
+from support.tables import Table
+
+ROWS = """
+    SELECT i AS id, nullif(i % 7, 3)::INT AS bay, ['web', 'app', NULL, '12'][1 + i % 4] AS channel,
+        if(i % 11 = 0, NULL, TIMESTAMP '2026-12-01' + to_seconds(3 * i)) AS seen,
+        if(i % 13 = 0, NULL, (i * 7919 % 20011 / 100 - 50)::DECIMAL(12, 2)) AS price,
+        if(i % 5 = 0, NULL, i * 31 % 997 / 100) AS kg, sqrt(i) AS km
+    FROM range(30000) AS numbers(i)"""
+
+CONDITIONS = [
+    "seen >= TIMESTAMP '2026-12-01 03:00:01' AND seen <= TIMESTAMP '2026-12-01 20:00:00'",
+    "price > -0.01 AND bay <> 2",
+    "price = 29.19 AND id < 20011",
+    "kg >= 2.5 AND (channel IS NULL OR channel = 'app')",
+    "bay IN (0, 4, 6) AND channel LIKE '%p%'",
+    "channel = '12' AND channel::INT > bay",
+    "channel < 'a' AND channel::INT > 5",
+    "coalesce(channel, 'none') = 'none'",
+    "bay IS NULL AND kg * 10 < km",
+]
+
+AGGREGATES = """
+    CASE WHEN kg < 1 THEN 'light' WHEN price > 0 THEN 'dear' END AS kind, count(*) AS n, sum(price) AS paid,
+    sum(km) AS far, max(seen) AS latest, avg(CASE WHEN bay > 2 THEN 1.0 ELSE 0.0 END) AS high_rate,
+    count(CASE WHEN channel = 'web' THEN 1 END) AS by_web, bool_and(CASE WHEN id > 4 THEN true ELSE false END) AS later"""
+
+
+@pytest.fixture
+def table(tmp_path: Path) -> Table:
+    pq.write_table(duckdb.sql(ROWS).to_arrow_table(), tmp_path / "t.parquet", row_group_size=11_000)
+    return Table(tmp_path / "t.parquet")
+
+
+def misses_of_all_queries(cluster: Cluster, oracle: Oracle) -> float:
+    before = cluster.api.metrics()["firstlight_decoded_misses_total"]
+    for condition in CONDITIONS:
+        sql = f"SELECT {AGGREGATES} FROM t WHERE {condition} GROUP BY 1"
+        assert_promises_kept(cluster.api.run(sql), sql.replace("channel::INT", "TRY_CAST(channel AS INT)"), oracle)
+    return cluster.api.metrics()["firstlight_decoded_misses_total"] - before
+
+
+def test_filters_and_choices_agree_with_duckdb_on_columns_in_memory(firstlight, table, tmp_path):
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=2, memory=column_cache.ROOMY) as cluster:
+        cluster.add_table("t", table.path)
+        oracle = Oracle({"t": table})
+        assert misses_of_all_queries(cluster, oracle) > 0
+        assert misses_of_all_queries(cluster, oracle) == 0
+
+
+def test_a_small_node_keeps_columns_on_its_disk_through_a_restart_and_decodes_damaged_ones_again(
+    firstlight, table, tmp_path
+):
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=2, memory="512MiB") as cluster:
+        cluster.add_table("t", table.path)
+        oracle = Oracle({"t": table})
+        wait_until(lambda: misses_of_all_queries(cluster, oracle) == 0, "every column is on the disk")
+        cluster.down()
+        cluster.up()
+        files = list(cluster.nodes[0].dir.glob("cache/*/*"))
+        stored = sum(-(-file.stat().st_size // 4096) * 4096 for file in files)
+        wait_until(lambda: cluster.api.metrics()["firstlight_cache_bytes"] == stored, "the node has found its files")
+        assert misses_of_all_queries(cluster, oracle) == 0
+
+        for file in files:
+            content = bytearray(file.read_bytes())
+            content[len(content) // 2] ^= 1
+            file.write_bytes(content)
+        assert misses_of_all_queries(cluster, oracle) >= len(files) > 0
