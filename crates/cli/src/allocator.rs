@@ -16,7 +16,6 @@ use mimalloc::sys::mi_option_purge_delay;
 
 use crate::hybrid_allocator::{self, Hybrid};
 use crate::machine::{self, ResidentMemory};
-use crate::spare_blocks;
 
 #[global_allocator]
 static ALLOCATOR: Counting<Hybrid> = Counting(Hybrid);
@@ -40,9 +39,6 @@ const KEEP_FREED_MS: c_long = 60_000;
 
 /// Code that has run once stays resident, and there is 90 MB of that. A smaller budget needs the room for state.
 const LEAST_BUDGET_FOR_ALL_CODE: ByteSize = ByteSize::mib(512);
-
-/// Near the budget, one part in this many of what it has beyond that may be in freed blocks that are kept for reuse.
-const REUSED_SHARE: u64 = 20;
 
 /// Code pages are released once after this long, because most start-up code never runs again.
 const START_UP: Duration = Duration::from_secs(2);
@@ -73,7 +69,6 @@ pub fn share_one_heap_if_small(budget: ByteSize) {
 pub fn keep_within(budget: ByteSize) -> Result<()> {
     let resident = ResidentMemory::of_this_process()?;
     let near_bytes = budget.as_u64() / 4 * 3;
-    let reused_bytes = (budget.as_u64().saturating_sub(LEAST_BUDGET_FOR_ALL_CODE.as_u64()) / REUSED_SHARE) as usize;
     mimalloc::option_set(mi_option_purge_delay, KEEP_FREED_MS);
     let watch = move || {
         let (mut was_near, mut starting_until) = (false, Some(Instant::now() + START_UP));
@@ -84,7 +79,6 @@ pub fn keep_within(budget: ByteSize) -> Result<()> {
                 // Purge first: memory that is already queued for purging would never be returned once the delay is 0.
                 mimalloc::collect(is_near);
                 mimalloc::option_set(mi_option_purge_delay, if is_near { 0 } else { KEEP_FREED_MS });
-                spare_blocks::set_limit(if is_near { reused_bytes } else { 0 });
             }
             if is_near {
                 hybrid_allocator::trim();

@@ -12,8 +12,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use mimalloc::MiMalloc;
 
-use crate::spare_blocks::SizeClass;
-
 /// Most blocks are no larger than this. They stay with mimalloc, which takes no lock for them.
 const SMALL_BYTES_MAX: usize = 256;
 
@@ -57,21 +55,30 @@ fn is_from_system(block: *mut u8, layout: Layout) -> bool {
 unsafe impl GlobalAlloc for Hybrid {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { if is_for_system(layout.size()) { System.alloc(layout) } else { Reusing.alloc(layout) } }
+        unsafe { if is_for_system(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) } }
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe { if is_for_system(layout.size()) { System.alloc_zeroed(layout) } else { Reusing.alloc_zeroed(layout) } }
+        unsafe {
+            if is_for_system(layout.size()) { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) }
+        }
     }
 
     #[inline]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         unsafe {
             match (is_from_system(block, layout), is_for_system(new_size)) {
-                (false, false) => Reusing.realloc(block, layout, new_size),
+                (false, false) => MiMalloc.realloc(block, layout, new_size),
                 (true, true) => System.realloc(block, layout, new_size),
-                _ => moved(self, block, layout, new_size),
+                _ => {
+                    let moved = self.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
+                    if !moved.is_null() {
+                        moved.copy_from_nonoverlapping(block, new_size.min(layout.size()));
+                        self.dealloc(block, layout);
+                    }
+                    moved
+                }
             }
         }
     }
@@ -79,57 +86,7 @@ unsafe impl GlobalAlloc for Hybrid {
     #[inline]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         unsafe {
-            if is_from_system(block, layout) { System.dealloc(block, layout) } else { Reusing.dealloc(block, layout) }
+            if is_from_system(block, layout) { System.dealloc(block, layout) } else { MiMalloc.dealloc(block, layout) }
         }
-    }
-}
-
-/// mimalloc, behind the [spare blocks](crate::spare_blocks).
-struct Reusing;
-
-// SAFETY: mimalloc always sees a block's rounded layout, and a spare block has that of every layout in its class.
-unsafe impl GlobalAlloc for Reusing {
-    #[inline]
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let spare = SizeClass::of(layout).and_then(SizeClass::take);
-        spare.unwrap_or_else(|| unsafe { MiMalloc.alloc(SizeClass::rounded(layout)) })
-    }
-
-    #[inline]
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        let spare = SizeClass::of(layout).and_then(SizeClass::take);
-        let spare = spare.inspect(|block| unsafe { block.write_bytes(0, layout.size()) });
-        spare.unwrap_or_else(|| unsafe { MiMalloc.alloc_zeroed(SizeClass::rounded(layout)) })
-    }
-
-    #[inline]
-    unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-        unsafe {
-            let wanted = Layout::from_size_align_unchecked(new_size, layout.align());
-            match (SizeClass::of(layout), SizeClass::of(wanted)) {
-                (None, None) => MiMalloc.realloc(block, layout, new_size),
-                _ if SizeClass::rounded(layout) == SizeClass::rounded(wanted) => block,
-                _ => moved(self, block, layout, new_size),
-            }
-        }
-    }
-
-    #[inline]
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        if !SizeClass::of(layout).is_some_and(|class| class.keep(block)) {
-            unsafe { MiMalloc.dealloc(block, SizeClass::rounded(layout)) }
-        }
-    }
-}
-
-/// [`GlobalAlloc::realloc`], by way of a new block. The caller must meet that method's conditions.
-unsafe fn moved(allocator: &impl GlobalAlloc, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
-    unsafe {
-        let moved = allocator.alloc(Layout::from_size_align_unchecked(new_size, layout.align()));
-        if !moved.is_null() {
-            moved.copy_from_nonoverlapping(block, new_size.min(layout.size()));
-            allocator.dealloc(block, layout);
-        }
-        moved
     }
 }

@@ -220,10 +220,8 @@ impl Settings {
         let memory_bytes = self.memory.as_u64();
         let free_bytes = memory_bytes.saturating_sub(BASE_BYTES);
         let threads = self.threads.map_or(cores, u64::from).min(free_bytes / 2 / THREAD_BYTES).max(1);
-        // Near its budget, all but a small node keeps some freed buffers for reuse, and the pages around them.
-        let reuse_bytes = (memory_bytes.saturating_sub(512 << 20) / 8).min(256 << 20);
-        let kept_bytes = reuse_bytes + DecodedColumns::protected_bytes(self.decoded_bytes());
-        let left_bytes = free_bytes.saturating_sub(threads * THREAD_BYTES + kept_bytes);
+        let left_bytes =
+            free_bytes.saturating_sub(threads * THREAD_BYTES + DecodedColumns::protected_bytes(self.decoded_bytes()));
         // The last quarter is for gaps between allocations, and for pages on their way through the network.
         let memory_bytes = (left_bytes / 4 * 3).max(memory_bytes / 8);
         Limits { memory_bytes, disk_bytes: self.disk.as_u64(), threads: threads as usize }
