@@ -14,17 +14,21 @@ use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::wire::{ACKNOWLEDGEMENT, Message, PeerRequest, decode, encode};
 use crate::cluster::{clock, store_watch};
-use crate::coordinator::{self, CoordinatorInput, CoordinatorRegistry, Takeover};
+use crate::coordinator::{self, CoordinatorInput, CoordinatorRegistry, Takeover, WaitlistDriver};
 use crate::operations::follow;
 use crate::operations::monitor::Monitor;
+use crate::operations::spreading;
+use crate::operations::submit::Submitter;
 use crate::streams::key_conflicts;
 use crate::worker::Workers;
 
 /// The parts of this node that other nodes talk to.
 pub(super) struct Router {
+    pub(super) submitter: Arc<Submitter>,
     pub(super) workers: Arc<Workers>,
     pub(super) coordinators: Arc<CoordinatorRegistry>,
     pub(super) takeover: Arc<Takeover>,
+    pub(super) waitlist: Arc<WaitlistDriver>,
     pub(super) monitor: Arc<Monitor>,
     pub(super) streams: Arc<Streams>,
     pub(super) health: Arc<HealthMonitor>,
@@ -62,6 +66,9 @@ impl Router {
             PeerRequest::FollowFor(coordinator) => {
                 self.spawn(follow::forward_updates(self.exchange.clone(), job, coordinator, call))
             }
+            PeerRequest::Submit { user } => {
+                self.spawn(spreading::serve_submit(self.submitter.clone(), job, user, call))
+            }
             PeerRequest::Load => self.spawn(call.reply(encode(&self.monitor.load(job)))),
             PeerRequest::Drain => {
                 self.lifecycle.drain_request.cancel();
@@ -78,18 +85,21 @@ impl Router {
     }
 
     fn on_message(&self, from: NodeId, message: Message) {
-        let vitals = if let Message::Report(_, _, vitals) = message { Some(vitals) } else { None };
+        let vitals = if let Message::Reports(_, vitals) = message { Some(vitals) } else { None };
         self.health.on_heard(from, vitals);
         match message {
             Message::Health(vitals, message) => self.health.on_message(from, vitals, message),
             Message::Assignment(job, assignment, plan) => self.workers.on_assignment(job, *assignment, plan),
-            Message::Collect(job, map_task) => {
+            Message::Waitlist(message) => self.waitlist.on_message(from, message),
+            Message::Collect { job, map_task, must_map } => {
                 if let Some(driver) = self.workers.get(job) {
-                    driver.step(|worker, _| worker.on_collect(map_task));
+                    driver.step(|worker, _| worker.on_collect(map_task, must_map));
                 }
             }
-            Message::Report(job, report, _) => {
-                self.coordinators.tell(job, CoordinatorInput::Report(from, report));
+            Message::Reports(reports, _) => {
+                for (job, report) in reports {
+                    self.coordinators.tell(job, CoordinatorInput::Report(from, Box::new(report)));
+                }
             }
             Message::HandOver(job) => self.spawn(self.takeover.clone().take_over(job)),
             Message::Polled(job) => drop(self.coordinators.tell(job, CoordinatorInput::Polled)),

@@ -15,7 +15,7 @@ use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator as BinaryOperator};
 use firstlight_compute::aggregate::Function;
-use firstlight_model::{BlockId, BlockSet, Scan};
+use firstlight_model::{BlockId, BlockSet, Scan, Zones};
 
 use super::size_limits::SizeLimits;
 use super::split::{PlanSplit, broadcast_paths};
@@ -119,9 +119,24 @@ impl UnionScan {
         self.first_blocks[self.paths.len()]
     }
 
+    /// The zones of all the branches, one after another.
+    pub(crate) fn zones(&self) -> Zones {
+        let tables = || self.paths.iter().map(|path| &path.table);
+        let ends = tables().zip(&self.first_blocks).flat_map(|(table, first)| {
+            (0..table.zone_rows().len()).map(move |zone| first + table.zones().blocks(zone).end)
+        });
+        if tables().all(|table| table.zones().is_per_block()) { Zones::default() } else { Zones::ending_at(ends) }
+    }
+
     /// The numbers of one branch's blocks.
     pub(crate) fn blocks_of(&self, branch: usize) -> Range<BlockId> {
         self.first_blocks[branch]..self.first_blocks[branch + 1]
+    }
+
+    /// The blocks that `of_branch` gives of each branch's table, by their numbers in the scan.
+    pub(crate) fn united(&self, of_branch: impl Fn(usize) -> BlockSet) -> BlockSet {
+        let sets = (0..self.paths.len()).map(|branch| of_branch(branch).numbered_from(self.first_blocks[branch]));
+        sets.flat_map(|blocks| blocks.ranges().to_vec()).collect()
     }
 
     /// The place of a block's branch among the `paths`, and the block's number in that branch's table.

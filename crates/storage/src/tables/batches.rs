@@ -73,7 +73,7 @@ impl BlockBatches {
         let layout = &table.index.layout;
         let kind = if layout.folder.is_managed() { BlockKind::Stream } else { BlockKind::Table };
         BlockBatches::open_verified(table, id, columns, form, kind, |file, columns| match layout.folder.is_managed() {
-            true => seal::verify(file, layout.blocks[id as usize], columns),
+            true => seal::verify(file, layout.block(id), columns),
             false => Ok(()),
         })
     }
@@ -89,7 +89,7 @@ impl BlockBatches {
     ) -> Result<BlockBatches, Failure> {
         table.refuse_lost(id..id + 1)?;
         let (index, layout) = (&table.index, &table.index.layout);
-        let block = layout.blocks[id as usize];
+        let block = layout.block(id);
         let entry = &layout.files[block.file as usize];
         let block = entry.stored_range(block);
         let file = layout.folder.open_cached(entry, table.caches.disk.as_ref())?;

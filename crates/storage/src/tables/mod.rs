@@ -49,6 +49,7 @@ mod tests;
 mod text;
 mod transactional;
 mod types;
+mod zone_map;
 
 pub use self::batches::BlockBatches;
 pub(crate) use self::caches::BlockName;
@@ -56,13 +57,15 @@ pub use self::decoded::DecodedColumns;
 pub use self::decoder::BATCH_ROWS;
 pub use self::fetching::Fetch;
 pub use self::globs::root_of;
+pub use self::index::{IndexRoot, Part, PartId};
 pub use self::names::Format;
 pub use self::packed::{PackedColumn, Selection, count_marks, dictionary_of, gather_bits};
 pub use self::parquet::limit_cached_footers;
 pub use self::reader::{BlockRows, CopyReader};
 pub use self::sample::{
-    Census, DrawnRows, EXAMINED_ROWS, Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleWriter,
-    SampledRow, Screen, Segment, SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows, decoded_bytes,
+    Census, DrawnRows, EXAMINED_ROWS, Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleSelection,
+    SampleWriter, SampledRow, Screen, Segment, SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows,
+    decoded_bytes,
 };
 pub use self::scan_batch::{ScanBatch, ScanColumn};
 pub use self::seal::finish_sealed;

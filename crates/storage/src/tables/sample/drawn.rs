@@ -24,7 +24,7 @@ pub struct DrawnRows {
 impl Sample {
     /// The drawn rows of one of `table`'s own blocks, which this sample must cover.
     pub fn drawn_rows(&self, table: &Table, block: BlockId) -> Result<DrawnRows, Failure> {
-        let next_position = table.index.layout.blocks[block as usize].start;
+        let next_position = table.index.layout.block(block).start;
         let cursor = |key_bytes| DrawnRows { extremes: self.extreme_cursor(block), next_position, key_bytes };
         let mut key_bytes = VecDeque::new();
         if let Some(key) = &self.design().key {
