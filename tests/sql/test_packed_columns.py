@@ -35,7 +35,8 @@ CONDITIONS = [
 AGGREGATES = """
     CASE WHEN kg < 1 THEN 'light' WHEN price > 0 THEN 'dear' END AS kind, count(*) AS n, sum(price) AS paid,
     sum(km) AS far, max(seen) AS latest, avg(CASE WHEN bay > 2 THEN 1.0 ELSE 0.0 END) AS high_rate,
-    count(CASE WHEN channel = 'web' THEN 1 END) AS by_web, bool_and(CASE WHEN id > 4 THEN true ELSE false END) AS later"""
+    count(CASE WHEN channel = 'web' THEN 1 END) AS by_web,
+    bool_and(CASE WHEN id > 4 THEN true ELSE false END) AS later"""
 
 
 @pytest.fixture
