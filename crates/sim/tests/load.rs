@@ -12,10 +12,12 @@ fn four_times_the_capacity_delays_neither_openings_nor_refreshes() {
     let (calm, overloaded) = rayon::join(|| run(1), || run(4));
     println!("{calm}\n{overloaded}");
     for waits in [&calm, &overloaded] {
+        assert!(!waits.usable.is_empty() && !waits.refreshes.is_empty() && waits.exact_finished > 0);
         assert!(Waits::percentile(&waits.usable, 50) < Duration::from_secs(1));
         assert!(Waits::percentile(&waits.usable, 100) < 2 * REFRESH_MAX);
         assert!(Waits::percentile(&waits.refreshes, 99) < REFRESH_MAX);
     }
+    assert!(overloaded.exact_finished * 10 >= calm.exact_finished * 8, "overload costs little throughput");
 }
 
 #[test]
@@ -48,5 +50,19 @@ fn random_faults_strike_jobs_that_are_queued_for_a_while() {
         scenario.run().violation.map(|violation| format!("seed {seed}: {violation}"))
     };
     let seeds = [0, FIRST_STAGED_SEED, FIRST_SAMPLED_SEED].into_par_iter().flat_map(|first| first..first + 1000);
+    assert_eq!(seeds.filter_map(violation).collect::<Vec<_>>(), [""; 0]);
+}
+
+/// Random scenarios have at most 12 nodes, which is too few for lanes' races, a scan's tail and sparing announcements.
+#[test]
+fn random_faults_strike_wide_jobs() {
+    let violation = |seed: u64| {
+        let narrow = Scenario::random(seed);
+        let (nodes, times) = (narrow.nodes + 20, (narrow.nodes + 20) / narrow.nodes.max(3));
+        let queued = Duration::ZERO..Duration::from_secs(if seed.is_multiple_of(4) { 12 } else { 0 });
+        let scenario = Scenario { nodes, maps: 3 * nodes, chunks: narrow.chunks * times, queued, ..narrow };
+        scenario.run().violation.map(|violation| format!("seed {seed}: {violation}"))
+    };
+    let seeds = [0, FIRST_STAGED_SEED, FIRST_SAMPLED_SEED].into_par_iter().flat_map(|first| first..first + 500);
     assert_eq!(seeds.filter_map(violation).collect::<Vec<_>>(), [""; 0]);
 }

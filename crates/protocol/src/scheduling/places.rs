@@ -1,8 +1,8 @@
 //! The order of the jobs that want to finish. It depends on nothing but their tickets, so every node derives it alike.
 //!
 //! The jobs with the least work left go first (SRPT), and a user's job counts the work of that user's shorter ones too,
-//! as in fair queueing. One more place is kept for the oldest job, so none starves. A job that is overtaken pauses, and
-//! keeps its state.
+//! as in fair queueing. One more place is kept for the oldest job, or for one whose memory that waits for, so none starves.
+//! A job that is overtaken pauses, and keeps its state.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -53,10 +53,10 @@ pub(super) fn places<'a>(
     let order = in_order(tickets.map(|(&job, ticket)| (job, ticket)).collect());
     // Larger state spills anyway, so any two jobs fit.
     let claim = |need: &Need| need.state_bytes.min(memory_bytes / 2);
-    let holders = order.iter().map(|(_, ticket)| &ticket.need).filter(|need| need.has_begun && need.state_bytes > 0);
-    let mut claimed_bytes: u64 = holders.clone().map(claim).sum();
-    let first_release = holders.map(|need| need.work_left).min().unwrap_or_default();
-    let oldest_unwatched = oldest(&order, true).map(|at| order[at].0);
+    let holders = order.iter().filter(|(_, it)| it.need.has_begun && it.need.state_bytes > 0);
+    let mut claimed_bytes: u64 = holders.clone().map(|(_, it)| claim(&it.need)).sum();
+    let (first_release, first_holder) = holders.map(|(job, it)| (it.need.work_left, *job)).min().unzip();
+    let [oldest_watched, oldest_unwatched] = [false, true].map(|it| oldest(&order, it).map(|at| order[at].0));
 
     let (mut finishing, mut waiting) = (0, 0);
     let place = |&(job, Ticket { need, .. }): &(JobId, &Ticket)| {
@@ -65,7 +65,7 @@ pub(super) fn places<'a>(
         claimed_bytes += new_bytes;
         let fits = new_bytes == 0
             || claimed_bytes <= memory_bytes
-            || need.work_left < first_release / SPILLS_OTHERS_IF_SHORTER_BY;
+            || need.work_left < first_release.unwrap_or_default() / SPILLS_OTHERS_IF_SHORTER_BY;
         if need.is_stalled || fits && (finishing < FINISHING_MAX || oldest_unwatched == Some(job)) {
             finishing += usize::from(!need.is_stalled);
             return (job, 0);
@@ -73,7 +73,14 @@ pub(super) fn places<'a>(
         waiting += 1;
         (job, waiting)
     };
-    order.iter().map(place).collect()
+    let mut places = BTreeMap::from_iter(order.iter().map(place));
+    // Priority inheritance: shorter jobs could otherwise keep every holder paused, and so the oldest job out, for ever.
+    if [oldest_watched, oldest_unwatched].iter().flatten().any(|job| places[job] > 0)
+        && let Some(former) = first_holder.and_then(|holder| places.insert(holder, 0)).filter(|&place| place > 0)
+    {
+        places.values_mut().filter(|place| **place > former).for_each(|place| *place -= 1);
+    }
+    places
 }
 
 fn in_order(mut tickets: Vec<(JobId, &Ticket)>) -> Vec<(JobId, &Ticket)> {
@@ -148,5 +155,13 @@ pub(super) mod tests {
         assert_eq!(places_of(&[holder, holder, large(10, 60)]), [0, 0, 0]);
         assert_eq!(places_of(&[holder, holder, large(900, 50), large(10, 60), large(0, 70)]), [0, 0, 1, 2, 0]);
         assert_eq!(places_of(&[holder, holder, large(900, 20)]), [0, 0, 0]);
+    }
+
+    #[test]
+    fn short_jobs_cannot_pause_all_those_whose_memory_the_oldest_waits_for() {
+        let holder = |seconds| ("bob", Need { has_begun: true, state_bytes: 50, ..needing(seconds) });
+        let oldest = ("ann", Need { state_bytes: 50, ..needing(900) });
+        let jobs = [[oldest, holder(200), holder(100)].as_slice(), &[("cy", needing(3)); 4]].concat();
+        assert_eq!(places_of(&jobs), [1, 2, 0, 0, 0, 0, 0]);
     }
 }
