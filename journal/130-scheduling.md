@@ -18,6 +18,10 @@ Nothing limited how many jobs ran to the end at once, so under overload few did.
 and 60 million rows for 45 s, the old policy was offered 670 jobs. It finished 14, 8 and 9 in the three thirds of the run, and none of the 20 heavy
 ones. Jobs that stop at a usable estimate waited a median of 13.5 s, and 64 jobs had a refresh of over 10 s. That is one run, on a very busy machine.
 
+At the same rate, the new policy was offered 664 and refused one. It finished 33, 29 and 29, and 5 heavy ones. Jobs that stop waited a median
+of 0.31 s, with a p90 of 3.3 s and a p99 of 28 s, and no refresh took over 10 s. That run had a lightly optimised build with other changes to
+scans and estimates, and a load average of about 50 against 220. So the gain is not the policy's alone.
+
 `firstlight-sim load NODES TIMES` runs the real coordinator, worker and run queue on one-thread nodes of unequal speed, with tasks that
 cannot be interrupted. Its costs are a model. Each row is one seed of 30 s on 400 nodes, in seconds.
 
@@ -53,5 +57,5 @@ before a wide scan's tail was shared out. In them, only 2 or 3 exact jobs finish
 - A cold sample still costs an opening its reads. Only the cache of columns can mend that.
 - Exact answers on unequal nodes wait for their stragglers.
 - On 1,000 simulated nodes, lookups and the longest refresh were far too slow. That was not traced.
-- The open-loop benchmark has not been run on the new policy, and [the 80 analysts](bugs/jobs-answers-are-late-under-80-analysts.md) can still be late.
+- At twice the capacity the slowest openings still wait over 20 s, and [the 80 analysts](bugs/jobs-answers-are-late-under-80-analysts.md) can still be late.
 - The command and the Rust client retry a 429 within 300 ms, whatever its `Retry-After`.
