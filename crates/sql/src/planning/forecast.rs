@@ -11,7 +11,7 @@ use firstlight_compute::aggregate::Observe;
 use firstlight_estimator::Role;
 use firstlight_model::{BlockId, Plan, mix};
 
-use super::depth::{USUAL_SHARE, affordable_share, relative_variance, rows_for_usable};
+use super::depth::{affordable_share, relative_variance, rows_for_usable, share_to_take, worthwhile_share};
 use super::kept_sample::NeededSample;
 use super::sizing::STATE_BYTES_FOR_A_REDUCER;
 use crate::analysis::block_statistics::block_statistics;
@@ -136,7 +136,8 @@ impl PassedRows {
 
 /// Whether the table's sample has more levels than a job usually takes.
 fn is_deep(split: &PlanSplit) -> bool {
-    split.path.table.sample().is_some_and(|it| f64::from(it.design().one_in) * USUAL_SHARE < 1.0)
+    let usual_share = share_to_take(None, split.path.table_rows());
+    split.path.table.sample().is_some_and(|it| f64::from(it.design().one_in) * usual_share < 1.0)
 }
 
 fn bytes_of(page: &Page) -> f64 {
@@ -189,8 +190,8 @@ fn of_random_rows(
     }
     let rows_in_job = (passed.count + 1) as f64 * blocks.len() as f64 / read.max(1) as f64 / share;
     let variance = if is_deep(split) { passed.relative_variance(mapper)? } else { 1.0 };
-    let share_for =
-        |group_sizes: &[f64]| Some(rows_for_usable(group_sizes, variance) / rows_in_job).filter(|_| is_deep(split));
+    let most = worthwhile_share(split.path.rows_in(&plan.scan.needed().collect()));
+    let share_for = |sizes: &[f64]| is_deep(split).then(|| (rows_for_usable(sizes, variance) / rows_in_job).min(most));
     if !has_keys {
         return Ok(StateForecast { needed_share: share_for(&[rows_in_job]), ..StateForecast::TINY });
     }
