@@ -37,6 +37,7 @@ Through the binary (`make bench NAME=narrowing`): 20 questions on 40 million `co
 | Before | 1.00; 1.00 | 95.8% | 8 | 1.51, 1.23, 1.31 |
 | Narrowing alone | 0.80; 0.40 | 96.2% | 12 | 1.51, 1.28, 1.39 |
 
+On `in_order` the widths were 0.77 and 0.45, and on `by_depot` 0.88 and 0.26, with 97.9% and 97.1% held. The other two layouts were not run.
 The second build was only lightly optimised, so compare ratios with care.
 
 ## Wrong guesses

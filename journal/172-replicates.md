@@ -33,8 +33,10 @@ each inner group brings its own room for unseen rows.
   aggregate is scaled only if it sums totals. A window's frame has the same weakness. It gets intervals all the same, unless dropping the rare groups
   that were seen moves it, and the manual states the assumption.
 - **The greatest of many estimates.** Among 500 equal groups it is about three standard errors too high, and replicates move it by only two.
+- **A window over groups that `HAVING` or a `LIMIT` chose by their estimates**, for the same reason. I missed this, and a second reader found it.
 
 ## Left to do
 
+Of the 20 everyday statements that lacked intervals, four now have all of theirs at 1.6% read, and a fifth has some. Eleven of the others need samples of keys.
 Two aggregates of the sampled table that are joined still read one side whole first. They need one scan that feeds both. Correlated groups
 (grouping sets, samples of keys, blocks) could use the same machinery, with one sign for each random group in place of one for each margin.

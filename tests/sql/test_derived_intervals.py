@@ -98,6 +98,8 @@ def test_a_sum_of_counts_stops_early_and_is_nearly_as_narrow_as_one_count(cluste
         "SELECT depot, count(*) / sum(count(*)) OVER () AS x FROM t GROUP BY ROLLUP (depot)",
         "SELECT c, count(*) / sum(count(*)) OVER () AS x FROM t, (VALUES (1), (2)) r(c) GROUP BY 1",
         f"SELECT sum(n) AS x FROM {DAYS} WHERE n > 20000",
+        f"SELECT k, n / sum(n) OVER () AS x FROM {DAYS} WHERE n > 20000",
+        f"SELECT k, n / sum(n) OVER () AS x FROM (SELECT k, n FROM {DAYS} ORDER BY n DESC LIMIT 10)",
         f"SELECT sum(n * n) AS x FROM {DAYS}",
         f"SELECT sum(rate) AS x FROM {DAYS}",
     ],
@@ -119,3 +121,11 @@ def test_a_minimum_and_a_maximum_have_certain_intervals_and_are_so_far_while_tho
         for row, intervals in zip(events[-1]["rows"], estimate["intervals"], strict=True):
             assert intervals["most"] == [row["most"]] * 2, "it is among the extreme rows"
             assert all(intervals[name][0] <= row[name] <= intervals[name][1] for name in ("least", "last_day"))
+
+
+def test_a_maximum_has_no_interval_if_a_row_is_not_a_number(cluster, tmp_path):
+    rows = data.select(f"SELECT if(i = 123456, 'NaN'::DOUBLE, unit(i, 0)) AS v FROM range({ROWS}) r(i)")
+    cluster.add_sampled_table("t", data.write_parquet_folder(tmp_path, rows, 4000), "1/16")
+    early = estimates(run(cluster, "SELECT count(v) AS n, max(v) AS most FROM t"))
+    assert early
+    assert not any("most" in estimate["intervals"][0] for estimate in early)

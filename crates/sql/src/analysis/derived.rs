@@ -39,11 +39,16 @@ impl DerivedColumns {
         let (keys, functions) = (key_columns(node), calls_of(node)?);
         let (above, mut lineage) =
             (&split.path.operators[split.path.row_wise().len() + 1..], Lineage::new(&node.schema));
+        let mut has_picked_groups = false;
         for operator in above {
+            let picks = matches!(operator.plan, LogicalPlan::Filter(_) | LogicalPlan::Join(_) | LogicalPlan::Sort(_));
+            has_picked_groups |= picks && operator.plan.expressions().iter().any(|it| uses_calls(&lineage, it, keys));
             let are_sound = soundness_of_calls(operator, |expr| uses_calls(&lineage, expr, keys));
             lineage.pass(operator);
             let computed = lineage.columns.iter_mut().rev().zip(are_sound.into_iter().rev());
-            computed.filter(|(_, is_sound)| !is_sound).for_each(|(origin, _)| *origin = Origin::Opaque(vec![UNSOUND]));
+            computed
+                .filter(|(_, is_sound)| !is_sound || has_picked_groups)
+                .for_each(|(origin, _)| *origin = Origin::Opaque(vec![UNSOUND]));
         }
         let mut derived = DerivedColumns { columns: Vec::new(), calls: Vec::new(), exact: Vec::new() };
         let is_estimable = |&call: &usize| functions.get(call).is_some_and(|(it, _)| Reason::of(*it).is_none());
