@@ -23,6 +23,21 @@ and their order must be fixed in the plan, before any estimate exists. **They we
 
 At 1/2, the questions that had frozen were usable at 1.65 times their ideal on any layout. Exact answers took 27 to 49% more, since every job read every level.
 
+## Measured with a choice of levels
+
+20 questions on 40 million `compacted` rows, every answer checked, on a shared machine. All but the first build were only lightly optimised.
+
+| Default | Mean % read until usable | Usable before exact | CPU against `--blocking`, three runs |
+| --- | --- | --- | --- |
+| Before: 1/9, frozen | 48 | 11 | 1.60, 1.48, 1.42 |
+| 1/28, narrowing | 56 | 12 | 1.51, 1.28, 1.39 |
+| 1/2, and 8,000 rows for each group | 25 | 20 | 1.97, 2.12, 2.05 |
+| 1/4, and rows by the planning sample's variances | 32 | 19 | 1.80, 1.71, 1.86 |
+| **The same, with short scans stopping at 1/8** | 37 | 18 | 1.86, 1.62, 1.52 |
+
+I first chose 1/2, and that was wrong: a sampled row costs about two plain ones, so half of the rows take as long as the exact answer. The goal of 1.15
+is missed even at 1/28, where the old build misses it too. I took no profile. The first suspect is the copy that drops sampled rows from each block.
+
 ## Choice
 
 The default is up to 1/4 within 32 GB, and each job takes only the levels that it needs (`planning/depth.rs`). At 30 TB it is still 1/28, within 6%
