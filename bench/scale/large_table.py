@@ -175,6 +175,8 @@ def blocks(firstlight: Firstlight, scratch: Path, options: argparse.Namespace) -
             cluster.down()
             cluster.up()
             time_queries(cluster, options.runs)
+            answer = final(cluster.api.run("SELECT sum(charge) AS charged FROM scans"))["rows"]
+            assert float(answer[0]["charged"]) == float(pc.sum(content["charge"]).as_py() * (count // GROUPS))
 
 
 def cluster_for(firstlight: Firstlight, folder: Path, options: argparse.Namespace) -> AbstractContextManager[Cluster]:

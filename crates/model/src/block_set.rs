@@ -91,6 +91,11 @@ impl BlockSet {
         self.0.iter().map(|range| first + range.start..first + range.end).collect()
     }
 
+    /// The blocks within `bounds`, numbered from its start.
+    pub fn relative_to(&self, bounds: Range<BlockId>) -> BlockSet {
+        self.within(bounds.clone()).map(|range| range.start - bounds.start..range.end - bounds.start).collect()
+    }
+
     /// Fills the shortest gaps, until there are at most `ranges_max` ranges. Says whether it has filled any.
     pub fn coarsen(&mut self, ranges_max: usize) -> bool {
         let ranges = &self.0;

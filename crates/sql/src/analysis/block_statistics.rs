@@ -97,22 +97,23 @@ pub(crate) fn union_statistics(
         Some((call, Arc::new(of_block) as ArgumentBounds))
     };
     // A branch of another format has its weights converted, which changes how many rows a unit of them can hold.
-    let rows_per_weight = |block| {
-        let (branch, own_block) = scan.locate(block);
-        let own_weight = scan.paths[branch].table.weight(own_block);
-        branches[branch].rows.rows_per_weight * (own_weight as f64 / scan.weight(block) as f64)
+    let rows_per_weight = |branch: usize| {
+        let ratio = |block| scan.paths[branch].table.weight(scan.locate(block).1) as f64 / scan.weight(block) as f64;
+        let most = if scan.is_converted(branch) { scan.blocks_of(branch).map(ratio).fold(0.0, f64::max) } else { 1.0 };
+        branches[branch].rows.rows_per_weight * most
     };
+    let (whole, is_unsampled) = (scan.clone(), branches.iter().all(|branch| branch.range_weight.is_some()));
     Ok(BlockStatistics {
         expressions: shared_expressions(&splits, &scan.zones()),
         arguments: branches[0].arguments.keys().filter_map(of_call).collect(),
         rows: RowBounds {
-            rows_per_weight: (0..scan.block_count()).map(rows_per_weight).fold(0.0, f64::max),
+            rows_per_weight: (0..branches.len()).map(rows_per_weight).fold(0.0, f64::max),
             copies: branches.iter().map(|it| it.rows.copies).fold(1.0, f64::max),
             keeps_every_row: splits.iter().all(|split| split.maps_every_row() && split.path.is_weighed_in_rows()),
         },
         zones: scan.zones(),
         wholly_sampled: scan.united(|branch| branches[branch].wholly_sampled.clone()),
-        ..BlockStatistics::default()
+        range_weight: is_unsampled.then(|| Box::new(move |blocks: Range<_>| whole.weight_of(&blocks.into())) as _),
     })
 }
 

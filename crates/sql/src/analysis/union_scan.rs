@@ -151,6 +151,20 @@ impl UnionScan {
         self.paths[0].in_own_unit(&self.paths[branch], self.paths[branch].table.weight(block)).max(1)
     }
 
+    /// The sum of these blocks' weights.
+    pub(crate) fn weight_of(&self, blocks: &BlockSet) -> u64 {
+        let of_branch = |(branch, path): (usize, &ScanPath)| match self.is_converted(branch) {
+            true => blocks.within(self.blocks_of(branch)).flatten().map(|block| self.weight(block)).sum(),
+            false => path.table.weight_of(&blocks.relative_to(self.blocks_of(branch))),
+        };
+        self.paths.iter().enumerate().map(of_branch).sum()
+    }
+
+    /// Whether a branch's table is weighed in another unit than the scan is.
+    pub(crate) fn is_converted(&self, branch: usize) -> bool {
+        self.paths[branch].is_weighed_in_rows() != self.paths[0].is_weighed_in_rows()
+    }
+
     /// The blocks that survive pruning.
     pub(crate) fn needed_blocks(&self) -> Result<BlockSet> {
         let mut needed = BlockSet::default();
@@ -168,7 +182,8 @@ impl UnionScan {
             let path = &self.paths[branch];
             path.table.definition().skip_bad_records && !seen.insert((&path.name, block))
         };
-        scan.needed().flatten().filter(is_repeated).collect()
+        let may_skip = self.paths.iter().any(|path| path.table.definition().skip_bad_records);
+        scan.needed().filter(|_| may_skip).flatten().filter(is_repeated).collect()
     }
 }
 

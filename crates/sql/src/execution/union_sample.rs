@@ -27,6 +27,9 @@ use crate::operators::ScanPath;
 /// A job that is to run to its end takes no more of a sample than this, since sampled rows cost more than the tables' own.
 const SHARE_MAX: f64 = 1.0 / 6.0;
 
+/// Parts with no row are left out of a run of at most this many. A longer run is of a high level, whose parts are thick.
+const WEIGHED_PARTS_MAX: usize = 512;
+
 #[derive(Clone)]
 pub(crate) struct UnionSample {
     union: UnionScan,
@@ -92,9 +95,7 @@ impl UnionSample {
         let mut branches = Vec::new();
         for (branch, (path, limits)) in union.paths.iter().zip(&own_limits).enumerate() {
             let sample = path.table.sample_with_levels(1 + limits.partition_point(|&it| it < highest) as Level)?;
-            let numbers = union.blocks_of(branch);
-            let own = needed.within(numbers.clone()).map(|it| it.start - numbers.start..it.end - numbers.start);
-            let alone = Scan::new(scan.seed(), 1, BlockSet::from_iter(own));
+            let alone = Scan::new(scan.seed(), 1, needed.relative_to(union.blocks_of(branch)));
             let alone = alone.starting_with_sample(&sample.levels_from(path.table.block_count()));
             branches.push((alone.clone(), SampledScan::new(&path.table, sample, &alone)));
         }
@@ -132,28 +133,40 @@ impl UnionSample {
         runs
     }
 
-    /// The union's levels, each with the parts that statistics do not rule out. The extreme rows start the lowest.
-    pub(crate) fn needed_levels(&self) -> Result<Vec<SampleLevel>> {
-        let mut unpruned = Vec::new();
-        for (path, (_, sampled)) in self.union.paths.iter().zip(&self.branches) {
-            unpruned.push(over_sample(&PlanSplit::through_unions(path.clone())?.path, &sampled.sample).needed_blocks());
-        }
+    /// For each branch, the blocks of its sample that statistics do not rule out.
+    pub(crate) fn needed_blocks(&self) -> Result<Vec<BlockSet>> {
+        let of_branch = |(path, (_, sampled)): (&ScanPath, &(Scan, SampledScan))| {
+            let unpruned = over_sample(&PlanSplit::through_unions(path.clone())?.path, &sampled.sample).needed_blocks();
+            Ok(sampled.sample_blocks().intersection(&unpruned))
+        };
+        self.union.paths.iter().zip(&self.branches).map(of_branch).collect()
+    }
+
+    /// The union's levels, with the parts of each branch's `listed` blocks. The extreme rows start the lowest.
+    pub(crate) fn levels_with(&self, listed: &[BlockSet]) -> Vec<SampleLevel> {
         let (mut levels, mut end) = (Vec::new(), self.union.block_count());
         for number in 0..=self.limits.len() as Level {
             let mut level = SampleLevel::whole(end..end, 0);
             for run in self.runs.iter().filter(|run| run.level == number || (run.level, number) == (EXTREME_LEVEL, 0)) {
-                let sample = &self.branches[run.branch].1.sample;
-                let rows: u64 = run.numbers.clone().map(|part| sample.weight(run.sample_block(part))).sum();
+                let blocks = run.first_sample_block..run.sample_block(run.numbers.end);
+                let rows = self.branches[run.branch].1.sample.files().weight_of(&blocks.clone().into());
                 level.rows += (rows as f64 * (run.fractions.end - run.fractions.start)) as u64;
-                let parts = run.numbers.clone().filter(|&part| unpruned[run.branch].contains(run.sample_block(part)));
-                parts.filter(|&part| self.weight(part) > 0).for_each(|part| level.needed.push(part..part + 1));
+                let parts = listed[run.branch].relative_to(blocks).numbered_from(run.numbers.start);
+                if parts.len() <= WEIGHED_PARTS_MAX {
+                    parts
+                        .iter()
+                        .filter(|&part| self.weight(part) > 0)
+                        .for_each(|part| level.needed.push(part..part + 1));
+                } else {
+                    parts.ranges().iter().for_each(|parts| level.needed.push(parts.clone()));
+                }
                 end = run.numbers.end;
             }
             level.blocks.end = end;
             levels.push(level);
         }
         levels.pop_if(|beyond| beyond.needed.is_empty());
-        Ok(levels)
+        levels
     }
 
     /// For each level that estimates use, the chance that a row is in it or a lower one.
@@ -165,12 +178,6 @@ impl UnionSample {
     pub(crate) fn end_of_extremes(&self) -> BlockId {
         let last = self.runs.iter().rfind(|run| run.level == EXTREME_LEVEL);
         last.map_or(self.union.block_count(), |run| run.numbers.end)
-    }
-
-    /// Whether one of the branches' own blocks is covered by its table's sample.
-    pub(crate) fn covers(&self, own_block: BlockId) -> bool {
-        let (branch, block) = self.union.locate(own_block);
-        self.union.paths[branch].table.is_covered_by_sample(block)
     }
 
     /// What any of the scan's numbers adds to a cut's coverage.

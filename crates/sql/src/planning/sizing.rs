@@ -216,7 +216,7 @@ pub(crate) fn set_scan(plan: &mut Plan, request: &Request, path: &ScanPath, mut 
 pub(crate) fn set_union_scan(plan: &mut Plan, request: &Request, union_scan: &UnionScan) -> Result<()> {
     let (first, mut needed) = (&union_scan.paths[0], union_scan.needed_blocks()?);
     plan.planner.mappers_prune |= needed.coarsen(RANGES_MAX) || !union_scan.zones().is_per_block();
-    plan.weight = needed.iter().map(|block| union_scan.weight(block)).sum();
+    plan.weight = union_scan.weight_of(&needed);
     plan.scan = scan_of(plan, request, first, union_scan.block_count(), needed);
     let unions = union_scan.divide(first).1.iter().filter(|operator| operator.is_union());
     let whole = unions.flat_map(Operator::other_inputs).chain(&union_scan.rest);

@@ -3,8 +3,9 @@
 //! Invariant: a part is stored before any root that lists it, and is kept for as long as such a root is pinned.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, Weak, mpsc};
 
+use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::tables::{IndexRoot, Part, PartId};
@@ -48,14 +49,23 @@ impl IndexParts {
 
     /// These parts of the index of `table`, from memory or else from the store.
     pub(super) async fn load(&self, table: &str, ids: &[PartId]) -> Result<Vec<Arc<Part>>, Failure> {
-        let get = async |id: PartId| {
-            if let Some(part) = self.loaded.lock().get(&id).and_then(Weak::upgrade) {
-                return Ok(part);
-            }
-            let bytes = read_index_blob(&self.store, table, &part_name(id)).await?;
-            run_blocking(move || Part::from_bytes(&bytes).map(Arc::new)).await
+        let (mut parts, mut missing) = (Vec::new(), Vec::new());
+        for id in ids {
+            let loaded = self.loaded.lock().get(id).and_then(Weak::upgrade);
+            missing.extend(loaded.is_none().then_some(*id));
+            parts.extend(loaded);
+        }
+        // One thread decodes them all. Each thread has huge pages of its own, which parts would pin for as long as they live.
+        let (sender, fetched) = mpsc::channel::<Bytes>();
+        let decode = run_blocking(move || fetched.iter().map(|bytes| Part::from_bytes(&bytes)).collect());
+        let fetch = async move {
+            let get = async |id: PartId| {
+                read_index_blob(&self.store, table, &part_name(id)).await.map(|bytes| drop(sender.send(bytes)))
+            };
+            several_at_once(missing.into_iter().map(get).collect()).await
         };
-        let parts = several_at_once(ids.iter().copied().map(get).collect()).await?;
+        let (decoded, _): (Vec<Part>, _) = tokio::try_join!(decode, fetch)?;
+        parts.extend(decoded.into_iter().map(Arc::new));
         self.share(&parts);
         Ok(parts)
     }
@@ -91,7 +101,7 @@ impl IndexParts {
 }
 
 /// Reads the root or a part of the index of `table`.
-pub(super) async fn read_index_blob(store: &SharedStore, table: &str, blob: &str) -> Result<bytes::Bytes, Failure> {
+pub(super) async fn read_index_blob(store: &SharedStore, table: &str, blob: &str) -> Result<Bytes, Failure> {
     let lost = |how| {
         Failure::Permanent(format!("the index of table {table} is {how} the store; run `firstlight table add` again"))
     };
