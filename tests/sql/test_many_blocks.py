@@ -1,6 +1,7 @@
 """Tables with more blocks than a plan can list one by one."""
 
 import os
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -95,6 +96,8 @@ def test_a_table_of_many_zones_is_pruned_and_follows_its_files_part_by_part(firs
         wait_until(lambda: not stored_parts(cluster) & first_parts, "the first version's copies are collected")
         cluster.down()
         cluster.up()
+        # A node that is up has loaded every part.
+        shutil.rmtree(cluster.store_folder / "index-parts", ignore_errors=True)
         late = pc.field("time") >= pa.scalar(3600 * 134 + 1800, pa.timestamp("s"))
         check("time >= TIMESTAMP '1970-01-06 14:30:00' AND kind = 1", late & (pc.field("kind") == 1), 1300)
         check("rare > 0", pc.field("rare") > 0, 50)
