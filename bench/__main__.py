@@ -26,6 +26,7 @@ BENCHMARKS = {
     "narrowing": Benchmark("narrowing", "how intervals narrow after the sample, and what that costs exact answers"),
     "analysts": Benchmark("analysts", "80 analysts who think, ask, stop and rush, beside heavy jobs"),
     "lookups": Benchmark("lookups", "exact lookups of one customer, beside a rush and four heavy jobs"),
+    "saturation": Benchmark("saturation", "arrivals at one, two and four times what the cluster can finish"),
     "interfaces": Benchmark("interfaces", "a small result, an estimate and a million rows, through each interface"),
     "tpch": Benchmark("tpch", "TPC-H at scale 10, and again with a node killed in each query"),
     "limits": Benchmark("limits", "memory, backpressure, recovery and combining"),
