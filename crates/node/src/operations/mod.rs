@@ -6,18 +6,26 @@
 //! | Module | Role |
 //! | --- | --- |
 //! | `planning` | turns a submission into a plan, or describes a query without running it |
+//! | `spreading` | passes a busy node's submits on to other nodes |
 //! | `submit` | stores a plan exactly once and starts its coordinator; cancels a job |
 //! | `follow` | streams a job's events to one client, across changes of coordinator |
 //! | `samples` | starts the jobs that build tables' samples, and attaches what they write |
+//! | `build_retries` | decides when a failed build of a sample is tried again |
+//! | `listing` | lists jobs, a page at a time |
+//! | `archiving` | moves ended jobs from the metadata store to the shared store |
 //! | `garbage` | deletes old jobs, and whatever only they kept alive |
 //! | `monitor` | reports this node's load and metrics |
 
+mod archiving;
+mod build_retries;
 pub(crate) mod follow;
 pub(crate) mod garbage;
+pub(crate) mod listing;
 pub(crate) mod monitor;
 pub(crate) mod planning;
 pub(crate) mod planning_turns;
 pub(crate) mod samples;
+pub(crate) mod spreading;
 pub(crate) mod submit;
 
 use firstlight_model::Failure;
