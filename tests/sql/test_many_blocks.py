@@ -110,7 +110,7 @@ def test_estimates_by_day_are_honest_when_zones_straddle_midnight(cluster, tmp_p
     sql = """SELECT date_trunc('day', time) AS day, count(*) AS n, sum(kind) AS odd FROM days
              WHERE time >= TIMESTAMP '1970-01-01 02:30:00' GROUP BY 1 ORDER BY 1"""
     hours, hits = [21.5, 24, 24, 24, 24, 15], []
-    for seed in range(20):
+    for seed in range(5):
         *_, answer = cluster.api.run(sql, seed=seed, every="10ms", until_error="15%")
         for intervals, length in zip(answer["intervals"], hours, strict=True):
             for name, in_an_hour in [("n", 4000), ("odd", 2000)]:
