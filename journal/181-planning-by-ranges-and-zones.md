@@ -57,5 +57,5 @@ those 30 queries, where listing the table once takes 250. At 2 million blocks it
 - Receipts, tables that skip bad records, and unions of text with Parquet pass over all blocks.
 - A sample's rows from blocks that only mappers prune do reach the filter. One that is no plain comparison could fail on them,
   where the same query without a sample would not.
-- **No honesty gate covers zones.** A test of estimates by day on 135,000 blocks did not finish 20 seeds in 150 s, and was
-  dropped. A unit test of the estimator with made-up zones would be cheaper. Nor does a test cover a sample of so many blocks.
+- **No honesty gate covers zones.** A test of estimates by day on 135,000 blocks did not finish 20 seeds in 150 s. It passes with
+  five, which is too few for a gate. Made-up zones in the estimator's unit tests would be cheaper. No test samples so many blocks.

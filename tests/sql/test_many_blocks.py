@@ -101,3 +101,19 @@ def test_a_table_of_many_zones_is_pruned_and_follows_its_files_part_by_part(firs
         late = pc.field("time") >= pa.scalar(3600 * 134 + 1800, pa.timestamp("s"))
         check("time >= TIMESTAMP '1970-01-06 14:30:00' AND kind = 1", late & (pc.field("kind") == 1), 1300)
         check("rare > 0", pc.field("rare") > 0, 50)
+
+
+def test_estimates_by_day_are_honest_when_zones_straddle_midnight(cluster, tmp_path):
+    for hour in range(ZONED_FILES):
+        write_hour(tmp_path, hour)
+    cluster.add_table("days", tmp_path)
+    sql = """SELECT date_trunc('day', time) AS day, count(*) AS n, sum(kind) AS odd FROM days
+             WHERE time >= TIMESTAMP '1970-01-01 02:30:00' GROUP BY 1 ORDER BY 1"""
+    hours, hits = [21.5, 24, 24, 24, 24, 15], []
+    for seed in range(5):
+        *_, answer = cluster.api.run(sql, seed=seed, every="10ms", until_error="15%")
+        for intervals, length in zip(answer["intervals"], hours, strict=True):
+            for name, in_an_hour in [("n", 4000), ("odd", 2000)]:
+                low, high = intervals[name]
+                hits.append(low <= in_an_hour * length <= high)
+    assert sum(hits) >= 0.9 * len(hits)
