@@ -13,7 +13,7 @@ import firstlight
 from support.browser import Tab, running_chromium
 from support.cluster import running_cluster
 from support.events import final
-from support.files import FIRSTLIGHT, SMALL, folder_of, parquet
+from support.files import FIRSTLIGHT, SMALL, assert_right, folder_of, parquet
 from support.flaky_proxy import running_flaky_proxy
 from support.processes import wait_until
 from support.s3 import running_s3, variables
@@ -294,6 +294,11 @@ def test_a_table_may_be_added_in_the_middle_of_a_compaction(cluster, tmp_path, s
     for reset, times in [(None, 1), (True, 2)]:
         cluster.add_table(f"first_{suffix}", tmp_path, reset=reset)
         assert answer(cluster, SUM.replace("FROM t", f"FROM first_{suffix}"))[0] == times * sum(range(2000))
+
+
+@pytest.mark.parametrize("suffix", ["parquet", "csv"])
+def test_a_local_query_reads_a_merged_file_as_well_as_its_parts(tmp_path, suffix):
+    assert_right(write_numbered(tmp_path, "part", suffix, [*QUARTERS, range(2000)]), SUM, [(2 * sum(range(2000)),)])
 
 
 @pytest.mark.parametrize("suffix", ["parquet", "csv"])

@@ -223,7 +223,9 @@ impl LocalTables {
             let definition = catalog::definition(path, schema, self.skip_bad_records, self.text.clone())?;
             // Building a sample would cost more than the one query that could use it.
             let sampling = SampleOptions { sample: Some(SampleShare::Off), ..SampleOptions::default() };
-            anyhow::Ok(client.add_table(name, &NewTable { definition, sampling, ..NewTable::default() }).await?)
+            // A reset counts every file, even one that looks like a compaction of the others.
+            let table = NewTable { definition, sampling, reset: true, ..NewTable::default() };
+            anyhow::Ok(client.add_table(name, &table).await?)
         });
         try_join_all(additions).await.map(drop)
     }
