@@ -24,7 +24,7 @@ impl Catalog {
         let mut warnings = Vec::new();
         for pin in plan.tables().filter(|pin| !plan.freshness.contains_key(&pin.name)) {
             let (name, table) = (&pin.name, self.files_of(&pin.name, pin.version).await?);
-            let Some(snapshot) = TableSnapshot::from_bytes(&table.to_bytes())? else { continue };
+            let Some(snapshot) = TableSnapshot::from_bytes(&table.recipe().unwrap_or_default())? else { continue };
             let heads = match self.streams.get(snapshot.stream()).await {
                 Err(Failure::Permanent(_dropped)) => continue,
                 stream => stream?.heads().await?,
