@@ -141,7 +141,8 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_living_table.py`: its loop moved to `faults/living.py`. Second reader, by reading: as strict, with the same analysts, faults and assertions.
 - `crates/storage/src/tables/tests/folders.rs` names format 6 as the unknown one, and a changed file now advises running the job again. Second reader, by reading: as strict. The read must still fail, by name.
 - `tests/sql/test_distant_logs.py`: an expected failure now demands the 5 rows of the folder, since that is [no bug](tables-log-kept-elsewhere.md). Second reader, by reading: reversed by decision, and exact. Nothing in the folder leads to the log.
-- `tests/sql/test_lakes.py::test_deletes_from_a_row_group_of_several_cached_blocks` keeps its assertions, runs on both tiers of the cache, and also demands hits and the answers of earlier versions. Awaits a second reader.
+- `tests/sql/test_lakes.py::test_deletes_from_a_row_group_of_several_cached_blocks` keeps its assertions, runs on both tiers of the cache, and also demands hits and the answers of earlier versions. Second reader, by reading: stricter, with the same rows and deletes.
+- With [index parts](../180-index-parts.md), the tests in `crates/storage/src/tables/` call the statistics by their new names, `refreshing.rs` plants its wrong bound through a part, and `folders.rs` names the next version as the unknown one. Two helpers of the estimator's tests pass zones of one block. Second reader, by reading: as strict; no expected value changed but that version.
 - `tests/external/test_topic_history.py::test_a_fast_producer_makes_no_record_of_a_topics_history_late`, the case `old` of `tests/faults/test_stream_clocks.py::test_a_batch_counts_once_if_its_node_restarts_after_the_clusters_clock_was_set_back`, and the case `3` of `tests/faults/test_stream_recovery.py::test_a_reader_that_resumes_by_name_skips_no_window_of_a_recovered_stream` only lose their marks. `tests/streams/test_streams.py::test_a_log_that_has_lost_what_was_not_read_stops_the_stream` also demands [the warning on both tables](streams-halted-table-looks-whole.md). Second reader, by reading and running them: stricter; no limit, timing or workload changed.
 - `tests/faults/test_handover.py::test_a_bit_that_flips_after_the_upgrade_in_a_file_that_96875c7_wrote_is_never_shown` replaces a test that flipped the same bit before the upgrade. Second reader, by reading and running it: the old test was wrong, since [nothing stored can show that damage](streams-old-files-have-no-checksums.md). The new one is stricter about later damage. It demands an error that names the file, where any error or the right sum passed; then every row once the bit is back; and all that after a kill during the migration too.
 - `tests/faults/test_restores.py::test_a_restore_of_etcd_together_with_the_shared_store_loses_no_record` loses its mark, and its setup moves to a function. `crates/storage/src/tables/seal.rs::no_flipped_bit_gives_another_value_or_other_statistics` shares its loop with a new test. A test of `crates/node/src/cluster/rollback.rs` names the encoding without a header, which it always wrote. `tests/support/cluster.py` no longer asks whether the build has `--sample`. Second reader, by reading, and running the first: as strict; the steps and assertions are the same.
