@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BinaryArray, ListArray, NullBufferBuilder};
-use arrow::buffer::OffsetBuffer;
+use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use firstlight_model::Failure;
 
 use crate::error::Result;
+
+/// The longest string that [`binary_of_short`] takes.
+pub(super) const SHORT_BYTES: usize = size_of::<u128>();
 
 pub(super) fn list_field(item: DataType) -> FieldRef {
     Arc::new(Field::new_list_field(item, false))
@@ -37,14 +40,31 @@ pub(super) fn binary_of_values<'a>(values: impl ExactSizeIterator<Item = Option<
     Ok(Arc::new(BinaryArray::new(offsets(&ends)?, bytes.into(), nulls.finish())))
 }
 
-/// Every row of some list columns, end to end, given each column's items.
-pub(super) fn list_rows<'a, T>(columns: &[&ArrayRef], items: impl Iterator<Item = &'a [T]>) -> Vec<&'a [T]> {
-    let mut rows = Vec::with_capacity(columns.iter().map(|column| column.len()).sum());
-    for (column, items) in columns.iter().zip(items) {
-        let offsets = column.as_list::<i32>().value_offsets();
-        rows.extend(offsets.windows(2).map(|span| &items[span[0] as usize..span[1] as usize]));
+/// A binary column of strings that are each given as a padded array and a length. Copying all of the array takes one
+/// instruction, where copying just the string would take a call.
+pub(super) fn binary_of_short(
+    strings: impl ExactSizeIterator<Item = ([u8; SHORT_BYTES], usize)> + Clone,
+    nulls: Option<NullBuffer>,
+) -> Result<ArrayRef> {
+    let total: usize = strings.clone().map(|(_, length)| length).sum();
+    check_length(total)?;
+    let (mut bytes, mut offsets, mut end) = (vec![0; total + SHORT_BYTES], vec![0; strings.len() + 1], 0);
+    for ((padded, length), offset) in strings.zip(&mut offsets[1..]) {
+        bytes[end..end + SHORT_BYTES].copy_from_slice(&padded);
+        end += length;
+        *offset = end as i32;
     }
-    rows
+    bytes.truncate(total);
+    Ok(Arc::new(BinaryArray::new(OffsetBuffer::new(offsets.into()), bytes.into(), nulls)))
+}
+
+/// Given the `ends` of the rows that have items, and zero for the others, has each of those end where it starts.
+pub(super) fn close_empty_rows(ends: &mut [usize]) {
+    let mut reached = 0;
+    for end in ends {
+        reached = reached.max(*end);
+        *end = reached;
+    }
 }
 
 /// Every row of some binary columns, end to end.
@@ -60,12 +80,17 @@ pub(super) fn binary_rows<'a>(columns: &[&'a ArrayRef]) -> Vec<&'a [u8]> {
 }
 
 fn offsets(ends: &[usize]) -> Result<OffsetBuffer<i32>> {
-    if ends.last().is_some_and(|&end| i32::try_from(end).is_err()) {
+    check_length(ends.last().copied().unwrap_or(0))?;
+    Ok(OffsetBuffer::new([0].into_iter().chain(ends.iter().map(|&end| end as i32)).collect::<Vec<_>>().into()))
+}
+
+fn check_length(items: usize) -> Result<()> {
+    if i32::try_from(items).is_err() {
         return Err(Failure::Permanent(
             "a group's state has over 2 billion distinct values or 2 GiB of strings; \
              use approx_distinct, or group by more keys"
                 .into(),
         ));
     }
-    Ok(OffsetBuffer::new([0].into_iter().chain(ends.iter().map(|&end| end as i32)).collect::<Vec<_>>().into()))
+    Ok(())
 }

@@ -12,7 +12,7 @@ use arrow_select::dictionary::garbage_collect_any_dictionary;
 use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::arrays::binary_of_values;
+use super::arrays::{SHORT_BYTES, binary_of_short, binary_of_values};
 use super::dictionary::{DictionaryEncoded, look_up};
 use super::encoding::{Encoding, cast};
 use super::error::failure;
@@ -128,6 +128,11 @@ impl Column {
     pub fn store(&self, mut words: Vec<i64>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
         let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
         if self.stored_type == DataType::Binary {
+            if let Some(mut entries) = self.strings.padded_if_fewer_than(words.len()) {
+                for_each_null(nulls.as_ref(), |row| words[row] = entries.len() as i64);
+                entries.push(Default::default());
+                return binary_of_short(words.iter().map(|&code| entries[code as usize]), nulls);
+            }
             let valid = |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
             let value = |(row, &code)| valid(row).then(|| self.strings.get(code as usize));
             return binary_of_values(words.iter().enumerate().map(value));
@@ -194,6 +199,16 @@ impl StringInterner {
     fn get(&self, code: usize) -> &[u8] {
         let (start, end) = self.spans[code];
         &self.bytes[start..end]
+    }
+
+    /// Each string as [`binary_of_short`] takes it, if they are all short, and fewer than `count`.
+    fn padded_if_fewer_than(&self, count: usize) -> Option<Vec<([u8; SHORT_BYTES], usize)>> {
+        let pad = |code| {
+            let (string, mut padded) = (self.get(code), [0; SHORT_BYTES]);
+            padded.get_mut(..string.len())?.copy_from_slice(string);
+            Some((padded, string.len()))
+        };
+        (self.spans.len() < count).then(|| (0..self.spans.len()).map(pad).collect())?
     }
 
     fn intern(&mut self, value: &[u8]) -> u32 {

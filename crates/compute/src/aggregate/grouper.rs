@@ -111,13 +111,14 @@ impl<'a> Grouper<'a> {
         let keys = keys.into_iter().map(stored).collect::<Result<Vec<_>>>()?;
         let count = groups.as_ref().map_or(self.rows, |groups| groups.representatives.len());
         let alignment = Alignment::of_rows(&hash::of_keys(&keys, count), &keys)?;
+        let mut columns = arrange_keys(&alignment, &keys)?;
+        drop(keys);
         let (group_of_row, sizes) = match groups {
             Some(groups) => groups.into_page_order(alignment.targets()),
-            None => (alignment.targets().to_vec(), alignment.sizes()),
+            None => alignment.into_targets_and_sizes(),
         };
 
         let rows = GroupedRows::new(group_of_row, sizes, &self.arguments, &self.filters);
-        let mut columns = arrange_keys(&alignment, &keys)?;
         for state in &aggregation.layout.states {
             reserve_if_large(self.rows * state.scratch_bytes() + rows.groups * size_of::<u64>())?;
             columns.push(state.accumulate(&rows)?);

@@ -15,14 +15,21 @@ const NULL_DIGEST: u64 = 0x4e55_4c4c_206b_6579;
 
 /// The hash of each row of some stored keys.
 pub(super) fn of_keys(keys: &[ArrayRef], rows: usize) -> Vec<u32> {
-    let mut states = vec![0; rows];
-    for key in keys {
-        let mut digests: Vec<u64> = match key.as_binary_opt::<i32>() {
-            Some(strings) => (0..rows).map(|row| xxh3_64(strings.value(row))).collect(),
-            None => widen(key).into_iter().map(|word| word as u64).collect(),
-        };
-        for_each_null(key.nulls(), |row| digests[row] = NULL_DIGEST);
-        states.iter_mut().zip(digests).for_each(|(state, digest)| *state = mix(*state, digest));
+    let Some((first, others)) = keys.split_first() else { return vec![0; rows] };
+    // Half of the first key's mixing is of a constant, which the compiler folds.
+    let mut states = digests(first);
+    states.iter_mut().for_each(|state| *state = mix(0, *state));
+    for key in others {
+        states.iter_mut().zip(digests(key)).for_each(|(state, digest)| *state = mix(*state, digest));
     }
-    states.into_iter().map(|state| (state >> 32) as u32).collect()
+    states.iter().map(|state| (state >> 32) as u32).collect()
+}
+
+fn digests(key: &ArrayRef) -> Vec<u64> {
+    let mut digests: Vec<u64> = match key.as_binary_opt::<i32>() {
+        Some(strings) => (0..key.len()).map(|row| xxh3_64(strings.value(row))).collect(),
+        None => widen(key).into_iter().map(|word| word as u64).collect(),
+    };
+    for_each_null(key.nulls(), |row| digests[row] = NULL_DIGEST);
+    digests
 }

@@ -10,7 +10,8 @@ use arrow::datatypes::{DataType, Float64Type};
 use firstlight_model::{BlockId, Level};
 
 use super::alignment::Alignment;
-use super::arrays::{list_field, list_of, list_rows};
+use super::arrays::{close_empty_rows, list_field, list_of};
+use super::radix::counts_to_starts;
 use crate::error::Result;
 
 /// A quantity that adds up over rows. Decimals are in their natural units, not scaled to integers.
@@ -155,27 +156,51 @@ pub(super) fn merge_observations(columns: &[&ArrayRef], alignment: &Alignment, m
     if total == 0 {
         return Ok(unobserved(alignment.groups()));
     }
-    let rows = list_rows(columns, columns.iter().map(|column| Observations::new(column, measures).numbers));
-    let mut numbers = Vec::with_capacity(total);
-    let mut ends = Vec::with_capacity(alignment.groups());
-    let mut entries: Vec<&[f64]> = Vec::new();
-    for sources in alignment.sources() {
-        if let [only] = sources {
-            numbers.extend_from_slice(rows[*only as usize]);
-        } else {
-            entries.extend(sources.iter().flat_map(|&source| rows[source as usize].chunks_exact(1 + measures)));
-            entries.sort_by_key(|entry| entry[0] as BlockId);
-            // A number is in several pages if it is a level's, or if a block's rows were shuffled before grouping.
-            for pieces in entries.chunk_by(|a, b| a[0] == b[0]) {
-                let start = numbers.len();
-                numbers.extend_from_slice(pieces[0]);
-                for piece in &pieces[1..] {
-                    numbers[start + 1..].iter_mut().zip(&piece[1..]).for_each(|(sum, part)| *sum += part);
-                }
-            }
-            entries.clear();
-        }
-        ends.push(numbers.len());
+    let mut pieces = pieces_by_group(columns, alignment, measures);
+    for of_group in pieces.chunk_by_mut(|a, b| a.group == b.group) {
+        of_group.sort_by_key(|piece| piece.block);
     }
+    let (mut numbers, mut ends) = (Vec::with_capacity(total), vec![0; alignment.groups()]);
+    // A number is in several pages if it is a level's, or if a block's rows were shuffled before grouping.
+    for same in pieces.chunk_by(|a, b| (a.group, a.block) == (b.group, b.block)) {
+        let start = numbers.len();
+        numbers.extend_from_slice(same[0].numbers);
+        for piece in &same[1..] {
+            numbers[start + 1..].iter_mut().zip(&piece.numbers[1..]).for_each(|(sum, part)| *sum += part);
+        }
+        ends[same[0].group as usize] = numbers.len();
+    }
+    close_empty_rows(&mut ends);
     list_of(&ends, Arc::new(Float64Array::from(numbers)))
+}
+
+/// One input page's observation of a group, as it is stored.
+#[derive(Clone, Copy, Default)]
+struct Piece<'a> {
+    group: u32,
+    block: BlockId,
+    numbers: &'a [f64],
+}
+
+/// A counting sort of the observations by group. It reads the pages in order, since they are seldom in any cache.
+fn pieces_by_group<'a>(columns: &[&'a ArrayRef], alignment: &'a Alignment, measures: usize) -> Vec<Piece<'a>> {
+    let (mut pieces, mut places) = (Vec::new(), vec![0; alignment.groups()]);
+    for (column, targets) in alignment.targets_of(columns) {
+        let Observations { offsets, numbers, width } = Observations::new(column, measures);
+        let mut start = offsets[0] as usize;
+        for (&group, &end) in targets.iter().zip(&offsets[1..]) {
+            while start < end as usize {
+                pieces.push(Piece { group, block: numbers[start] as BlockId, numbers: &numbers[start..start + width] });
+                places[group as usize] += 1;
+                start += width;
+            }
+        }
+    }
+    counts_to_starts(&mut places);
+    let mut sorted = vec![Piece::default(); pieces.len()];
+    for piece in pieces {
+        sorted[places[piece.group as usize] as usize] = piece;
+        places[piece.group as usize] += 1;
+    }
+    sorted
 }

@@ -35,6 +35,7 @@ mod moments;
 mod numbers;
 mod observing;
 mod percentile;
+mod radix;
 mod replicate_totals;
 mod replicates;
 mod state;
@@ -43,7 +44,7 @@ mod tests;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 
@@ -184,7 +185,6 @@ pub fn hash_keys(keys: &[ArrayRef], rows: usize) -> Result<Vec<u32>> {
 
 /// The hash and key columns of a page, with one row for each of the alignment's groups.
 fn arrange_keys(alignment: &Alignment, keys: &[ArrayRef]) -> Result<Vec<ArrayRef>> {
-    let firsts = UInt32Array::from_iter_values(alignment.sources().map(|sources| sources[0]));
-    let keys = keys.iter().map(|key| take(key, &firsts, None).map_err(failure));
+    let keys = keys.iter().map(|key| take(key, alignment.representatives(), None).map_err(failure));
     [Ok(Arc::new(alignment.hashes()) as ArrayRef)].into_iter().chain(keys).collect()
 }

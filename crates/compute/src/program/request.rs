@@ -21,3 +21,8 @@ pub struct Request {
     /// Whether to plan without reading a sample of the tables, at the price of a worse estimate of the state's size.
     pub skip_planning_sample: bool,
 }
+
+impl Request {
+    /// The most reducers that a plan may have, whether its user or its planner chose them.
+    pub const REDUCERS_MAX: u32 = 2_000;
+}

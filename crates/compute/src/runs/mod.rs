@@ -16,6 +16,7 @@
 //! | A map, for each chunk | [`RunSet::add_page`], then [`RunSet::compact`] |
 //! | A sender | [`RunSet::take`], then [`Snapshot::read`] and [`RunSet::note_slice`] for each reducer's range |
 //! | A reducer, for each slice | [`RunWriter::push_encoded`] for each page, then [`RunWriter::finish`] |
+//! | A sender to its own node | [`RunWriter::push_to_keep`] for each page. The reducer shares that run. |
 //! | A reducer, at a cut | [`RunSet::add`] for each slice, then [`RunSet::read_and_compact`] |
 //! | A node that serves a recovery | [`Snapshot::join`] over its retained runs, then [`Snapshot::read`] |
 //!
@@ -41,7 +42,7 @@ pub use codec::{decode, encode};
 pub use merge::Combine;
 pub use run::{Run, RunWriter};
 pub use run_set::RunSet;
-pub use sizing::unshared;
-pub(crate) use sizing::{copy, used_bytes};
+pub(crate) use sizing::copy;
+pub use sizing::{unshared, used_bytes};
 pub use snapshot::Snapshot;
 pub use store::RunStore;

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use firstlight_model::Failure;
 
 use super::accounting::{Purpose, Usage};
+use super::codec::encode;
 use super::page_table::{MemoryPage, PageMetadata, PageTable};
 use super::sizing::{hashes_of, owned, split, used_bytes};
 use super::store::RunStore;
@@ -89,6 +90,11 @@ impl Run {
 
     pub(super) fn reader(&self, range: HashRange) -> RunReader {
         RunReader { slots: self.holder.page_table.slots_overlapping(range), holder: Arc::clone(&self.holder), range }
+    }
+
+    /// The same pages, held only for recovery.
+    pub fn retained(&self) -> Run {
+        self.held_for(Purpose::Retained)
     }
 
     /// The same pages, held for another purpose. They can be evicted once every holder only retains them.
@@ -194,13 +200,23 @@ impl RunWriter {
     /// Like [`push`](Self::push), for a page that has been [encoded](super::encode) anyway. Unless it is small or
     /// oversized, it is held as that `record`, which takes under half the memory and can be spilled as it is.
     pub fn push_encoded(&mut self, page: Page, record: &[u8]) -> Result<()> {
-        let (bytes, page_bytes) = (used_bytes(&page), self.holder.page_table.run_store().budget().page_bytes);
-        if self.failure.is_some() || !(page_bytes / 4..=page_bytes).contains(&bytes) {
+        let bytes = used_bytes(&page);
+        if self.failure.is_some() || !self.is_worth_encoding(bytes) {
             return self.push(page);
         }
         // The record may be part of a larger buffer, which must not be pinned.
         let appended = self.append(&page, bytes, MemoryPage::Encoded(Bytes::copy_from_slice(record)));
         appended.inspect_err(|failure| self.failure = Some(failure.clone()))
+    }
+
+    /// Like [`push`](Self::push), for a page that may be held for long. It is encoded if memory is getting short.
+    pub fn push_to_keep(&mut self, page: Page) -> Result<()> {
+        let run_store = self.holder.page_table.run_store();
+        if run_store.has_memory_to_spare() || !self.is_worth_encoding(used_bytes(&page)) {
+            return self.push(page);
+        }
+        let record = encode(&page).inspect_err(|failure| self.failure = Some(failure.clone()))?;
+        self.push_encoded(page, &record)
     }
 
     /// Ends the run.
@@ -209,6 +225,11 @@ impl RunWriter {
             Some(failure) => Err(failure),
             None => Ok(Run { holder: Arc::new(self.holder), statistics: Arc::new(self.statistics) }),
         }
+    }
+
+    fn is_worth_encoding(&self, bytes: u64) -> bool {
+        let page_bytes = self.holder.page_table.run_store().budget().page_bytes;
+        (page_bytes / 4..=page_bytes).contains(&bytes)
     }
 
     fn append(&mut self, page: &Page, bytes: u64, form: MemoryPage) -> Result<()> {

@@ -59,11 +59,22 @@ pub(super) fn owned(page: Page) -> Result<(Page, u64)> {
     if pinned <= used + used / 8 + 4 * ARRAY_OVERHEAD_BYTES * page.batch().num_columns() as u64 {
         return Ok((page, pinned));
     }
-    let columns = page.batch().columns().iter().map(copy).collect::<Result<_, _>>();
+    let columns = copy_all(page.batch().columns());
     let batch = columns.and_then(|columns| RecordBatch::try_new(page.batch().schema(), columns));
     let page = Page::new(batch.map_err(|error| Failure::Permanent(format!("cannot copy a page of state: {error}")))?);
     let pinned = pinned_bytes(&page);
     Ok((page, pinned))
+}
+
+/// Copies columns. Two that share their buffers, as counts often do, still share them afterwards.
+fn copy_all(columns: &[ArrayRef]) -> Result<Vec<ArrayRef>, ArrowError> {
+    let originals: Vec<ArrayData> = columns.iter().map(|column| column.to_data()).collect();
+    let mut copies: Vec<ArrayRef> = Vec::with_capacity(columns.len());
+    for (column, original) in columns.iter().zip(&originals) {
+        let twin = originals[..copies.len()].iter().position(|earlier| earlier.ptr_eq(original));
+        copies.push(twin.map_or_else(|| copy(column), |twin| Ok(copies[twin].clone()))?);
+    }
+    Ok(copies)
 }
 
 /// The same values, in buffers that start at the first and hold nothing else.
@@ -118,7 +129,7 @@ fn pinned_bytes(page: &Page) -> u64 {
 }
 
 /// The memory that a copy of the page would take.
-pub(crate) fn used_bytes(page: &Page) -> u64 {
+pub fn used_bytes(page: &Page) -> u64 {
     page.batch().columns().iter().map(|column| used_by(column) as u64).sum()
 }
 

@@ -111,6 +111,11 @@ impl RunStore {
         self.0.written_bytes.load(Relaxed)
     }
 
+    /// Whether pages take so little of their memory that encoding them would be a waste of time.
+    pub(super) fn has_memory_to_spare(&self) -> bool {
+        self.0.counters.total().memory_bytes <= self.0.budget.held_bytes / 2
+    }
+
     /// How much more could be written if every retained run were evicted.
     pub(super) fn spare_bytes(&self) -> u64 {
         let needed = self.usage(Purpose::Mapping).total_bytes() + self.usage(Purpose::Reducing).total_bytes();

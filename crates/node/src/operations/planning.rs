@@ -30,7 +30,6 @@ use crate::scheduler::{Pool, Priority};
 use crate::streams::continuous::{ContinuousPlanner, WindowRequest};
 
 const MAPS_MAX: u32 = 20_000;
-const REDUCERS_MAX: u32 = 2_000;
 const EVERY_MIN: Duration = Duration::from_millis(10);
 const EVERY_MAX: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -257,8 +256,8 @@ fn too_large() -> Failure {
 fn check_options(options: &Options) -> Result<(), Failure> {
     let complaint = if options.maps.is_some_and(|maps| !(1..=MAPS_MAX).contains(&maps)) {
         format!("maps must be from 1 to {MAPS_MAX}")
-    } else if options.reducers.is_some_and(|reducers| !(1..=REDUCERS_MAX).contains(&reducers)) {
-        format!("reducers must be from 1 to {REDUCERS_MAX}")
+    } else if options.reducers.is_some_and(|reducers| !(1..=Request::REDUCERS_MAX).contains(&reducers)) {
+        format!("reducers must be from 1 to {}", Request::REDUCERS_MAX)
     } else if !(EVERY_MIN..=EVERY_MAX).contains(&options.every) {
         format!("every must be from {EVERY_MIN:?} to a day")
     } else if options.blocking && options.until_error.is_some() {

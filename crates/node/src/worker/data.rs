@@ -6,11 +6,18 @@
 
 use std::sync::Arc;
 
-use firstlight_compute::runs::{Purpose, RunSet, RunStore, Snapshot};
+use firstlight_compute::runs::{Purpose, Run, RunSet, RunStore, Snapshot};
 use firstlight_model::{Failure, Label};
 
 /// The protocol's handle on a parcel, a slice, a partition's state or a stage's output.
 pub(super) type Data = Arc<RunSet>;
+
+/// A reducer's handle on one whole `run`, which holds the chunks in `label`.
+pub(super) fn data_of(run_store: &RunStore, label: &Label, run: Run) -> Result<Data, Failure> {
+    let run_set = RunSet::new(run_store, Purpose::Reducing);
+    run_set.add(label, run)?;
+    Ok(Arc::new(run_set))
+}
 
 /// The contents of `data`, which must hold exactly the chunks in `label`.
 pub(super) fn snapshot_of(data: &RunSet, label: &Label) -> Result<Snapshot, Failure> {

@@ -8,16 +8,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use firstlight_compute::HashRange;
-use firstlight_compute::runs::{self, Purpose, Run, RunSet, RunWriter, Snapshot};
+use firstlight_compute::runs::{self, Purpose, Run, RunWriter, Snapshot};
 use firstlight_model::{Failure, Label, StageId};
 use firstlight_protocol::{Digest, Piece};
 use firstlight_storage::shared::FrameReader;
 use firstlight_transport::Call;
 use futures::TryFutureExt;
 use futures::future::try_join;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{Semaphore, mpsc, watch};
 
-use super::data::Data;
+use super::data::{Data, data_of};
 use super::program::YieldingProgram;
 use super::scope::JobScope;
 use crate::cluster::wire::decode;
@@ -25,6 +25,9 @@ use crate::scheduler::{Pool, Priority, yield_now};
 
 /// An encoded group is the size of this many full pages. Making one takes about as long as mapping a chunk.
 const GROUP_PAGES: usize = 8;
+
+/// About how much encoding shrinks a page.
+const PLAIN_PER_ENCODED_BYTE: u64 = 3;
 
 /// How many incoming groups a job may be buffering at once, for each compute thread.
 const RECEIVE_BUFFERS_PER_THREAD: usize = 4;
@@ -138,6 +141,52 @@ impl PageTransfer {
         Ok(copy)
     }
 
+    /// Merges `range` of `snapshot` into one run, for a reducer on this node. `observe` is told the bytes and rows of each
+    /// group of pages. A failure to store the run is the reducer's, and so is [`TransferError::Remote`].
+    pub(super) async fn merge_locally(
+        &self,
+        snapshot: Snapshot,
+        range: HashRange,
+        observe: impl Fn(u64, u64),
+    ) -> Result<Run, TransferError> {
+        let scope = &self.scope;
+        let merger = YieldingProgram::load(scope).await.map_err(TransferError::Local)?.into_merger(None);
+        let (priority, job, group_bytes) = (scope.priority_for(snapshot.bytes()), scope.job.id, self.group_bytes());
+        let mut writer = RunWriter::new(&scope.run_store, Purpose::Reducing);
+        let (progress, mut merged) = watch::channel((0, 0));
+        let merge = async move {
+            let (mut bytes, mut rows, mut reported_bytes) = (0, 0, 0);
+            for page in snapshot.read(range, merger) {
+                let page = page?;
+                (bytes, rows) = (bytes + runs::used_bytes(&page), rows + page.rows() as u64);
+                // The writer remembers its failure, for `finish`.
+                if writer.push_to_keep(page).is_err() {
+                    break;
+                }
+                if bytes - reported_bytes >= PLAIN_PER_ENCODED_BYTE * group_bytes as u64 {
+                    reported_bytes = bytes;
+                    progress.send_replace((bytes, rows));
+                    if priority != Priority::QuickOf(job) {
+                        yield_now().await;
+                    }
+                }
+            }
+            progress.send_replace((bytes, rows));
+            Ok(writer.finish())
+        };
+        let report = async move {
+            let mut reported = (0, 0);
+            while merged.changed().await.is_ok() {
+                let (bytes, rows) = *merged.borrow_and_update();
+                observe(bytes - reported.0, rows - reported.1);
+                reported = (bytes, rows);
+            }
+            Ok(())
+        };
+        let (run, ()) = try_join(scope.pool().run(priority, merge).map_err(TransferError::Local), report).await?;
+        run.map_err(TransferError::Remote)
+    }
+
     /// Stores all the pages of `source` as one run, which holds the chunks in `label`.
     pub(super) async fn receive(&self, label: &Label, source: &mut impl PageSource) -> Result<Data, TransferError> {
         let run_store = &self.scope.run_store;
@@ -160,9 +209,7 @@ impl PageTransfer {
             writer = self.decoders.run(Priority::Quick, task).await.map_err(TransferError::Local)??;
         }
         // The label is attached only now, so data that was cut short can never pass for the whole.
-        let run_set = RunSet::new(run_store, Purpose::Reducing);
-        writer.finish().and_then(|run| run_set.add(label, run)).map_err(TransferError::Local)?;
-        Ok(Arc::new(run_set))
+        writer.finish().and_then(|run| data_of(run_store, label, run)).map_err(TransferError::Local)
     }
 
     /// Reads a header with a label and a digest, and then the pages, but only if the label lies within `wanted`.

@@ -23,7 +23,10 @@ use crate::language::{Query, Tables};
 use crate::operators::limits::{MAX_ROWS, too_many_rows};
 use crate::operators::{Operator, ScanPath, local};
 
-pub(crate) const MAX_REDUCERS: u32 = 200;
+/// Every node sends a slice to every reducer for each estimate. So beyond this many, reducers are added only to keep each
+/// one's state below [`LARGE_REDUCER_FACTOR`] times the usual.
+pub(crate) const MANY_REDUCERS: u32 = 200;
+const LARGE_REDUCER_FACTOR: u32 = 64;
 pub(super) const STATE_BYTES_FOR_A_REDUCER: f64 = (4 << 20) as f64;
 /// The reducers allowed for a state that stays small only because its keys recur. Every node still sends its own copy
 /// of each group, and merging those takes several reducers.
@@ -82,7 +85,7 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     {
         wanted = wanted.min(reducers_for(forecast.group_bytes * most).max(REDUCERS_FOR_RECURRING_KEYS));
     }
-    plan.reducers = options.reducers.unwrap_or(wanted.min(request.threads).min(MAX_REDUCERS)).max(1);
+    plan.reducers = options.reducers.unwrap_or(affordable_reducers(wanted, request.threads)).max(1);
     if !options.blocking && KeyUse::of(&split).is_some_and(|it| it.design.counts_keys()) {
         // Blocks split keys, so the table's own retire none.
         if let Some(with_sample) = starting_with_sample(&plan, request, &split.path, 1.0) {
@@ -93,6 +96,10 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         return Ok(plan);
     }
     Ok(with_estimates(plan, request, &split, Some(&forecast)))
+}
+
+fn affordable_reducers(wanted: u32, threads: u32) -> u32 {
+    wanted.min(threads).min((wanted / LARGE_REDUCER_FACTOR).clamp(MANY_REDUCERS, Request::REDUCERS_MAX))
 }
 
 /// Readies a plan's scan for estimates, which start with the table's kept sample if it has one. `forecast` is from the
@@ -232,4 +239,16 @@ fn scan_of(plan: &Plan, request: &Request, path: &ScanPath, blocks: BlockId, nee
         .placed_on(&request.placement)
         .numbered_by(path.table.numbering())
         .in_order_of_table(blocks)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reducers_follow_the_state_and_the_threads() {
+        let for_gib = |gib: u32, threads| affordable_reducers(gib * 256, threads);
+        assert_eq!([1, 50, 200, 10_000].map(|gib| for_gib(gib, 6400)), [200, 200, 800, 2000]);
+        assert_eq!([for_gib(200, 32), for_gib(200, 512), affordable_reducers(3, 6400)], [32, 512, 3]);
+    }
 }

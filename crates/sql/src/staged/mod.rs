@@ -52,7 +52,7 @@ fn plan_with(request: &Request, query: &Query, tables: &Tables, choices: Choices
         sizing::set_scan(&mut plan, request, path, needed);
     }
     // A stage runs each partition on one thread, so use as many partitions as the cluster has threads.
-    plan.reducers = request.options.reducers.unwrap_or(request.threads.min(sizing::MAX_REDUCERS)).max(1);
+    plan.reducers = request.options.reducers.unwrap_or(request.threads.min(sizing::MANY_REDUCERS)).max(1);
     plan.stage_graph = physical.stage_graph()?;
     plan.planner.has_long_lists = choices.has_long_lists;
     plan.planner.gathers_unions = choices.gathers_unions;

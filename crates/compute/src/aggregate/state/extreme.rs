@@ -1,23 +1,24 @@
 //! Minima and maxima, of stored values. A group with no values has NULL.
 
+use std::borrow::Cow;
+use std::hint::select_unpredictable;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, BinaryArray, PrimitiveArray};
-use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeTypeOp, DataType, Int32Type, Int64Type};
 
 use super::{ComparedArgument, GroupedRows};
 use crate::aggregate::alignment::Alignment;
-use crate::aggregate::arrays::binary_of_values;
+use crate::aggregate::arrays::{SHORT_BYTES, binary_of_short, binary_of_values};
 use crate::aggregate::column::for_each_null;
 use crate::error::Result;
 
-const PACKED_BYTES: usize = size_of::<i128>();
-
 pub(super) fn accumulate(input: &ComparedArgument, greatest: bool, rows: &GroupedRows) -> Result<ArrayRef> {
     let column = input.column(rows)?.into_ordered();
-    let mut extremes = Extremes::new(rows.groups, greatest);
-    extremes.offer(&rows.route(&input.selection), &column.words);
+    let mask = rows.mask(&input.selection);
+    let mut extremes = Extremes::new(rows.groups, greatest, mask.is_some() || rows.sizes.contains(&0));
+    extremes.offer(&rows.group_of_row, column.words.iter().copied(), mask.as_ref());
     let (words, nulls) = extremes.finish();
     column.store(words, nulls)
 }
@@ -37,47 +38,50 @@ fn merge_words<T>(columns: &[&ArrayRef], greatest: bool, alignment: &Alignment) 
 where
     T: ArrowPrimitiveType<Native: Ord>,
 {
-    let mut extremes = Extremes::new(alignment.groups(), greatest);
+    let mut extremes = Extremes::new(alignment.groups(), greatest, has_nulls(columns));
     for (column, targets) in alignment.targets_of(columns) {
         let words = column.as_primitive::<T>().values();
-        extremes.offer_valid(targets, words, column.nulls());
+        extremes.offer(targets, words.iter().copied(), column.nulls());
     }
     let (words, nulls) = extremes.finish();
     Arc::new(PrimitiveArray::<T>::new(words.into(), nulls))
 }
 
 fn is_short(strings: &BinaryArray) -> bool {
-    strings.value_offsets().windows(2).fold(0, |longest, span| longest.max(span[1] - span[0])) < PACKED_BYTES as i32
+    lengths(strings).fold(0, |bits, length| bits | length) < SHORT_BYTES as i32
+}
+
+fn lengths(strings: &BinaryArray) -> impl Iterator<Item = i32> {
+    strings.value_offsets().iter().zip(&strings.value_offsets()[1..]).map(|(start, end)| end - start)
 }
 
 /// Merges strings of under 16 bytes, as most codes and names are. Packed into integers, they are compared and copied
 /// without a call or a branch.
 fn merge_short_strings(columns: &[&ArrayRef], greatest: bool, alignment: &Alignment) -> Result<ArrayRef> {
-    let (mut extremes, mut words) = (Extremes::new(alignment.groups(), greatest), Vec::new());
+    let masks: [u128; SHORT_BYTES] = std::array::from_fn(|length| !(u128::MAX >> (8 * length)));
+    let mut extremes = Extremes::new(alignment.groups(), greatest, has_nulls(columns));
     for (column, targets) in alignment.targets_of(columns) {
         let strings = column.as_binary::<i32>();
-        let pack = |span: &[i32]| packed(&strings.value_data()[span[0] as usize..], (span[1] - span[0]) as u32);
-        words.clear();
-        words.extend(strings.value_offsets().windows(2).map(pack));
-        extremes.offer_valid(targets, &words, column.nulls());
+        let bytes = strings.value_data();
+        // The string, then zeros, and last its length: a number that is ordered as the string is.
+        let pack = |(&start, length): (&i32, i32)| {
+            let rest = &bytes[start as usize..];
+            let head = rest.first_chunk().map_or_else(|| padded(rest), |&head| u128::from_be_bytes(head));
+            (head & masks[length as usize % SHORT_BYTES] | u128::from(length as u8)) as i128 ^ i128::MIN
+        };
+        extremes.offer(targets, strings.value_offsets().iter().zip(lengths(strings)).map(pack), column.nulls());
     }
     let (words, nulls) = extremes.finish();
-    let length = |word: &i128| usize::from(*word as u8);
-    let offsets = OffsetBuffer::<i32>::from_lengths(words.iter().map(length));
-    let total = offsets[words.len()] as usize;
-    let mut bytes = vec![0; total + PACKED_BYTES];
-    for (word, &start) in words.iter().zip(offsets.iter()) {
-        bytes[start as usize..][..PACKED_BYTES].copy_from_slice(&(word ^ i128::MIN).to_be_bytes());
-    }
-    bytes.truncate(total);
-    Ok(Arc::new(BinaryArray::new(offsets, bytes.into(), nulls)))
+    binary_of_short(words.iter().map(|&word| ((word ^ i128::MIN).to_be_bytes(), usize::from(word as u8))), nulls)
 }
 
-/// The first `length` of `bytes`, then zeros, and last that length: a number that is ordered as the string is.
-fn packed(bytes: &[u8], length: u32) -> i128 {
-    let padded = || std::array::from_fn(|place| bytes.get(place).copied().unwrap_or(0));
-    let head = u128::from_be_bytes(bytes.first_chunk().copied().unwrap_or_else(padded));
-    (head & !(u128::MAX >> (8 * length)) | u128::from(length)) as i128 ^ i128::MIN
+#[cold]
+fn padded(bytes: &[u8]) -> u128 {
+    u128::from_be_bytes(std::array::from_fn(|place| bytes.get(place).copied().unwrap_or(0)))
+}
+
+fn has_nulls(columns: &[&ArrayRef]) -> bool {
+    columns.iter().any(|column| column.null_count() > 0)
 }
 
 fn merge_strings(columns: &[&ArrayRef], greatest: bool, alignment: &Alignment) -> Result<ArrayRef> {
@@ -96,39 +100,41 @@ fn merge_strings(columns: &[&ArrayRef], greatest: bool, alignment: &Alignment) -
 /// The least or greatest word so far for each group, and for the discard group.
 struct Extremes<T> {
     words: Vec<T>,
-    seen: Vec<bool>,
+    /// Which groups have been offered a word, unless all are sure to be.
+    seen: Option<Vec<bool>>,
     greatest: bool,
 }
 
 impl<T: ArrowNativeTypeOp + Ord> Extremes<T> {
-    fn new(groups: usize, greatest: bool) -> Self {
+    fn new(groups: usize, greatest: bool, may_lack_values: bool) -> Self {
         let worst = if greatest { T::MIN_TOTAL_ORDER } else { T::MAX_TOTAL_ORDER };
-        Extremes { words: vec![worst; groups + 1], seen: vec![false; groups + 1], greatest }
+        Extremes { words: vec![worst; groups + 1], seen: may_lack_values.then(|| vec![false; groups + 1]), greatest }
     }
 
-    fn offer(&mut self, routes: &[u32], words: &[T]) {
-        let (extremes, seen, greatest) = (&mut self.words[..], &mut self.seen[..], self.greatest);
-        for (&group, &word) in routes.iter().zip(words) {
-            let extreme = &mut extremes[group as usize];
-            *extreme = if greatest { word.max(*extreme) } else { word.min(*extreme) };
-            seen[group as usize] = true;
+    fn offer(&mut self, targets: &[u32], words: impl Iterator<Item = T>, nulls: Option<&NullBuffer>) {
+        let (mut routes, discard_group) = (Cow::Borrowed(targets), self.words.len() as u32 - 1);
+        for_each_null(nulls, |row| routes.to_mut()[row] = discard_group);
+        match self.greatest {
+            true => keep_best(&mut self.words, &routes, words, |word, best| word > best),
+            false => keep_best(&mut self.words, &routes, words, |word, best| word < best),
         }
-    }
-
-    fn offer_valid(&mut self, targets: &[u32], words: &[T], nulls: Option<&NullBuffer>) {
-        if nulls.is_none_or(|nulls| nulls.null_count() == 0) {
-            return self.offer(targets, words);
+        if let Some(seen) = &mut self.seen {
+            routes.iter().for_each(|&group| seen[group as usize] = true);
         }
-        let (mut routes, discard_group) = (targets.to_vec(), self.words.len() as u32 - 1);
-        for_each_null(nulls, |row| routes[row] = discard_group);
-        self.offer(&routes, words);
     }
 
     fn finish(mut self) -> (Vec<T>, Option<NullBuffer>) {
         self.words.pop();
-        self.seen.pop();
-        let nulls = self.seen.contains(&false).then(|| NullBuffer::new(BooleanBuffer::from(self.seen)));
+        let seen = self.seen.as_ref().map(|seen| &seen[..self.words.len()]);
+        let nulls = seen.filter(|seen| seen.contains(&false)).map(|seen| NullBuffer::new(BooleanBuffer::from(seen)));
         for_each_null(nulls.as_ref(), |group| self.words[group] = T::ZERO);
         (self.words, nulls)
+    }
+}
+
+fn keep_best<T: Copy>(best: &mut [T], routes: &[u32], words: impl Iterator<Item = T>, beats: impl Fn(T, T) -> bool) {
+    for (&group, word) in routes.iter().zip(words) {
+        let best = &mut best[group as usize];
+        *best = select_unpredictable(beats(word, *best), word, *best);
     }
 }

@@ -5,6 +5,7 @@
 
 mod count;
 mod extreme;
+mod pairs;
 mod rows;
 pub(super) mod sampled_values;
 pub(super) mod sketch;

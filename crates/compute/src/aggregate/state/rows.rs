@@ -14,6 +14,7 @@ use crate::aggregate::column::{for_each_null, nulls_of};
 use crate::aggregate::dictionary::{DictionaryEncoded, look_up};
 use crate::aggregate::encoding::cast;
 use crate::aggregate::error::failure;
+use crate::aggregate::radix::counts_to_starts;
 use crate::error::Result;
 
 /// The rows that pass a filter, and in which none of some arguments is NULL. By default, all of them.
@@ -108,7 +109,7 @@ impl<'a> GroupedRows<'a> {
         // A counting sort by group. `ends` holds each group's size, then its start, and after the scatter its end.
         let mut ends = vec![0u32; self.groups + 1];
         routes.iter().for_each(|&group| ends[group as usize] += 1);
-        ends.iter_mut().fold(0, |before, size| before + std::mem::replace(size, before));
+        counts_to_starts(&mut ends);
         let mut gathered = vec![T::default(); values.len()];
         for (&group, &value) in routes.iter().zip(values) {
             let end = &mut ends[group as usize];

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, ArrowPrimitiveType, AsArray, Int64Array, ListArray, PrimitiveArray, StructArray};
 use arrow::datatypes::{DataType, Field, Fields, Int32Type, Int64Type};
 
+use super::pairs::{self, DistinctWords};
 use super::union::{ListEntry, Merger, Value};
-use super::{ComparedArgument, GroupedRows};
+use super::{ComparedArgument, GroupedRows, Selection};
 use crate::aggregate::alignment::Alignment;
 use crate::aggregate::arrays::{binary_of_values, binary_rows, list_field, list_of};
 use crate::error::Result;
@@ -49,9 +50,17 @@ pub(super) fn stored_type(value: DataType, counted: bool) -> DataType {
 
 pub(super) fn accumulate(input: &ComparedArgument, counted: bool, rows: &GroupedRows) -> Result<ArrayRef> {
     let column = input.column(rows)?.into_ordered();
-    let (mut words, mut counts) = (Vec::with_capacity(column.words.len()), Vec::new());
+    let packed = pairs::distinct(&rows.route(&input.selection), &column.words, column.bounds(), rows.groups, counted);
+    let DistinctWords { ends, mut words, counts } =
+        packed.unwrap_or_else(|| sort_each_group(&column.words, &input.selection, counted, rows));
+    words.shrink_to_fit();
+    assemble(&ends, column.store(words, None)?, counts)
+}
+
+fn sort_each_group(all: &[i64], selection: &Selection, counted: bool, rows: &GroupedRows) -> DistinctWords {
+    let (mut words, mut counts) = (Vec::with_capacity(all.len()), Vec::new());
     let mut ends = Vec::with_capacity(rows.groups);
-    rows.for_each_group(&input.selection, &column.words, |group| {
+    rows.for_each_group(selection, all, |group| {
         group.sort_unstable();
         for repeats in group.chunk_by(PartialEq::eq) {
             words.push(repeats[0]);
@@ -59,8 +68,7 @@ pub(super) fn accumulate(input: &ComparedArgument, counted: bool, rows: &Grouped
         }
         ends.push(words.len());
     });
-    words.shrink_to_fit();
-    assemble(&ends, column.store(words, None)?, counted.then_some(counts))
+    DistinctWords { ends, words, counts: counted.then_some(counts) }
 }
 
 pub(super) fn merge(columns: &[&ArrayRef], alignment: &Alignment) -> Result<ArrayRef> {

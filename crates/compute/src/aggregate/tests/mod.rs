@@ -1,6 +1,7 @@
 //! Aggregation against a naive reference, under any split into chunks and any order of merges, and at the edges.
 
 mod edges;
+mod large;
 mod random;
 mod reference;
 mod types;

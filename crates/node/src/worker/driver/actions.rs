@@ -58,12 +58,28 @@ impl WorkerDriver {
     async fn deliver(self: Arc<Self>, slice: Slice, parcel: Data) {
         let Slice { parcel: id, reduce_task, .. } = slice;
         let observe = |event| self.on_send_event(event, Some((id, reduce_task)));
-        let delivery = match self.sender.send_slice(slice, parcel, observe).await {
-            Ok(()) => Delivery::Held,
-            Err(TransferError::Local(failure)) => Delivery::Unreadable(failure),
-            Err(TransferError::Remote(_)) => Delivery::Lost,
+        let delivery = if reduce_task.node == self.services.membership.id() {
+            let data = self.sender.make_local_slice(&slice, parcel, observe).await;
+            self.hand_over(slice, data)
+        } else {
+            match self.sender.send_slice(slice, parcel, observe).await {
+                Ok(()) => Delivery::Held,
+                Err(TransferError::Local(failure)) => Delivery::Unreadable(failure),
+                Err(TransferError::Remote(_)) => Delivery::Lost,
+            }
         };
         self.step(|worker, now| worker.on_delivered(now, id, reduce_task, delivery));
+    }
+
+    /// Gives a slice to its reducer on this node, with the outcomes that [`WorkerDriver::receive_slice`] has.
+    fn hand_over(self: &Arc<Self>, slice: Slice, data: Result<Data, TransferError>) -> Delivery {
+        if let Err(TransferError::Local(failure)) = data {
+            return Delivery::Unreadable(failure);
+        }
+        match self.step(|worker, _| worker.on_slice(slice, data.map_err(TransferError::into_failure))) {
+            Some(true) => Delivery::Held,
+            _ => Delivery::Lost,
+        }
     }
 
     /// Records the progress of a send. The protocol tracks who is holding a send up only if it is of a `slice`.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use firstlight_compute::HashRange;
 use firstlight_compute::runs::{Purpose, Run, RunWriter, Snapshot};
-use firstlight_model::{Failure, NodeId, Partition};
+use firstlight_model::{Failure, Label, NodeId, Partition};
 use firstlight_protocol::{BlockedOn, Digest, Gathered, Pull, Slice};
 use firstlight_transport::Call;
 use futures::FutureExt;
@@ -23,7 +23,7 @@ use tokio::time::timeout;
 use super::client::{ShuffleClient, acknowledgement};
 use crate::cluster::wire::{PeerRequest, encode};
 use crate::scheduler::Priority;
-use crate::worker::data::{Data, snapshot_of, snapshot_of_union};
+use crate::worker::data::{Data, data_of, snapshot_of, snapshot_of_union};
 use crate::worker::scope::JobScope;
 use crate::worker::transfer::{PageSink, PageTransfer, Selection, TransferError};
 
@@ -82,12 +82,40 @@ impl ShuffleSender {
         observe(SendEvent::Blocked(BlockedOn::Sender));
         let outgoing = OutgoingRun { snapshot, selection: Selection::of_state(range), to, wants_copy: true };
         let (call, copy) = self.send(outgoing, open, &observe).await?;
-        if let Some(copy) = copy {
-            // The merged copy of the last slice frees the parcel's own runs, which takes too long for a network thread.
-            let task = async move { parcel.note_slice(&label, range, copy) };
-            self.scope.pool().run(Priority::Quick, task.map(Ok)).await.map_err(TransferError::Local)?;
-        }
+        self.note_copy(parcel, label, range, copy).await?;
         wait_for_receiver(acknowledgement(call), &mut None, &observe).await.map_err(TransferError::Remote)
+    }
+
+    /// Makes the slice of `parcel` for a reducer on this node. The reducer and the retained parcel share its pages.
+    pub(in crate::worker) async fn make_local_slice(
+        &self,
+        slice: &Slice,
+        parcel: Data,
+        observe: impl Fn(SendEvent) + Sync,
+    ) -> Result<Data, TransferError> {
+        let snapshot = snapshot_of(&parcel, &slice.label).map_err(TransferError::Local)?;
+        let range = self.scope.range_of(slice.reduce_task.partition);
+        observe(SendEvent::Blocked(BlockedOn::Sender));
+        let admission = self.admit(&snapshot, range, slice.reduce_task.node).await;
+        let observe = |bytes, rows| observe(SendEvent::Page { bytes, rows });
+        let run = self.transfer.merge_locally(snapshot, range, observe).await?;
+        let copy = admission.is_worth_a_copy.then(|| run.retained());
+        drop(admission);
+        self.note_copy(parcel, slice.label.clone(), range, copy).await?;
+        data_of(&self.scope.run_store, &slice.label, run).map_err(TransferError::Remote)
+    }
+
+    async fn note_copy(
+        &self,
+        parcel: Data,
+        label: Label,
+        range: HashRange,
+        copy: Option<Run>,
+    ) -> Result<(), TransferError> {
+        let Some(copy) = copy else { return Ok(()) };
+        // The merged copy of the last slice frees the parcel's own runs, which takes too long for a network thread.
+        let task = async move { parcel.note_slice(&label, range, copy) };
+        self.scope.pool().run(Priority::Quick, task.map(Ok)).await.map_err(TransferError::Local)
     }
 
     /// Answers `pull` with the output's label, and then the part of its pages that was asked for.
@@ -130,18 +158,9 @@ impl ShuffleSender {
         open: impl Future<Output = Result<Call, Failure>> + Send + 'static,
         observe: &(impl Fn(SendEvent) + Sync),
     ) -> Result<(Call, Option<Run>), TransferError> {
-        let run_store = &self.scope.run_store;
-        let limits = if snapshot.is_parcel() { &self.parcel_limits } else { &self.urgent_limits };
-        // Hashes are uniform, so a range of them holds its proportion of the bytes.
-        let fraction = (selection.range.end - selection.range.start) as f64 / HashRange::ALL.end as f64;
-        let bytes = (snapshot.bytes() as f64 * fraction) as u64;
-        let (_node_permit, permits) = match self.scope.priority_for(snapshot.bytes()) {
-            Priority::QuickOf(_) => (None, None),
-            _ => limits.acquire(to, bytes).await,
-        };
-        let is_large = permits.is_some() && bytes >= run_store.page_bytes();
-        let is_copied = wants_copy && is_large && snapshot.is_parcel() && !snapshot.is_spilled();
-        let copy = is_copied.then(|| RunWriter::new(run_store, Purpose::Retained));
+        let Admission { node_permit: _node_permit, permits, is_worth_a_copy } =
+            self.admit(&snapshot, selection.range, to).await;
+        let copy = (wants_copy && is_worth_a_copy).then(|| RunWriter::new(&self.scope.run_store, Purpose::Retained));
 
         let mut sink = CallSink { call: maybe_done(open.boxed()), permits, observe };
         let copy = self.transfer.send(snapshot, selection, &mut sink, copy).await?;
@@ -151,6 +170,29 @@ impl ShuffleSender {
         call.finish();
         Ok((call, copy))
     }
+
+    /// Waits for the permits to send `range` of `snapshot`, if it is large enough to need any.
+    async fn admit(&self, snapshot: &Snapshot, range: HashRange, to: NodeId) -> Admission {
+        let run_store = &self.scope.run_store;
+        let limits = if snapshot.is_parcel() { &self.parcel_limits } else { &self.urgent_limits };
+        // Hashes are uniform, so a range of them holds its proportion of the bytes.
+        let fraction = (range.end - range.start) as f64 / HashRange::ALL.end as f64;
+        let bytes = (snapshot.bytes() as f64 * fraction) as u64;
+        let (node_permit, permits) = match self.scope.priority_for(snapshot.bytes()) {
+            Priority::QuickOf(_) => (None, None),
+            _ => limits.acquire(to, bytes).await,
+        };
+        let is_large = permits.is_some() && bytes >= run_store.page_bytes();
+        Admission { node_permit, permits, is_worth_a_copy: is_large && snapshot.is_parcel() && !snapshot.is_spilled() }
+    }
+}
+
+/// The permits of one send.
+struct Admission {
+    node_permit: Option<OwnedSemaphorePermit>,
+    permits: Option<OwnedSemaphorePermit>,
+    /// Whether it is a large slice of a parcel that is in memory.
+    is_worth_a_copy: bool,
 }
 
 /// What to send, and where.

@@ -1,0 +1,42 @@
+//! A least-significant-digit radix sort, for keys of few bits.
+
+/// Below this many items, clearing the counters costs more than comparing.
+const MIN_ITEMS: usize = 1024;
+const MAX_DIGIT_BITS: u32 = 11;
+const BUCKETS: usize = 1 << MAX_DIGIT_BITS;
+
+/// The widest key that two passes sort.
+pub(super) const TWO_PASS_BITS: u32 = 2 * MAX_DIGIT_BITS;
+
+/// A stable sort by a `key` of at most `bits`.
+pub(super) fn sort<T: Copy + Default>(items: &mut Vec<T>, bits: u32, key: impl Fn(T) -> u64) {
+    if items.len() < MIN_ITEMS {
+        return items.sort_by_key(|&item| key(item));
+    }
+    let passes = bits.div_ceil(MAX_DIGIT_BITS);
+    let mut scattered = vec![T::default(); items.len()];
+    for pass in 0..passes {
+        let digit_bits = bits.div_ceil(passes);
+        let (shift, mask) = (pass * digit_bits, (1 << digit_bits) - 1);
+        scatter(items, &mut scattered, |item| (key(item) >> shift) as usize & mask & (BUCKETS - 1));
+        std::mem::swap(items, &mut scattered);
+    }
+}
+
+fn scatter<T: Copy>(from: &[T], to: &mut [T], digit: impl Fn(T) -> usize) {
+    let mut places = [0u32; BUCKETS];
+    for &item in from {
+        places[digit(item)] += 1;
+    }
+    counts_to_starts(&mut places);
+    for &item in from {
+        let place = &mut places[digit(item)];
+        to[*place as usize] = item;
+        *place += 1;
+    }
+}
+
+/// An exclusive prefix sum, in place.
+pub(super) fn counts_to_starts(counts: &mut [u32]) {
+    counts.iter_mut().fold(0, |before, count| before + std::mem::replace(count, before));
+}

@@ -1,0 +1,87 @@
+//! Finds a chunk's distinct (group, value) pairs without comparing, if a pair fits in a short integer.
+//!
+//! Invariant: a pair is its group, followed by its word's distance from the least. So pairs sort by group, and then as
+//! their values do, and those of the discard group come last.
+
+use crate::aggregate::arrays::close_empty_rows;
+use crate::aggregate::radix;
+
+/// A radix sort of more bits is no quicker than a quicksort of each group.
+const MAX_PAIR_BITS: u32 = 2 * radix::TWO_PASS_BITS;
+
+/// A bitmap with this many bits for each row is still quicker to clear and scan than the rows are to sort.
+const BITMAP_BITS_PER_ROW: u64 = 128;
+
+/// Each group's distinct words in order, end to end.
+pub(super) struct DistinctWords {
+    pub ends: Vec<usize>,
+    pub words: Vec<i64>,
+    /// How often each word occurred in its group, if that was asked for.
+    pub counts: Option<Vec<i64>>,
+}
+
+/// The distinct `words` of each of so many `groups`, or `None` if their `bounds` are too far apart.
+pub(super) fn distinct(
+    routes: &[u32],
+    words: &[i64],
+    (least, greatest): (i64, i64),
+    groups: usize,
+    counted: bool,
+) -> Option<DistinctWords> {
+    let last_route = u64::from(routes.iter().copied().fold(0, u32::max));
+    let word_bits = bits_of(greatest.abs_diff(least));
+    let bits = bits_of(last_route) + word_bits;
+    if bits > MAX_PAIR_BITS {
+        return None;
+    }
+    let pack = move |(&group, word): (&u32, &i64)| u64::from(group) << word_bits | word.wrapping_sub(least) as u64;
+    let (pairs, span) = (routes.iter().zip(words).map(pack), (last_route + 1) << word_bits);
+    let (mut pairs, mut counts) = if !counted && span <= BITMAP_BITS_PER_ROW * words.len() as u64 {
+        (by_bitmap(pairs, span), None)
+    } else if bits <= u32::BITS {
+        by_sorting(pairs.map(|pair| pair as u32).collect(), bits, counted)
+    } else {
+        by_sorting(pairs.collect(), bits, counted)
+    };
+    pairs.truncate(pairs.partition_point(|pair| pair >> word_bits < groups as u64));
+    counts.iter_mut().for_each(|counts| counts.truncate(pairs.len()));
+
+    let mut ends = vec![0; groups];
+    pairs.iter().zip(1..).for_each(|(pair, end)| ends[(pair >> word_bits) as usize] = end);
+    close_empty_rows(&mut ends);
+    let words = pairs.into_iter().map(|pair| least.wrapping_add((pair & ((1 << word_bits) - 1)) as i64)).collect();
+    Some(DistinctWords { ends, words, counts })
+}
+
+fn bits_of(number: u64) -> u32 {
+    u64::BITS - number.leading_zeros()
+}
+
+fn by_bitmap(pairs: impl ExactSizeIterator<Item = u64>, span: u64) -> Vec<u64> {
+    let mut distinct = Vec::with_capacity(pairs.len().min(span as usize));
+    let mut bitmap = vec![0u64; span.div_ceil(64) as usize];
+    pairs.for_each(|pair| bitmap[(pair / 64) as usize] |= 1 << (pair % 64));
+    for (mut bits, place) in bitmap.into_iter().zip(0u64..) {
+        while bits != 0 {
+            distinct.push(place * 64 + u64::from(bits.trailing_zeros()));
+            bits &= bits - 1;
+        }
+    }
+    distinct
+}
+
+fn by_sorting<T>(mut pairs: Vec<T>, bits: u32, counted: bool) -> (Vec<u64>, Option<Vec<i64>>)
+where
+    T: Copy + Default + Eq + Into<u64>,
+{
+    radix::sort(&mut pairs, bits, T::into);
+    let counts = counted.then(|| pairs.chunk_by(T::eq).map(|repeats| repeats.len() as i64).collect());
+    // Unlike `dedup`, this does not branch on whether a pair is new, which is unpredictable.
+    let (mut kept, mut last) = (0, None);
+    for place in 0..pairs.len() {
+        let pair = pairs[place];
+        pairs[kept] = pair;
+        kept += usize::from(last.replace(pair) != Some(pair));
+    }
+    (pairs[..kept].iter().map(|&pair| pair.into()).collect(), counts)
+}

@@ -1,0 +1,64 @@
+//! Chunks of a real block's size, which take the radix sorts, the bitmap and the short strings' paths.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use arrow::array::{AsArray, Int64Array, StringArray};
+use arrow::datatypes::DataType::{Int64, Utf8};
+use arrow::datatypes::Int64Type;
+use rand::prelude::*;
+
+use super::*;
+
+/// The page of some rows, which must be the same if they come in five chunks.
+fn page_however_chunked(aggregation: &Aggregation, keys: &[i64], values: ArrayRef) -> Page {
+    let (keys, fifth) = (array(Int64Array::from(keys.to_vec())), keys.len() / 5);
+    let part = |start, rows| page(aggregation, &[keys.slice(start, rows)], &[values.slice(start, rows)]);
+    let whole = part(0, keys.len());
+    assert!(aggregation.combine(&Vec::from_iter((0..5).map(|n| part(n * fifth, fifth)))).unwrap() == whole);
+    whole
+}
+
+#[test]
+fn distinct_values_of_any_range_are_counted_and_ranked() {
+    let mut random = StdRng::seed_from_u64(1);
+    let median = Function::Percentile { fraction: 0.5, interpolate: false, descending: false };
+    let calls = [Function::CountDistinct, median].map(|function| call(function, &Int64, &Int64));
+    let aggregation = Aggregation::new(&[Int64], &calls).unwrap();
+    for bits in [1, 12, 18, 29, 30, 41, 42, 64] {
+        let pool: Vec<i64> = (0..4000).map(|_| random.random::<i64>() >> (64 - bits)).collect();
+        let keys: Vec<i64> = (0..20_000).map(|_| random.random_range(0..6)).collect();
+        // One group has only NULLs.
+        let values = keys.iter().map(|&key| pool.choose(&mut random).copied().filter(|it| key != 2 && it % 7 != 3));
+        let values: Vec<Option<i64>> = values.collect();
+        let page = page_however_chunked(&aggregation, &keys, array(Int64Array::from(values.clone())));
+        let (groups, found) = aggregation.evaluate(&page).unwrap();
+        assert_eq!(page.rows(), 6);
+        for (row, group) in groups[0].as_primitive::<Int64Type>().values().iter().enumerate() {
+            let mut own: Vec<i64> =
+                keys.iter().zip(&values).filter_map(|(key, it)| it.filter(|_| key == group)).collect();
+            own.sort_unstable();
+            let cell = |call: usize| found[call].as_primitive::<Int64Type>().iter().nth(row).unwrap();
+            assert_eq!(cell(0), Some(BTreeSet::from_iter(&own).len() as i64), "{bits} bits");
+            assert_eq!(cell(1), own.get(own.len().saturating_sub(1) / 2).copied(), "{bits} bits");
+        }
+    }
+}
+
+#[test]
+fn so_many_keys_that_hashes_collide_each_keep_their_least_string() {
+    let mut random = StdRng::seed_from_u64(2);
+    let strings = [None, Some(""), Some("express"), Some("express\0"), Some("é"), Some("fifteen letters")];
+    let keys: Vec<i64> = (0..600_000).map(|_| random.random_range(0..400_000) << 20).collect();
+    let values: Vec<Option<&str>> = keys.iter().map(|_| *strings.choose(&mut random).unwrap()).collect();
+    let mut expected: BTreeMap<i64, Option<&str>> = BTreeMap::new();
+    for (&key, &value) in keys.iter().zip(&values) {
+        let least = expected.entry(key).or_default();
+        *least = least.iter().copied().chain(value).min();
+    }
+    let aggregation = Aggregation::new(&[Int64], &[call(Function::Min, &Utf8, &Utf8)]).unwrap();
+    let page = page_however_chunked(&aggregation, &keys, array(StringArray::from(values)));
+    assert!(page.hashes().windows(2).any(|pair| pair[0] == pair[1]));
+    let (groups, found) = aggregation.evaluate(&page).unwrap();
+    let groups = groups[0].as_primitive::<Int64Type>().values().iter().copied();
+    assert!(page.rows() == expected.len() && BTreeMap::from_iter(groups.zip(found[0].as_string::<i32>())) == expected);
+}
