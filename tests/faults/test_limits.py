@@ -13,7 +13,6 @@ from pathlib import Path
 import pytest
 
 from support import data, endless
-from support.api import RefusedError
 from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.events import estimates, final
@@ -269,7 +268,6 @@ def test_early_answers_shuffle_little_more_than_a_blocking_run_on_a_small_table(
     assert early["stats"]["shuffle_bytes"] <= 1.25 * blocking["stats"]["shuffle_bytes"]
 
 
-@known_bug("jobs-fits-alone-fails-beside-others", raises=RefusedError, match="ran out of memory")
 def test_a_query_that_fits_a_node_alone_does_not_fail_beside_others(start):
     def large_join(letter: str, condition: str) -> str:
         names = f"SELECT id, rpad(id::VARCHAR, 200, '{letter}') AS name FROM endless WHERE id < 200000 LIMIT 200000"

@@ -34,8 +34,10 @@
 //! | Variances from blocks | Successive differences | `residuals` |
 //! | Samples of keys | Allowances for heavy hitters | `key_sample`, `large_keys` |
 //! | Percentiles from rows | Woodruff's intervals | `percentiles` |
+//! | Minima and maxima | The index's bounds | `extremes` |
 //! | What the sample missed | The rule of three, at true bounds | `unseen`, `outlying_keys` |
 //! | Intervals | Student's t, widened for skew and selection bias | `margin`, `selection_bias`, `intervals` |
+//! | Values of several groups | Balanced replication of the margins | `replicates` |
 //! | When to stop | A grade for each row, and limits for the hidden ones | `precision`, `limits` |
 //! | Shared types | Columns and cells, why a cell has no interval, conversions | `cell`, `sampling_error`, `reason`, `floats` |
 
@@ -43,6 +45,7 @@ mod block_statistics;
 mod cell;
 mod cut_sample;
 mod estimator;
+mod extremes;
 mod floats;
 mod frame;
 mod intervals;
@@ -55,6 +58,7 @@ mod outlying_keys;
 mod percentiles;
 mod precision;
 mod reason;
+mod replicates;
 mod residuals;
 mod row_sample;
 mod sampling_error;
@@ -75,8 +79,9 @@ pub use self::estimator::{Estimator, observed_ranks};
 pub use self::intervals::{ColumnIntervals, Intervals};
 pub use self::key_sample::{InnerGroups, KeyDesign};
 pub use self::limits::Limits;
-pub use self::precision::{has_few_loose_rows, precision, shortfall};
+pub use self::precision::{has_few_loose_rows, precision, shortfall, with_column};
 pub use self::reason::{Reason, is_estimable_from_rows};
+pub use self::replicates::{REPLICATES, Replicates, half_width};
 pub use self::row_sample::{MIN_ROWS_FOR_ALL_GROUPS, unseen_share};
 pub use self::scan_order::prioritize_scan;
 pub use self::selection_bias::Selection;

@@ -42,6 +42,10 @@ pub struct JobSpec {
     pub stops_early: bool,
     /// Whether the job runs a user's code, which may give other output when a chunk is mapped again.
     pub is_program: bool,
+    /// Whether the cluster runs the job for itself, to build a sample.
+    pub is_upkeep: bool,
+    /// Whether the job's estimates can have intervals. Otherwise its first useful answer is the exact one.
+    pub has_intervals: bool,
     /// The stream and its windows, if the job is continuous.
     pub continuous: Option<Continuous>,
 }
@@ -68,6 +72,11 @@ impl JobSpec {
         (first, rest)
     }
 
+    /// Whether the job must wait for its turn to finish. The others have floors of their own.
+    pub(crate) fn needs_admission(&self) -> bool {
+        self.continuous.is_none() && !self.is_upkeep
+    }
+
     /// Whether the job's first chunks are a sample's.
     pub(crate) fn opens_with_sample(&self) -> bool {
         self.scan.sample_len() > 0
@@ -79,9 +88,9 @@ impl JobSpec {
     }
 
     /// The rank below which chunks may be mapped ahead of `horizon`. Without a sample, only a large cluster has a
-    /// horizon, and most of its nodes are waiting anyway.
+    /// horizon, and most of its nodes are waiting anyway. A job that stops early would throw such chunks away.
     pub(crate) fn run_ahead_limit(&self, horizon: u32) -> u32 {
-        if self.opens_with_sample() { horizon.saturating_mul(RUN_AHEAD) } else { horizon }
+        if self.opens_with_sample() && !self.stops_early { horizon.saturating_mul(RUN_AHEAD) } else { horizon }
     }
 
     /// Whether the partial results at this cut come from stages. A blocking job runs them only at its last.
@@ -100,6 +109,8 @@ impl From<&Plan> for JobSpec {
             blocking: plan.options.blocking,
             stops_early: plan.options.until_error.is_some(),
             is_program: matches!(plan.work, Work::Program(_)),
+            is_upkeep: plan.work.is_upkeep(),
+            has_intervals: !plan.options.blocking && (plan.scan.has_sample() || plan.observed_ranks > 0),
             continuous: plan.continuous.clone(),
         }
     }

@@ -35,9 +35,11 @@ mod moments;
 mod numbers;
 mod observing;
 mod percentile;
+mod products;
 mod radix;
 mod replicate_totals;
 mod replicates;
+mod scatter;
 mod state;
 #[cfg(test)]
 mod tests;

@@ -14,11 +14,13 @@ use super::kept_sample::NeededSample;
 use super::sample;
 use super::union_sample::starting_with_samples;
 use crate::analysis::block_statistics::{block_statistics, union_statistics};
+use crate::analysis::derived::is_roll_up;
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::split::{PlanSplit, broadcast_paths};
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
 use crate::execution::mapper::Mapper;
+use crate::execution::replication::REPLICATED_GROUPS_MAX;
 use crate::language::{Query, Tables};
 use crate::operators::limits::{MAX_ROWS, too_many_rows};
 use crate::operators::{Operator, ScanPath, local};
@@ -58,10 +60,11 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     }
     set_scan(&mut plan, request, &split.path, needed);
 
+    let rolls_up = is_roll_up(&split) && KeyUse::of(&split).is_none();
     let run_sample = || {
         let evaluated = PlanSplit::of(&local::evaluate_subqueries(query.plan.clone())?);
         // Every node holds the lowest level of the table's sample, and unlike a block it is typical of a sorted table.
-        let kept = split.is_estimated().then(|| NeededSample::of(&split.path, &plan, 0.0)).flatten();
+        let kept = (split.is_estimated() || rolls_up).then(|| NeededSample::of(&split.path, &plan, 0.0)).flatten();
         let scanned = kept.as_ref().map_or_else(|| plan.clone(), |kept| kept.start(plan.clone()));
         let mapper = Mapper::new(evaluated.as_ref().unwrap_or(&split), &scanned)?;
         // A corrupt block is left for the job to report. Otherwise the seed, which picks the first block, would decide
@@ -91,6 +94,11 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         if let Some(with_sample) = starting_with_sample(&plan, request, &split.path, 1.0) {
             return Ok(with_sample);
         }
+    }
+    if rolls_up && !options.blocking && forecast.groups() <= REPLICATED_GROUPS_MAX as f64 {
+        // Blocks give a roll-up no intervals.
+        let estimated = with_estimates(plan.clone(), request, &split, Some(&forecast));
+        return Ok(if estimated.scan.has_sample() { estimated } else { plan });
     }
     if !estimable || !split.is_estimated() || options.blocking {
         return Ok(plan);
@@ -156,8 +164,7 @@ fn observed_ranks(scan: &Scan, forecast: &StateForecast) -> u32 {
 /// The same plan, starting with at most about this `share` of the table's rows from its kept sample, if it has one to use.
 pub(crate) fn starting_with_sample(plan: &Plan, request: &Request, path: &ScanPath, share: f64) -> Option<Plan> {
     let (kept, mut plan) = (NeededSample::of(path, plan, share)?, plan.clone());
-    let own_blocks = plan.scan.needed().flatten().filter(|&block| kept.leaves(block)).collect();
-    plan.scan = scan_of(&plan, request, path, path.table.block_count(), own_blocks);
+    plan.scan = scan_of(&plan, request, path, path.table.block_count(), kept.later_blocks());
     Some(kept.start(plan))
 }
 
@@ -215,7 +222,7 @@ fn weight_of_branch(branch: &LogicalPlan, sampled: &ScanPath) -> u64 {
 
 /// Assigns the `needed` blocks to maps, in the random order that the plan's seed gives.
 pub(crate) fn set_scan(plan: &mut Plan, request: &Request, path: &ScanPath, mut needed: BlockSet) {
-    plan.planner.mappers_prune |= needed.coarsen(RANGES_MAX);
+    plan.planner.mappers_prune |= needed.coarsen(RANGES_MAX) || !path.table.zones().is_per_block();
     plan.weight = path.table.weight_of(&needed);
     plan.scan = scan_of(plan, request, path, path.table.block_count(), needed);
 }
@@ -223,7 +230,7 @@ pub(crate) fn set_scan(plan: &mut Plan, request: &Request, path: &ScanPath, mut 
 /// Like [`set_scan`], for the needed blocks of several branches of a union.
 pub(crate) fn set_union_scan(plan: &mut Plan, request: &Request, union_scan: &UnionScan) -> Result<()> {
     let (first, mut needed) = (&union_scan.paths[0], union_scan.needed_blocks()?);
-    plan.planner.mappers_prune |= needed.coarsen(RANGES_MAX);
+    plan.planner.mappers_prune |= needed.coarsen(RANGES_MAX) || !union_scan.zones().is_per_block();
     plan.weight = needed.iter().map(|block| union_scan.weight(block)).sum();
     plan.scan = scan_of(plan, request, first, union_scan.block_count(), needed);
     let unions = union_scan.divide(first).1.iter().filter(|operator| operator.is_union());

@@ -8,12 +8,13 @@ use std::borrow::Cow;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::compute::concat;
-use arrow::datatypes::{DataType, Float64Type};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 
 use crate::aggregate::column::{for_each_null, nulls_of};
 use crate::aggregate::dictionary::{DictionaryEncoded, look_up};
-use crate::aggregate::encoding::cast;
+use crate::aggregate::encoding::{cast, plain};
 use crate::aggregate::error::failure;
+use crate::aggregate::numbers::to_double;
 use crate::aggregate::radix::counts_to_starts;
 use crate::error::Result;
 
@@ -63,13 +64,30 @@ impl<'a> GroupedRows<'a> {
 
     /// An argument as a double for each row. The value under a NULL is arbitrary.
     pub(super) fn doubles(&self, argument: usize) -> Result<Vec<f64>> {
-        let values = |array: ArrayRef| array.as_primitive::<Float64Type>().values().clone();
-        match DictionaryEncoded::of(self.batches(argument)) {
-            Some(DictionaryEncoded { entries, codes }) => {
-                Ok(look_up(&values(cast(&entries, &DataType::Float64)?), &codes).collect())
+        let (values, codes) = self.encoded_doubles(argument)?;
+        Ok(codes.map_or_else(|| values.to_vec(), |codes| look_up(&values, &codes).collect()))
+    }
+
+    /// The same as a dictionary with its codes, if the argument has one.
+    pub(super) fn encoded_doubles(&self, argument: usize) -> Result<(ScalarBuffer<f64>, Option<ScalarBuffer<u16>>)> {
+        Ok(match (DictionaryEncoded::of(self.batches(argument)), self.batches(argument)) {
+            (Some(DictionaryEncoded { entries, codes }), _) => (doubles(&entries)?, Some(codes)),
+            (None, [only]) => (doubles(only)?, None),
+            (None, batches) => {
+                (batches.iter().map(doubles).collect::<Result<Vec<_>>>()?.iter().flatten().copied().collect(), None)
             }
-            None => Ok(values(self.whole(argument, &DataType::Float64)?).into()),
-        }
+        })
+    }
+
+    /// Whether an argument comes from small dictionaries that have no value but zero and one.
+    pub(super) fn is_zero_or_one(&self, argument: usize) -> bool {
+        const ENTRIES_MAX: usize = 64;
+        self.batches(argument).iter().all(|batch| {
+            let entries = batch.as_any_dictionary_opt().map(|it| it.values()).filter(|it| it.len() <= ENTRIES_MAX);
+            entries
+                .and_then(|it| doubles(it).ok())
+                .is_some_and(|it| it.iter().all(|&value| value == 0.0 || value == 1.0))
+        })
     }
 
     /// Which rows are selected, unless all are.
@@ -122,4 +140,14 @@ impl<'a> GroupedRows<'a> {
             start = end as usize;
         }
     }
+}
+
+/// Arrow's own cast of decimals takes a call for each value, and would cast a dictionary's unused entries.
+fn doubles(array: &ArrayRef) -> Result<ScalarBuffer<f64>> {
+    let array = cast(array, plain(array.data_type()))?;
+    let Some(decimals) = array.as_primitive_opt::<Decimal128Type>() else {
+        return Ok(cast(&array, &DataType::Float64)?.as_primitive::<Float64Type>().values().clone());
+    };
+    let unit = libm::pow(10.0, decimals.scale().into());
+    Ok(decimals.values().iter().map(|&digits| to_double(digits) / unit).collect())
 }

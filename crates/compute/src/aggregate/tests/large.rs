@@ -62,3 +62,20 @@ fn so_many_keys_that_hashes_collide_each_keep_their_least_string() {
     let groups = groups[0].as_primitive::<Int64Type>().values().iter().copied();
     assert!(page.rows() == expected.len() && BTreeMap::from_iter(groups.zip(found[0].as_string::<i32>())) == expected);
 }
+
+#[test]
+fn skewed_keys_are_counted_once_however_often_they_leave_the_cache() {
+    let mut random = StdRng::seed_from_u64(3);
+    let aggregation = Aggregation::new(&[Int64], &[call(Function::Count, &Int64, &Int64)]).unwrap();
+    for step in [1, 1 << 33] {
+        let keys: Vec<i64> =
+            (0..120_000).map(|_| random.random_range(0..1_i64 << 20) >> random.random_range(0..20_u32)).collect();
+        let keys: Vec<i64> = keys.iter().map(|key| key * step).collect();
+        let mut expected = BTreeMap::new();
+        keys.iter().for_each(|key| *expected.entry(*key).or_insert(0) += 1);
+        let page = page_however_chunked(&aggregation, &keys, array(Int64Array::from(keys.clone())));
+        let (groups, counts) = aggregation.evaluate(&page).unwrap();
+        let [groups, counts] = [&groups[0], &counts[0]].map(|it| it.as_primitive::<Int64Type>().values().to_vec());
+        assert!(page.rows() == expected.len() && BTreeMap::from_iter(groups.into_iter().zip(counts)) == expected);
+    }
+}

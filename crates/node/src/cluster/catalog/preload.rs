@@ -11,8 +11,8 @@ use firstlight_protocol::lanes_held_by;
 use firstlight_storage::objects::{Priority, with_urgency};
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::tables::Sample;
-use futures::future::OptionFuture;
-use tokio::time::sleep;
+use futures::future::{OptionFuture, join_all};
+use tokio::time::{sleep, timeout};
 
 use super::{Catalog, CatalogEntry, PREFIX};
 use crate::cluster::membership::Membership;
@@ -27,7 +27,25 @@ const PRELOADED_SAMPLE_BYTES: u64 = 96 << 20;
 /// Nodes come and go in groups, so a change of members is followed by this pause.
 const MEMBERS_SETTLE: Duration = Duration::from_secs(1);
 
+/// The longest that a node's start waits for indexes.
+const START_WAIT_MAX: Duration = Duration::from_secs(20);
+
 impl Catalog {
+    /// Loads the indexes of large tables before the node joins, so that no job or client is sent to a node that would
+    /// keep it waiting. An index that cannot be loaded now does not stop the node.
+    pub(crate) async fn load_indexes(&self) {
+        let load = async {
+            let listing = self.meta.list(PREFIX).await?;
+            let entries = listing.values().filter_map(|entry| decode::<CatalogEntry>(&entry.value).ok());
+            let large = entries.filter(|entry| entry.summary.blocks >= PRELOADED_BLOCKS);
+            let pins = Vec::from_iter(large.map(|entry| entry.pin(entry.summary.name.clone())));
+            join_all(pins.iter().map(|pin| self.table(pin))).await.into_iter().try_for_each(|loaded| loaded.map(drop))
+        };
+        if !matches!(timeout(START_WAIT_MAX, self.store.unless_away(load)).await, Ok(Ok(()))) {
+            tracing::warn!("joining without the indexes of some tables, which their first queries will load");
+        }
+    }
+
     /// Preloads each table whenever it changes, and whenever a change of members gives this node other lanes.
     pub(crate) async fn preload(&self, membership: Membership) {
         let Ok(mut listings) = retry_transient(|| self.meta.watch(PREFIX)).await else { return };
@@ -39,7 +57,7 @@ impl Catalog {
             let mut nodes = members.borrow_and_update().ids();
             nodes.sort_unstable();
             let lanes_held = |lanes| lanes_held_by(membership.id(), lanes, &nodes);
-            let mut former = std::mem::take(&mut loaded);
+            let (mut former, mut resident) = (std::mem::take(&mut loaded), HashMap::new());
             for entry in listing.values().filter_map(|entry| decode::<CatalogEntry>(&entry.value).ok()) {
                 let pin = entry.pin(entry.summary.name.clone());
                 if nodes.is_empty() || pin.sample.is_empty() && entry.summary.blocks < PRELOADED_BLOCKS {
@@ -49,8 +67,15 @@ impl Catalog {
                 if let Err(failure) = self.preload_table(&pin, lanes_held, &mut fetched).await {
                     tracing::warn!(table = pin.name, %failure, "cannot load a table ahead of its use");
                 }
+                if entry.summary.blocks >= PRELOADED_BLOCKS {
+                    for key in [(pin.version, Vec::new()), (pin.version, pin.sample.clone())] {
+                        let table = self.resident.lock().get(&key).cloned().or_else(|| self.indexes.get(&key));
+                        resident.extend(table.map(|table| (key, table)));
+                    }
+                }
                 loaded.insert(pin.name.clone(), (pin, fetched));
             }
+            *self.resident.lock() = resident;
             tokio::select! {
                 changed = listings.changed() => if changed.is_err() { return },
                 Ok(()) = members.changed() => sleep(MEMBERS_SETTLE).await,

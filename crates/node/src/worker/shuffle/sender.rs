@@ -115,7 +115,7 @@ impl ShuffleSender {
         let Some(copy) = copy else { return Ok(()) };
         // The merged copy of the last slice frees the parcel's own runs, which takes too long for a network thread.
         let task = async move { parcel.note_slice(&label, range, copy) };
-        self.scope.pool().run(Priority::Quick, task.map(Ok)).await.map_err(TransferError::Local)
+        self.scope.pool().run(Priority::QuickOf(self.scope.job.id), task.map(Ok)).await.map_err(TransferError::Local)
     }
 
     /// Answers `pull` with the output's label, and then the part of its pages that was asked for.
