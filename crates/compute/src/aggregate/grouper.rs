@@ -100,24 +100,23 @@ impl<'a> Grouper<'a> {
         let keys =
             keys.map(|(encoding, batches)| Column::of_entries(encoding, &batches)).collect::<Result<Vec<_>>>()?;
         let groups = Groups::among(&keys, self.rows);
-        if groups.is_none() {
-            reserve_if_large(self.rows * (SORT_BYTES + KEY_BYTES * keys.len()))?;
-        }
+        let count = groups.as_ref().map_or(self.rows, |groups| groups.representatives.len());
+        reserve_if_large(count * (SORT_BYTES + KEY_BYTES * keys.len()))?;
 
         // If hashing found the groups, only one row of each is sorted. Otherwise all the rows are, and the sort groups
         // them.
         let stored =
             |key: Column| groups.as_ref().map_or_else(|| key.all(), |groups| key.take(&groups.representatives));
         let keys = keys.into_iter().map(stored).collect::<Result<Vec<_>>>()?;
-        let count = groups.as_ref().map_or(self.rows, |groups| groups.representatives.len());
         let alignment = Alignment::of_rows(&hash::of_keys(&keys, count), &keys)?;
+        let mut columns = arrange_keys(&alignment, &keys)?;
+        drop(keys);
         let (group_of_row, sizes) = match groups {
-            Some(groups) => groups.into_page_order(alignment.targets()),
-            None => (alignment.targets().to_vec(), alignment.sizes()),
+            Some(groups) => groups.into_page_order(alignment.targets(), alignment.groups()),
+            None => alignment.into_targets_and_sizes(),
         };
 
         let rows = GroupedRows::new(group_of_row, sizes, &self.arguments, &self.filters);
-        let mut columns = arrange_keys(&alignment, &keys)?;
         for state in &aggregation.layout.states {
             reserve_if_large(self.rows * state.scratch_bytes() + rows.groups * size_of::<u64>())?;
             columns.push(state.accumulate(&rows)?);
