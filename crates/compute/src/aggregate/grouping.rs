@@ -1,11 +1,13 @@
-//! Hash-based grouping of a chunk's rows, for when the groups are few.
+//! Hash-based grouping of a chunk's rows, for when the groups are few, or some are far larger than the rest.
 //!
-//! Invariant: after each key, two rows have the same code exactly when they agree on the keys so far. Keys are packed
+//! Invariant: after each key, two rows have the same code only if they agree on the keys so far. Keys are packed
 //! into one mixed-radix code, so however many there are, a row usually costs one look-up: in a directly indexed array
 //! when there are few possible codes, and otherwise in a hash table of integers.
 //!
-//! That is worth doing only while the groups are few. A page has to be sorted anyway, and when most rows are groups of
-//! their own, it is quicker to let that sort find them.
+//! A page has to be sorted anyway, and that sort finds any groups that are the same. So where the groups are many, a
+//! small cache of recent keys only spares the sort their repeats. Where there are few repeats, it gets all the rows.
+
+use std::hint::select_unpredictable;
 
 use super::column::{Column, for_each_null};
 
@@ -15,10 +17,13 @@ const DIRECT_SLOTS_PER_ROW: u64 = 2;
 /// Hashing is given up at this many groups. Up to there its table stays in the processor's nearer caches.
 const MAX_HASHED_GROUPS: usize = 1 << 12;
 
+/// The slots in the cache of recent keys. It is tried on as many rows, and given up if under a third of those hit.
+const CACHE_SLOTS: usize = 1 << 13;
+
 /// Codes stay below this, which leaves room for NULL's.
 const MAX_CODES: u64 = u32::MAX as u64;
 
-/// The groups, in no particular order.
+/// The groups, in no particular order. Several may have the same key.
 pub(super) struct Groups {
     codes: Codes,
     /// One row of each group.
@@ -36,7 +41,7 @@ impl Groups {
         };
         let mut codes = others.iter().try_fold(Codes::of(first)?, |codes, key| codes.pack(Codes::of(key)?))?;
         if codes.span > DIRECT_SLOTS_PER_ROW * rows as u64 {
-            codes = Codes::by_hashing(codes.codes.iter().map(|&code| code.into()), MAX_HASHED_GROUPS)?;
+            codes = Codes::of_words(codes.codes.iter().map(|&code| code.into()), MAX_HASHED_GROUPS)?;
         }
         let mut slots = vec![(0, 0); codes.span as usize];
         for (&code, row) in codes.codes.iter().zip(0..) {
@@ -50,13 +55,13 @@ impl Groups {
 
     /// Given each group's position in the page, returns the position for each input row, and how many rows each
     /// position has.
-    pub fn into_page_order(self, places: &[u32]) -> (Vec<u32>, Vec<i64>) {
+    pub fn into_page_order(self, places: &[u32], page_rows: usize) -> (Vec<u32>, Vec<i64>) {
         let Codes { mut codes, span } = self.codes;
         let mut place_of_code = vec![0; span as usize];
-        let mut sizes = vec![0; places.len()];
+        let mut sizes = vec![0; page_rows];
         for ((&representative, &size), &place) in self.representatives.iter().zip(&self.sizes).zip(places) {
             place_of_code[codes[representative as usize] as usize] = place;
-            sizes[place as usize] = size.into();
+            sizes[place as usize] += i64::from(size);
         }
         codes.iter_mut().for_each(|code| *code = place_of_code[*code as usize]);
         (codes, sizes)
@@ -84,7 +89,7 @@ impl Codes {
             true => {
                 Codes { codes: entries.iter().map(|word| word.wrapping_sub(least) as u32).collect(), span: range + 1 }
             }
-            false => Codes::by_hashing(entries.iter().map(|&word| word as u64), max_distinct)?,
+            false => Codes::of_words(entries.iter().map(|&word| word as u64), max_distinct)?,
         };
         let mut codes = key.for_rows(codes);
         // NULL gets the code after all the others.
@@ -98,13 +103,35 @@ impl Codes {
         let span = self.span * next.span;
         if span > MAX_CODES {
             let pairs = self.codes.iter().zip(&next.codes);
-            return Codes::by_hashing(
+            return Codes::of_words(
                 pairs.map(|(&code, &digit)| u64::from(code) << 32 | u64::from(digit)),
                 MAX_HASHED_GROUPS,
             );
         }
         self.codes.iter_mut().zip(&next.codes).for_each(|(code, digit)| *code = *code * next.span as u32 + digit);
         Some(Codes { span, ..self })
+    }
+
+    fn of_words(words: impl ExactSizeIterator<Item = u64> + Clone, max_distinct: usize) -> Option<Codes> {
+        Codes::by_hashing(words.clone(), max_distinct).or_else(|| {
+            let trial = Codes::by_caching(words.clone().take(CACHE_SLOTS));
+            (3 * trial.span <= 2 * trial.codes.len() as u64).then(|| Codes::by_caching(words))
+        })
+    }
+
+    /// Gives a new code to each word that is not in a direct-mapped cache. A miss replaces the slot, so nothing branches.
+    fn by_caching(words: impl ExactSizeIterator<Item = u64> + Clone) -> Codes {
+        // Every slot starts with the first word, so none is ever empty.
+        let mut slots = vec![(words.clone().next().unwrap_or(0), 0u32); CACHE_SLOTS];
+        let (mut codes, mut span) = (vec![0; words.len()], 1);
+        for (code, word) in codes.iter_mut().zip(words) {
+            let slot = &mut slots[table_hash(word) % CACHE_SLOTS];
+            let is_miss = slot.0 != word;
+            *code = select_unpredictable(is_miss, span, slot.1);
+            *slot = (word, *code);
+            span += u32::from(is_miss);
+        }
+        Codes { codes, span: span.into() }
     }
 
     /// Numbers the distinct words in order of appearance, unless there are more than `max_distinct`.
