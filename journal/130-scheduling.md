@@ -49,6 +49,9 @@ before a wide scan's tail was shared out. In them, only 2 or 3 exact jobs finish
   goes ahead. Openings are ranked by their cost to all their nodes. A usable job waits a second before it spreads over a busy
   cluster, and a slow node's part of an opening is raced after 200 ms. These four were not measured one by one.
 
+A place for the oldest job was not enough against starvation. If its state did not fit, it waited for younger jobs that had begun, and a
+stream of short jobs could keep all those paused. This was found by reading. The holder with the least work left now inherits the turn.
+
 [Operations](../docs/operations.md#which-jobs-go-first) states the policy.
 
 ## What is left
