@@ -30,6 +30,12 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 96 [One placement of blocks](96-one-placement.md)
 - 97 [Who hears of a job](97-who-hears-of-a-job.md)
 - 98 [The full load on 25 and 100 machines](98-the-full-load-on-real-machines.md)
+- 130 [One policy for overload](130-scheduling.md)
+- 140 [Failures that pass](140-failures-that-pass.md)
+- 141 [The archive of ended jobs](141-the-archive-of-ended-jobs.md)
+- 142 [Jobs that all come through one URL](142-one-url.md)
+- 143 [The end of a wide scan, and what a wide job costs](143-the-end-of-a-wide-scan.md)
+- 144 [What a refresh costs](144-what-a-refresh-costs.md)
 
 ## SQL, state and programs
 
@@ -43,6 +49,13 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 60 [An allow-list of syntax, and names that keep their meaning](60-allowed-syntax.md)
 - 66 [Containing a greedy query](66-containing-a-query.md)
 - 67 [A query that ends one node must not end the next](67-poison-queries.md)
+- 101 [Values as people write them](101-values-as-people-write-them.md)
+- 102 [One rule for a CSV header](102-one-rule-for-a-header.md)
+- 104 [Editions of SQL](104-editions-of-sql.md)
+- 109 [Watching users' commands](109-watching-users-commands.md)
+- 151 [The packed cache](151-the-packed-cache.md)
+- 152 [A node near its budget](152-a-node-near-its-budget.md)
+- 160 [Large state for less CPU](160-large-state-for-less.md)
 
 ## Estimates, and the wait for one
 
@@ -68,6 +81,12 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 40 [Keeping Parquet's dictionaries](40-coded-columns.md)
 - 41 [What fresh memory costs](41-fresh-memory.md)
 - 59 [Reading the extreme blocks first](59-the-take-all-stratum.md)
+- 103 [Estimates that mislead](103-estimates-that-mislead.md)
+- 150 [The cost of a usable estimate](150-the-cost-of-a-usable-estimate.md)
+- 170 [Narrowing all the way](170-narrowing.md)
+- 171 [A deeper sample](171-a-deeper-sample.md)
+- 172 [Intervals for values of several groups](172-replicates.md)
+- 173 [Minima and maxima, and what has no interval yet](173-what-has-no-interval-yet.md)
 
 ## Streams and windows
 
@@ -79,6 +98,9 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 55 [Half an hour of scans, and Flink beside us](55-half-an-hour-and-flink.md)
 - 64 [What a stream may believe: timestamps, topic names, keys, query names and silence](64-what-a-stream-may-believe.md)
 - 69 [Ingest under overload](69-ingest-under-overload.md)
+- 105 [A stream of old records waits as long as they were old](105-a-pause-is-not-an-end.md)
+- 106 [Unknown keys go in a hidden column, which a table has only for a query that names it](106-keys-that-are-not-columns.md)
+- 107 [A topic's history is surveyed first, and windows' numbers are reserved ahead](107-what-a-stream-must-remember.md)
 
 ## Stores and operations
 
@@ -92,6 +114,21 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 63 [Tying the shared store to its etcd](63-tying-the-stores.md)
 - 88 [One gate before each outside service](88-one-gate.md)
 - 89 [A warm query needs no store](89-a-warm-query-needs-no-store.md)
+- 108 [Wrong Parquet bounds](108-wrong-parquet-bounds.md)
+- 110 [Stored records name their format](110-versioned-records.md)
+- 111 [Old stream files are sealed by a file beside them](111-sealing-old-files.md)
+- 112 [The log and each node's memory witness a restore](112-witnesses-of-a-restore.md)
+- 115 [Following a folder](115-following-a-folder.md)
+- 116 [A table keeps its options](116-a-table-keeps-its-options.md)
+- 117 [Naming blocks](117-naming-blocks.md)
+- 118 [A plan of bounded size](118-a-plan-of-bounded-size.md)
+- 122 [Drift between files, globs, and odd buckets](122-drift-globs-and-odd-buckets.md)
+- 180 [Index parts](180-index-parts.md)
+- 181 [Planning by ranges and zones](181-planning-by-ranges-and-zones.md)
+- 185 [Reading a table through its log](185-reading-through-a-log.md)
+- 186 [What the lakes' libraries cost, and how little of them is used](186-the-lakes-libraries.md)
+- 187 [History and a live stream](187-history-and-a-live-stream.md)
+- 188 [What the bytes can tell of a compaction, and of a commit](188-what-the-bytes-can-tell.md)
 
 ## Clients
 
@@ -100,6 +137,11 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 52 [The shell, and the API's description](52-shell-and-openapi.md)
 - 53 [The Python package](53-the-python-package.md)
 - 65 [Results stay Arrow until the edge](65-results-stay-arrow.md)
+- 190 [A client without the engine](190-a-client-without-the-engine.md)
+- 191 [Tools on the PostgreSQL port](191-tools-on-the-postgres-port.md)
+- 192 [Estimates for dashboards](192-estimates-for-dashboards.md)
+- 193 [The page for a working day](193-the-page-for-a-working-day.md)
+- 194 [What the interfaces cost](194-what-the-interfaces-cost.md)
 
 ## Tests and audits
 
@@ -112,6 +154,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 58 [A newcomer's machine, and wrong things](58-a-newcomers-machine.md)
 - 56 [Real machines, and their power cut](56-real-machines.md)
 - 61 [DuckDB's and SQLite's sqllogictest suites](61-sqllogictest-suites.md)
+- 120 [Measurements of the builds up to `96875c7`](120-earlier-measurements.md)
 
 ## The shape of the code
 
@@ -120,6 +163,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 72 [Libraries for retries and etcd](72-libraries-for-retries-and-etcd.md)
 - 73 [A newcomer reads the code](73-a-newcomer-reads-the-code.md)
 - 76 [What the fixes and the reshaping cost](76-what-the-reshaping-cost.md)
+- 100 [The build, typed failures, and the order of the tests](100-the-build.md)
+- 121 [Every change up to `0d75ffb4`](121-changes-up-to-0d75ffb4.md)
 
 ## Old and new words
 

@@ -3,11 +3,11 @@
 | Class | Closed | Open |
 | --- | ---: | ---: |
 | Lost data | 35 | 0 |
-| Wrong answers | 194 | 0 |
+| Wrong answers | 197 | 0 |
 | Crashes and hangs | 49 | 0 |
 | Security | 22 | 1 |
 | Other broken promises | 106 | 29 |
-| **All** | 406 | 30 |
+| **All** | 409 | 30 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -169,6 +169,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [`now()` is the time of the node that takes the submit, even if its clock is wrong](sql-now-by-a-wrong-clock.md) | fixed | new |
 | [`AT TIME ZONE` shifts `now()` and `to_timestamp(n)` the wrong way](sql-now-is-a-local-time.md) | fixed | new |
 | [`=` in a `WHERE` is true of two NULLs after a join whose NULLs match](sql-null-equals-null.md) | fixed | sql 4 |
+| [`NULL = ANY` of an empty list is NULL](sql-null-in-an-empty-list.md) | fixed | new |
 | [On the PostgreSQL port, a column or an expression that is cast to a bare `numeric` is rounded to 12 decimal places](sql-numeric-column-rounds.md) | fixed | new |
 | [In a `UNION`, or if it is computed for `date_diff`, bare text loses its offset beside a stream's or a text file's time](sql-offset-dropped-outside-comparisons.md) | fixed | new |
 | [`ORDER BY (2) DESC LIMIT 1` gives an arbitrary row](sql-ordinal-in-brackets.md) | fixed | new |
@@ -225,10 +226,12 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Spark's CSV is mangled, and a stray quote swallows records](tables-csv-text-after-quote.md) | fixed | tables 4 |
 | [A CSV column of times of day, or of dates like `2026/01/02` or `2026-12-31 9:05:00`, is compared as text unless `--schema` types it](tables-csv-times-stay-text.md) | fixed | new |
 | [A title above a CSV header, and a spreadsheet's empty rows, are counted as records](tables-csv-titles-and-empty-rows-are-records.md) | fixed | new |
+| [A cut-over that is finer than the history's times loses the rows of one tick](tables-cut-over-within-a-tick.md) | fixed | new |
 | [Under a declared schema, a CSV file's columns are swapped, or one is taken for another](tables-declared-position-against-headers.md) | fixed | new |
 | [A declared schema gives a column another value](tables-declared-schema-changes-values.md) | fixed | tables 20 |
 | [A declared type turns a value into another: a number into a date, or a large float into infinity](tables-declared-type-invents-values.md) | fixed | new |
 | [Long ids are merged because their column is taken for floats](tables-floats-merge-ids.md) | fixed | new |
+| [A glob reads an Iceberg table's files as plain Parquet, deleted rows and all](tables-glob-steps-around-a-log.md) | fixed | new |
 | [An HDFS file that a writer still has open is read to its last full block, torn record and all](tables-hdfs-file-still-open.md) | fixed | new |
 | [An HDFS file that is replaced by one with the same size, time, start and end is read as it was](tables-hdfs-middle-overwritten.md) | fixed | tables 17 |
 | [An HDFS file that is replaced by one of the same size and time is read as it was, even after `table add`](tables-hdfs-overwrite-unseen.md) | fixed | tables 17 |

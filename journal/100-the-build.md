@@ -1,0 +1,28 @@
+# 100. The build, typed failures, and the order of the tests
+
+## One walk of the syntax tree
+
+`firstlight-sql` took 347 s to compile. Each of its 32 visitors instantiated the parser's whole generic walk, and all the copies fell in one codegen unit.
+
+| Option | Outcome |
+| --- | --- |
+| A lower `opt-level` for the crate | Not taken: the crate also holds the operators that run for each row. |
+| A crate of its own for the language | Not tried. It moves the copies, and keeps them. |
+| **One walk, through `dyn`** | Chosen. `language/walk.rs` is the only caller of the parser's walk, and `clippy.toml` bans the others. |
+
+The crate went from about 290 s to 80 s. Those are single runs on a busy machine, and the second had incremental compilation's smaller
+codegen units, so the walk's gain was not measured by itself. `make quick` turns that mode on.
+
+A wrong guess: that several checkouts could share incremental caches by hard links. Links then failed with undefined symbols, which stopped once
+the ThinLTO files were no longer shared. Built dependencies can be shared so. Compiling `node`, `server`, `cli` and `sql` at `opt-level=1` without LTO
+took our crates from 30 CPU-minutes to 13, the latter on a somewhat smaller tree.
+
+## Typed failures
+
+An outage was told from a refusal by 16 substrings of its message. `Failure` now has `Outage` and `Damaged`, and `storage/objects/refusal.rs` classifies a store's error by
+its chain of causes. The first version took a firewall's "permission denied" for bad credentials, which a review caught.
+
+## The order of the tests
+
+Six stages ran in series, for 64 minutes. `tests/runner/pipeline.py` overlaps them, in lanes by what each test needs of the machine. With no recorded durations the ordinary tests
+had not ended after 23 minutes: two that wait 450 s for a store were handed, late, to one worker. They use about 180 CPU-minutes in all. So the longest now start first.
