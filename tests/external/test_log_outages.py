@@ -38,7 +38,7 @@ def test_a_load_of_old_records_survives_an_outage_of_a_few_seconds(tmp_path, fau
         kafka = stack.enter_context(running_kafka(tmp_path / "kafka")) if "kafka" in fault else None
         options = SMALL | {"nodes": 2, "kafka": kafka and kafka.addresses}
         cluster = stack.enter_context(running_cluster(Firstlight(), tmp_path, **options))
-        streams.create(cluster, "scans", "10s")
+        streams.create(cluster, "scans", "10s", idle="5s")
         job = cluster.api.submit(PER_SECOND.replace("1 second", "1 hour"))
         command = cluster.firstlight.command("stream", "send", "scans", cluster=cluster.urls)
         sender = subprocess.Popen(command, env=cluster.firstlight.environment(), stdin=subprocess.PIPE, text=True)
