@@ -11,7 +11,6 @@ from pathlib import Path
 import pytest
 
 from support.binary import Firstlight
-from support.bugs import known_bug
 from support.cluster import Cluster, running_cluster
 from support.events import parse_events
 from support.live_stream import SCHEMA, eventually, restart_every_node, send_live, windows
@@ -175,7 +174,6 @@ def test_a_query_outlives_the_absence_of_a_link_to_the_store(tmp_path, is_away):
         assert '"rows":[{"n":1}]' in lines, errors
 
 
-@known_bug("store-absent-link-fails-a-streams-query", raises=AssertionError, match=r"cannot read .*No such file")
 def test_a_query_of_a_stream_outlives_the_absence_of_a_link_to_the_store(tmp_path):
     (store := tmp_path / "store").mkdir()
     (link := tmp_path / "link").symlink_to(store)

@@ -42,7 +42,7 @@ def test_a_running_query_of_a_sampled_stream_outlives_a_move(tmp_path):
     [
         "cluster",
         pytest.param(
-            "moved", marks=known_bug("windows-move-fails-running-query", raises=AssertionError, match="add` again")
+            "moved", marks=known_bug("windows-move-fails-running-query", raises=AssertionError, match="No such file")
         ),
     ],
 )
@@ -61,4 +61,4 @@ def test_a_running_query_of_a_table_of_windows_outlives_a_move(tmp_path, place):
         cluster.folder = cluster.folder.rename(tmp_path / place)
         cluster.up()
         *_, last = cluster.api.watch(job)
-        assert last.get("rows", last) == [{"digits": 32 * ROWS}]
+        assert last.get("rows", last) == [{"digits": 32 * ROWS}], last.get("message")

@@ -205,6 +205,12 @@ impl SharedStore {
         }
     }
 
+    /// Where this node reads an object. Unlike [`SharedStore::location_of`], it holds while a symbolic link to the store
+    /// is away, but may mean nothing to another node.
+    pub(crate) fn true_location_of(&self, key: &str) -> String {
+        self.folder().map_or_else(|| self.location_of(key), |folder| folder.join(key).display().to_string())
+    }
+
     /// Reads a whole object. If it has several frames, they are joined.
     pub async fn get(&self, key: &str) -> Result<Option<Bytes>, Failure> {
         let Some(mut reader) = self.reader(key).await? else { return Ok(None) };

@@ -103,7 +103,11 @@ impl Folder {
                 size_bytes,
             )),
             None => {
-                FileSource::Disk(crate::secrets::open(&path).map_err(|error| unreadable(&path, &error))?, self.clone())
+                let file = crate::secrets::open(&path).map_err(|error| match error.kind() {
+                    ErrorKind::NotFound if self.is_managed => missing(&path, &error),
+                    _ => unreadable(&path, &error),
+                })?;
+                FileSource::Disk(file, self.clone())
             }
         };
         let identity = FileIdentity { path, size_bytes, fingerprint };
@@ -262,6 +266,15 @@ impl Read for FileStream {
 fn damaged(path: &Path, symptom: impl Display) -> Failure {
     Failure::Permanent(format!(
         "{} is corrupt ({symptom}): restore it from a backup. If it is below windows/, delete it, and it is made again",
+        path.display()
+    ))
+}
+
+/// The same, for one that is not there.
+fn missing(path: &Path, error: &io::Error) -> Failure {
+    Failure::Permanent(format!(
+        "cannot read {}: {error}: check that --store is mounted, and run the job again. If the file is gone, restore it \
+         from a backup",
         path.display()
     ))
 }

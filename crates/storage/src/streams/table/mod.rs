@@ -116,7 +116,7 @@ impl Streams {
 impl Stores {
     /// Where the folder that holds a part is now.
     fn folder_of(&self, key: &str) -> String {
-        self.store.location_of(key.rsplit_once('/').map_or(key, |(folder, _)| folder))
+        self.store.true_location_of(key.rsplit_once('/').map_or(key, |(folder, _)| folder))
     }
 
     async fn parts(&self, keys: Vec<String>) -> Result<Vec<Arc<Table>>, Failure> {
@@ -126,7 +126,7 @@ impl Stores {
     async fn part(&self, key: String) -> Result<Arc<Table>, Failure> {
         let load = async {
             if is_file(&key) {
-                let location = self.store.location_of(&key);
+                let location = self.store.true_location_of(&key);
                 return off_the_runtime(move || Table::index_file(location)).await.map(Arc::new);
             }
             let gone = || Failure::Permanent(format!("{key} is gone from the shared store: restore it"));

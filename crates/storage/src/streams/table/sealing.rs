@@ -36,7 +36,7 @@ impl Stream {
 
     async fn seal(&self, key: String) -> Result<(), Failure> {
         let store = &self.stores.store;
-        let location = store.location_of(&key);
+        let location = store.true_location_of(&key);
         match off_the_runtime(move || make_detached_seal(&location)).await {
             Ok(Some(seal)) => store.put_file(&format!("{key}{DETACHED_SEAL_SUFFIX}"), seal).await,
             // The file has been merged away since it was listed, unless the store has been unmounted.

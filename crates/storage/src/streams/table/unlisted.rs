@@ -36,7 +36,7 @@ impl Stream {
         for key in stored {
             let Some(name) = key.strip_prefix(&folder) else { continue };
             let Some(serial) = serial_of(name, partition).filter(|&serial| serial >= manifest.serial) else { continue };
-            let location = self.stores.store.location_of(key);
+            let location = self.stores.store.true_location_of(key);
             let footer = match off_the_runtime(move || SealedFooter::read(&location)).await {
                 // The copy may have been made while the file was being written.
                 Err(Failure::Permanent(why)) => {
