@@ -26,6 +26,8 @@ which turned an old 1.2 into 1200; the test of new files caught it.
 **Stored tables.** An index of format 4 has no `Style`. It decodes as it did and keeps its sample's digests, for jobs that pinned it, and is
 marked outdated, so its files are inspected again before the next answer. `predates_csv_options` stays for the same reason: `is_outdated`
 now has other causes, and so no longer says which digest a sample has.
+The new version is sampled again. Keeping the old sample where the columns' types are the same was rejected: a row of nothing but delimiters, or a
+skipped record that can now be read, may be anywhere in a file, and only a full read would show that the rows are the same.
 
 **Cost.** User CPU seconds to index 2 million clean rows of four columns and sum them, old and new in turn on a shared machine, with equal answers.
 CSV: 1.11, 1.06 and 1.07 before; 1.27, 1.23 and 1.19 after. JSON: 2.36, 2.36 and 2.20; 2.52, 2.37 and 2.54. The new build was only lightly optimised

@@ -157,3 +157,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/node/src/scheduler/run_queue/tests.rs` went with [the policy that it described](../130-scheduling.md). `crates/protocol/src/scheduling/tests.rs` demands the new policy's shares and orders. Three rules have no successor: a brief build's larger share, the scaling of a cheap refresh by the node's slowdown, and the short queries' quarter. The tests of `scheduler/pool.rs` set up their jobs in the new terms. Awaits a second reader.
 - `test_a_large_distinct_count_gives_up_its_thread`, `test_a_query_that_fits_a_node_alone_does_not_fail_beside_others` and the 80 analysts of `test_deadlines.py` lose their marks, and nothing else. Awaits a second reader.
 - `crates/sim/tests/stories/starvation.rs::a_partition_that_meets_a_second_slow_node_is_moved_again` demanded two moves even if the second fault came too late to slow anything. With the new policy's timing, one seed of ten goes from 42% to its last cut, and ends 0.8 s after that fault. The faults, seeds and limit stay, but a job that ends within 1 s of the fault must have one move. A job twice as long is added, which must have two on every seed. Awaits a second reader.
+- `tests/faults/test_upgrades.py::test_a_stopped_cluster_opens_whole` demanded that a CSV table's old sample serve at once, but [such a table is sampled again](../101-values-as-people-write-them.md), so it passed only if that build won a race with the next query. It now demands the exact answer at once, then waits for a build that nobody asked for, and demands the old summary in every field but the build's id, and that the sample is used. The Parquet table's old sample must still serve with no wait. Awaits a second reader.
+- `tests/faults/test_lost_sample_index.py` and `tests/api/test_stored_answers.py` ask for `--sample 1/9` in their setup, which is the default that they had, since adding a table again now keeps `--sample off`. The stream's test of an absent link in `test_failed_stats.py` loses its mark. The mark in `test_moved_cluster.py` matches the missing file, and not the advice to add a table of windows again. Awaits a second reader.

@@ -28,7 +28,7 @@ def add_with_sample(cluster, table: Path, list_store) -> list:
     """Adds table `t`, and gives the objects that its sample added to the store."""
     cluster.add_table("t", table, sample="off")
     folders = {Path(path).parent for path in list_store()}
-    cluster.add_table("t", table, sample=None)
+    cluster.add_table("t", table, sample="1/9")
     cluster.run("table", "wait", "t")
     added = [path for path in list_store() if Path(path).parent not in folders and "heartbeats" not in str(path)]
     assert added

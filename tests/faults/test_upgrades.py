@@ -46,11 +46,23 @@ def assert_has_all_of(now, before) -> None:
         assert now == before
 
 
+def check_sampled_again(api: Api, before: dict) -> None:
+    """A text table's values may now be read otherwise, so its first check starts a new build of its sample, unasked."""
+    path = f"/v1/tables/{before['name']}"
+    wait_until(lambda: api.json("GET", path)["sample"]["state"] != "building", "the sample is built again")
+    now = api.json("GET", path)
+    assert now["sample"]["job"] != before["sample"]["job"]
+    assert_has_all_of(now, before | {"sample": before["sample"] | {"job": now["sample"]["job"]}})
+
+
 def check_tables(api: Api, told: dict) -> None:
-    for before in (table for table in told["tables"] if not table["name"].startswith("scans")):
-        assert_has_all_of(api.json("GET", f"/v1/tables/{before['name']}"), before)
+    added = {table["name"]: table for table in told["tables"] if not table["name"].startswith("scans")}
+    for name in added.keys() - {"csv_parcels"}:
+        assert_has_all_of(api.json("GET", f"/v1/tables/{name}"), added[name])
     for name in ("parquet_parcels", "csv_parcels"):
         assert answer(api, TOTALS.format(name)) == [{"n": ROWS, "kg": sum(n * n % 31 for n in range(ROWS))}]
+        if name == "csv_parcels":
+            check_sampled_again(api, added[name])
         started, *_, final = api.run(f"SELECT sum(id) FROM {name}", receipt=True)
         assert final["type"] == "final"
         assert started["plan"].get("sample"), f"the sample of {name} is not used"
