@@ -6,6 +6,7 @@
 mod count;
 mod extreme;
 mod limbs;
+mod pairs;
 mod rows;
 pub(super) mod sampled_values;
 pub(super) mod sketch;
@@ -129,8 +130,8 @@ impl State {
         match self {
             State::Count(_) | State::SampledValues { .. } => 0,
             State::Sum(_) | State::Extreme { .. } => 8,
-            State::Sketch(_) | State::Values { counted: false, .. } => 24,
-            State::Values { counted: true, .. } => 32,
+            State::Sketch(_) => 24,
+            State::Values { .. } => 32,
         }
     }
 
