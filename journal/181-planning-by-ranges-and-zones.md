@@ -59,3 +59,4 @@ those 30 queries, where listing the table once takes 250. At 2 million blocks it
   where the same query without a sample would not.
 - **No honesty gate covers zones.** A test of estimates by day on 135,000 blocks did not finish 20 seeds in 150 s. It passes with
   five, which is too few for a gate. Made-up zones in the estimator's unit tests would be cheaper. No test samples so many blocks.
+  In one run of all 20 seeds, 238 of 240 intervals held the truth. A sample of 133,000 blocks was tried once, and gave exact answers.
