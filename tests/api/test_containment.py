@@ -206,7 +206,9 @@ def test_no_depth_of_schema_or_record_ends_a_node(cluster, tmp_path):
 
     (tmp_path / "deep.jsonl").write_text(f'{{"a": {"[" * depth}{"]" * depth}}}\n')
     cluster.add_table("deep", tmp_path / "deep.jsonl")
-    assert final(cluster.api.run("SELECT length(a) AS n FROM deep"))["rows"] == [{"n": 2 * depth}]
+    # Eight levels are lists, and the rest is text.
+    sql = f"SELECT length(a) AS items, length(a{'[1]' * 8}) AS n FROM deep"
+    assert final(cluster.api.run(sql))["rows"] == [{"items": 1, "n": 2 * (depth - 8)}]
 
 
 def test_a_list_that_is_too_deep_to_send_is_refused_at_once(cluster):
