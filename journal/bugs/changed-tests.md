@@ -164,3 +164,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/sim/tests/stories/starvation.rs::a_partition_that_meets_a_second_slow_node_is_moved_again` demanded two moves even if the second fault came too late to slow anything. With the new policy's timing, one seed of ten goes from 42% to its last cut, and ends 0.8 s after that fault. The faults, seeds and limit stay, but a job that ends within 1 s of the fault must have one move. A job twice as long is added, which must have two on every seed. Second reader, by reading and running it: as strict. Every seed keeps the limit of 10 s and an exact count of moves, and the longer job has no exception.
 - `tests/external/test_log_outages.py::test_a_load_of_old_records_survives_an_outage_of_a_few_seconds` gives `idle="5s"`, the former default, since by default [a load of old records now keeps its last window open](streams-pause-makes-a-load-late.md). Awaits a second reader.
 - `tests/api/test_containment.py::test_no_depth_of_schema_or_record_ends_a_node` measures the text below eight levels, since nested JSON is now read as lists. Awaits a second reader.
+- `tests/faults/test_long_merges.py` is marked `measured`. With a spare thread, the large query runs all through the small one, so its wait follows the clock: at a load of 110 on 32 cores it failed, with 1.9 s. Its limit and workload stay. Awaits a second reader.

@@ -4,17 +4,19 @@ import time
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 
 from support.cluster import running_cluster
 from support.processes import cpu_s
 from support.timed_clients import as_user
 
-#: Four times the 250 ms after which a query must give up its thread. Waits are in the node's processor time, so that
-#: a busy machine does not lengthen them.
+#: Four times the 250 ms after which a query must give up its thread. Waits are in the node's processor time, which
+#: runs on while a spare thread serves the other query, so a busy machine would lengthen them.
 WAIT_CPU_S = 1
 TRIAL_CPU_S = 60
 
 
+@pytest.mark.measured
 def test_a_large_distinct_count_gives_up_its_thread(firstlight, tmp_path):
     with running_cluster(firstlight, tmp_path, nodes=1, threads=1, memory="2GiB") as cluster:
         for name, rows in {"a": 4_000_000, "b": 600}.items():
