@@ -6,8 +6,8 @@
 | Wrong answers | 197 | 0 |
 | Crashes and hangs | 49 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 106 | 29 |
-| **All** | 409 | 30 |
+| Other broken promises | 107 | 28 |
+| **All** | 410 | 29 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -451,7 +451,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [A partitioned window function runs out of memory on a table of just under 4 million rows](sql-window-over-a-middling-table-is-held-whole.md) | fixed | new |
 | [A partitioned window function over under 4 million groups, or rows of a second table, can run out of memory](sql-window-over-groups-or-a-second-table-is-held-whole.md) | **open** | new |
 | [A continuous query is refused if a correlated subquery has a `HAVING` on its total, or a further subquery in its value or its correlation](sql-window-subqueries-refused.md) | fixed | new |
-| [While a symbolic link to the shared folder is away, a query of a stream's table fails](store-absent-link-fails-a-streams-query.md) | **open** | new |
+| [While a symbolic link to the shared folder is away, a query of a stream's table fails](store-absent-link-fails-a-streams-query.md) | fixed | new |
 | [While a symbolic link to the shared folder is away, its objects pass for lost](store-absent-link-passes-for-a-lost-object.md) | fixed | new |
 | [An accepted copy's unlisted file is taken back though its rows are damaged, and the table's queries fail](store-accepted-copy-takes-damaged-file.md) | fixed | new |
 | [A stream on a compacted topic reads nothing while a file of its table is missing](streams-compacted-topic-waits-for-table.md) | fixed | new |
