@@ -45,3 +45,8 @@ of the bytes, which for 2 trillion rows is 71 billion rows in 20 levels. Text, s
 rewritten all day. So do tables of under 34 million rows.
 
 A filter that needs less of the table than of the sample used to drop the whole sample, so a denser one made `depot = 'D003'` 60 times wider. It now drops top levels.
+
+**A check that had stopped checking.** Planning by ranges came to weigh only the needed rows of the sample's blocks. Those are always fewer than the
+table's, so no level was ever dropped for a narrow filter: a query of an eighth of the blocks read a sample of a fifth of the table first.
+`test_a_samples_build_tells_which_floats_have_no_nan` showed it. The first guess, a tie between the lowest level and that eighth, was wrong: a
+larger level failed too. Whole blocks are weighed again. The gain in time was not measured.

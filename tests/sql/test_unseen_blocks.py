@@ -229,8 +229,8 @@ def test_duckdbs_floats_get_intervals_without_being_read_for_nans(cluster, tmp_p
 
 @pytest.mark.parametrize(("condition", "basis"), [("true", "rows"), ("part = 4", "blocks")])
 def test_a_samples_build_tells_which_floats_have_no_nan(cluster, tmp_path, condition, basis):
-    """Indexing reads none of them. The NaN is in part 4, which is smaller than the sample."""
+    """Indexing reads none of them. The NaN is in part 4, which is smaller than the sample's only level."""
     folder = write_floats(tmp_path / "t" / "0.parquet")
     add_padding(folder)
-    add(cluster, "t", folder, sample="1/4")
+    add(cluster, "t", folder, sample="1/5")
     assert columns_with_intervals(cluster, "sum(v) AS v, sum(w) AS w", condition, basis) == {"w"}

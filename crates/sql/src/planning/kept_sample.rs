@@ -64,7 +64,10 @@ impl<'a> NeededSample<'a> {
         let mut levels = sample.levels_from(path.table.block_count());
         let scan = SampledScan::new(&path.table, sample, &plan.scan);
         let needed = scan.sample_blocks().intersection(&over_sample(path, sample).needed_blocks());
-        let (weight, needed) = (scan.sample_weight(&needed), needed.numbered_from(path.table.block_count()));
+        // A sample's block is read whole, however few of its rows are needed.
+        let all_rows = sample.select(&std::iter::once(0..path.table.block_count()).collect());
+        let weight = sample.selected_weight_of(&needed, &all_rows);
+        let needed = needed.numbered_from(path.table.block_count());
         levels.iter_mut().for_each(|level| level.needed = needed.within(level.blocks.clone()).collect());
         let is_coarse = levels.iter_mut().fold(false, |any, level| level.needed.coarsen(LEVEL_RANGES_MAX) | any);
         let uncovered_weight = path.table.weight_of(&uncovered);
