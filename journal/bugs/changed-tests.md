@@ -165,4 +165,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/external/test_log_outages.py::test_a_load_of_old_records_survives_an_outage_of_a_few_seconds` gives `idle="5s"`, the former default, since by default [a load of old records now keeps its last window open](streams-pause-makes-a-load-late.md). Awaits a second reader.
 - `tests/api/test_containment.py::test_no_depth_of_schema_or_record_ends_a_node` measures the text below eight levels, since nested JSON is now read as lists. Awaits a second reader.
 - `tests/sql/test_unseen_blocks.py::test_a_samples_build_tells_which_floats_have_no_nan` keeps its assertions, and asks for a sample of 1/5, not 1/4. A job now drops the highest levels, not the whole sample. The lowest level of 1/4 is an eighth, as is the filter's part, so the sample's random size would decide the basis. A fifth has one level, clearly larger than the part. Awaits a second reader.
-- `tests/faults/test_long_merges.py` is marked `measured`. With a spare thread, the large query runs all through the small one, so its wait follows the clock: at a load of 110 on 32 cores it failed, with 1.9 s. Its limit and workload stay. Awaits a second reader.
+- `tests/faults/test_long_merges.py` and the 80 analysts of `test_deadlines.py` are expected failures again, since their bugs are open. Neither can be strict, since both now pass in some runs. Their limits and workloads stay. Awaits a second reader.
+- `Strike.reducer` in `tests/faults/chaos/targeting.py` asks the job where its reducers are. It had picked any other node: one run killed a node that had just restarted and reduced nothing, and then waited in vain for a recovery. Awaits a second reader.

@@ -1,6 +1,6 @@
 # A large distinct count keeps its thread for seconds, so other jobs wait, and a refresh can take over 10 s
 
-- **Status:** fixed
+- **Status:** open
 - **Class:** 5
 - **Reported as:** new
 - **Found by:** the eighth auditor
@@ -25,8 +25,10 @@ that met a sort was of 2 to 8 s. What remained seemed to be the search for hash 
 
 That change was left out, since it did not meet the test's limit.
 
-**Fix.** While every thread is in a step that does not yield, a spare thread runs cheap queries that are opening
+**Mended in part.** While every thread is in a step that does not yield, a spare thread runs cheap queries that are opening
 (`node/src/scheduler/extra_threads.rs`). That covers any such step, not only this one. The sort itself still does not yield, so
 other jobs that are past their opening wait for it.
 
 **Cost.** One more chunk may be in memory, so a node of under 512 MiB has no such thread.
+
+**Still open.** The test now passes in some runs. Two failed with waits of 1.88 and 1.92 s, at different loads, which suggests one long step that the spare thread does not cover.

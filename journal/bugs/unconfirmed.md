@@ -51,3 +51,6 @@ One report turned out to be no bug. `suite` 7 says that a later stage of a Rust 
 Slow senders do fill their own user's ingest buffer, for up to 30 s (journal 69), and that breaks no promise. Others of that user get
 a 429 and send again, other users are not kept out, and [the guide](../../docs/streams.md#sending-records) says both.
 `test_overload_is_refused_at_16_mib_and_not_queued` demands that very 429.
+
+In one chaos run at a load of 150 on 32 cores, a sampled job with large state and one reducer went 32 s and then over 47 s with no refresh, beside eight other jobs.
+It has not been reproduced on a quiet machine.

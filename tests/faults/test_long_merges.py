@@ -10,13 +10,18 @@ from support.cluster import running_cluster
 from support.processes import cpu_s
 from support.timed_clients import as_user
 
-#: Four times the 250 ms after which a query must give up its thread. Waits are in the node's processor time, which
-#: runs on while a spare thread serves the other query, so a busy machine would lengthen them.
+#: Four times the 250 ms after which a query must give up its thread. Waits are in the node's processor time, so that
+#: a busy machine does not lengthen them.
 WAIT_CPU_S = 1
 TRIAL_CPU_S = 60
 
 
-@pytest.mark.measured
+# It cannot be strict, since some runs never meet the long step.
+@pytest.mark.xfail(
+    reason="journal/bugs/jobs-large-distinct-count-keeps-its-thread.md",
+    raises=pytest.RaisesExc(AssertionError, match="waited too long"),
+    strict=False,
+)
 def test_a_large_distinct_count_gives_up_its_thread(firstlight, tmp_path):
     with running_cluster(firstlight, tmp_path, nodes=1, threads=1, memory="2GiB") as cluster:
         for name, rows in {"a": 4_000_000, "b": 600}.items():

@@ -13,6 +13,7 @@ from random import Random
 
 from faults.chaos.record import Fault, Record, Request, now
 from faults.chaos.rigs import NO_REPLY, Node, Rig
+from support.api import RefusedError
 from support.processes import TIMEOUT_S, wait_until
 
 # A job that is further along than this may end before the fault takes effect.
@@ -51,7 +52,16 @@ class Strike:
         return self._other_than(self._young_job(lambda options: options.get("reducers", 1) == 1))
 
     def reducer(self) -> Node:
-        return self._other_than(self._young_job(lambda options: options.get("reducers", 1) >= len(self.rig.nodes)))
+        """Picks a node that reduces another's job. One that has just restarted may reduce none."""
+
+        def reducing() -> list[Node] | None:
+            job = self._young_job(lambda options: options.get("reducers", 1) >= len(self.rig.nodes))
+            coordinator = self._coordinator_of(job)
+            with suppress(*NO_REPLY, RefusedError):
+                names = {it["node"] for it in coordinator.api.json("GET", f"/v1/jobs/{job.job}")["reducers"]}
+                return [node for node in self.rig.nodes if node.name in names and node is not coordinator]
+
+        return self.random.choice(wait_until(reducing, "a job has a reducer on another node"))
 
     def clients_node(self) -> Node:
         """A node that is streaming events to a client. Which one the command reads from shows in its sockets only."""
