@@ -13,7 +13,6 @@ from random import Random
 
 from faults.chaos.record import Fault, Record, Request, now
 from faults.chaos.rigs import NO_REPLY, Node, Rig
-from support.api import RefusedError
 from support.processes import TIMEOUT_S, wait_until
 
 # A job that is further along than this may end before the fault takes effect.
@@ -57,7 +56,7 @@ class Strike:
         def reducing() -> list[Node] | None:
             job = self._young_job(lambda options: options.get("reducers", 1) >= len(self.rig.nodes))
             coordinator = self._coordinator_of(job)
-            with suppress(*NO_REPLY, RefusedError):
+            with suppress(*NO_REPLY):
                 names = {it["node"] for it in coordinator.api.json("GET", f"/v1/jobs/{job.job}")["reducers"]}
                 return [node for node in self.rig.nodes if node.name in names and node is not coordinator]
 
