@@ -147,21 +147,15 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_handover.py::test_a_bit_that_flips_after_the_upgrade_in_a_file_that_96875c7_wrote_is_never_shown` replaces a test that flipped the same bit before the upgrade. Second reader, by reading and running it: the old test was wrong, since [nothing stored can show that damage](streams-old-files-have-no-checksums.md). The new one is stricter about later damage. It demands an error that names the file, where any error or the right sum passed; then every row once the bit is back; and all that after a kill during the migration too.
 - `tests/faults/test_restores.py::test_a_restore_of_etcd_together_with_the_shared_store_loses_no_record` loses its mark, and its setup moves to a function. `crates/storage/src/tables/seal.rs::no_flipped_bit_gives_another_value_or_other_statistics` shares its loop with a new test. A test of `crates/node/src/cluster/rollback.rs` names the encoding without a header, which it always wrote. `tests/support/cluster.py` no longer asks whether the build has `--sample`. Second reader, by reading, and running the first: as strict; the steps and assertions are the same.
 - `crates/protocol/src/coordinator/failures.rs::an_outage_of_a_store_is_retried_for_as_long_as_it_lasts_and_a_full_store_is_not` is given typed failures, and no longer two messages to classify. Second reader, by reading and running it: as strict about retries. The classification of both cases has moved to the tests of `crates/storage/src/objects/refusal.rs`.
-- `tests/streams/test_held_up_senders.py`: the tests of a batch that is still arriving and of refusals after a freeze now ask for an `idle` of 5 s, which was the default. With [the new default](../105-a-pause-is-not-an-end.md), the first waited in vain for the clock, and neither could have made a record late. So does `tests/api/test_python.py::test_windows_are_followed_and_resumed`, which reads the last window of a load. `tests/streams/test_senders.py::test_both_senders_halve_a_batch_with_too_many_lines_for_a_wide_stream` sends only bad lines, so it now demands [exit code 1 and its message](clients-send-of-only-rejected-lines-succeeds.md). Awaits a second reader.
 - `crates/estimator/src/tests/rows.rs`: the test that blocks take over only where they are well mixed is replaced by one that intervals narrow on the same three tables, since [the handover is gone](../170-narrowing.md). The honesty gate keeps its limits, and gains a cut at 99% and three late answers that must each pass alone. One limit is wider, in one case: a single run's intervals may be 5% wider than the sample's, and not 1%, which assumed a frozen estimate. The case of rare events is nearly all room for unseen rows, now moves with its estimates, and first failed at 1.8%. In return the median over the seeds must be no wider. Second reader, by reading: coverage is tested more strictly; the limit on width is weaker for rare events alone. `crates/model/src/scan/sample.rs` loses its assertion about the deleted `own_part_of`, and `storage`'s test of the default share has the new defaults. Second reader of those two, by reading: as strict; the function is gone, and the old defaults are still tested beside the new.
-- `tests/faults/test_large_values.py::test_a_command_can_signal_what_it_has_started_on_a_kernel_without_landlock`: its shell ends its child by SIGTERM, since [a SIGKILL there now fails the attempt](programs-killed-pipeline-member.md). Its Python mapper still sends SIGKILL, to a process and to a group. Awaits a second reader.
 - `tests/api/test_misleading_estimates.py::test_an_estimate_beside_a_value_so_far_may_stop_but_is_not_counted_as_usable`: its `max(kg)` now has [a narrow, certain interval](../173-what-has-no-interval-yet.md), and is usable. Two maxima that have none take its place, with the old expectation. The audit's check that a job stops only when tight passes over values so far, which had no intervals before. Second reader, by reading: as strict, since those columns had no intervals to check before.
 - `tests/streams/test_held_up_senders.py`: the tests of a batch that is still arriving and of refusals after a freeze now ask for an `idle` of 5 s, which was the default. With [the new default](../105-a-pause-is-not-an-end.md), the first waited in vain for the clock, and neither could have made a record late. So does `tests/api/test_python.py::test_windows_are_followed_and_resumed`, which reads the last window of a load. `tests/streams/test_senders.py::test_both_senders_halve_a_batch_with_too_many_lines_for_a_wide_stream` sends only bad lines, so it now demands [exit code 1 and its message](clients-send-of-only-rejected-lines-succeeds.md). Second reader, by reading: as strict. The `idle` restores the conditions that the tests had, and the sender must still account for all 12,000 lines.
 - `tests/faults/test_large_values.py::test_a_command_can_signal_what_it_has_started_on_a_kernel_without_landlock`: its shell ends its child by SIGTERM, since [a SIGKILL there now fails the attempt](programs-killed-pipeline-member.md). Its Python mapper still sends SIGKILL, to a process and to a group. Second reader, by reading: as strict. The same system call must reach a child, and its exit status is still checked.
-- `tests/api/test_misleading_estimates.py::test_an_estimate_beside_a_value_so_far_may_stop_but_is_not_counted_as_usable`: its `max(kg)` now has [a narrow, certain interval](../173-what-has-no-interval-yet.md), and is usable. Two maxima that have none take its place, with the old expectation. The audit's check that a job stops only when tight passes over values so far, which had no intervals before. Each awaits a second reader.
-- `crates/node/src/scheduler/run_queue/tests.rs` went with [the policy that it described](../130-scheduling.md). `crates/protocol/src/scheduling/tests.rs` demands the new policy's shares and orders. Three rules have no successor: a brief build's larger share, the scaling of a cheap refresh by the node's slowdown, and the short queries' quarter. The tests of `scheduler/pool.rs` set up their jobs in the new terms. Awaits a second reader.
-- `test_a_large_distinct_count_gives_up_its_thread`, `test_a_query_that_fits_a_node_alone_does_not_fail_beside_others` and the 80 analysts of `test_deadlines.py` lose their marks, and nothing else. Awaits a second reader.
-- `crates/sim/tests/stories/starvation.rs::a_partition_that_meets_a_second_slow_node_is_moved_again` demanded two moves even if the second fault came too late to slow anything. With the new policy's timing, one seed of ten goes from 42% to its last cut, and ends 0.8 s after that fault. The faults, seeds and limit stay, but a job that ends within 1 s of the fault must have one move. A job twice as long is added, which must have two on every seed. Awaits a second reader.
-- `tests/faults/test_upgrades.py::test_a_stopped_cluster_opens_whole` demanded that a CSV table's old sample serve at once, but [such a table is sampled again](../101-values-as-people-write-them.md), so it passed only if that build won a race with the next query. It now demands the exact answer at once, then waits for a build that nobody asked for, and demands the old summary in every field but the build's id, and that the sample is used. The Parquet table's old sample must still serve with no wait. Awaits a second reader.
-- `tests/faults/test_lost_sample_index.py` and `tests/api/test_stored_answers.py` ask for `--sample 1/9` in their setup, which is the default that they had, since adding a table again now keeps `--sample off`. The stream's test of an absent link in `test_failed_stats.py` loses its mark. The mark in `test_moved_cluster.py` matches the missing file, and not the advice to add a table of windows again. Awaits a second reader.
+- `tests/faults/test_upgrades.py::test_a_stopped_cluster_opens_whole` demanded that a CSV table's old sample serve at once, but [such a table is sampled again](../101-values-as-people-write-them.md), so it passed only if that build won a race with the next query. It now demands the exact answer at once, then waits for a build that nobody asked for, and demands the old summary in every field but the build's id, and that the sample is used. The Parquet table's old sample must still serve with no wait. Second reader, by reading and running it: reversed by decision. It no longer demands that the CSV table's sample serve at once, but every old field except the id, the exact answer and the use of the sample are still demanded, and so is a new build.
+- `tests/faults/test_lost_sample_index.py` and `tests/api/test_stored_answers.py` ask for `--sample 1/9` in their setup, which is the default that they had, since adding a table again now keeps `--sample off`. The stream's test of an absent link in `test_failed_stats.py` loses its mark. The mark in `test_moved_cluster.py` matches the missing file, and not the advice to add a table of windows again. Second reader, by reading: as strict. 1/9 is the default for tables of that size, and the lost mark makes its test stricter. The moved cluster's test has the same steps and expected rows, and its mark matches the new message. None was run on a build that has that message.
 - `crates/node/src/scheduler/run_queue/tests.rs` went with [the policy that it described](../130-scheduling.md). `crates/protocol/src/scheduling/tests.rs` demands the new policy's shares and orders. Three rules have no successor: a brief build's larger share, the scaling of a cheap refresh by the node's slowdown, and the short queries' quarter. The tests of `scheduler/pool.rs` set up their jobs in the new terms. Second reader, by reading: reversed by decision, and the new tests demand exact shares. Two more rules went: users no longer share a node's finishing time equally (they share the places instead), and a long job beside shorter ones may now be queued. The pool's tests are as strict.
 - `test_a_large_distinct_count_gives_up_its_thread`, `test_a_query_that_fits_a_node_alone_does_not_fail_beside_others` and the 80 analysts of `test_deadlines.py` lose their marks, and nothing else. Second reader, by reading: stricter, with the same limits and loads. The 80 analysts' bug [is still open](jobs-answers-are-late-under-80-analysts.md), so that test can fail on a slow machine.
 - `crates/sim/tests/stories/starvation.rs::a_partition_that_meets_a_second_slow_node_is_moved_again` demanded two moves even if the second fault came too late to slow anything. With the new policy's timing, one seed of ten goes from 42% to its last cut, and ends 0.8 s after that fault. The faults, seeds and limit stay, but a job that ends within 1 s of the fault must have one move. A job twice as long is added, which must have two on every seed. Second reader, by reading and running it: as strict. Every seed keeps the limit of 10 s and an exact count of moves, and the longer job has no exception.
-- `tests/external/test_log_outages.py::test_a_load_of_old_records_survives_an_outage_of_a_few_seconds` gives `idle="5s"`, the former default, since by default [a load of old records now keeps its last window open](streams-pause-makes-a-load-late.md). Awaits a second reader.
-- `tests/api/test_containment.py::test_no_depth_of_schema_or_record_ends_a_node` measures the text below eight levels, since nested JSON is now read as lists. Awaits a second reader.
+- `tests/external/test_log_outages.py::test_a_load_of_old_records_survives_an_outage_of_a_few_seconds` gives `idle="5s"`, the former default, since by default [a load of old records now keeps its last window open](streams-pause-makes-a-load-late.md). Second reader, by reading and running it: as strict. The outage of 8 s is still longer than the `idle`, and no fault, limit or expected row changed.
+- `tests/api/test_containment.py::test_no_depth_of_schema_or_record_ends_a_node` measures the text below eight levels, since nested JSON is now read as lists. Second reader, by reading and running it: as strict. The record is as deep as before, and every bracket is still accounted for.
 - `tests/faults/test_long_merges.py` is marked `measured`. With a spare thread, the large query runs all through the small one, so its wait follows the clock: at a load of 110 on 32 cores it failed, with 1.9 s. Its limit and workload stay. Awaits a second reader.
