@@ -852,6 +852,50 @@ nodes, the death of a broker and of etcd, and twice that of every process. The b
 A tester then ran `batch --seconds 120` once on the build of 961e2a6f, with seed 17801, seven faults and nothing left out, on six cores at a load of 19 to 33.
 No promise was broken, in 120 exact answers, 565 receipts and 613 waits among other checks; the streams' recorder was not run again.
 
+## 16. The build of bf8e1e12
+
+**No record was lost or doubled, and no answer or window was wrong. P2 was broken in 3 of 4,033 waits, and one last answer had no
+receipt.** A sixteenth auditor, who wrote neither the engine nor the recorders, made each run once, with seed 1799405797. It left nothing out
+and changed no check, and read the engine's code only to trace a failure. Three runs went at a time. The load was 49 to 174, on 32 cores.
+
+| Run | Recorder and options | Faults | Took | Broken |
+| --- | --- | --- | --- | --- |
+| b36 | `batch --cached --seconds 480` | 28, of all 27 kinds | 685 s | P2: 1 of 1,931; P5: 1 of 2,029 |
+| k22 | `streams --setup kafka --seconds 550` | 30 | 754 s | none |
+| e30 | `streams --cached --setup embedded --seconds 350` | 18 | 481 s | none |
+| b37 | `batch --seconds 480` | 28, of all 27 kinds | 621 s | P2: 2 of 2,102 |
+
+### Broken
+
+| Run | Promise | What happened | Cause |
+| --- | --- | --- | --- |
+| b36 | P5 | During `store_away`, a job with `until_error` and `receipt` read all of a cached table. It ended as `stopped`, at a coverage of 1, with the warning about unchecked files, but with no receipt, basis or intervals. Its rows equal DuckDB's exact answer. | `coordinator/driver.rs` relabels an exact answer whose files are not confirmed, as the last release does too. No document exempts that answer from having a receipt, so the check stays. |
+| b36 | P2 | A program waited 15.1 s, at a load of 129. Its new coordinator was killed 9 s after `kill_all` had healed, before it had recovered. | The second recovery took 6.5 s. The job was `queued` for part of both; whether that slowed them was not traced. |
+| b37 | P2 | A large join waited 10.4 s, between `store_slow` and `minority`, at a load of 116. Another waited 10.2 s, between `kill_all` and `kill_old`, at a load of 65. | Not traced. |
+
+### Held
+
+| Promise | Checks in b36 and b37 | | Promise | Checks in k22 and e30 |
+| --- | ---: | --- | --- | ---: |
+| P1 a first answer in 20 s | 893 | | P7 the same window for every reader | 51,575 |
+| P4 exact answers of the main load | 1,330 | | P8 no acknowledged record is lost | 535,619 |
+| P4 sort keys, subqueries, everyday SQL | 2,952 | | P43 none that came in time is late | 451,412 |
+| P5 the receipts that came recompute | 4,170 | | P44 a window equals DuckDB's | 9,743 |
+| P6 never backward | 5,583 | | P24 windows go on while one process is away | 15 |
+| P23 no job fails | 1,700 | | P62 just the impossible windows fail | 252 |
+
+The recorders' other checks held too, and both cached runs used the cache. Clients got 875 `queued` statuses, but no submit got 429.
+`--corrupt` found all 15 errors in e30's record.
+
+### Not exercised
+
+- The changes after this build. Among them are the turn of a job that waits for memory, the paths by which a stream's files are read, and
+  the choice of a sample's levels.
+- Most of the new promises, P81 to P102: [the list](promises.md) says which parts. No recorder has a lake's table, a compaction, a lost
+  file, a cut-over, a text table with doubtful values, an upgrade or a restore.
+- A quiet machine, `streams --setup embedded` without `--cached`, `--setup topic`, `batch --embedded`, `--wrong-clock` and `--plant`.
+- The fourteenth audit's added faults, P10 to P13, P25, P40, P53 to P58, and most of P66 to P80.
+
 ## make chaos
 
 **It has not passed on any build of this round, and no run of all its 950 faults has ended.** On the build of 5cdc591, its first and third

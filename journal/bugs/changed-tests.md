@@ -158,7 +158,5 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/sim/tests/stories/starvation.rs::a_partition_that_meets_a_second_slow_node_is_moved_again` demanded two moves even if the second fault came too late to slow anything. With the new policy's timing, one seed of ten goes from 42% to its last cut, and ends 0.8 s after that fault. The faults, seeds and limit stay, but a job that ends within 1 s of the fault must have one move. A job twice as long is added, which must have two on every seed. Second reader, by reading and running it: as strict. Every seed keeps the limit of 10 s and an exact count of moves, and the longer job has no exception.
 - `tests/external/test_log_outages.py::test_a_load_of_old_records_survives_an_outage_of_a_few_seconds` gives `idle="5s"`, the former default, since by default [a load of old records now keeps its last window open](streams-pause-makes-a-load-late.md). Second reader, by reading and running it: as strict. The outage of 8 s is still longer than the `idle`, and no fault, limit or expected row changed.
 - `tests/api/test_containment.py::test_no_depth_of_schema_or_record_ends_a_node` measures the text below eight levels, since nested JSON is now read as lists. Second reader, by reading and running it: as strict. The record is as deep as before, and every bracket is still accounted for.
-- `tests/external/test_log_outages.py::test_a_load_of_old_records_survives_an_outage_of_a_few_seconds` gives `idle="5s"`, the former default, since by default [a load of old records now keeps its last window open](streams-pause-makes-a-load-late.md). Awaits a second reader.
-- `tests/api/test_containment.py::test_no_depth_of_schema_or_record_ends_a_node` measures the text below eight levels, since nested JSON is now read as lists. Awaits a second reader.
-- `tests/sql/test_unseen_blocks.py::test_a_samples_build_tells_which_floats_have_no_nan` keeps its assertions, and asks for a sample of 1/5, not 1/4. A job now drops the highest levels, not the whole sample. The lowest level of 1/4 is an eighth, as is the filter's part, so the sample's random size would decide the basis. A fifth has one level, clearly larger than the part. Awaits a second reader.
-- `tests/faults/test_long_merges.py` is marked `measured`. With a spare thread, the large query runs all through the small one, so its wait follows the clock: at a load of 110 on 32 cores it failed, with 1.9 s. Its limit and workload stay. Awaits a second reader.
+- `tests/sql/test_unseen_blocks.py::test_a_samples_build_tells_which_floats_have_no_nan` keeps its assertions, and asks for a sample of 1/5, not 1/4. A job now drops the highest levels, not the whole sample. The lowest level of 1/4 is an eighth, as is the filter's part, so the sample's random size would decide the basis. A fifth has one level, clearly larger than the part. Second reader, by reading: as strict. Both bases are still demanded, with the same columns' intervals.
+- `tests/faults/test_long_merges.py` is marked `measured`. With a spare thread, the large query runs all through the small one, so its wait follows the clock: at a load of 110 on 32 cores it failed, with 1.9 s. Its limit and workload stay. Second reader, by reading and running it: the same limit and workload, and the mark is the rule for a test of waits. It no longer tests a crowded machine. Without cores of its own it failed once more, with 1.88 s, at a load of about 165. That looked like one long step, but at a load of 40 the longest of 471 waits was 0.21 s. Neither failure was traced.
