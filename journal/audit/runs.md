@@ -871,7 +871,7 @@ and changed no check, and read the engine's code only to trace a failure. Three 
 | --- | --- | --- | --- |
 | b36 | P5 | During `store_away`, a job with `until_error` and `receipt` read all of a cached table. It ended as `stopped`, at a coverage of 1, with the warning about unchecked files, but with no receipt, basis or intervals. Its rows equal DuckDB's exact answer. | `coordinator/driver.rs` relabels an exact answer whose files are not confirmed, as the last release does too. No document exempts that answer from having a receipt, so the check stays. |
 | b36 | P2 | A program waited 15.1 s, at a load of 129. Its new coordinator was killed 9 s after `kill_all` had healed, before it had recovered. | The second recovery took 6.5 s. The job was `queued` for part of both; whether that slowed them was not traced. |
-| b37 | P2 | A large join waited 10.4 s, between `store_slow` and `minority`, at a load of 116. Another waited 10.2 s, between `kill_all` and `kill_old`, at a load of 65. | Not traced. |
+| b37 | P2 | A large join waited 10.4 s, between `store_slow` and `minority`, at a load of 116. Another waited 10.2 s, between `kill_all` and `kill_old`, at a load of 65. | Both were `queued`, and had waited over 4 s when the next fault struck; its recovery took 5 to 6 s more. So a queued job's 5 s between refreshes likely leaves too little for a fault. Not traced further. |
 
 ### Held
 
