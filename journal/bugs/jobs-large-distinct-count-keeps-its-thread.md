@@ -31,4 +31,5 @@ other jobs that are past their opening wait for it.
 
 **Cost.** One more chunk may be in memory, so a node of under 512 MiB has no such thread.
 
-**Still open.** The test now passes in some runs. Two failed with waits of 1.88 and 1.92 s, at different loads, which suggests one long step that the spare thread does not cover.
+**Still open.** The test now passes in some runs. Two failed with waits of 1.88 and 1.92 s, at loads of over 100 on 32 cores. At a load of 40 the longest of 471 waits was 0.21 s.
+The large query now runs all through the small one, so the test's measure follows the clock. It probably needs only cores of its own.

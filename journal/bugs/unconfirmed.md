@@ -54,3 +54,6 @@ a 429 and send again, other users are not kept out, and [the guide](../../docs/s
 
 In one chaos run at a load of 150 on 32 cores, a sampled job with large state and one reducer went 32 s and then over 47 s with no refresh, beside eight other jobs.
 It has not been reproduced on a quiet machine.
+
+In one audit, with the store away, an `until_error` job that read a whole cached table ended as `stopped` at coverage 1, with right rows but no receipt.
+`coordinator/driver.rs` relabels a final answer whose files are unconfirmed. It has no test yet.
