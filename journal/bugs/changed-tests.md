@@ -116,8 +116,6 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/sql/test_functions.py::test_times_in_other_forms_are_inferred` and `test_rarer_functions` lose their marks, and gain cases. Second reader: stricter; every old case is still there.
 - `tests/api/test_postgres.py::test_a_prepared_statement_notices_that_columns_with_odd_names_have_swapped` gains an expected failure, for [an open bug](clients-prepared-twice-quoted-columns-swap.md). Its old cases and its body are unchanged. Second reader, by reading: as strict.
 - `tests/faults/test_deadlines.py::test_every_job_is_refreshed_within_10_s_under_the_full_load` is not wrong: it shows [an open bug](jobs-answers-are-late-under-80-analysts.md). With 80 analysts a late refresh is now an expected failure, which is not strict, so that case no longer guards against slower refreshes. Its limits, load and seed are unchanged. Second reader, by reading: it is weaker, with no new fix tried, so it is right only as the mark of a bug that stays open. That the machine is the cause is inferred. After that reading, first estimates were late too, so the mark now covers the whole case. Another reader, of that change: the limits, load and seed are unchanged, and it is right only as the mark of an open bug. It also excuses a failed assertion in the harness, and a regression is not ruled out.
-- `tests/faults/test_late_requests.py`, and one test each of `tests/faults/{test_cancellation,test_stream_clocks}.py`, `tests/streams/test_senders.py` and `tests/api/test_web_answers.py`: they now wait until the node has stopped, with `freeze`. Two tests of the first file had failed in CI. A node on busy cores goes on answering after it is sent SIGSTOP: it answered a request that came after the signal in 3 to 253 tries of 300, by the load. So it could pass the client's probe, and freeze before the request. The client then waits 120 s and reports an unknown outcome, which is [that fix's stated cost](clients-hedged-change-is-replayed.md), and not the case that these tests describe. No assertion or limit changed.
-- `tests/faults/test_returning_nodes.py::test_a_node_of_a_lost_cluster_takes_no_records_of_a_recovered_stream`: it demanded an empty table if the woken node gave no reply, but a node that exits may have logged the batch. Such a batch is now repeated under its key, and the table must always have the record once. An acknowledged batch is not repeated. Second reader: none yet.
 - `tests/external/test_truncated_topic.py::test_a_topic_that_is_no_longer_compacted_does_not_stop_its_stream` loses its mark, since [its bug is fixed](streams-once-compacted-topic-stops.md), and its setup moves to the helper `compact_once`. Three more tests only lose their marks: those of [a lost first transaction](streams-lost-aborted-start-is-skipped.md), [a misdated backlog](streams-misdated-backlog-moves-watermark.md) and [a copy's last seconds](store-accepted-copy-loses-its-last-seconds.md). Second reader, by reading and running them: stricter. The helper takes the same steps in the same order with the same records, and no assertion, limit or workload changed.
 - `tests/faults/test_late_requests.py`, and one test each of `tests/faults/{test_cancellation,test_stream_clocks}.py`, `tests/streams/test_senders.py` and `tests/api/test_web_answers.py`: they now wait until the node has stopped, with `freeze`. Two tests of the first file had failed in CI. A node on busy cores goes on answering after it is sent SIGSTOP: it answered a request that came after the signal in 3 to 253 tries of 300, by the load. So it could pass the client's probe, and freeze before the request. The client then waits 120 s and reports an unknown outcome, which is [that fix's stated cost](clients-hedged-change-is-replayed.md), and not the case that these tests describe. No assertion or limit changed. Second reader: the old tests were wrong, since each took a signal that was sent for a node that had stopped. On busy cores a node answered 76 of 200 requests after the bare signal, and none of 200 after `freeze`. The new ones are as strict. They no longer meet a freeze between the probe and the request by chance, and nothing in them asserted what is promised for that.
 - `tests/faults/test_returning_nodes.py::test_a_node_of_a_lost_cluster_takes_no_records_of_a_recovered_stream`: it demanded an empty table if the woken node gave no reply, but a node that exits may have logged the batch. Such a batch is now repeated under its key, and the table must always have the record once. An acknowledged batch is not repeated. Second reader: the old test was wrong, since a batch with no reply may be stored or not. The new one is stricter: both cases must now end with the record once, a refusal for good still fails it, and it fails on the build before the fix.
@@ -156,12 +154,10 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `crates/node/src/scheduler/run_queue/tests.rs` went with [the policy that it described](../130-scheduling.md). `crates/protocol/src/scheduling/tests.rs` demands the new policy's shares and orders. Three rules have no successor: a brief build's larger share, the scaling of a cheap refresh by the node's slowdown, and the short queries' quarter. The tests of `scheduler/pool.rs` set up their jobs in the new terms. Second reader, by reading: reversed by decision, and the new tests demand exact shares. Two more rules went: users no longer share a node's finishing time equally (they share the places instead), and a long job beside shorter ones may now be queued. The pool's tests are as strict.
 - `test_a_large_distinct_count_gives_up_its_thread`, `test_a_query_that_fits_a_node_alone_does_not_fail_beside_others` and the 80 analysts of `test_deadlines.py` lose their marks, and nothing else. Second reader, by reading: stricter, with the same limits and loads. The 80 analysts' bug [is still open](jobs-answers-are-late-under-80-analysts.md), so that test can fail on a slow machine.
 - `crates/sim/tests/stories/starvation.rs::a_partition_that_meets_a_second_slow_node_is_moved_again` demanded two moves even if the second fault came too late to slow anything. With the new policy's timing, one seed of ten goes from 42% to its last cut, and ends 0.8 s after that fault. The faults, seeds and limit stay, but a job that ends within 1 s of the fault must have one move. A job twice as long is added, which must have two on every seed. Second reader, by reading and running it: as strict. Every seed keeps the limit of 10 s and an exact count of moves, and the longer job has no exception.
-- `tests/external/test_log_outages.py::test_a_load_of_old_records_survives_an_outage_of_a_few_seconds` gives `idle="5s"`, the former default, since by default [a load of old records now keeps its last window open](streams-pause-makes-a-load-late.md). Awaits a second reader.
-- `tests/api/test_containment.py::test_no_depth_of_schema_or_record_ends_a_node` measures the text below eight levels, since nested JSON is now read as lists. Awaits a second reader.
-- `tests/sql/test_unseen_blocks.py::test_a_samples_build_tells_which_floats_have_no_nan` keeps its assertions, and asks for a sample of 1/5, not 1/4. A job now drops the highest levels, not the whole sample. The lowest level of 1/4 is an eighth, as is the filter's part, so the sample's random size would decide the basis. A fifth has one level, clearly larger than the part. Awaits a second reader.
-- `tests/faults/test_long_merges.py` and the 80 analysts of `test_deadlines.py` are expected failures again, since their bugs are open. Neither can be strict, since both now pass in some runs. Their limits and workloads stay. Awaits a second reader.
-- `Strike.reducer` in `tests/faults/chaos/targeting.py` asks the job where its reducers are. It had picked any other node: one run killed a node that had just restarted and reduced nothing, and then waited in vain for a recovery. Awaits a second reader.
+- `tests/faults/test_long_merges.py` and the 80 analysts of `test_deadlines.py` are expected failures again, since their bugs are open. Neither can be strict, since both now pass in some runs. Their limits and workloads stay. Second reader, by reading: **neither test now guards its promise**, so both marks are right only while their bugs are listed as open. The 80 analysts' mark is that of 0d75ffb4: it has no upper bound, and excuses any failed assertion. That of `test_long_merges.py` was strict there, and now excuses only the wait. But it also lost `measured`, although its entry says that it probably needs only cores of its own, and a return to waits of 2 to 8 s would go unseen. A plain assertion of a wider bound would keep most of that.
+- `Strike.reducer` in `tests/faults/chaos/targeting.py` asks the job where its reducers are. It had picked any other node: one run killed a node that had just restarted and reduced nothing, and then waited in vain for a recovery. Second reader, by reading: the old choice was wrong, and the new one is at least as strict. The victim is still no coordinator of a young job, and is now known to reduce it. If there is none, the wait fails the run. No check or limit changed. The fault comes one request later, and a seed may draw other victims. A node that has just restarted can still be hit by `kill_any` and `pause_any`.
 - `tests/external/test_log_outages.py::test_a_load_of_old_records_survives_an_outage_of_a_few_seconds` gives `idle="5s"`, the former default, since by default [a load of old records now keeps its last window open](streams-pause-makes-a-load-late.md). Second reader, by reading and running it: as strict. The outage of 8 s is still longer than the `idle`, and no fault, limit or expected row changed.
 - `tests/api/test_containment.py::test_no_depth_of_schema_or_record_ends_a_node` measures the text below eight levels, since nested JSON is now read as lists. Second reader, by reading and running it: as strict. The record is as deep as before, and every bracket is still accounted for.
 - `tests/sql/test_unseen_blocks.py::test_a_samples_build_tells_which_floats_have_no_nan` keeps its assertions, and asks for a sample of 1/5, not 1/4. A job now drops the highest levels, not the whole sample. The lowest level of 1/4 is an eighth, as is the filter's part, so the sample's random size would decide the basis. A fifth has one level, clearly larger than the part. Second reader, by reading: as strict. Both bases are still demanded, with the same columns' intervals.
-- `tests/faults/test_long_merges.py` is marked `measured`. With a spare thread, the large query runs all through the small one, so its wait follows the clock: at a load of 110 on 32 cores it failed, with 1.9 s. Its limit and workload stay. Second reader, by reading and running it: the same limit and workload, and the mark is the rule for a test of waits. It no longer tests a crowded machine. Without cores of its own it failed once more, with 1.88 s, at a load of about 165. That looked like one long step, but at a load of 40 the longest of 471 waits was 0.21 s. Neither failure was traced.
+- `tests/faults/test_long_merges.py` is marked `measured`. With a spare thread, the large query runs all through the small one, so its wait follows the clock: at a load of 110 on 32 cores it failed, with 1.9 s. Its limit and workload stay. Second reader, by reading and running it: the same limit and workload, and the mark is the rule for a test of waits. It no longer tests a crowded machine. Without cores of its own it failed once more, with 1.88 s, at a load of about 165. That looked like one long step, but at a load of 40 the longest of 471 waits was 0.21 s. Neither failure was traced. The mark has since given way to the expected failure above.
+- `tests/external/test_remote_nans.py` trades its costly filter for `paced` (53963168), as the tests in `tests/sql` did. Second reader, by reading: as strict. It must still see intervals for `w`, and none for `v`.

@@ -18,6 +18,6 @@ That the machine's speed decides is inferred.
 
 **Tried.** That fix, and then [a new policy](../130-scheduling.md). With it the test ran three times, on lightly optimised builds, on cores that
 other work shared (a load average of about 50 to 75). It passed once. In the other runs 5 and 3 jobs of 84 were late, and the first of them waited 10.2 and
-12.4 s for a refresh. It has not run on cores of its own. Its limits and load are unchanged, and it is no longer an expected failure.
+12.4 s for a refresh. It has not run on cores of its own. Its limits and load are unchanged, and it is still an expected failure, which is not strict.
 
 A queued job is urged 5 s after its last answer, however long its answers take. The next step is to urge a slow one sooner.
