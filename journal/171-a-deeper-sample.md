@@ -50,3 +50,6 @@ A filter that needs less of the table than of the sample used to drop the whole 
 table's, so no level was ever dropped for a narrow filter: a query of an eighth of the blocks read a sample of a fifth of the table first.
 `test_a_samples_build_tells_which_floats_have_no_nan` showed it. The first guess, a tie between the lowest level and that eighth, was wrong: a
 larger level failed too. Whole blocks are weighed again. The gain in time was not measured.
+
+**A cap for short scans, removed.** Scans of under 17 million rows were held to 1/8 of the table, to spare their exact answers. `storm_week` on 24 million rows
+was then usable early in none of 20 runs.

@@ -12,8 +12,6 @@ pub(super) const USUAL_SHARE: f64 = 1.0 / 8.0;
 /// A job takes at least this share, and this many of the table's rows, which cost it little and allow for a heavy tail.
 const SHARE_MIN: f64 = 1.0 / 32.0;
 const ROWS_MIN: f64 = 3e6;
-/// A scan of fewer rows is exact in a fraction of a second of one core.
-const SHORT_SCAN_ROWS: u64 = 16 << 20;
 /// With so many sampled rows, a group's count or rate is within 5%, with a little to spare.
 const ROWS_FOR_A_GROUP: f64 = 2200.0;
 /// A sum needs more. This many times as many are assumed if its variance is not known, and no more than that if it is.
@@ -50,11 +48,6 @@ pub(super) fn rows_for_usable(group_sizes: &[f64], relative_variance: f64) -> f6
     // A group that was seen once or twice suggests smaller ones.
     let smallest = group_sizes.iter().map(|size| (size - 2.0) / rows).reduce(f64::min).unwrap_or(0.0);
     (ROWS_FOR_A_GROUP * relative_variance / smallest.max(MIN_GROUP_SHARE)).max(2.0 * MIN_ROWS_FOR_ALL_GROUPS as f64)
-}
-
-/// The largest share that a scan of so many `rows` gains from. More levels would only delay a short one's exact answer.
-pub(super) fn worthwhile_share(rows: u64) -> f64 {
-    if rows < SHORT_SCAN_ROWS { USUAL_SHARE } else { 1.0 }
 }
 
 /// The share of a table of so many rows that a job takes, given the share that it is forecast to have `needed`.

@@ -11,7 +11,7 @@ use firstlight_compute::aggregate::Observe;
 use firstlight_estimator::Role;
 use firstlight_model::{BlockId, Plan, mix};
 
-use super::depth::{affordable_share, relative_variance, rows_for_usable, share_to_take, worthwhile_share};
+use super::depth::{affordable_share, relative_variance, rows_for_usable, share_to_take};
 use super::kept_sample::NeededSample;
 use super::sizing::STATE_BYTES_FOR_A_REDUCER;
 use crate::analysis::block_statistics::block_statistics;
@@ -190,8 +190,7 @@ fn of_random_rows(
     }
     let rows_in_job = (passed.count + 1) as f64 * blocks.len() as f64 / read.max(1) as f64 / share;
     let variance = if is_deep(split) { passed.relative_variance(mapper)? } else { 1.0 };
-    let most = worthwhile_share(split.path.rows_in(&plan.scan.needed().collect()));
-    let share_for = |sizes: &[f64]| is_deep(split).then(|| (rows_for_usable(sizes, variance) / rows_in_job).min(most));
+    let share_for = |sizes: &[f64]| is_deep(split).then(|| rows_for_usable(sizes, variance) / rows_in_job);
     if !has_keys {
         return Ok(StateForecast { needed_share: share_for(&[rows_in_job]), ..StateForecast::TINY });
     }
