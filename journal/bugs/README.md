@@ -6,8 +6,8 @@
 | Wrong answers | 197 | 0 |
 | Crashes and hangs | 49 | 0 |
 | Security | 22 | 1 |
-| Other broken promises | 106 | 29 |
-| **All** | 409 | 30 |
+| Other broken promises | 106 | 30 |
+| **All** | 409 | 31 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -470,6 +470,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [The refusal of a column's third spelling advises the name of the second](tables-third-spelling-is-misnamed.md) | fixed | new |
 | [A continuous query does not report the records that are skipped in a table that it joins](tables-windows-hide-skipped-records.md) | fixed | new |
 | [A backlog of large chunks or wide records can still end a continuous query on small nodes](windows-backlog-of-full-chunks.md) | **open** | new |
+| [A continuous program with one-second windows falls ever further behind on a node that new queries keep busy](windows-costly-program-falls-behind.md) | **open** | new |
 | [A continuous query with a HAVING that is never true is refused, with a message about unions](windows-false-condition-is-refused.md) | fixed | new |
 | [A few records with huge keys end another user's continuous query](windows-huge-keys-end-a-query.md) | fixed | new |
 | [One group that outgrows a merge ends a continuous job](windows-large-group-ends-a-query.md) | **open** | new |
