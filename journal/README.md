@@ -36,6 +36,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 142 [Jobs that all come through one URL](142-one-url.md)
 - 143 [The end of a wide scan, and what a wide job costs](143-the-end-of-a-wide-scan.md)
 - 144 [What a refresh costs](144-what-a-refresh-costs.md)
+- 200 [The new policy on 400 machines](200-the-new-policy-on-400-machines.md)
 
 ## SQL, state and programs
 
