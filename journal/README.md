@@ -37,6 +37,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 143 [The end of a wide scan, and what a wide job costs](143-the-end-of-a-wide-scan.md)
 - 144 [What a refresh costs](144-what-a-refresh-costs.md)
 - 200 [The new policy on 400 machines](200-the-new-policy-on-400-machines.md)
+- 201 [Format 5 on a quiet machine](201-format-5-on-a-quiet-machine.md)
 
 ## SQL, state and programs
 
