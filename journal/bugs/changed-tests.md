@@ -162,3 +162,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/faults/test_long_merges.py` is marked `measured`. With a spare thread, the large query runs all through the small one, so its wait follows the clock: at a load of 110 on 32 cores it failed, with 1.9 s. Its limit and workload stay. Second reader, by reading and running it: the same limit and workload, and the mark is the rule for a test of waits. It no longer tests a crowded machine. Without cores of its own it failed once more, with 1.88 s, at a load of about 165. That looked like one long step, but at a load of 40 the longest of 471 waits was 0.21 s. Neither failure was traced. The mark has since given way to the expected failure above.
 - `tests/external/test_remote_nans.py` trades its costly filter for `paced` (53963168), as the tests in `tests/sql` did. Second reader, by reading: as strict. It must still see intervals for `w`, and none for `v`.
 - `tests/faults/test_faults.py::test_every_promise_holds_while_columns_come_from_the_cache` becomes an expected failure (997d1aa8) when [a continuous program falls behind](windows-costly-program-falls-behind.md). Second reader, by reading only: **it excuses more than that bug.** A wrong answer that was recorded still fails. But once the wait for the program's watcher times out, for any cause, all of `nothing_hangs_or_crashes` and `ends_as_it_should` is excused: panics, other hangs and failed jobs too. And a run that ends before the stream's tables are recorded skips `each_record_once`, so a lost record can go unseen. It should excuse single messages from the saved record, not whole checks, and record the stream's tables after the timeout. b3467ed4, which lets a short scan take more levels, changes no test. By reading, it cannot change which rows an exact answer counts; its cost in time was not measured again.
+- After that reading, the cached chaos run excuses no crash or failed job. It still skips `each_record_once` when it gives up; the audit of streams with the cache on checks that.

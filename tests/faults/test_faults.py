@@ -8,6 +8,8 @@ from pathlib import Path
 
 import pytest
 
+from faults.chaos import checks
+from faults.chaos.record import Record
 from support.cluster import STORES
 
 # Each run keeps several cores busy, and limits how long its jobs may take, so it needs cores that no other test uses.
@@ -50,6 +52,14 @@ def test_every_promise_holds_while_a_streams_sample_follows_it(tmp_path):
     assert_every_promise_holds(store, tmp_path, "--stream", "--samples", "--kinds", *kinds, "kill_coordinator")
 
 
+def only_the_program_was_late(folder: Path) -> bool:
+    """Whether the run gave up on the continuous program, with no crash and no failed job."""
+    record = Record.load(folder / "record.json.gz")
+    endings = {problem for request in record.requests for problem in checks.ends_as_it_should(request, record)}
+    hangs = [it for it in checks.nothing_hangs_or_crashes(record) if not it.endswith("is still running")]
+    return endings <= {"it did not end"} and len(hangs) == 1 and "until the watcher of program" in hangs[0]
+
+
 def test_every_promise_holds_while_columns_come_from_the_cache(tmp_path, capfd):
     """Tables, samples and a stream's table are all read through it, and change while it holds their columns."""
     kinds = ["kill_mapper", "kill_reducer", "kill_coordinator", "pause_reducer", "kill_ingest_node", "kill_all"]
@@ -60,7 +70,7 @@ def test_every_promise_holds_while_columns_come_from_the_cache(tmp_path, capfd):
         print(verdict)
         # A mark would excuse wrong answers too, and a strict one would fail on a machine that keeps up.
         failed_checks = set(re.findall(r"^  (\w+): [\d,]+ problems", verdict, re.MULTILINE))
-        if "gave up waiting until the watcher of program" in verdict and failed_checks <= FAILED_BY_AN_EARLY_END:
+        if failed_checks and failed_checks <= FAILED_BY_AN_EARLY_END and only_the_program_was_late(tmp_path):
             pytest.xfail("journal/bugs/windows-costly-program-falls-behind.md")
         raise
 
