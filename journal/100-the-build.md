@@ -26,3 +26,7 @@ its chain of causes. The first version took a firewall's "permission denied" for
 
 Six stages ran in series, for 64 minutes. `tests/runner/pipeline.py` overlaps them, in lanes by what each test needs of the machine. With no recorded durations the ordinary tests
 had not ended after 23 minutes: two that wait 450 s for a store were handed, late, to one worker. They use about 180 CPU-minutes in all. So the longest now start first.
+
+From a clean checkout on 32 shared cores, compiling then took 6:10 and the ordinary tests 11:06. In a separate run the fault runs took 10:16 on five workers, beside the measured tests' 6:37.
+The pipeline gives them four workers, so the whole should take about 30 minutes. It has not yet passed in one piece. Bundle the page from a real `node_modules`: through a
+symbolic link the bundle differs, and the lint fails only in a clean checkout.
