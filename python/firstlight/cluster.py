@@ -48,6 +48,8 @@ class Options(TypedDict, total=False):
     # Off by default: see `Options::until_error` in crates/model/src/plan.rs.
     #: Stop once the intervals are this tight: "2%", or 0.02.
     until_error: str | float
+    #: The zone whose days and hours a query uses, such as "Asia/Tokyo". Without it, that is UTC.
+    time_zone: str
     #: A new folder for the exact answer.
     output: Location
     output_format: Literal["parquet", "csv", "jsonl"]

@@ -166,8 +166,7 @@ def test_now_is_one_moment_for_the_whole_job(cluster, oracle):
 REFUSALS = {
     "SELECT sum(kg * random()) FROM orders": "random",
     "SELECT count(DISTINCT uuid()) FROM orders": "uuid",
-    "SELECT wood, first_value(kg) FROM orders GROUP BY wood": "order",
-    "SELECT string_agg(wood, ',') FROM orders": "order",
+    "SELECT wood, first_value(kg) FROM orders GROUP BY wood": "first(x ORDER BY t)",
     "SELECT count(*) FROM orders TABLESAMPLE (10 PERCENT)": "sample",
     "DROP TABLE orders": "SELECT",
     "INSERT INTO shops VALUES (1, 'a', 2)": "SELECT",

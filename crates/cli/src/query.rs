@@ -8,7 +8,7 @@ use std::{fmt, io};
 use anyhow::{Context, Result, bail};
 use firstlight_client::{Client, Events, Kind, Line};
 use firstlight_model::api::{NewTable, RESUBMITTED, SampleOptions, SampleShare};
-use firstlight_model::{Fraction, Options, OutputFormat, Since};
+use firstlight_model::{Fraction, Options, OutputFormat, Since, TimeZone};
 use futures::TryStreamExt;
 use futures::future::{Fuse, FutureExt, try_join_all};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
@@ -47,6 +47,9 @@ pub struct QueryArguments {
     /// How to write it: parquet, csv or jsonl
     #[arg(long, value_name = "FORMAT", default_value = "parquet", requires = "output")]
     output_format: OutputFormat,
+    /// The zone whose days and hours the query uses, such as Asia/Tokyo [default: UTC]
+    #[arg(long, value_name = "ZONE")]
+    time_zone: Option<TimeZone>,
     #[command(flatten)]
     continuous: ContinuousOptions,
     #[command(flatten)]
@@ -172,9 +175,15 @@ impl QueryArguments {
 
     /// The job's options.
     fn options(&self) -> Options {
-        let QueryArguments { every, until_error, output_format, .. } = *self;
-        let options =
-            Options { every, until_error, output: self.output.clone(), output_format, ..self.tuning.options() };
+        let QueryArguments { every, until_error, output_format, time_zone, .. } = *self;
+        let options = Options {
+            every,
+            until_error,
+            output: self.output.clone(),
+            output_format,
+            time_zone,
+            ..self.tuning.options()
+        };
         self.continuous.added_to(options)
     }
 }

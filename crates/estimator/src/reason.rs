@@ -16,6 +16,8 @@ pub enum Reason {
     Percentile,
     #[error("Covariances and correlations are not tracked block by block, so this is the value so far.")]
     Paired,
+    #[error("A list or a commonest value can change with any unread row, so this is the value so far.")]
+    Collected,
     #[error("An aggregate of aggregates is misleading until its inner groups are whole, so this is the value so far.")]
     Nested,
     #[error("The sample has few or none of some groups' keys, so their values are those of the rows read so far.")]
@@ -54,6 +56,7 @@ impl Reason {
         match function {
             Function::Count | Function::Sum | Function::Mean | Function::Variance { .. } => None,
             Function::Min | Function::Max => Some(Reason::Extreme),
+            Function::Mode | Function::List { .. } => Some(Reason::Collected),
             Function::Covariance { .. } | Function::Correlation => Some(Reason::Paired),
             Function::Percentile { .. } if is_inner_percentile(function) => Some(Reason::Percentile),
             Function::Percentile { .. } => Some(Reason::Extreme),

@@ -41,7 +41,7 @@ pub use numbering::Numbering;
 pub use placement::Placement;
 pub use plan::{
     Fraction, Options, OutputFormat, PinnedTable, Plan, PlannerFlags, ScannedBranch, SegmentId, SqlEdition,
-    TableVersion, Work,
+    TableVersion, TimeZone, Work,
 };
 pub use programs::{Code, Commands, Source, Step, UserProgram};
 pub use sampling::SampleKey;

@@ -46,6 +46,11 @@ pub fn table_of_a_window(stream: &Schema) -> firstlight_compute::Result<Arc<Tabl
 /// Makes the stored plan, to which the caller adds the stream. Joined tables are pinned to their current versions, so
 /// that a replay gives the same windows.
 pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, windowing: Windowing) -> Result<Plan> {
+    if request.options.time_zone.is_some_and(|zone| !zone.is_utc()) {
+        let why =
+            "A continuous query takes no time zone, since its windows are aligned to UTC. Convert with AT TIME ZONE";
+        return Err(Error::refusal(why));
+    }
     let split = split_of(&query.plan)?;
     across_windows::refuse(&query.plan)?;
     let broadcast = broadcast_paths(&query.plan, Some(&split.path))?;

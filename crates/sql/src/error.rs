@@ -58,8 +58,7 @@ impl Error {
             message = format!("{message}\n\n{quotation}");
         }
         for help in first.diagnostic().iter().flat_map(|diagnostic| &diagnostic.helps) {
-            // DataFusion recommends an aggregate that is refused here.
-            message = format!("{message}\nHint: {}", help.message.replace("like ANY_VALUE(", "like min("));
+            message = format!("{message}\nHint: {}", help.message);
         }
         Failure::Permanent(message)
     }
@@ -118,6 +117,10 @@ fn cause(error: &DataFusionError) -> String {
             ParserError::ParserError(why) | ParserError::TokenizerError(why) => format!("Syntax error: {why}"),
             ParserError::RecursionLimitExceeded => "The query is nested too deeply; simplify it".to_owned(),
         },
+        // Some of these end with the parser's tree, where the place in the text says more.
+        DataFusionError::NotImplemented(what) if ["Span(", "Ident {"].iter().any(|it| what.contains(it)) => {
+            "Not supported: this form of expression. See docs/sql.md for what runs".to_owned()
+        }
         DataFusionError::NotImplemented(what) => format!("Not supported: {what}"),
         root => {
             let message = root.message();

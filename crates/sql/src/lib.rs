@@ -78,7 +78,7 @@ pub use self::language::{
     Description, KEY_COLUMN, Tables, WINDOWED, WindowCall, check_inlining, costly_calls, may_read_the_clock,
     type_limiter, walk,
 };
-use self::language::{Query, Syntax};
+use self::language::{Environment, Query, Syntax};
 use self::operators::ScanPath;
 use self::planning::sizing;
 pub use self::receipt::plan_receipt;
@@ -99,15 +99,15 @@ pub fn parse(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Query>> {
 
 /// Describes a query's answer. No block is read.
 pub fn describe(request: &Request, tables: &Tables) -> Result<Description> {
-    Query::new(&request.sql, tables, request.submitted)
-        .and_then(|query| Ok(Description::new(&request.sql, &query.plan, query.columns)?))
+    Query::new(request, tables)
+        .map(|query| Description::new(&query.plan, query.columns))
         .map_err(|error| error.pointing_into(&request.sql))
 }
 
 /// The Arrow schema of a planned query's result. Unlike [`load`], this reads no broadcast table and runs no subquery.
 pub fn schema_of_plan(plan: &Plan, tables: &Tables) -> Result<SchemaRef> {
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
-    Query::in_edition(plan.planner.edition, sql, tables, plan.submitted)
+    Query::in_environment(Environment::of_job(plan), sql, tables)
         .map(|query| query.schema_with_keys())
         .map_err(|error| error.pointing_into(sql))
 }
@@ -134,7 +134,7 @@ pub struct Planned {
 
 /// Like [`plan`], with all else that a submit needs to know of the query.
 pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
-    let planned = Query::new(&request.sql, tables, request.submitted).and_then(|query| {
+    let planned = Query::new(request, tables).and_then(|query| {
         let plan = plan_of(request, &query, tables)?;
         let (schema, joined) = match query.window_call {
             Some(_) => (continuous::answer_schema(&query)?, continuous::joined_rows(&query)?),
@@ -212,7 +212,7 @@ pub fn load_per_window(sql: &str, plan: &Plan, tables: &Tables, windowing: Windo
 
 /// Describes how a query would run, as `EXPLAIN` does.
 pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
-    Query::new(&request.sql, tables, request.submitted)
+    Query::new(request, tables)
         .and_then(|query| {
             let plan = plan_of(request, &query, tables)?;
             if plan.stage_graph.is_empty() {

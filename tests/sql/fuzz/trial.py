@@ -9,6 +9,7 @@ from random import Random
 import duckdb
 
 from sql.fuzz.grammar import expand
+from sql.fuzz.rewritten import ZONES
 from sql.fuzz.tables import write_tables
 from support.api import Api, RefusedError
 from support.cluster import Cluster
@@ -56,13 +57,16 @@ class ValueOracle(Oracle):
 
 
 def run_seed(
-    cluster: Cluster, folder: Path, seed: int, queries: int, nested: bool = False, unions: bool = False
+    cluster: Cluster, folder: Path, seed: int, queries: int, nested: bool = False, unions: bool = False, rewritten: bool = False
 ) -> Iterator[Outcome]:
-    """`nested` and `unions` pick queries that test the planner. Each is sent to two nodes, which plan it afresh."""
+    """`nested` and `unions` pick queries that test the planner. Each is sent to two nodes, which plan it afresh.
+    `rewritten` picks the forms of `rewritten.py`, in a time zone that depends on the seed."""
     tables = write_tables(folder, seed)
     # Tables this small need a dense sample for it to matter. One seed in four leaves them with none.
     cluster.add_sampled_tables(tables, SHARES[seed % len(SHARES)], seed)
-    oracle = ValueOracle(tables)
+    oracle, zone = ValueOracle(tables), ZONES[seed % len(ZONES)]
+    if rewritten:
+        oracle.db.execute(f"SET TimeZone = '{zone}'")
     for number in range(queries):
         rng = Random(f"query {seed} {number}")
         options = {"seed": number, "maps": rng.choice([1, 3, 16]), "reducers": rng.choice([1, 2, 7])}
@@ -73,7 +77,9 @@ def run_seed(
             verdicts = [_judge(node.api, oracle, sql, options) for node in rng.sample(cluster.nodes, 2)]
             yield Outcome(sql=sql, options=options, **max(verdicts, key=lambda it: VERDICTS.index(it["verdict"])))
             continue
-        if rng.random() < 0.3:
+        if rewritten:
+            sql, options = expand(rng, "rewritten"), options | {"time_zone": zone}
+        elif rng.random() < 0.3:
             sql, options = expand(rng, "estimated"), options | {"receipt": True, "every": "10ms"}
         else:
             sql, options = expand(rng), options | {"blocking": rng.random() < 0.2}

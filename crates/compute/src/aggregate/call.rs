@@ -59,6 +59,13 @@ pub enum Function {
     MeanDistinct,
     /// `approx_distinct(x)`, with a standard error of 0.8%.
     ApproxDistinct,
+    /// The commonest value, and of several the least.
+    Mode,
+    /// The values in ascending order, as a list.
+    List {
+        /// Give each value only once.
+        distinct: bool,
+    },
     /// An exact percentile. The median is the interpolated one at 0.5.
     Percentile {
         /// How far along the sorted values it lies, from 0 to 1.

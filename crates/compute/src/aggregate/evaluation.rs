@@ -9,10 +9,10 @@ use arrow::datatypes::{DataType, Int64Type, i256};
 use super::arrays::binary_rows;
 use super::encoding::{Encoding, cast};
 use super::exact::{Adder, ExactNumber, Scaled};
-use super::numbers;
 use super::percentile::Percentile;
 use super::state::values::Lists;
 use super::state::{Addend, GroupedRows, Selection, Sum, sketch};
+use super::{collections, numbers};
 use crate::error::Result;
 
 /// How to compute one call's value, and its result type.
@@ -52,6 +52,14 @@ pub(super) enum Finalizer {
         mean: bool,
     },
     ApproxDistinct(usize),
+    Mode {
+        state: usize,
+        encoding: Encoding,
+    },
+    List {
+        state: usize,
+        encoding: Encoding,
+    },
     Percentile {
         state: usize,
         /// The state with the sampled values, and the measure that counts values. Only estimates use these.
@@ -105,6 +113,8 @@ impl Evaluation {
             Finalizer::ApproxDistinct(state) => Arc::new(Int64Array::from_iter_values(
                 binary_rows(&[&states[*state]]).into_iter().map(sketch::estimate),
             )),
+            Finalizer::Mode { state, encoding } => collections::modes(&Lists::new(&states[*state]), encoding)?,
+            Finalizer::List { state, encoding } => collections::lists(&Lists::new(&states[*state]), encoding)?,
             Finalizer::Percentile { state, encoding, percentile, .. } => {
                 percentile.evaluate(&Lists::new(&states[*state]), encoding, &self.output)?
             }

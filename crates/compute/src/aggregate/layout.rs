@@ -129,6 +129,14 @@ impl Layout {
                 mean: call.function == Function::MeanDistinct,
             },
             (Function::ApproxDistinct, [x]) => Finalizer::ApproxDistinct(self.state(State::Sketch(input(x)?))),
+            (Function::Mode, [x]) => Finalizer::Mode {
+                state: self.state(State::Values { input: input(x)?, counted: true }),
+                encoding: input(x)?.encoding,
+            },
+            (Function::List { distinct }, [x]) => Finalizer::List {
+                state: self.state(State::Values { input: input(x)?, counted: !distinct }),
+                encoding: input(x)?.encoding,
+            },
             (Function::Percentile { fraction, interpolate, descending }, [x]) => {
                 let state = self.state(State::Values { input: input(x)?, counted: true });
                 let count = self.state(State::Count(selection.clone()));

@@ -17,6 +17,7 @@
 mod alignment;
 mod arrays;
 mod call;
+mod collections;
 mod column;
 mod dictionary;
 mod distribution;

@@ -128,8 +128,9 @@ impl<C: Combine> MergePass<C> {
         let (bytes, limit) = (used_bytes(page), self.budget.group_bytes);
         if bytes > limit && (bytes > GROUPS_IN_A_HASH_MAX * limit || self.combiner.group_bytes(page)? > limit) {
             return Err(Failure::Permanent(format!(
-                "One group's values take over {} MiB, which is all that a node can give them. A percentile or a DISTINCT \
-                 aggregate keeps each distinct value: round the values, raise --memory, or spread them with a lower --small-rows",
+                "One group's values take over {} MiB, which is all that a node can give them. A percentile, a mode, a \
+                 list or a DISTINCT aggregate keeps each distinct value: round the values, group by more keys, raise \
+                 --memory, or spread them with a lower --small-rows",
                 self.budget.group_bytes >> 20
             )));
         }

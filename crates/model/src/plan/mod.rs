@@ -3,6 +3,7 @@
 mod options;
 mod planner;
 mod tables;
+mod time_zone;
 mod work;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use self::options::{Fraction, Options, OutputFormat};
 pub use self::planner::{PlannerFlags, ScannedBranch, SqlEdition};
 pub use self::tables::{PinnedTable, SegmentId, TableVersion};
+pub use self::time_zone::TimeZone;
 pub use self::work::Work;
 use crate::{Continuous, Freshness, Scan, StageGraph, stored};
 

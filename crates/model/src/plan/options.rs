@@ -6,7 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Since;
+use super::TimeZone;
+use crate::{Since, stored};
 
 /// What a user may ask of a job, beyond its code. In a request, each is optional.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -49,6 +50,10 @@ pub struct Options {
     /// Where a continuous job starts. Without this, it starts with the windows that are still open.
     #[schema(value_type = Option<String>)]
     pub since: Option<Since>,
+    /// The zone in which a query reads and writes local times, such as `Asia/Tokyo`. Without this, it is UTC.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    #[schema(value_type = Option<String>)]
+    pub time_zone: Option<TimeZone>,
 }
 
 impl Default for Options {
@@ -66,6 +71,7 @@ impl Default for Options {
             output_format: OutputFormat::Parquet,
             name: None,
             since: None,
+            time_zone: None,
         }
     }
 }

@@ -102,6 +102,9 @@ impl Planner {
                 }
                 self.with_tables(request, plan_query).await?
             }
+            Submission { sql: None, options: Options { time_zone: Some(_), .. }, .. } => {
+                return Err(Failure::Permanent("only a query takes a time_zone".to_owned()));
+            }
             Submission { sql: None, program: Some(program), files, options } => {
                 let request = self.request(user, String::new(), options)?;
                 let windows = self.continuous.windows_of_program(&program.input).await?;

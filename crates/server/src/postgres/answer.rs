@@ -83,10 +83,9 @@ impl JobAnswer {
         runner: JobRunner,
         user: String,
         bound: Bound,
-        until_error: Option<Fraction>,
+        options: Options,
         described: Vec<Field>,
     ) -> Result<JobAnswer> {
-        let options = Options { until_error, ..Options::default() };
         let submission = Submission { sql: Some(bound.sql.clone()), options, ..Submission::default() };
         // Dropping a submit halfway could leave a job that nobody knows of. So the submit runs to its end in a task of
         // its own, and if nobody is waiting by then, dropping its `JobAnswer` cancels the job.

@@ -198,7 +198,9 @@ fn text_of_binary(mut bytes: &[u8], scalar: Scalar) -> Option<String> {
         Scalar::Date => EPOCH.date().checked_add_signed(TimeDelta::days(bytes.try_get_i32().ok()?.into()))?.to_string(),
         Scalar::Time => clock(bytes.try_get_i64().ok()?),
         Scalar::Timestamp | Scalar::Timestamptz => {
-            EPOCH.checked_add_signed(TimeDelta::microseconds(bytes.try_get_i64().ok()?))?.to_string()
+            let moment = EPOCH.checked_add_signed(TimeDelta::microseconds(bytes.try_get_i64().ok()?))?;
+            // Without its offset, an instant would be read as a local time of the session's zone.
+            format!("{moment}{}", if scalar == Scalar::Timestamptz { "+00" } else { "" })
         }
         Scalar::Interval => {
             let micros = bytes.try_get_i64().ok()?;

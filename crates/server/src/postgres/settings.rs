@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use firstlight_model::Fraction;
+use firstlight_model::{Fraction, Options, TimeZone};
 
 use super::error::{Error, Result, code};
 use super::supported_settings;
@@ -146,7 +146,11 @@ impl SessionSettings {
             }
             _ => asked.map_or(Ok(()), |value| supported_settings::check(name, value))?,
         }
-        let value = if name == TIME_ZONE && supported_settings::is_utc(&value) { "UTC".to_owned() } else { value };
+        let value = match name {
+            TIME_ZONE if supported_settings::is_utc(&value) => "UTC".to_owned(),
+            TIME_ZONE => value.parse::<TimeZone>().map_or(value, String::from),
+            _ => value,
+        };
         // The check above lets these be set only to what they already are, so there is nothing to store.
         if REPORTED.iter().any(|(fixed, _)| fixed.eq_ignore_ascii_case(name)) {
             return Ok(None);
@@ -184,6 +188,12 @@ impl SessionSettings {
     /// Whether answers have their intervals and coverage as further columns.
     pub(crate) fn wants_intervals(&self) -> bool {
         self.get(INTERVALS).is_ok_and(|value| supported_settings::switch(value) == Some(true))
+    }
+
+    /// The options of the jobs that the session submits.
+    pub(crate) fn job_options(&self) -> Options {
+        let time_zone = self.time_zone().parse::<TimeZone>().ok().filter(|zone| !zone.is_utc());
+        Options { until_error: self.until_error(), time_zone, ..Options::default() }
     }
 
     /// The session's time zone. All of UTC's names are given as `UTC`.

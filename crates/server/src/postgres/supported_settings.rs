@@ -1,10 +1,9 @@
 //! Which settings a client may ask for, apart from those that Firstlight acts on.
 //!
 //! Invariant: a setting is accepted only if the session then answers as PostgreSQL would with it. Either it already has
-//! that value, or it has no bearing on answers. Any other is refused. A time zone is accepted, since JDBC always sends
-//! one, and then each query that it may bear on is refused: a client would misread every day's total.
+//! that value, or it has no bearing on answers. Any other is refused.
 
-use arrow::array::timezone::Tz;
+use firstlight_model::TimeZone;
 
 use super::error::{Error, Result, code};
 
@@ -45,7 +44,7 @@ pub(crate) fn check(name: &str, value: &str) -> Result<()> {
     let asked = lowered.trim();
     let mut words = asked.split([',', ' ']).map(|word| word.trim_matches('"')).filter(|word| !word.is_empty());
     let (is_met, fixed) = match name {
-        "timezone" => (is_utc(asked) || is_zone_name(value), "UTC, or a name such as Asia/Tokyo"),
+        "timezone" => (is_utc(asked) || value.parse::<TimeZone>().is_ok(), "UTC, or a name such as Asia/Tokyo"),
         // With SQL_ASCII, PostgreSQL converts nothing either.
         "client_encoding" => (["utf8", "unicode", "sqlascii"].contains(&&*asked.replace(['-', '_', '\''], "")), "UTF8"),
         "datestyle" => (words.all(|word| ["iso", "mdy", "us"].contains(&word)), "ISO, MDY"),
@@ -67,16 +66,6 @@ pub(crate) fn check(name: &str, value: &str) -> Result<()> {
     Err(Error::new(code::FEATURE_NOT_SUPPORTED, why))
 }
 
-/// The refusal of a query that the session's time zone may bear on.
-pub(crate) fn needs_utc(zone: &str) -> Error {
-    let why = format!(
-        "this query computes with the clock or with a timestamptz, which Firstlight does only in UTC, and the \
-         session's time zone is {zone}\nHint: SET TIME ZONE 'UTC', and convert with AT TIME ZONE. If your driver \
-         sends its own zone, as JDBC does, connect with options=-cTimeZone=UTC"
-    );
-    Error::new(code::FEATURE_NOT_SUPPORTED, why)
-}
-
 /// The value of a setting that is on or off.
 pub(crate) fn switch(value: &str) -> Option<bool> {
     match &*value.to_lowercase() {
@@ -84,11 +73,6 @@ pub(crate) fn switch(value: &str) -> Option<bool> {
         "off" | "false" | "no" | "0" => Some(false),
         _ => None,
     }
-}
-
-/// Whether the time zone database has this name. An offset is not one, and its sign could be meant either way.
-fn is_zone_name(zone: &str) -> bool {
-    !zone.starts_with(['+', '-']) && zone.parse::<Tz>().is_ok()
 }
 
 fn is_harmless(name: &str) -> bool {

@@ -271,7 +271,7 @@ impl Relation {
 
 /// Whether the aggregate or window function of this name grows with the number of rows.
 fn is_total(name: &str) -> bool {
-    matches!(name, "count" | "sum" | "approx_distinct" | "row_number" | "rank" | "dense_rank")
+    matches!(name, "count" | "sum" | "list" | "approx_distinct" | "row_number" | "rank" | "dense_rank")
 }
 
 fn any_is_mixed(values: &[Inputs]) -> bool {

@@ -14,12 +14,14 @@ use datafusion::logical_expr::{Accumulator, AggregateUDF, AggregateUDFImpl, Expr
 
 use super::catalog::FUNCTIONS;
 use super::common_type::{HUGEINT, literal_type};
-use super::macros;
+use super::{forms, macros, ordered_aggregates};
 use crate::semantics::rewrite::rewrite_expressions;
 
 /// Whether a function, named in lower case, is an aggregate or a macro that stands for one.
 pub(super) fn is_aggregate(name: &str) -> bool {
-    FUNCTIONS.aggregate.contains_key(name) || macros::AGGREGATES.contains(&name)
+    FUNCTIONS.aggregate.contains_key(name)
+        || macros::AGGREGATES.contains(&name)
+        || forms::aggregates::NAMES.contains(&name)
 }
 
 /// Aliases aggregate arguments by their full text. DataFusion leaves casts and brackets out of column names, and so
@@ -29,7 +31,9 @@ pub(super) struct NameCasts;
 
 impl ExprPlanner for NameCasts {
     fn plan_aggregate(&self, mut call: RawAggregateExpr) -> Result<PlannerResult<RawAggregateExpr>> {
-        for argument in call.args.iter_mut().filter(|argument| argument.any_column_refs()) {
+        let is_ordered = ordered_aggregates::NAMES.contains(&call.func.name());
+        let keys = call.order_by.iter_mut().filter(|_| is_ordered).map(|key| &mut key.expr);
+        for argument in call.args.iter_mut().chain(keys).filter(|argument| argument.any_column_refs()) {
             if argument.schema_name().to_string() != argument.to_string() {
                 *argument = argument.clone().alias(argument.to_string());
             }
@@ -56,10 +60,13 @@ pub(super) fn declarations() -> Vec<Arc<AggregateUDF>> {
         declare("approx_distinct", &["approx_count_distinct"]),
         // The exact percentile is a fine approximation of itself, and does not depend on the order of the rows.
         declare("median", &["approx_median"]),
-        declare("percentile_cont", &["quantile_cont", "approx_percentile_cont"]),
-        declare("percentile_disc", &["quantile_disc", "quantile", "approx_quantile"]),
+        declare("percentile_cont", &["quantile_cont", "approx_percentile_cont", "percentile"]),
+        declare("percentile_disc", &["quantile_disc", "quantile", "approx_quantile", "approx_percentile"]),
         Arc::new(AggregateUDF::clone(&variance).with_aliases(["variance"])),
     ]
+    .into_iter()
+    .chain(ordered_aggregates::NAMES.map(ordered_aggregates::declared))
+    .collect()
 }
 
 /// If `name` is a percentile that interpolates, its form that takes no argument for a `HUGEINT`.

@@ -33,7 +33,9 @@ pub(super) fn plan(mut statement: Statement, catalog: &Catalog) -> Result<Logica
     scopes::add_probes(&mut statement, catalog);
     loop {
         let outcome = SqlToRel::new(catalog).sql_statement_to_plan(statement.clone());
-        if outcome.as_ref().is_err_and(|error| scopes::resolve_probe(&mut statement, error)) {
+        if let Err(error) = &outcome
+            && scopes::resolve_probe(&mut statement, error, catalog)?
+        {
             continue;
         }
         if !is_numbered && outcome.as_ref().is_err_and(subquery_names::may_have_collided) {

@@ -28,7 +28,7 @@ use super::common_type::{
 use super::functions::conform;
 use super::nanoseconds::{self, has_nanoseconds};
 use super::times::keep_months;
-use super::{casts, correlation, division, intervals, nested, set_operations, untyped_text};
+use super::{builtins, casts, correlation, division, intervals, nested, set_operations, untyped_text};
 use crate::semantics::floats::has_floats;
 use crate::semantics::rewrite::rewrite_expressions;
 
@@ -243,7 +243,8 @@ fn coerce(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         // Each argument of these keeps its own type.
         Expr::ScalarFunction(call)
-            if matches!(call.name(), "struct" | "named_struct" | "map" | "concat" | "concat_ws") => {}
+            if matches!(call.name(), "struct" | "named_struct" | "map" | "concat" | "concat_ws")
+                || builtins::has(call.name()) => {}
         // DataFusion would convert the default by Arrow's rules, with no cast in the plan for us to correct.
         Expr::WindowFunction(call) if matches!(call.fun.name(), "lag" | "lead") => {
             if let [value, _, default] = &mut call.params.args[..]

@@ -17,8 +17,8 @@ use firstlight_storage::tables::Table;
 use super::continued::ContinuedTable;
 use super::hidden_columns::is_hidden;
 use super::{
-    aggregates, arithmetic, common_type, early_types, formats, generators, group_by_all, instants, interval_product,
-    long_decimals, match_count, members, numeric, plan_limits, times, unknown_names, untyped_text,
+    aggregates, arithmetic, builtins, common_type, early_types, formats, forms, generators, group_by_all, instants,
+    interval_product, long_decimals, match_count, members, numeric, plan_limits, times, unknown_names, untyped_text,
 };
 use crate::error::Error;
 use crate::semantics::{CONFIG, CatalogTable};
@@ -58,6 +58,8 @@ impl Functions {
             .map(match_count::interruptible)
             .chain(formats::functions())
             .chain(numeric::functions())
+            .chain(builtins::functions())
+            .chain(forms::marks())
             .chain([untyped_text::function(), unknown_names::function(), group_by_all::function()])
             .collect();
         let aggregate = [SessionStateDefaults::default_aggregate_functions(), aggregates::declarations()].concat();
@@ -133,9 +135,10 @@ impl Catalog {
         columns.map(|(planned, stored)| (planned.name().clone(), stored.name().clone()))
     }
 
-    /// Whether any of the tables has a column that `*` leaves out.
-    pub(super) fn has_hidden_column(&self) -> bool {
-        self.sources.values().flat_map(|source| source.table.schema().fields().last()).any(|last| is_hidden(last))
+    /// The names of the tables' columns that `*` leaves out.
+    pub(super) fn hidden_columns(&self) -> Vec<&String> {
+        let last = self.sources.values().flat_map(|source| source.table.schema().fields().last());
+        last.filter(|last| is_hidden(last)).map(|last| last.name()).collect()
     }
 
     /// Refuses a query that has the word `ID`, if a table has `id` before `ID`. Names have no case, so it would read `id`.

@@ -12,7 +12,7 @@ use arrow::temporal_conversions::NANOSECONDS_IN_DAY;
 use chrono::Utc;
 
 use super::conversion::{Offset, dropped_fractions, with_two_digits};
-use super::times::ticks_in_a_second;
+use super::zones::ticks_in_a_second;
 
 /// The text that Arrow is to read as a `TIME`: the clock alone, with no date before it or zone after it.
 pub(super) fn time_of_day(text: &str) -> Result<Cow<'_, str>, ArrowError> {

@@ -235,6 +235,12 @@ fn split_zone(text: &str) -> (&str, &str) {
     if is_zone { (local, zone) } else { (text, "") }
 }
 
+/// Whether the text of a timestamp names its zone or its offset.
+pub(super) fn has_offset(text: &str) -> bool {
+    let (_, zone) = split_zone(text);
+    !zone.is_empty()
+}
+
 fn in_iso_form(text: &str) -> Cow<'_, str> {
     match text.as_bytes() {
         [_, _, _, _, b'-', _, _, b'-', _, b'0'..=b'9'] => text.into(),

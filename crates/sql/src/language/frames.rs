@@ -7,7 +7,7 @@ use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::{ExprSchemable, WindowFrameBound};
 
-use super::times::ticks_in_a_second;
+use super::zones::ticks_in_a_second;
 
 /// Makes a bare number count days over dates, and refuses one over times, where Arrow would count months. Rounds an
 /// offset that is finer than the key towards the inside of the frame, which then has the same rows.

@@ -46,6 +46,14 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             *like.pattern = replace(std::mem::take(&mut like.pattern), lit(r"\"), lit(r"\\"));
             Expr::Like(like)
         }
+        // DataFusion knows no other escape than the backslash.
+        Expr::Like(mut like) if let Some(escape) = like.escape_char.filter(|escape| *escape != '\\') => {
+            let respell =
+                kernel(format!("escaped_by_{escape}"), DataType::Utf8, move |it| with_backslashes(&it[0], escape));
+            *like.pattern = respell.call(vec![cast(std::mem::take(&mut like.pattern), DataType::Utf8)]);
+            like.escape_char = None;
+            Expr::Like(like)
+        }
         // DataFusion has no ESCAPE here, which the PostgreSQL port always writes. A pattern may do without it.
         Expr::SimilarTo(mut similar) if similar.escape_char == Some('\\') => {
             let pattern = cast(std::mem::take(&mut *similar.pattern), DataType::Utf8);
@@ -151,6 +159,23 @@ pub(super) fn conform(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         other => times::conform(other, schema)?,
     })
+}
+
+/// Respells patterns of `LIKE` that have another `escape` than the backslash.
+fn with_backslashes(patterns: &ArrayRef, escape: char) -> Result<ArrayRef> {
+    let respell = |pattern: &str| {
+        let (mut respelled, mut letters) = (String::new(), pattern.chars());
+        while let Some(letter) = letters.next() {
+            let Some(meant) = (if letter == escape { letters.next() } else { Some(letter) }) else {
+                return exec_err!("A pattern of LIKE cannot end with its escape character, {escape}");
+            };
+            let is_literal = meant == '\\' || letter == escape && matches!(meant, '%' | '_');
+            respelled.extend(is_literal.then_some('\\').into_iter().chain([meant]));
+        }
+        Ok(respelled)
+    };
+    let patterns = patterns.as_string::<i32>().iter().map(|pattern| pattern.map(respell).transpose());
+    Ok(Arc::new(patterns.collect::<Result<StringArray>>()?))
 }
 
 fn without_escapes(patterns: &[ArrayRef]) -> Result<ArrayRef> {

@@ -34,7 +34,8 @@ pub(super) fn check_node(node: &LogicalPlan, schema: &DFSchema) -> Result<()> {
 pub(super) fn check(expr: &Expr, schema: &DFSchema) -> Result<()> {
     match expr {
         Expr::AggregateFunction(call)
-            if call.params.distinct || matches!(call.func.name(), "approx_distinct" | "median" | "percentile_cont") =>
+            if call.params.distinct
+                || matches!(call.func.name(), "approx_distinct" | "mode" | "median" | "percentile_cont") =>
         {
             check_keys(&call.params.args, schema)
         }

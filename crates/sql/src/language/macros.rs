@@ -17,7 +17,7 @@ use crate::error::Result;
 pub(super) const AGGREGATES: [&str; 2] = ["count_if", "countif"];
 
 /// The SQL text that a call expands to, with `$1`, `$2` and so on for its arguments.
-fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
+fn definition(name: &str, arguments: &[&Expr], has_zone: bool) -> Option<String> {
     let text = match (name, arguments) {
         (_, [_]) if AGGREGATES.contains(&name) => "sum(CAST(CAST($1 AS BOOLEAN) AS TINYINT))",
         // DataFusion's would take the first type in a list to which both can be cast, even a `FLOAT` for two integers.
@@ -34,7 +34,16 @@ fn definition(name: &str, arguments: &[&Expr]) -> Option<String> {
         ("date", [_]) => "CAST($1 AS DATE)",
         // SQLite has the format first, and DuckDB takes either order.
         ("strftime", [format, time]) if is_format(format) && !is_format(time) => "strftime($2, $1)",
-        ("date_diff" | "datediff", [Expr::Value(unit), _, _]) => return date_diff(&unit.value.clone().into_string()?),
+        ("date_diff" | "datediff", [Expr::Value(unit), _, _]) => {
+            return date_diff(&unit.value.clone().into_string()?, has_zone);
+        }
+        ("date_diff" | "datediff", [Expr::Identifier(unit), _, _]) => return date_diff(&unit.value, has_zone),
+        ("isoyear" | "millisecond" | "microsecond", [_]) => return Some(format!("date_part('{name}', $1)")),
+        ("weekofyear", [_]) => "date_part('week', $1)",
+        ("day_of_week", [_]) => "date_part('isodow', $1)",
+        ("len" | "size", [_]) => "length($1)",
+        ("strlen", [_]) => "octet_length($1)",
+        ("split" | "string_split" | "str_split", [_, _]) => "string_to_array($1, $2)",
         ("sign", [_]) => "CASE WHEN isnan($1) OR $1 = 0 THEN 0 WHEN $1 > 0 THEN 1 WHEN $1 < 0 THEN -1 END",
         ("regexp_matches", [_, _]) => "regexp_like($1, $2)",
         ("sha256", [_]) => "encode(sha256($1), 'hex')",
@@ -62,30 +71,40 @@ fn is_format(argument: &Expr) -> bool {
 }
 
 /// The definition of `date_diff`: the number of `unit` boundaries between two times.
-fn date_diff(unit: &str) -> Option<String> {
+fn date_diff(unit: &str, has_zone: bool) -> Option<String> {
     let months = "date_part('year', $) * 12 + date_part('month', $)";
     // A float holds whole seconds exactly, but would round the last microsecond of a distant day up.
     let epoch = "date_part('epoch', date_trunc('second', CAST($ AS TIMESTAMP)))";
     let whole = |seconds: u32| format!("CAST(floor({epoch} / {seconds}) AS BIGINT)");
+    // A time zone may change its clock, so the hours are counted between instants, unless both times are local.
+    let elapsed = |unit: &str, seconds: u32| match has_zone {
+        true => format!(
+            "CAST(floor(date_part('epoch', date_trunc('{unit}', CASE WHEN true THEN $ ELSE # END)) / {seconds}) AS BIGINT)"
+        ),
+        false => whole(seconds),
+    };
     let position = match unit.to_lowercase().trim_end_matches('s') {
         "year" => "date_part('year', $)".to_owned(),
         "quarter" => "date_part('year', $) * 4 + date_part('quarter', $)".to_owned(),
         "month" => months.to_owned(),
         // DuckDB counts whole weeks, and not their boundaries.
-        "week" => return Some(format!("({}) // 7", date_diff("day")?)),
+        "week" => return Some(format!("({}) // 7", date_diff("day", has_zone)?)),
         "day" => whole(86_400),
-        "hour" => whole(3_600),
-        "minute" => whole(60),
-        "second" => whole(1),
-        "millisecond" => format!("{} * 1000 + date_part('millisecond', CAST($ AS TIMESTAMP)) % 1000", whole(1)),
+        "hour" => elapsed("hour", 3_600),
+        "minute" => elapsed("minute", 60),
+        "second" => elapsed("second", 1),
+        "millisecond" => {
+            format!("{} * 1000 + date_part('millisecond', CAST($ AS TIMESTAMP)) % 1000", elapsed("second", 1))
+        }
         _ => return None,
     };
-    let [start, end] = ["$2, $3", "$3, $2"].map(|times| position.replace('$', &format!("\"{TIME_BESIDE}\"({times})")));
+    let times = ["$2, $3", "$3, $2"].map(|times| format!("\"{TIME_BESIDE}\"({times})"));
+    let [start, end] = [0, 1].map(|own| position.replace('$', &times[own]).replace('#', &times[1 - own]));
     Some(format!("({end}) - ({start})"))
 }
 
 /// Expands a call, if it is to one of these functions.
-pub(super) fn expand(call: &Function) -> Result<Option<Expr>> {
+pub(super) fn expand(call: &Function, has_zone: bool) -> Result<Option<Expr>> {
     // DataFusion's ranking functions return unsigned integers, which would become decimals when mixed with signed ones.
     if call.over.is_some() && ["row_number", "rank", "dense_rank", "ntile"].contains(&&*call.name.to_string()) {
         let mut signed = parse("CAST(0 AS BIGINT)")?;
@@ -95,7 +114,7 @@ pub(super) fn expand(call: &Function) -> Result<Option<Expr>> {
         return Ok(Some(signed));
     }
     let Some(arguments) = plain_arguments(call) else { return Ok(None) };
-    let Some(definition) = definition(&call.name.to_string(), &arguments) else { return Ok(None) };
+    let Some(definition) = definition(&call.name.to_string(), &arguments, has_zone) else { return Ok(None) };
 
     let mut expansion = parse(&definition)?;
     match &mut expansion {

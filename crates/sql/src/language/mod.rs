@@ -1,10 +1,10 @@
 //! The SQL front end: from a query's text to DataFusion's optimised logical plan.
 //!
-//! [`syntax`] parses and normalises the text, and [`aliases`] binds its names against the [`catalog`]. [`Query::of`]
-//! then runs the rewrites and checks in order. Most other modules here each correct or refuse one construct for which
-//! DataFusion's answer would differ from DuckDB's.
+//! [`syntax`] parses and normalises the text, and [`aliases`] binds its names against the [`catalog`]. [`rules`]
+//! lists the rewrites and checks that then run. [`forms`] and [`builtins`] add what DataFusion lacks. Most other modules
+//! here each correct or refuse one construct for which DataFusion's answer would differ from DuckDB's.
 //!
-//! Invariant: the plan depends only on the text, the tables' indexes and the time of submission. Anything that could
+//! Invariant: the plan depends only on the text, the tables' indexes and the [`Environment`]. Anything that could
 //! give a different answer on another run is refused here.
 
 mod aggregates;
@@ -13,6 +13,7 @@ mod allowed;
 mod ambiguity;
 mod arithmetic;
 mod build;
+mod builtins;
 pub(crate) mod by_value;
 mod casts;
 mod catalog;
@@ -33,6 +34,7 @@ mod encoding;
 mod error_location;
 mod folding;
 mod formats;
+mod forms;
 mod frames;
 mod functions;
 mod generators;
@@ -57,13 +59,16 @@ mod nested;
 pub(crate) mod numeric;
 mod offsets;
 mod optimizer;
+mod ordered_aggregates;
 mod ordering;
 mod overflow;
 mod parameters;
 mod plan_limits;
 mod provenance;
+mod query_zone;
 mod replace;
 mod rows;
+mod rules;
 mod scopes;
 mod set_operations;
 mod shadowing;
@@ -80,34 +85,31 @@ mod untyped_text;
 mod using;
 pub mod walk;
 mod windows;
+mod zones;
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use chrono::{DateTime, SubsecRound, Utc};
 use datafusion::common::tree_node::TreeNode;
-use datafusion::execution::context::SQLOptions;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::optimizer::{Analyzer, OptimizerContext};
-use firstlight_compute::budget::check_or_unwind;
+use firstlight_compute::Request;
 use firstlight_model::api::Column;
 use firstlight_model::{Plan, SqlEdition, abridge};
 use firstlight_storage::tables::sql_type_name;
 
-use self::build::Names;
 use self::catalog::Catalog;
 pub use self::catalog::Tables;
 pub use self::costly_calls::costly_calls;
 pub use self::description::{Description, may_read_the_clock};
-use self::optimizer::OPTIMIZER;
 pub(super) use self::ordering::calls_of;
 pub(super) use self::parameters::parameter_types;
 pub use self::plan_limits::{check_inlining, type_limiter};
+pub(super) use self::rules::Environment;
 pub(super) use self::syntax::{Syntax, parse_query};
 pub use self::windows::{WINDOWED, WindowCall};
 use crate::error::{Error, Result};
-use crate::semantics::{CONFIG, distinct_names, floats};
+use crate::semantics::distinct_names;
 
 /// Marks a column that says which group a row is, and so will not change as more is read.
 pub const KEY_COLUMN: &str = "key";
@@ -130,15 +132,16 @@ pub(super) struct Query {
 }
 
 impl Query {
-    /// Plans a new query. `now` is the value of `now()`, and must be the same on every node.
-    pub(super) fn new(sql: &str, tables: &Tables, now: DateTime<Utc>) -> Result<Query> {
-        Query::in_edition(SqlEdition::LATEST, sql, tables, now)
+    /// Plans a new query.
+    pub(super) fn new(request: &Request, tables: &Tables) -> Result<Query> {
+        let environment = Environment::new(SqlEdition::LATEST, request.submitted, &request.options);
+        Query::in_environment(environment, &request.sql, tables)
     }
 
-    /// Plans `sql` with the meaning that it has in `edition`.
-    pub(super) fn in_edition(edition: SqlEdition, sql: &str, tables: &Tables, now: DateTime<Utc>) -> Result<Query> {
-        let plan = |syntax| Query::of(syntax, edition, tables, now);
-        let syntax = Syntax::in_edition(edition, sql)?;
+    /// Plans `sql` with the meaning that it has in `environment`.
+    pub(super) fn in_environment(environment: Environment, sql: &str, tables: &Tables) -> Result<Query> {
+        let plan = |syntax| Query::of(syntax, environment, tables);
+        let syntax = Syntax::new(sql, environment.edition, environment.zone.is_some())?;
         // DataFusion confuses a column of a subquery that has no alias with any table's column of the same name.
         let with_aliases = |error: Error| {
             let mut named = syntax.clone();
@@ -164,7 +167,7 @@ impl Query {
 
     /// Plans a job's text again. Nodes exchange rows by position, so one that derived another plan must not take part.
     pub(super) fn of_job(sql: &str, tables: &Tables, job: &Plan) -> Result<Query> {
-        let query = Query::in_edition(job.planner.edition, sql, tables, job.submitted)?;
+        let query = Query::in_environment(Environment::of_job(job), sql, tables)?;
         if ![0, query.digest].contains(&job.digest) {
             return Err(Error::refusal(
                 "A node planned this query differently from the node that accepted it, so the job was stopped rather \
@@ -176,9 +179,8 @@ impl Query {
 
     fn of(
         Syntax { mut statement, mentioned, mut spellings, folded_fields, words, window_call }: Syntax,
-        edition: SqlEdition,
+        environment: Environment,
         tables: &Tables,
-        now: DateTime<Utc>,
     ) -> Result<Query> {
         let catalog = Catalog::new(&mentioned, tables)?;
         catalog.refuse_second_spellings(&words)?;
@@ -187,39 +189,10 @@ impl Query {
         }
 
         hidden_columns::exclude_from_stars(&mut statement, tables);
-        let plan = if edition == SqlEdition::First {
-            aliases::plan(statement, &catalog)?
-        } else {
+        if environment.edition != SqlEdition::First {
             group_by_all::mark(&mut statement)?;
-            long_decimals::keep_digits(group_by_all::resolve(aliases::plan(statement, &catalog)?)?)?
-        };
-        let names = Names::default();
-        let plan = set_operations::number(plan)?;
-        let plan = correlation::quantifiers_into_exists(correlation::below_their_nodes(plan, &names)?, &names)?;
-        // The parser admits only queries, so this is a second line of defence.
-        SQLOptions::new()
-            .with_allow_ddl(false)
-            .with_allow_dml(false)
-            .with_allow_statements(false)
-            .verify_plan(&plan)?;
-        let plan = arithmetic::coerce_like_duckdb(offsets::settle_written_casts(plan)?)?;
-        // Once for our own casts, while a union's are at the top of its branches, and again for DataFusion's.
-        let plan = ordering::settle_repeated(offsets::read_like_records(plan)?, &names)?;
-        let plan = correlation::simplify(ordering::keep_visible_sorts(plan, true, &names)?, &names)?;
-        let plan = aggregates::match_grouping_with_keys(plan)?;
-        let plan = Analyzer::new().execute_and_check(plan, &CONFIG, |_, _| check_or_unwind())?;
-        let plan = offsets::read_like_records(plan)?;
-        plan_limits::check_inlining(&plan)?;
-        checks::check_types(&plan, &folded_fields)?;
-        hashes::check(&plan)?;
-        let plan = if edition == SqlEdition::First { plan } else { timestamp_text::correct_casts(plan)? };
-        let plan = conversion::correct_casts(plan)?;
-        // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
-        let context = OptimizerContext::new_with_config_options(CONFIG.clone())
-            .with_query_execution_start_time(now.trunc_subsecs(6));
-        let optimize = |plan| OPTIMIZER.optimize(plan, &context, |_, _| check_or_unwind());
-        let plan = floats::guard_all(folding::limited(floats::guard_constants(plan)?, optimize)?)?;
-        let plan = lone_subquery::into_input(plan)?.data.transform_up(count_distinct::split_in_two)?.data;
+        }
+        let plan = rules::apply(aliases::plan(statement, &catalog)?, environment, &folded_fields)?;
 
         let fields = plan.schema().fields();
         let names = fields.iter().map(|field| spellings.get(field.name()).unwrap_or(field.name()).clone());

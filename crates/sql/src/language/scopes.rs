@@ -12,8 +12,10 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::catalog::Catalog;
+use super::forms::columns;
 use super::walk::walk_mut;
-use super::{shadowing, using};
+use super::{shadowing, syntax, using};
+use crate::error::Result;
 
 /// The query's own names are in lower case, so none begins with this.
 const PROBE: &str = "PROBE";
@@ -23,10 +25,13 @@ pub(super) fn add_probes(statement: &mut Statement, catalog: &Catalog) {
     let (mut probes, mut named, mut merges_columns) = (0.., 0, false);
     for_each_select(statement, |select, _| merges_columns |= using::merges_columns(select));
     // DataFusion cannot exclude a hidden column from a `*` over two tables that both have it.
-    let splits_stars = merges_columns || catalog.has_hidden_column();
+    let splits_stars = merges_columns || !catalog.hidden_columns().is_empty();
     for_each_select(statement, |select, mut order| {
         shadowing::name_distinct_keys(select, order.as_deref_mut());
-        if splits_stars && using::has_star_over_join(select) || shadowing::may_apply(select, order.as_deref()) {
+        if splits_stars && using::has_star_over_join(select)
+            || shadowing::may_apply(select, order.as_deref())
+            || columns::is_used(select)
+        {
             let probe = format!("{PROBE}{}", probes.next().unwrap_or_default());
             select.from.iter_mut().for_each(|tables| name_subqueries(tables, "SUBQUERY", &mut named));
             select.projection.insert(0, SelectItem::UnnamedExpr(Expr::Identifier(Ident::with_quote('"', probe))));
@@ -35,18 +40,34 @@ pub(super) fn add_probes(statement: &mut Statement, catalog: &Catalog) {
 }
 
 /// If planning failed on a probe, rewrites its `SELECT` and returns true.
-pub(super) fn resolve_probe(statement: &mut Statement, error: &DataFusionError) -> bool {
-    let Some((probe, columns)) = failed_probe(error) else { return false };
-    let mut is_resolved = false;
+pub(super) fn resolve_probe(statement: &mut Statement, error: &DataFusionError, catalog: &Catalog) -> Result<bool> {
+    let Some((probe, columns)) = failed_probe(error) else { return Ok(false) };
+    let mut is_resolved = Ok(false);
     for_each_select(statement, |select, order| {
         if probe_of(select) == Some(probe) {
             select.projection.remove(0);
+            is_resolved = expand_columns(select, columns, catalog).map(|()| true);
             shadowing::prefer_columns(select, order, columns);
             using::expand_stars(select, columns);
-            is_resolved = true;
         }
     });
     is_resolved
+}
+
+/// Spells out each `COLUMNS`, which ranges over those of the `FROM`'s columns that `*` would show.
+fn expand_columns(select: &mut Select, all: &[Column], catalog: &Catalog) -> Result<()> {
+    if !columns::is_used(select) {
+        return Ok(());
+    }
+    let (copies, hidden, mut spell) =
+        (using::merged_copies(select, all), catalog.hidden_columns(), using::speller(select));
+    let shown = all.iter().filter(|column| !copies.contains(column) && !hidden.contains(&&column.name)).map(|column| {
+        let merged = spell(&Expr::Identifier(Ident::with_quote('"', &column.name)));
+        (column, if matches!(merged, Expr::Function(_)) { merged } else { columns::reference_to(column) })
+    });
+    columns::expand(select, &Vec::from_iter(shown))?;
+    syntax::name_columns(select);
+    Ok(())
 }
 
 fn probe_of(select: &Select) -> Option<&str> {

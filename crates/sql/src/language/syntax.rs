@@ -11,16 +11,17 @@ use datafusion::sql::sqlparser::ast::{
     self, Expr, Ident, JoinOperator, Select, SelectItem, SetExpr, Spanned, TableFactor, Value, VisitorMut,
     WildcardAdditionalOptions,
 };
-use datafusion::sql::sqlparser::dialect::{Dialect, DuckDbDialect};
+use datafusion::sql::sqlparser::dialect::Dialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Tokenizer};
 use firstlight_model::SqlEdition;
 
 use super::allowed::ONLY_QUERIES;
+use super::forms::dialect::QueryDialect;
 use super::walk::walk_mut;
 use super::{
-    WindowCall, allowed, conversion, group_by, lookalikes, macros, numeric, rows, set_operations, subquery_names,
-    text_limits, using, windows,
+    WindowCall, allowed, conversion, forms, group_by, lookalikes, macros, numeric, rows, set_operations,
+    subquery_names, text_limits, using, windows,
 };
 use crate::error::{Error, Result};
 use crate::semantics::distinct_names;
@@ -48,8 +49,10 @@ pub(crate) fn parse_query(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Q
     text_limits::check_tokens(&tokens)?;
     refuse_hexadecimal_numbers(&tokens)?;
     double_equals_in_brackets(&mut tokens);
-    let tokens = spell_out_isnull(tokens);
-    let statements = Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()?;
+    let tokens = forms::rewrite_tokens(spell_out_isnull(tokens));
+    let advice = forms::advice::on_statement(&tokens);
+    let statements = Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements();
+    let statements = statements.map_err(|error| advice.unwrap_or_else(|| error.into()))?;
     text_limits::check_tree(&statements)?;
     let mut statements = statements.into_iter();
     match (statements.next(), statements.next()) {
@@ -108,13 +111,15 @@ fn spell_out_isnull(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
 
 impl Syntax {
     pub(crate) fn parse(sql: &str) -> Result<Syntax> {
-        Syntax::in_edition(SqlEdition::LATEST, sql)
+        Syntax::new(sql, SqlEdition::LATEST, false)
     }
 
-    pub(crate) fn in_edition(edition: SqlEdition, sql: &str) -> Result<Syntax> {
-        let mut query = parse_query(&DuckDbDialect, sql)?;
+    /// `has_zone` is whether the query's time zone is another than UTC.
+    pub(crate) fn new(sql: &str, edition: SqlEdition, has_zone: bool) -> Result<Syntax> {
+        let mut query = parse_query(&QueryDialect, sql)?;
+        forms::rewrite_clauses(&mut query)?;
         allowed::check(&query)?;
-        let mut normalizer = Normalizer { edition, ..Normalizer::default() };
+        let mut normalizer = Normalizer { edition, has_zone, ..Normalizer::default() };
         if let ControlFlow::Break(error) = walk_mut(&mut query, &mut normalizer) {
             return Err(error);
         }
@@ -128,7 +133,7 @@ impl Syntax {
             let place = normalizer.places.get(table.table()).copied().unwrap_or(Span::empty());
             (table.table().to_owned(), place)
         });
-        let tokens = Tokenizer::new(&DuckDbDialect, sql).tokenize().map_err(ParserError::from)?;
+        let tokens = Tokenizer::new(&QueryDialect, sql).tokenize().map_err(ParserError::from)?;
         let words =
             tokens.into_iter().filter_map(|it| if let Token::Word(word) = it { Some(word.value) } else { None });
         Ok(Syntax {
@@ -146,6 +151,7 @@ impl Syntax {
 #[derive(Default)]
 struct Normalizer {
     edition: SqlEdition,
+    has_zone: bool,
     places: HashMap<String, Span>,
     spellings: HashMap<String, String>,
     folded_fields: HashSet<String>,
@@ -239,7 +245,8 @@ impl VisitorMut for Normalizer {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
         let rewritten = match expr {
-            Expr::Function(function) => macros::expand(function),
+            _ if let Some(form) = forms::rewrite_expression(expr).transpose() => form.map(Some),
+            Expr::Function(function) => macros::expand(function, self.has_zone),
             Expr::Value(literal) => match &literal.value {
                 // A literal with an exponent is a DOUBLE. Other literals with a fraction are decimals.
                 Value::Number(digits, _) if digits.contains(['e', 'E']) => {
@@ -333,24 +340,28 @@ fn wrap_written_decimals(body: &mut SetExpr) -> Result<()> {
 fn name_columns_of(body: &mut SetExpr) {
     match body {
         SetExpr::SetOperation { left, right, .. } => [left, right].into_iter().for_each(|side| name_columns_of(side)),
-        SetExpr::Select(select) => {
-            let names = distinct_names(select.projection.iter().filter_map(name_of));
-            for (item, name) in select.projection.iter_mut().filter(|item| name_of(item).is_some()).zip(names) {
-                match item {
-                    SelectItem::ExprWithAlias { alias, .. } => alias.value = name,
-                    SelectItem::UnnamedExpr(expr) if column_name(expr) != Some(&name) => {
-                        *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
-                    }
-                    _ => {}
-                }
-            }
-        }
+        SetExpr::Select(select) => name_columns(select),
         _ => {}
+    }
+}
+
+pub(super) fn name_columns(select: &mut Select) {
+    let names = distinct_names(select.projection.iter().filter_map(name_of));
+    for (item, name) in select.projection.iter_mut().filter(|item| name_of(item).is_some()).zip(names) {
+        match item {
+            SelectItem::ExprWithAlias { alias, .. } => alias.value = name,
+            SelectItem::UnnamedExpr(expr) if column_name(expr) != Some(&name) => {
+                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
+            }
+            _ => {}
+        }
     }
 }
 
 fn name_of(item: &SelectItem) -> Option<String> {
     match item {
+        // Each of the columns that this stands for is named once they are known.
+        _ if forms::columns::call_in(item).is_some() => None,
         SelectItem::ExprWithAlias { alias, .. } => Some(alias.value.clone()),
         SelectItem::UnnamedExpr(expr) => Some(match (column_name(expr), expr) {
             (Some(name), _) => name.clone(),

@@ -2,34 +2,31 @@
 
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray, Int64Array, Int64Builder, ListBuilder};
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
-use arrow::compute::{CastOptions, cast_with_options, try_binary};
+use arrow::compute::try_binary;
 use arrow::datatypes::{
-    DataType, Float64Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
-    TimestampMicrosecondType,
+    DataType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
 };
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY, SECONDS_IN_DAY};
-use chrono::{DateTime, Datelike, NaiveDate, NaiveTime, Offset, TimeZone};
-use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, plan_err};
+use chrono::{DateTime, Datelike, NaiveDate, NaiveTime};
+use datafusion::common::{DFSchema, DataFusionError, Result, ScalarValue, exec_err, plan_err};
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, cast,
+    ColumnarValue, Expr, ExprSchemable, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, cast, lit,
 };
 
 use super::casts::with_seconds;
 use super::generators::with_size_check;
 use super::kernel::kernel;
+use super::zones::{Zone, at_time_zone, from_ticks, out_of_range, strict_cast, ticks, ticks_in_a_second};
 
 pub(super) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
 
 /// DuckDB counts buckets of days from Monday 3 January 2000, and buckets of months from the start of that year.
 const FIRST_MONDAY_MICROS: i64 = 946_857_600_000_000;
-const FIRST_YEAR: i32 = 2000;
 
-/// The time zone database lists changes of the clock up to this year.
-const LAST_LISTED_YEAR: i32 = 2099;
+const BUCKET_USAGE: &str = "time_bucket() takes an interval and a time, as in time_bucket(INTERVAL '1 hour', t), and perhaps an offset, an origin or a zone";
 
 /// Rewrites one call to have SQL's meaning.
 pub(super) fn conform(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
@@ -64,11 +61,10 @@ pub(super) fn conform(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
                     Some(start).filter(|start| **start == DataType::Date32 && !is_whole_days(&call.args[2]))
                 }) =>
         {
-            let (time, includes_stop) = (in_microseconds(time), name == "generate_series");
+            let time = in_microseconds(time);
             let typed = call.args.iter().cloned().zip([time.clone(), time.clone(), INTERVAL]);
             let arguments = typed.map(|(argument, wanted)| cast(argument, wanted)).collect();
-            let function = kernel(name, DataType::new_list(time, true), move |ends| series(ends, includes_stop));
-            expr = with_size_check(Arc::new(function)).call(arguments);
+            expr = series_in("UTC", name, &time)?.call(arguments);
         }
         ("timezone", [_, DataType::Timestamp(unit, own_zone)]) if let Some(zone) = constant_text(&call.args[0]) => {
             expr = at_time_zone(zone, *unit, own_zone.is_some())?.call(vec![call.args[1].clone()]);
@@ -87,8 +83,12 @@ pub(super) fn conform(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
             arguments[1] = cast(std::mem::take(&mut arguments[1]), instant);
             expr = call.func.call(arguments);
         }
-        ("time_bucket", [width, _]) if width.is_string() => {
-            expr = call.func.call(vec![with_seconds(call.args[0].clone()), call.args[1].clone()]);
+        ("time_bucket", [width, time, ..]) => {
+            let mut arguments = call.args.clone();
+            if width.is_string() {
+                arguments[0] = with_seconds(std::mem::take(&mut arguments[0]));
+            }
+            expr = aligned_bucket(&call.func, arguments, time, types.get(2))?;
         }
         // `AT TIME ZONE` gives an instant. Its hour and its day are then those of UTC, like any other's.
         ("timezone", [_, local]) if let DataType::Timestamp(_, Some(_)) = type_of(&expr) => {
@@ -100,7 +100,7 @@ pub(super) fn conform(mut expr: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(expr)
 }
 
-fn constant_text(expr: &Expr) -> Option<&str> {
+pub(super) fn constant_text(expr: &Expr) -> Option<&str> {
     expr.as_literal()?.try_as_str().flatten()
 }
 
@@ -112,27 +112,6 @@ fn is_whole_days(step: &Expr) -> bool {
 fn in_microseconds(time: &DataType) -> DataType {
     let zone = if let DataType::Timestamp(_, zone) = time { zone.clone() } else { None };
     DataType::Timestamp(TimeUnit::Microsecond, zone)
-}
-
-fn strict_cast(values: &ArrayRef, to: &DataType) -> Result<ArrayRef, ArrowError> {
-    cast_with_options(values, to, &CastOptions { safe: false, ..CastOptions::default() })
-}
-
-fn ticks(times: &ArrayRef) -> Result<Int64Array, ArrowError> {
-    Ok(strict_cast(times, &DataType::Int64)?.as_primitive().clone())
-}
-
-pub(super) fn ticks_in_a_second(unit: TimeUnit) -> i64 {
-    match unit {
-        TimeUnit::Second => 1,
-        TimeUnit::Millisecond => 1_000,
-        TimeUnit::Microsecond => 1_000_000,
-        TimeUnit::Nanosecond => 1_000_000_000,
-    }
-}
-
-fn out_of_range() -> ArrowError {
-    ArrowError::ComputeError("A date or a time is out of range".to_owned())
 }
 
 /// Makes an interval of each difference of timestamps that is added to an interval that may have months, or is an
@@ -208,9 +187,16 @@ fn epoch(intervals: &[ArrayRef]) -> Result<ArrayRef> {
     Ok(Arc::new(intervals[0].as_primitive::<IntervalMonthDayNanoType>().unary::<_, Float64Type>(seconds)))
 }
 
+/// The function `name`, which is `range` or `generate_series`, for times in microseconds whose days are those of `zone`.
+pub(super) fn series_in(zone: &str, name: &str, time: &DataType) -> Result<Arc<ScalarUDF>> {
+    let (zone, includes_stop) = (Zone::named(zone)?, name == "generate_series");
+    let function = kernel(name, DataType::new_list(time.clone(), true), move |ends| series(ends, includes_stop, zone));
+    Ok(with_size_check(Arc::new(function)))
+}
+
 /// For each start, stop and step, the list of the times between.
-fn series(arguments: &[ArrayRef], includes_stop: bool) -> Result<ArrayRef> {
-    let (starts, stops, utc) = (ticks(&arguments[0])?, ticks(&arguments[1])?, "+00:00".parse::<Tz>()?);
+fn series(arguments: &[ArrayRef], includes_stop: bool, zone: Zone) -> Result<ArrayRef> {
+    let (starts, stops) = (ticks(&arguments[0])?, ticks(&arguments[1])?);
     let mut lists = ListBuilder::new(Int64Builder::new());
     for ((start, stop), step) in starts.iter().zip(&stops).zip(arguments[2].as_primitive::<IntervalMonthDayNanoType>())
     {
@@ -225,7 +211,10 @@ fn series(arguments: &[ArrayRef], includes_stop: bool) -> Result<ArrayRef> {
         }
         while if time == stop { includes_stop } else { (time < stop) == is_rising } {
             lists.values().append_value(time);
-            time = TimestampMicrosecondType::add_month_day_nano(time, step, utc).ok_or_else(out_of_range)?;
+            // A zone may skip a whole day, and a step back over it would lead to where it started.
+            time = Some(zone.add(time, step, TimeUnit::Microsecond)?)
+                .filter(|next| *next != time)
+                .ok_or_else(out_of_range)?;
         }
         lists.append(true);
     }
@@ -233,40 +222,43 @@ fn series(arguments: &[ArrayRef], includes_stop: bool) -> Result<ArrayRef> {
     Ok(strict_cast(&lists, &DataType::new_list(arguments[0].data_type().clone(), true))?)
 }
 
-/// `AT TIME ZONE`, which takes an instant to the zone's local time, or a local time to an instant in UTC.
-fn at_time_zone(name: &str, unit: TimeUnit, is_instant: bool) -> Result<ScalarUDF> {
-    let (zone, second) = (name.parse::<Tz>()?, ticks_in_a_second(unit));
-    let convert = move |time: i64| {
-        let moment = DateTime::from_timestamp(time.div_euclid(second), 0).ok_or_else(out_of_range)?.naive_utc();
-        let moment = in_listed_year(moment.date()).ok_or_else(out_of_range)?.and_time(moment.time());
-        let offset_at = |instant| i64::from(zone.offset_from_utc_datetime(&instant).fix().local_minus_utc()) * second;
-        if is_instant {
-            return time.add_checked(offset_at(moment));
-        }
-        // A local time that occurs twice is the later one. One that is skipped has the offset from before the change.
-        match zone.offset_from_local_datetime(&moment).latest() {
-            Some(offset) => time.sub_checked(i64::from(offset.fix().local_minus_utc()) * second),
-            None => time.sub_checked(offset_at(moment - chrono::Days::new(1))),
-        }
-    };
-    let returns = DataType::Timestamp(unit, (!is_instant).then(|| "UTC".into()));
-    Ok(kernel(format!("at_time_zone_{name}"), returns.clone(), move |times| {
-        let converted: ArrayRef = Arc::new(ticks(&times[0])?.try_unary::<_, Int64Type, _>(convert)?);
-        Ok(strict_cast(&converted, &returns)?)
-    }))
-}
-
-/// The same day in a year for which changes of the clock are listed, and whose weekdays fall on the same dates.
-fn in_listed_year(day: NaiveDate) -> Option<NaiveDate> {
-    if day.year() <= LAST_LISTED_YEAR {
-        return Some(day);
+/// A call of `time_bucket`, without a `third` argument that is an offset or a zone. Any other is an origin.
+fn aligned_bucket(
+    function: &ScalarUDF,
+    mut arguments: Vec<Expr>,
+    time: &DataType,
+    third: Option<&DataType>,
+) -> Result<Expr> {
+    let typed = |expr: &mut Expr| cast(std::mem::take(expr), in_microseconds(time));
+    if let Some(DataType::Interval(_)) = third {
+        let offset = arguments.remove(2);
+        arguments[1] = typed(&mut arguments[1]) - offset.clone();
+        return Ok(function.call(arguments) + offset);
     }
-    // Any 28 years within a century have all 14 calendars.
-    let mut candidates = (0..28).filter_map(|back| day.with_year(LAST_LISTED_YEAR - back));
-    candidates.find(|other| (other.weekday(), other.leap_year()) == (day.weekday(), day.leap_year()))
+    let zone =
+        arguments.get(2).and_then(constant_text).filter(|text| !text.starts_with(|it: char| it.is_ascii_digit()));
+    let Some(zone) = zone.map(str::to_owned) else { return Ok(function.call(arguments)) };
+    let DataType::Timestamp(_, Some(_)) = time else {
+        return plan_err!(
+            "time_bucket() takes a zone only with a TIMESTAMPTZ. For times in UTC, write t AT TIME ZONE 'UTC'"
+        );
+    };
+    let convert = |is_instant, time| {
+        Ok::<_, DataFusionError>(at_time_zone(&zone, TimeUnit::Microsecond, is_instant)?.call(vec![time]))
+    };
+    // Days and months are those of the local calendar. Hours elapse from the local midnight of the usual origin.
+    if is_whole_days(&arguments[0]) {
+        let local = convert(true, typed(&mut arguments[1]))?;
+        return convert(false, function.call(vec![arguments.swap_remove(0), local]));
+    }
+    if arguments[0].as_literal().is_none() {
+        return plan_err!("With a zone, time_bucket() takes a width that is written out, as in INTERVAL '1 day'");
+    }
+    arguments[2] = convert(false, lit(ScalarValue::TimestampMicrosecond(Some(FIRST_MONDAY_MICROS), None)))?;
+    Ok(function.call(arguments))
 }
 
-/// DuckDB's `time_bucket(width, time)`.
+/// DuckDB's `time_bucket(width, time)`, perhaps with an origin.
 pub(super) fn time_bucket() -> Arc<ScalarUDF> {
     Arc::new(TimeBucket(Signature::user_defined(Volatility::Immutable)).into())
 }
@@ -285,8 +277,11 @@ impl ScalarUDFImpl for TimeBucket {
 
     fn coerce_types(&self, types: &[DataType]) -> Result<Vec<DataType>> {
         match types {
-            [width, time] if !width.is_numeric() && !time.is_numeric() => Ok(vec![INTERVAL, in_microseconds(time)]),
-            _ => plan_err!("time_bucket() takes an interval and a time, as in time_bucket(INTERVAL '1 hour', t)"),
+            _ if types.iter().any(DataType::is_numeric) => plan_err!("{BUCKET_USAGE}"),
+            [_, time] => Ok(vec![INTERVAL, in_microseconds(time)]),
+            [_, time, DataType::Interval(_)] => Ok(vec![INTERVAL, in_microseconds(time), INTERVAL]),
+            [_, time, _] => Ok(vec![INTERVAL, in_microseconds(time), in_microseconds(time)]),
+            _ => plan_err!("{BUCKET_USAGE}"),
         }
     }
 
@@ -297,20 +292,34 @@ impl ScalarUDFImpl for TimeBucket {
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let arguments = ColumnarValue::values_to_arrays(&call.args)?;
         let (widths, times) = (arguments[0].as_primitive::<IntervalMonthDayNanoType>(), ticks(&arguments[1])?);
-        let starts: Int64Array = try_binary(widths, &times, start_of_bucket)?;
-        Ok(ColumnarValue::Array(strict_cast(&(Arc::new(starts) as ArrayRef), call.return_type())?))
+        let starts: Int64Array = match arguments.get(2) {
+            None => try_binary(widths, &times, |width, time| start_of_bucket(width, time, FIRST_MONDAY_MICROS))?,
+            Some(origins) => {
+                let start = |((width, time), origin): ((Option<_>, Option<_>), Option<_>)| {
+                    Some(start_of_bucket(width?, time?, origin?))
+                };
+                widths
+                    .iter()
+                    .zip(&times)
+                    .zip(&ticks(origins)?)
+                    .map(|row| start(row).transpose())
+                    .collect::<Result<_, _>>()?
+            }
+        };
+        Ok(ColumnarValue::Array(from_ticks(starts, call.return_type())?))
     }
 }
 
-fn start_of_bucket(width: IntervalMonthDayNano, micros: i64) -> Result<i64, ArrowError> {
+fn start_of_bucket(width: IntervalMonthDayNano, micros: i64, origin: i64) -> Result<i64, ArrowError> {
     let length = i64::from(width.days).mul_checked(MICROSECONDS_IN_DAY)?.add_checked(width.nanoseconds / 1000)?;
     match (width.months, length, width.nanoseconds % 1000) {
-        (0, 1.., 0) => micros.sub_checked(micros.sub_checked(FIRST_MONDAY_MICROS)?.rem_euclid(length)),
+        (0, 1.., 0) => micros.sub_checked(micros.sub_checked(origin)?.rem_euclid(length)),
         (1.., 0, 0) => {
-            let time = DateTime::from_timestamp_micros(micros).ok_or_else(out_of_range)?;
-            let month = (time.year() - FIRST_YEAR) * 12 + time.month0() as i32;
-            let first = month.div_euclid(width.months).mul_checked(width.months)?;
-            let day = NaiveDate::from_ymd_opt(FIRST_YEAR + first.div_euclid(12), first.rem_euclid(12) as u32 + 1, 1);
+            let month_of =
+                |micros| DateTime::from_timestamp_micros(micros).map(|it| it.year() * 12 + it.month0() as i32);
+            let (month, origin) = month_of(micros).zip(month_of(origin)).ok_or_else(out_of_range)?;
+            let first = month.sub_checked((month - origin).rem_euclid(width.months))?;
+            let day = NaiveDate::from_ymd_opt(first.div_euclid(12), first.rem_euclid(12) as u32 + 1, 1);
             Ok(day.ok_or_else(out_of_range)?.and_time(NaiveTime::MIN).and_utc().timestamp_micros())
         }
         _ => Err(ArrowError::ComputeError(

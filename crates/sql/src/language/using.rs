@@ -179,14 +179,7 @@ pub(super) fn expand_stars(select: &mut Select, columns: &[Column]) {
     if !has_star_over_join(select) || columns.iter().any(|column| column.relation.is_none()) {
         return;
     }
-    let table_of = |column: &Column| column.relation.as_ref().map(|table| table.table().to_owned()).unwrap_or_default();
-    let joins = Vec::from_iter(select.from.iter().flat_map(merging_joins));
-    let is_copy = |column: &Column| {
-        joins.iter().filter(|join| join.right.contains(&table_of(column))).any(|join| match &join.using {
-            Some(names) => names.contains(&column.name),
-            None => columns.iter().any(|it| it.name == column.name && join.left.contains(&table_of(it))),
-        })
-    };
+    let copies = merged_copies(select, columns);
     let quoted = |name: &str| ObjectName::from(Ident::with_quote('"', name));
     let expand = |item| {
         let SelectItem::Wildcard(mut star) = item else { return vec![item] };
@@ -196,7 +189,7 @@ pub(super) fn expand_stars(select: &mut Select, columns: &[Column]) {
         // A name that is qualified, or that no table has, is left in for the planner to report.
         let unknown = excluded.iter().filter(|name| !columns.iter().any(|column| names(name, column)));
         let stars = columns.chunk_by(|a, b| a.relation == b.relation).map(|own| {
-            let hidden = own.iter().filter(|it| is_copy(it) || is_excluded(it)).map(|it| quoted(&it.name));
+            let hidden = own.iter().filter(|it| copies.contains(it) || is_excluded(it)).map(|it| quoted(&it.name));
             let hidden = Vec::from_iter(hidden.chain(unknown.clone().cloned()));
             let options =
                 WildcardAdditionalOptions { opt_exclude: Some(ExcludeSelectItem::Multiple(hidden)), ..star.clone() };
@@ -212,6 +205,22 @@ pub(super) fn expand_stars(select: &mut Select, columns: &[Column]) {
         stars.collect()
     };
     select.projection = std::mem::take(&mut select.projection).into_iter().flat_map(expand).collect();
+}
+
+/// Those of the `columns` of a `SELECT`'s `FROM` that are the right-hand copies of merged columns.
+pub(super) fn merged_copies<'a>(select: &Select, columns: &'a [Column]) -> Vec<&'a Column> {
+    let joins = Vec::from_iter(select.from.iter().flat_map(merging_joins));
+    let is_copy = |column: &&Column| {
+        joins.iter().filter(|join| join.right.contains(&table_of(column))).any(|join| match &join.using {
+            Some(names) => names.contains(&column.name),
+            None => columns.iter().any(|it| it.name == column.name && join.left.contains(&table_of(it))),
+        })
+    };
+    columns.iter().filter(is_copy).collect()
+}
+
+fn table_of(column: &Column) -> String {
+    column.relation.as_ref().map(|table| table.table().to_owned()).unwrap_or_default()
 }
 
 /// Removes the `EXCLUDE` and `EXCEPT` of a `*`, and returns the columns that they name.

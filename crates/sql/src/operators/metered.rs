@@ -78,11 +78,11 @@ impl Cost {
             "replace" | "array_replace_all" | "array_replace_n" => Cost::Substitutes(2),
             "array_to_string" => Cost::Substitutes(1),
             "concat_ws" => Cost::Separates,
-            "array_positions" | "string_to_array" => Cost::Indexes,
+            "array_positions" | "string_to_array" | "json_keys" => Cost::Indexes,
             "levenshtein" | "btrim" | "ltrim" | "rtrim" | "array_has_all" | "array_has_any" => Cost::Compares,
             "strpos" => Cost::Searches,
             "regexp_replace" => Cost::Matches { substitutes: Some(2) },
-            "regexp_match" => Cost::Matches { substitutes: Some(1) },
+            "regexp_match" | "regexp_extract_all" | "regexp_split_to_array" => Cost::Matches { substitutes: Some(1) },
             name if name.starts_with("regexp_") => Cost::Matches { substitutes: None },
             _ => Cost::Linear,
         }

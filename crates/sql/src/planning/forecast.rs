@@ -55,10 +55,9 @@ impl StateForecast {
     /// The forecast without a planning sample, for a job of at most this many `rows`. Most queries have few groups, and
     /// each needless reducer slows every estimate. So the state is taken to be small unless there is a sign that it is not.
     pub(super) fn from_statistics(split: &PlanSplit, rows: f64) -> StateForecast {
-        let is_distinct =
-            |call: &Expr| matches!(call.clone().unalias(), Expr::AggregateFunction(it) if it.params.distinct);
+        let keeps_values = |call: &Expr| matches!(call.clone().unalias(), Expr::AggregateFunction(it) if it.params.distinct || it.func.name() == "list");
         let entries = match &split.grouping {
-            Some(node) if !node.aggr_expr.iter().any(is_distinct) => max_groups(split).unwrap_or(0.0).min(rows),
+            Some(node) if !node.aggr_expr.iter().any(keeps_values) => max_groups(split).unwrap_or(0.0).min(rows),
             _ => rows,
         };
         let state_bytes = StateForecast::DEFAULT.state_bytes.min(entries * USUAL_GROUP_BYTES);

@@ -9,19 +9,6 @@ use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{AggregateUDF, Expr};
 use firstlight_compute::aggregate::Function;
 
-/// Why an aggregate cannot be used outside a window, if it cannot.
-pub(crate) fn why_refused(name: &str) -> Option<String> {
-    match name {
-        "first_value" | "last_value" | "nth_value" | "any_value" => Some(format!(
-            "{name}() depends on the order in which rows arrive, which differs from run to run; use min() or max()"
-        )),
-        "array_agg" | "string_agg" => {
-            Some(format!("{name}() depends on the order in which rows arrive, which differs from run to run"))
-        }
-        _ => None,
-    }
-}
-
 /// The engine's aggregate function for a call, and the arguments that it reads from each row.
 pub(crate) fn function_of(call: &AggregateFunction) -> Result<(Function, &[Expr])> {
     let (name, arguments) = (call.func.name(), &call.params.args[..]);
@@ -47,14 +34,14 @@ pub(crate) fn function_of(call: &AggregateFunction) -> Result<(Function, &[Expr]
         ("covar_samp", false, _) => Function::Covariance { sample: true },
         ("covar_pop", false, _) => Function::Covariance { sample: false },
         ("corr", false, _) => Function::Correlation,
+        ("mode", false, _) => Function::Mode,
+        ("list", distinct, _) => Function::List { distinct },
         ("median", false, _) => return Ok(percentile(0.5, true)),
         ("percentile_cont", false, [_, at]) => return Ok(percentile(fraction(at)?, true)),
         ("percentile_disc", false, [_, at]) => return Ok(percentile(fraction(at)?, false)),
         (_, distinct, _) => {
             let call = format!("{name}({})", if distinct { "DISTINCT ..." } else { "" });
-            let why =
-                why_refused(name).unwrap_or_else(|| format!("This use of {call} is not supported; see docs/sql.md"));
-            return plan_err!("{why}");
+            return plan_err!("This use of {call} is not supported; see docs/sql.md");
         }
     };
     Ok((function, arguments))

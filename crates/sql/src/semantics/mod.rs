@@ -8,7 +8,7 @@ pub(crate) mod floats;
 pub(crate) mod rewrite;
 mod table;
 
-pub(crate) use self::aggregates::{function_of, why_refused, window_counterpart};
+pub(crate) use self::aggregates::{function_of, window_counterpart};
 pub(crate) use self::config::CONFIG;
 pub(crate) use self::floats::unguarded;
 pub(crate) use self::table::{CatalogTable, distinct_names};

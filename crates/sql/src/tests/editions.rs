@@ -32,7 +32,13 @@ fn a_plan_is_answered_in_its_own_edition() {
         assert_eq!(rows(&new), in_latest, "{sql}");
 
         let edition = SqlEdition::First;
-        let digest = Query::in_edition(edition, sql, &warehouse.tables, new.submitted).unwrap().digest;
+        let digest = Query::in_environment(
+            crate::Environment { edition, now: new.submitted, zone: None },
+            sql,
+            &warehouse.tables,
+        )
+        .unwrap()
+        .digest;
         let stored = Plan { digest, planner: PlannerFlags { edition, ..new.planner }, ..new };
         assert_eq!(rows(&stored), in_first, "{sql}");
     }

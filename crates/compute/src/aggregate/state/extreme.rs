@@ -15,6 +15,13 @@ use crate::aggregate::column::for_each_null;
 use crate::error::Result;
 
 pub(super) fn accumulate(input: &ComparedArgument, greatest: bool, rows: &GroupedRows) -> Result<ArrayRef> {
+    // Packed rows seldom repeat, so a dictionary of them would cost a hash and a sort for nothing.
+    let batches = rows.batches(input.argument);
+    if batches.iter().all(|batch| *batch.data_type() == DataType::Binary) {
+        let (routes, values) =
+            (rows.route(&input.selection), batches.iter().flat_map(|batch| batch.as_binary::<i32>()));
+        return extreme_strings(routes.iter().zip(values), rows.groups, greatest);
+    }
     let column = input.column(rows)?.into_ordered();
     let mask = rows.mask(&input.selection);
     let mut extremes = Extremes::new(rows.groups, greatest, mask.is_some() || rows.sizes.contains(&0));
@@ -85,16 +92,25 @@ fn has_nulls(columns: &[&ArrayRef]) -> bool {
 }
 
 fn merge_strings(columns: &[&ArrayRef], greatest: bool, alignment: &Alignment) -> Result<ArrayRef> {
-    let mut extremes: Vec<Option<&[u8]>> = vec![None; alignment.groups()];
-    for (column, targets) in alignment.targets_of(columns) {
-        for (&group, value) in targets.iter().zip(column.as_binary::<i32>()) {
-            let extreme = &mut extremes[group as usize];
-            if value.is_some() && (extreme.is_none() || (value > *extreme) == greatest) {
-                *extreme = value;
-            }
+    let values =
+        alignment.targets_of(columns).flat_map(|(column, targets)| targets.iter().zip(column.as_binary::<i32>()));
+    extreme_strings(values, alignment.groups(), greatest)
+}
+
+/// Each group's extreme, of `values` that each follow their group. That may be the discard group.
+fn extreme_strings<'a>(
+    values: impl Iterator<Item = (&'a u32, Option<&'a [u8]>)>,
+    groups: usize,
+    greatest: bool,
+) -> Result<ArrayRef> {
+    let mut extremes: Vec<Option<&[u8]>> = vec![None; groups + 1];
+    values.for_each(|(&group, value)| {
+        let extreme = &mut extremes[group as usize];
+        if value.is_some() && (extreme.is_none() || (value > *extreme) == greatest) {
+            *extreme = value;
         }
-    }
-    binary_of_values(extremes.into_iter())
+    });
+    binary_of_values(extremes[..groups].iter().copied())
 }
 
 /// The least or greatest word so far for each group, and for the discard group.

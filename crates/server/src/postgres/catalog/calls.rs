@@ -8,7 +8,6 @@ use super::snapshot::{CatalogSnapshot, oid_of};
 use super::tables::{self, DATABASE};
 use crate::postgres::error::{Error, Result, code};
 use crate::postgres::parameters::quoted;
-use crate::postgres::supported_settings::needs_utc;
 use crate::postgres::types::Type;
 
 /// The functions that SQL calls without parentheses.
@@ -40,7 +39,9 @@ pub(super) fn expand(snapshot: &CatalogSnapshot, name: &str, arguments: &[&Expr]
         ("current_schemas", _) => "ARRAY['pg_catalog', 'public']".to_owned(),
         ("current_user" | "current_role" | "session_user" | "user", _) => quoted(user),
         ("now" | "current_timestamp", _) if let Some(zone) = settings.get("timezone").filter(|it| *it != "UTC") => {
-            return Err(needs_utc(zone));
+            let why =
+                format!("the catalog's queries run in UTC, and not in {zone}; select {name} in a query of its own");
+            return Err(Error::new(code::FEATURE_NOT_SUPPORTED, why));
         }
         ("pg_backend_pid", _) => session.to_string(),
         ("pg_encoding_to_char" | "pg_client_encoding", _) => quoted("UTF8"),

@@ -21,7 +21,7 @@ use crate::postgres::rows::{PendingRows, RowWriter};
 use crate::postgres::statement::{Bound, Statement, StatementKind};
 use crate::postgres::types::{Field, Type, WireFormat};
 use crate::postgres::wire::{EXEMPT_BYTES, too_much_held};
-use crate::postgres::{catalog, margins, supported_settings};
+use crate::postgres::{catalog, margins};
 
 pub(super) struct Portal {
     kind: StatementKind,
@@ -241,13 +241,8 @@ impl Session<'_> {
         let user = &self.caller.user;
         let rows = match portal.kind {
             StatementKind::Query => {
-                if self.settings.time_zone() != "UTC"
-                    && self.describe_query(&portal.bound).await?.may_depend_on_time_zone
-                {
-                    return Err(supported_settings::needs_utc(self.settings.time_zone()));
-                }
-                let (bound, until_error) = (portal.bound.clone(), self.settings.until_error());
-                let answer = JobAnswer::start(runner.clone(), user.clone(), bound, until_error, described);
+                let (bound, options) = (portal.bound.clone(), self.settings.job_options());
+                let answer = JobAnswer::start(runner.clone(), user.clone(), bound, options, described);
                 return Ok(RowSource::Job(Box::new(self.unless_cancelled(answer).await?)));
             }
             StatementKind::Catalog => {
@@ -255,7 +250,8 @@ impl Session<'_> {
                 check_columns(&fields, &described, &portal.bound.values).map(|()| rows)?
             }
             StatementKind::Explain => {
-                let submission = Submission { sql: Some(portal.bound.sql.clone()), ..Submission::default() };
+                let options = self.settings.job_options();
+                let submission = Submission { sql: Some(portal.bound.sql.clone()), options, ..Submission::default() };
                 let text = self.unless_cancelled(runner.jobs.explain(user, submission)).await?;
                 PendingRows::of_texts([text.lines().map(String::from).collect()])
             }

@@ -11,10 +11,13 @@ use datafusion::sql::sqlparser::ast::{
 use super::expressions::check_window;
 use super::{ONLY_QUERIES, refuse_any, unsupported};
 use crate::error::{Error, Result};
+use crate::language::forms::columns;
 use crate::language::windows;
 
 const NO_FILES: &str =
     "Queries read tables, not files or table functions; add the files with `firstlight table add NAME PATH`";
+
+const TABLE_FUNCTIONS: &str = "which takes only generate_series(), range(), unnest(), TUMBLE() and HOP()";
 
 pub(super) fn check_query(query: &Query) -> Result<()> {
     let Query { with, body, order_by, limit_clause, fetch, locks, for_clause, settings, format_clause, pipe_operators } =
@@ -35,7 +38,7 @@ pub(super) fn check_query(query: &Query) -> Result<()> {
         for Cte { alias, query: _, from, materialized, closing_paren_token: _ } in cte_tables {
             refuse_any(
                 alias,
-                &[(from.is_some(), "FROM after a WITH query"), (materialized.is_some(), "MATERIALIZED")],
+                &[(from.is_some(), "FROM after a WITH query"), (materialized.is_some(), "MATERIALIZED (leave it out)")],
             )?;
             check_alias(alias)?;
         }
@@ -51,6 +54,7 @@ pub(super) fn check_query(query: &Query) -> Result<()> {
         }
         Some(LimitClause::OffsetCommaLimit { offset: _, limit: _ }) | None => {}
     }
+    columns::refuse_in(order_by)?;
     check_body(body)
 }
 
@@ -73,7 +77,7 @@ fn check_body(body: &SetExpr) -> Result<()> {
 
 pub(super) fn check_select(select: &Select) -> Result<()> {
     let Select {
-        select_token,
+        select_token: _,
         // Hints are comments, and never change an answer.
         optimizer_hints: _,
         distinct,
@@ -88,13 +92,13 @@ pub(super) fn check_select(select: &Select) -> Result<()> {
         prewhere,
         selection: _,
         connect_by,
-        group_by: GroupByExpr::All(group_modifiers) | GroupByExpr::Expressions(_, group_modifiers),
+        group_by: group_by @ (GroupByExpr::All(group_modifiers) | GroupByExpr::Expressions(_, group_modifiers)),
         cluster_by,
         distribute_by,
         sort_by,
-        having: _,
+        having,
         named_window,
-        qualify: _,
+        qualify,
         window_before_qualify: _,
         value_table_mode,
         flavor: _,
@@ -102,20 +106,14 @@ pub(super) fn check_select(select: &Select) -> Result<()> {
     if let Some(into) = into {
         return Err(Error::refusal_at(into.span(), ONLY_QUERIES));
     }
-    match distinct {
-        None | Some(Distinct::All | Distinct::Distinct) => {}
-        Some(Distinct::On(_)) => {
-            let why = "DISTINCT ON depends on the order in which rows arrive; filter on row_number() instead";
-            return Err(Error::refusal_at(select_token.0.span, why));
-        }
-    }
     refuse_any(
         select,
         &[
+            (matches!(distinct, Some(Distinct::On(_))), "DISTINCT ON"),
             (select_modifiers.is_some(), "MySQL's modifiers of SELECT"),
             (top.is_some(), "TOP (write LIMIT)"),
             (exclude.is_some(), "EXCLUDE anywhere but after *"),
-            (!lateral_views.is_empty(), "LATERAL VIEW"),
+            (!lateral_views.is_empty(), "LATERAL VIEW (write FROM t, unnest(list) AS u(item))"),
             (prewhere.is_some(), "PREWHERE"),
             (!connect_by.is_empty(), "CONNECT BY"),
             (!group_modifiers.is_empty(), "a modifier after GROUP BY (write GROUP BY ROLLUP (...) or CUBE (...))"),
@@ -125,6 +123,7 @@ pub(super) fn check_select(select: &Select) -> Result<()> {
             (value_table_mode.is_some(), "SELECT AS STRUCT and SELECT AS VALUE"),
         ],
     )?;
+    columns::refuse_in(group_by).and(columns::refuse_in(having)).and(columns::refuse_in(qualify))?;
     for NamedWindowDefinition(_, definition) in named_window {
         match definition {
             NamedWindowExpr::WindowSpec(window) => check_window(window),
@@ -247,10 +246,9 @@ pub(super) fn check_table(factor: &TableFactor) -> Result<()> {
             check_joins(table_with_joins)?;
             (alias, &None)
         }
-        TableFactor::Pivot { .. } => return Err(unsupported(factor, "PIVOT")),
-        TableFactor::Unpivot { .. } | TableFactor::UnpivotExpr { .. } => return Err(unsupported(factor, "UNPIVOT")),
+        TableFactor::UnpivotExpr { .. } => return Err(unsupported(factor, "UNPIVOT")),
         TableFactor::MatchRecognize { .. } => return Err(unsupported(factor, "MATCH_RECOGNIZE")),
-        _ => return Err(Error::refusal_at(factor.span(), NO_FILES)),
+        _ => return Err(unsupported(factor, format!("this function in FROM, {TABLE_FUNCTIONS}"))),
     };
     if sample.is_some() {
         let why =
@@ -264,7 +262,10 @@ fn check_table_name(name: &ObjectName, arguments: Option<&TableFunctionArgs>) ->
     let is_file = name.0.last().and_then(|part| part.as_ident()).is_none_or(|table| table.quote_style == Some('\''));
     let why = match arguments {
         Some(TableFunctionArgs { args: _, settings: None }) if windows::is_window_function(name) => return Ok(()),
-        Some(_) => NO_FILES,
+        Some(_) if name.to_string().to_lowercase().starts_with("read_") || name.to_string().ends_with("_scan") => {
+            NO_FILES
+        }
+        Some(_) => return Err(unsupported(name, format!("{name}() in FROM, {TABLE_FUNCTIONS}"))),
         None if is_file => NO_FILES,
         // The PostgreSQL port leaves this in, to tell a table from a WITH query of the same name.
         None if matches!(&name.0[..], [schema, _] if schema.to_string() == "public") => return Ok(()),

@@ -11,8 +11,8 @@ use datafusion::sql::sqlparser::ast::{
 use super::{refuse_any, unsupported};
 use crate::error::{Error, Result};
 use crate::language::catalog::FUNCTIONS;
+use crate::language::forms::{advice, columns};
 use crate::language::{aggregates, macros};
-use crate::semantics;
 
 /// The window functions that accept `IGNORE NULLS`.
 const SKIP_NULLS: [&str; 5] = ["first_value", "last_value", "nth_value", "lag", "lead"];
@@ -79,7 +79,6 @@ pub(super) fn check(expr: &Expr) -> Result<()> {
         Expr::BinaryOp { left, op, right } => check_precedence(left, op, right),
         Expr::Function(call) => check_call(call),
         Expr::Collate { .. } => Err(unsupported(expr, "COLLATE")),
-        Expr::Lambda(_) => Err(unsupported(expr, "lambda functions, and the operator ->")),
         _ => Err(unsupported(expr, expr)),
     }
 }
@@ -132,6 +131,7 @@ fn check_call(call: &Function) -> Result<()> {
         | FunctionArg::ExprNamed { name: _, arg: value, operator: _ }) = argument;
         match value {
             FunctionArgExpr::Expr(_) => {}
+            _ if function == columns::NAME => {}
             FunctionArgExpr::Wildcard | FunctionArgExpr::QualifiedWildcard(_)
                 if function == "count" && !is_distinct && matches!(arguments, [FunctionArg::Unnamed(_)]) => {}
             _ => return Err(unsupported(call, format!("{function}{args}"))),
@@ -164,7 +164,7 @@ pub(super) fn check_window(window: &WindowSpec) {
     let (None | Some(WindowFrame { units: _, start_bound: _, end_bound: _ })) = window_frame;
 }
 
-/// Why a function could give another answer on another run, if it could.
+/// Why a function is refused, if it is known to be.
 fn why_refused(function: &str, call: &Function) -> Option<String> {
     if FUNCTIONS.scalar.get(function).is_some_and(|known| known.signature().volatility == Volatility::Volatile) {
         Some(format!(
@@ -173,7 +173,6 @@ fn why_refused(function: &str, call: &Function) -> Option<String> {
     } else if call.null_treatment.is_some() && call.over.is_none() {
         Some("IGNORE NULLS goes just before OVER, as in last_value(x) IGNORE NULLS OVER (...)".to_owned())
     } else {
-        let aggregate = FUNCTIONS.aggregate.get(function).filter(|_| call.over.is_none());
-        aggregate.and_then(|known| semantics::why_refused(known.name()))
+        advice::on_function(function).filter(|_| call.over.is_none() || !aggregates::is_aggregate(function))
     }
 }

@@ -4,6 +4,8 @@ use std::fmt::{self, Write};
 
 use chrono::{Datelike, Month, NaiveDateTime, Timelike};
 
+use crate::language::zones::offset_text;
+
 const WEEKDAYS: [&str; 7] = ["Monday", "Tuesday", "Wednesday", "Thursday", "Friday", "Saturday", "Sunday"];
 
 /// One part of a format.
@@ -19,8 +21,31 @@ pub(super) enum Item {
     /// So many digits of the second's fraction, truncated.
     Fraction(u32),
     Name(Name, Length, Case),
-    /// `UTC`, or nothing for a timestamp without time zone.
+    /// The name of the query's zone, or nothing for a timestamp without time zone.
     Zone(Case),
+    Offset(OffsetStyle),
+}
+
+/// How an offset from UTC is written.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum OffsetStyle {
+    /// `+09`, or `+05:30`.
+    Shortest,
+    /// `+05`.
+    Hours,
+    /// `30`.
+    Minutes,
+    /// `+0530`.
+    Digits,
+    /// `Z` for UTC, and otherwise as Java writes so many `X`.
+    Iso(usize),
+}
+
+/// The zone of a time that is being written.
+#[derive(Clone, Copy, Default)]
+pub(super) struct LocalZone {
+    pub name: &'static str,
+    pub offset_seconds: i32,
 }
 
 /// A numeric field of a timestamp.
@@ -84,11 +109,6 @@ pub(super) enum Case {
     Lower,
 }
 
-/// The items for literal text.
-pub(super) fn text(text: &str) -> Vec<Item> {
-    text.chars().map(Item::Text).collect()
-}
-
 impl Item {
     pub(super) fn needs_date(&self) -> bool {
         use Field::*;
@@ -98,12 +118,12 @@ impl Item {
             }
             Item::Ordinal(number, _) => number.needs_date(),
             Item::Name(name, ..) => matches!(name, Name::Month | Name::Weekday),
-            Item::Text(_) | Item::Fraction(_) | Item::Zone(_) => false,
+            Item::Text(_) | Item::Fraction(_) | Item::Zone(_) | Item::Offset(_) => false,
         }
     }
 
     /// Fails only on a year outside 1 to 9999, which each database spells in its own way.
-    pub(super) fn write(&self, time: NaiveDateTime, is_zoned: bool, out: &mut impl Write) -> fmt::Result {
+    pub(super) fn write(&self, time: NaiveDateTime, zone: LocalZone, out: &mut impl Write) -> fmt::Result {
         match self {
             Item::Text(letter) => out.write_char(*letter),
             Item::Number(_, width) | Item::LastDigits(_, _, width) => write!(out, "{:0width$}", self.number(time)?),
@@ -123,7 +143,20 @@ impl Item {
                 case.write(if *length == Length::Short { &word[..3] } else { word }, out)?;
                 write!(out, "{:1$}", "", if *length == Length::Padded { 9 - word.len() } else { 0 })
             }
-            Item::Zone(case) => case.write(if is_zoned { "UTC" } else { "" }, out),
+            Item::Zone(case) => case.write(zone.name, out),
+            Item::Offset(style) => {
+                let shortest = offset_text(zone.offset_seconds);
+                let (hours, minutes) = (&shortest[..3], shortest.get(4..6).unwrap_or("00"));
+                match style {
+                    OffsetStyle::Iso(_) if zone.offset_seconds == 0 => out.write_char('Z'),
+                    OffsetStyle::Shortest => out.write_str(&shortest),
+                    OffsetStyle::Hours => out.write_str(hours),
+                    OffsetStyle::Iso(1) if minutes == "00" => out.write_str(hours),
+                    OffsetStyle::Minutes => out.write_str(minutes),
+                    OffsetStyle::Iso(3 | 5) => write!(out, "{hours}:{minutes}"),
+                    OffsetStyle::Digits | OffsetStyle::Iso(_) => write!(out, "{hours}{minutes}"),
+                }
+            }
         }
     }
 

@@ -16,24 +16,34 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray, StringBuilder};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, FieldRef, Int64Type, TimeUnit};
-use chrono::{DateTime, NaiveDateTime};
+use chrono::{DateTime, NaiveDateTime, TimeDelta};
 use datafusion::common::utils::take_function_args;
 use datafusion::common::{Result, exec_datafusion_err, plan_datafusion_err, plan_err};
 use datafusion::logical_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
-use self::items::Item;
+use self::items::{Item, LocalZone};
 pub(super) use self::parsing::TemplateParsing;
+use super::zones::Zone;
 
 /// The longest pattern allowed, since its output for every row is not charged to the memory budget.
 const PATTERN_BYTES_MAX: usize = 256;
 
 /// The three functions, which replace DataFusion's `to_char` and its alias `date_format`.
 pub(super) fn functions() -> [Arc<ScalarUDF>; 3] {
+    functions_in("UTC")
+}
+
+/// The same as `function`, which is one of the three, but that it writes instants in `zone`.
+pub(super) fn in_zone(function: &Arc<ScalarUDF>, zone: &'static str) -> Arc<ScalarUDF> {
+    functions_in(zone).into_iter().find(|it| it.name() == function.name()).unwrap_or_else(|| function.clone())
+}
+
+fn functions_in(zone: &'static str) -> [Arc<ScalarUDF>; 3] {
     let signature = || Signature::user_defined(Volatility::Immutable);
     [Language::Postgres, Language::Spark, Language::Strftime]
-        .map(|language| Arc::new(FormatTime { language, signature: signature() }.into()))
+        .map(|language| Arc::new(FormatTime { language, zone, signature: signature() }.into()))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,6 +56,8 @@ enum Language {
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct FormatTime {
     language: Language,
+    /// The zone in which instants are written.
+    zone: &'static str,
     signature: Signature,
 }
 
@@ -118,6 +130,7 @@ impl ScalarUDFImpl for FormatTime {
             _ => (TimeUnit::Nanosecond, false),
         };
         let (ticks, mut texts) = (cast(&values, &DataType::Int64)?, StringBuilder::new());
+        let zone = Zone::named(self.zone)?;
         let (mut compiled_from, mut items) = (None, Vec::new());
         for (ticks, pattern) in ticks.as_primitive::<Int64Type>().iter().zip(patterns.as_string::<i32>()) {
             // PostgreSQL makes NULL of an empty template.
@@ -130,8 +143,16 @@ impl ScalarUDFImpl for FormatTime {
                 items = self.compile(pattern, values.data_type())?;
                 compiled_from = Some(pattern);
             }
-            let written = time_at(ticks, unit)
-                .and_then(|time| items.iter().try_for_each(|item| item.write(time, is_zoned, &mut texts).ok()));
+            let local = match is_zoned {
+                true => {
+                    zone.offset_at(ticks, unit).ok().map(|offset_seconds| LocalZone { name: self.zone, offset_seconds })
+                }
+                false => Some(LocalZone::default()),
+            };
+            let written = time_at(ticks, unit).zip(local).and_then(|(time, local)| {
+                let time = time.checked_add_signed(TimeDelta::seconds(local.offset_seconds.into()))?;
+                items.iter().try_for_each(|item| item.write(time, local, &mut texts).ok())
+            });
             written.ok_or_else(|| exec_datafusion_err!("{}(): a year is out of range 1 to 9999", self.name()))?;
             // The items wrote into the builder's open value, and appending nothing closes it.
             texts.append_value("");
@@ -140,7 +161,7 @@ impl ScalarUDFImpl for FormatTime {
     }
 }
 
-/// Converts ticks to a time in UTC, which is every query's time zone.
+/// Converts ticks to a time in UTC.
 fn time_at(ticks: i64, unit: TimeUnit) -> Option<NaiveDateTime> {
     let time = match unit {
         TimeUnit::Second => DateTime::from_timestamp_secs(ticks),

@@ -2,8 +2,7 @@
 //!
 //! PostgreSQL copies letters that are no pattern. Here they must be quoted, so that a mistake is an error.
 
-use super::items;
-use super::items::{Case, Field, Item, Length, Name};
+use super::items::{Case, Field, Item, Length, Name, OffsetStyle};
 
 pub(super) const ADVICE: &str = "It takes PostgreSQL's templates, such as 'YYYY-MM-DD HH24:MI:SS', with other letters \
     in double quotes. For '%Y-%m-%d', use strftime()";
@@ -102,9 +101,9 @@ fn pattern(word: &str, is_padded: bool) -> Option<Vec<Item>> {
         "US" => Item::Fraction(6),
         "FF1" | "FF2" | "FF3" | "FF4" | "FF5" | "FF6" => Item::Fraction(upper[2..].parse().ok()?),
         "TZ" => Item::Zone(case),
-        "OF" if is_padded => return Some(items::text("+00")),
-        "TZH" => return Some(items::text("+00")),
-        "TZM" => return Some(items::text("00")),
+        "OF" if is_padded => Item::Offset(OffsetStyle::Shortest),
+        "TZH" => Item::Offset(OffsetStyle::Hours),
+        "TZM" => Item::Offset(OffsetStyle::Minutes),
         _ => return None,
     }])
 }

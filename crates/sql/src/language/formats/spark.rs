@@ -1,8 +1,7 @@
 //! The patterns of Spark's `date_format`, such as `yyyy-MM-dd HH:mm`. How often a letter is repeated says how its field
 //! is written.
 
-use super::items;
-use super::items::{Case, Field, Item, Length, Name};
+use super::items::{Case, Field, Item, Length, Name, OffsetStyle};
 
 pub(super) const ADVICE: &str = "It takes Spark's patterns, such as 'yyyy-MM-dd HH:mm:ss', with other letters in \
     single quotes. For '%Y-%m-%d', use strftime()";
@@ -60,8 +59,8 @@ fn pattern(letter: char, count: usize) -> Option<Vec<Item>> {
         ('m', 1..=2) => number(Field::Minute),
         ('s', 1..=2) => number(Field::Second),
         ('S', 1..=9) => Item::Fraction(count as u32),
-        ('X', 1..=5) => Item::Text('Z'),
-        ('Z', 1..=3) => return Some(items::text("+0000")),
+        ('X', 1..=5) => Item::Offset(OffsetStyle::Iso(count)),
+        ('Z', 1..=3) => Item::Offset(OffsetStyle::Digits),
         _ => return None,
     }])
 }

@@ -1,7 +1,6 @@
 //! The specifiers of DuckDB's `strftime`, such as `%Y-%m-%d %H:%M`.
 
-use super::items;
-use super::items::{Case, Field, Item, Length, Name};
+use super::items::{Case, Field, Item, Length, Name, OffsetStyle};
 
 pub(super) const ADVICE: &str = "It takes DuckDB's specifiers, such as '%Y-%m-%d %H:%M:%S', and %% for a percent sign";
 
@@ -50,7 +49,7 @@ fn items_of(specifier: &str) -> Option<Vec<Item>> {
         "n" => Item::Fraction(9),
         "Z" => Item::Zone(Case::Upper),
         "%" => Item::Text('%'),
-        "z" => return Some(items::text("+00")),
+        "z" => Item::Offset(OffsetStyle::Shortest),
         "c" => return compile("%x %X").ok(),
         "x" | "F" => return compile("%Y-%m-%d").ok(),
         "X" | "T" => return compile("%H:%M:%S").ok(),

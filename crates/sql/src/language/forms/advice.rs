@@ -1,0 +1,53 @@
+//! What to write instead of the functions and statements of other databases that are not built.
+
+use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
+
+use super::pivots::{PIVOT_USAGE, UNPIVOT_USAGE};
+use super::templates::keywords;
+use crate::error::Error;
+
+/// Functions, by their names with spaces between, and the advice for them.
+const FUNCTIONS: &[(&str, &str)] = &[
+    ("first_value last_value", "Without OVER, write first(x ORDER BY t) or last(x ORDER BY t)"),
+    ("nth_value", "Without OVER, write list(x ORDER BY t)[n]"),
+    ("bit_and bit_or bit_xor", "Without OVER, take each bit with bool_and() or bool_or()"),
+    ("histogram map_agg json_group_object", "Use GROUP BY and count(*), or list() of each column"),
+    ("product geomean geometric_mean", "Write exp(sum(ln(x))), or exp(avg(ln(x))) for the geometric mean"),
+    ("skewness kurtosis mad entropy", "Compute it from avg(), stddev_pop() and median() in a subquery"),
+    ("approx_top_k approx_most_frequent", "Use GROUP BY with ORDER BY count(*) DESC and LIMIT"),
+    (
+        "list_transform list_filter list_reduce list_apply array_transform array_filter transform filter reduce",
+        "There are no lambda functions. Write FROM t, unnest(t.items) AS u(item), and collect with list()",
+    ),
+    ("explode explode_outer posexplode", "Write unnest(list)"),
+    ("hash xxhash64 farm_fingerprint", "Databases do not agree on its values. Use md5() or sha256()"),
+    ("format format_string", "Write printf('%s has %d', a, b)"),
+    ("date_parse str_to_date parse_datetime parse_timestamp", "Write strptime(text, '%Y-%m-%d %H:%M:%S')"),
+    ("format_datetime format_timestamp format_date", "Write strftime(time, '%Y-%m-%d %H:%M:%S')"),
+    ("unix_timestamp", "Write epoch(time), or epoch(now())"),
+    ("age months_between", "Subtract the times, or write date_sub('month', start, end)"),
+    ("convert_timezone convert_tz from_utc_timestamp", "Write time AT TIME ZONE 'UTC' AT TIME ZONE 'Asia/Tokyo'"),
+    ("from_json json_transform json_tuple json_each json_tree", "Read each member with ->> or json_extract_string()"),
+    ("to_json json_object json_array json_group_array", "Select a struct or a list, which JSON output writes as JSON"),
+];
+
+/// The refusal of a function that is not built, if it is one of these. Some of them do run with `OVER`.
+pub(in crate::language) fn on_function(name: &str) -> Option<String> {
+    let (_, advice) = FUNCTIONS.iter().find(|(names, _)| names.split(' ').any(|known| known == name))?;
+    Some(format!("Not supported: {name}(). {advice}"))
+}
+
+/// The refusal of DuckDB's `PIVOT t ON …` or `UNPIVOT t ON …`, if a query that cannot be parsed has one.
+pub(in crate::language) fn on_statement(tokens: &[TokenWithSpan]) -> Option<Error> {
+    let words = keywords(tokens);
+    let is_bare = |place: usize| words.get(place + 1).is_some_and(|(_, next)| next != "(");
+    words.iter().enumerate().find_map(|(place, (index, word))| {
+        let usage = match word.as_str() {
+            "PIVOT" => PIVOT_USAGE,
+            "UNPIVOT" => UNPIVOT_USAGE,
+            _ => return None,
+        };
+        let starts_query = place == 0 || words[place - 1].1 == "(" || words[place - 1].1 == ")" && is_bare(place);
+        starts_query.then(|| Error::refusal_at(tokens[*index].span, format!("Not supported: {word} ... ON. {usage}")))
+    })
+}

@@ -1,0 +1,118 @@
+//! The rules that take a bound plan to an optimised one, in the order in which they run.
+//!
+//! Invariant: a rule that would change the plan of a query that an earlier [edition](SqlEdition) accepted is skipped for
+//! that edition.
+
+use std::collections::HashSet;
+
+use chrono::{DateTime, SubsecRound, Utc};
+use datafusion::common::Result;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::execution::context::SQLOptions;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::optimizer::{Analyzer, OptimizerContext};
+use firstlight_compute::budget::check_or_unwind;
+use firstlight_model::SqlEdition::{First, Second};
+use firstlight_model::{Options, Plan, SqlEdition, TimeZone};
+
+use super::build::Names;
+use super::forms::{asof, distinct_on, table_functions};
+use super::optimizer::OPTIMIZER;
+use super::{
+    aggregates, arithmetic, checks, conversion, correlation, count_distinct, folding, group_by_all, hashes,
+    lone_subquery, long_decimals, offsets, ordered_aggregates, ordering, plan_limits, query_zone, set_operations,
+    timestamp_text,
+};
+use crate::semantics::{CONFIG, floats};
+
+/// All that decides what a query means, besides its text and its tables. It must be the same on every node.
+#[derive(Clone, Copy)]
+pub(crate) struct Environment {
+    pub edition: SqlEdition,
+    /// The value of `now()`.
+    pub now: DateTime<Utc>,
+    /// The query's time zone, unless that is UTC.
+    pub zone: Option<TimeZone>,
+}
+
+impl Environment {
+    pub(super) fn new(edition: SqlEdition, now: DateTime<Utc>, options: &Options) -> Environment {
+        Environment { edition, now, zone: options.time_zone.filter(|zone| !zone.is_utc()) }
+    }
+
+    pub(crate) fn of_job(job: &Plan) -> Environment {
+        Environment::new(job.planner.edition, job.submitted, &job.options)
+    }
+}
+
+struct Context<'a> {
+    environment: Environment,
+    names: Names,
+    /// See [`Syntax::folded_fields`](super::Syntax::folded_fields).
+    folded_fields: &'a HashSet<String>,
+}
+
+type Rule = fn(LogicalPlan, &Context<'_>) -> Result<LogicalPlan>;
+
+/// Each rule, after the first edition that has it.
+const RULES: &[(SqlEdition, Rule)] = &[
+    // The marks that the syntax has left in the plan.
+    (Second, |plan, _| group_by_all::resolve(plan)),
+    (Second, |plan, _| long_decimals::keep_digits(plan)),
+    (First, |plan, it| distinct_on::into_aggregates(plan, &it.names)),
+    (First, |plan, it| asof::into_range_joins(plan, &it.names)),
+    (Second, |plan, it| table_functions::unnest_in_place(plan, &it.names)),
+    // Names and subqueries.
+    (First, |plan, _| set_operations::number(plan)),
+    (First, |plan, it| correlation::below_their_nodes(plan, &it.names)),
+    (First, |plan, it| correlation::quantifiers_into_exists(plan, &it.names)),
+    (First, |plan, _| check_is_a_query(&plan).map(|()| plan)),
+    // DuckDB's types. Our own casts are read while a union's are at the top of its branches.
+    (First, |plan, _| offsets::settle_written_casts(plan)),
+    (First, |plan, _| arithmetic::coerce_like_duckdb(plan)),
+    (First, |plan, _| offsets::read_like_records(plan)),
+    // The order of rows, and decorrelation.
+    (First, |plan, it| ordering::settle_repeated(plan, &it.names)),
+    (First, |plan, it| ordering::keep_visible_sorts(plan, true, &it.names)),
+    (First, |plan, it| correlation::simplify(plan, &it.names)),
+    (First, |plan, _| aggregates::match_grouping_with_keys(plan)),
+    // DataFusion's types. From here on every cast is in the plan, and no type changes.
+    (First, |plan, _| Analyzer::new().execute_and_check(plan, &CONFIG, |_, _| check_or_unwind())),
+    (First, |plan, _| offsets::read_like_records(plan)),
+    (First, |plan, _| plan_limits::check_inlining(&plan).map(|()| plan)),
+    (First, |plan, it| checks::check_types(&plan, it.folded_fields).map(|()| plan)),
+    (First, |plan, _| hashes::check(&plan).map(|()| plan)),
+    (First, |plan, it| query_zone::apply(plan, it.environment.zone)),
+    (Second, |plan, _| timestamp_text::correct_casts(plan)),
+    (First, |plan, _| conversion::correct_casts(plan)),
+    (First, |plan, it| ordered_aggregates::lower(plan, &it.names)),
+    // Optimisation.
+    (First, |plan, _| floats::guard_constants(plan)),
+    (First, |plan, it| optimize(plan, it.environment.now)),
+    (First, |plan, _| floats::guard_all(plan)),
+    (First, |plan, _| Ok(lone_subquery::into_input(plan)?.data)),
+    (First, |plan, _| Ok(plan.transform_up(count_distinct::split_in_two)?.data)),
+];
+
+/// Runs all the rules of the query's edition.
+pub(super) fn apply(
+    plan: LogicalPlan,
+    environment: Environment,
+    folded_fields: &HashSet<String>,
+) -> Result<LogicalPlan> {
+    let context = Context { environment, names: Names::default(), folded_fields };
+    let mut rules = RULES.iter().filter(|(since, _)| *since <= environment.edition);
+    rules.try_fold(plan, |plan, (_, rule)| rule(plan, &context))
+}
+
+/// The parser admits only queries, so this is a second line of defence.
+fn check_is_a_query(plan: &LogicalPlan) -> Result<()> {
+    SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false).verify_plan(plan)
+}
+
+fn optimize(plan: LogicalPlan, now: DateTime<Utc>) -> Result<LogicalPlan> {
+    // In whole microseconds, `now()` compares with a table's timestamps without a cast that would defeat pruning.
+    let context =
+        OptimizerContext::new_with_config_options(CONFIG.clone()).with_query_execution_start_time(now.trunc_subsecs(6));
+    folding::limited(plan, |plan| OPTIMIZER.optimize(plan, &context, |_, _| check_or_unwind()))
+}

@@ -1,0 +1,112 @@
+"""The clauses and tables of DuckDB's SQL that DataFusion lacks."""
+
+import pytest
+
+from support.judge import cases
+
+IN_STAGES = pytest.mark.parametrize("small_rows", [None, 1], ids=["whole", "in stages"])
+RATES = "(VALUES (1, 0, 'a'), (1, 15, 'b'), (1, 20, 'c'), (3, 7, 'd'), (3, NULL, 'e'), (NULL, 1, 'f')) r(k, x, rate)"
+
+
+def check_with_names(judge, sql: str, **options) -> None:
+    judge.check(sql, **options)
+    columns = judge.cluster.api.result(judge.cluster.api.run(sql)[-1]["job"]).column_names
+    assert columns == judge.duck.sql(sql).columns
+
+
+@cases(
+    fetch="SELECT id FROM t ORDER BY id DESC FETCH FIRST 3 ROWS ONLY",
+    fetch_one="SELECT id FROM t ORDER BY id OFFSET 2 ROWS FETCH NEXT ROW ONLY",
+    from_first="FROM t WHERE x > 7 ORDER BY id",
+    from_then_select="FROM t SELECT k, count(*) WHERE id > 1 GROUP BY k ORDER BY k",
+    from_everywhere="""WITH a AS (FROM u WHERE y > 5) FROM (FROM a WHERE k = 1 UNION ALL FROM u WHERE k = 2) b
+        WHERE EXISTS (FROM t WHERE t.k = b.k) ORDER BY id""",
+    other_froms="SELECT trim(FROM s), extract(day FROM dt), k IS DISTINCT FROM x, substring((s) FROM 2) FROM t ORDER BY id",
+)
+def test_a_clause_is_duckdbs(judge, sql):
+    judge.check(sql, ordered=True)
+
+
+@IN_STAGES
+@cases(
+    series="SELECT * FROM generate_series(1, 7, 3)",
+    range="SELECT * FROM range(3) a(i), range(5, 0, -2) b(j)",
+    empty="SELECT * FROM range(0)",
+    calendar="""SELECT day, count(id) n FROM generate_series(DATE '2024-01-31', DATE '2024-04-01', INTERVAL 1 DAY) c(day)
+        LEFT JOIN t ON t.dt = day GROUP BY 1""",
+    bounds_from_a_table="SELECT i FROM range((SELECT min(x) FROM t), (SELECT max(k) FROM t)) r(i)",
+    unnest="SELECT least_x, count_if(x >= least_x) n FROM t CROSS JOIN unnest([0, 7, NULL]) v(least_x) GROUP BY 1",
+    own_list="SELECT id, item FROM (SELECT id, CASE WHEN k > 1 THEN [k, x] END l FROM t) a, unnest(a.l) v(item)",
+    own_series="SELECT id, i FROM t JOIN LATERAL range(k) r(i) ON i <> id",
+    kept_rows="SELECT id, i FROM t LEFT JOIN LATERAL unnest(range(k - 1)) r(i) ON true",
+    two_lists="SELECT id, i, j FROM t, range(k) a(i), range(i, k) b(j)",
+    pivot="FROM (SELECT k, s, x FROM t) PIVOT (sum(x) FOR k IN (1, 2 AS two, NULL, 9))",
+    pivot_of_two="FROM (SELECT depot, late, id FROM scans) PIVOT (count(*), max(id) AS top FOR late IN (0, 1)) p",
+    pivot_by_two="FROM (SELECT k, s, x FROM t) PIVOT (arg_max(x, x) FOR (k, s) IN ((1, 'axb'), (3, '9')))",
+    pivot_of_nothing="FROM (SELECT k, x FROM t WHERE id > 99) PIVOT (count(x) FOR k IN (1))",
+    unpivot="FROM t UNPIVOT (amount FOR measure IN (k, x AS other, id))",
+    unpivot_nulls="SELECT measure, count(*) n FROM u UNPIVOT INCLUDE NULLS (v FOR measure IN (k, y)) p GROUP BY 1",
+    columns="SELECT count(COLUMNS(*)) FROM t",
+    columns_by_pattern="""SELECT k, max(COLUMNS('^(x|id)$')) + 1 AS "top_\\0" FROM t GROUP BY ALL""",
+    columns_but_some="SELECT COLUMNS(* EXCLUDE (s, ts)) IS NULL FROM t WHERE COLUMNS('^[kx]') > 0",
+    columns_of_a_join="SELECT count(COLUMNS(*)) FROM (SELECT k, x FROM t) a FULL JOIN (SELECT k, y FROM u) b USING (k)",
+)
+def test_a_table_has_duckdbs_rows_and_columns(judge, sql, small_rows):
+    check_with_names(judge, sql, small_rows=small_rows)
+
+
+@IN_STAGES
+@cases(
+    **{
+        f"{kind} {op}": f"SELECT id, rate FROM t ASOF {kind} JOIN {RATES} ON t.k = r.k AND t.x {op} r.x"
+        for kind, op in [("", ">="), ("", "<"), ("LEFT", ">"), ("LEFT", "<=")]
+    },
+    no_keys=f"SELECT id, rate FROM t ASOF JOIN {RATES} ON r.x <= t.x",
+    using=f"SELECT * FROM t ASOF LEFT JOIN {RATES} USING (k, x)",
+    null_keys=f"SELECT id, rate FROM t ASOF JOIN {RATES} ON t.k IS NOT DISTINCT FROM r.k AND t.x >= r.x",
+    tables="SELECT a.id, b.id other FROM scans a ASOF JOIN scans b ON a.depot = b.depot AND a.due > b.arrived + 9000",
+    twice="SELECT t.id, u.y, b.s FROM t ASOF JOIN u ON t.id >= u.id ASOF LEFT JOIN t b ON t.ts > b.ts",
+    no_rows="SELECT t.id, y FROM t ASOF LEFT JOIN (FROM u WHERE id > 99) b ON t.id >= b.id",
+)
+def test_an_asof_join_is_duckdbs(judge, sql, small_rows):
+    judge.check(sql, small_rows=small_rows)
+
+
+@IN_STAGES
+def test_of_tied_rows_an_asof_join_takes_only_the_greatest(judge, small_rows):
+    sql = "SELECT t.id, u.id other FROM t ASOF JOIN u ON t.id >= u.k WHERE t.id IN (1, 8) ORDER BY 1"
+    assert judge.ask(sql, small_rows=small_rows) == [(1, 2), (8, 6)]
+
+
+def test_snowflakes_asof_join_keeps_every_row(judge):
+    sql = f"SELECT id, rate FROM t ASOF JOIN {RATES} MATCH_CONDITION (t.x >= r.x) ON t.k = r.k WHERE id IN (2, 3)"
+    assert judge.ask(sql) == [(2, "c"), (3, None)]
+
+
+@pytest.mark.parametrize(
+    ("sql", "advice"),
+    [
+        ("PIVOT t ON k USING sum(x)", "list the values"),
+        ("WITH a AS (FROM t) UNPIVOT a ON k, x", "UNPIVOT (value FOR name IN"),
+        ("FROM t PIVOT (sum(x) FOR k IN (SELECT k FROM u))", "list the values"),
+        ("SELECT id FROM t ORDER BY k FETCH FIRST 1 ROW WITH TIES", "QUALIFY rank()"),
+        ("FROM t ASOF JOIN u ON t.k = u.k", "one of >=, >, <= and <"),
+        ("FROM t ASOF JOIN u ON t.k >= u.k AND y > 5", "Filter in a subquery"),
+        ("FROM u ASOF JOIN t ON u.k >= t.s", "from text"),
+        ("FROM unnest([1]) WITH ORDINALITY", "list[n]"),
+        ("FROM SESSION(t, ts, INTERVAL 1 HOUR)", "SESSION() in FROM"),
+        ("FROM read_csv('a.csv')", "table add"),
+        ("FROM range(10000000000)", "Ask for less"),
+        ("SELECT k FROM t ORDER BY COLUMNS(*)", "in the SELECT list or in WHERE"),
+        ("SELECT COLUMNS('k') + COLUMNS('x') FROM t", "only one of them"),
+        ("SELECT COLUMNS('nothing') FROM t", "No column matches"),
+        ("SELECT list_transform([1], x -> x + 1)", "no lambda functions"),
+        ("SELECT hash(id) FROM t", "md5()"),
+        ("SELECT INTERVAL (id) FROM t", "Put a unit"),
+        ("SELECT date_add('fortnight', 1, ts) FROM t", "must be one of 'year'"),
+    ],
+)
+def test_what_is_refused_comes_with_advice(judge, sql, advice):
+    refusal = judge.ask(sql)
+    assert advice in refusal
+    assert "Span(" not in refusal
