@@ -43,7 +43,9 @@ The second build was only lightly optimised, so compare ratios with care.
 ## Wrong guesses
 
 - I expected widths to be monotonic. Three things made them grow, and are mended: degrees of freedom taken from the few active rows, a
-  downward allowance for events that had been counted exactly, and skew applied to the allowance for rounding (10%). What is left is 2%.
+  downward allowance for events that had been counted exactly, and skew applied to the allowance for rounding (10%). A fourth took longer, and a test's limit was loosened for it meanwhile:
+  a column's typical skew came from the active rows, so one retired event in one group widened every other group by 3%. It now comes from all the sampled rows.
+  I first blamed a rate's lower limit, which stays at zero while counted events lift the estimate. Raising it changed nothing.
 - "Any order that ignores a block's sampled rows" was already false in one place. A tiny block that the sample takes whole gets no chunk, so
   its rows would stay scaled to the end, and by calculation a table of one-row blocks would be estimated at nearly twice its size. A job with over three such rows does not retire.
 

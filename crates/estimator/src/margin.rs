@@ -207,7 +207,7 @@ fn typical_skew(estimate: &CallEstimate<'_>, rows: &[Result<Vec<ErrorComponent>,
     };
     let most = known().map(|(rows, _)| rows).sum::<f64>() / 50.0;
     let weight: f64 = known().map(|(rows, _)| rows.min(most)).sum();
-    let skew: f64 = known().map(|(rows, components)| rows.min(most) * components[place].error.skew).sum();
+    let skew: f64 = known().map(|(rows, components)| rows.min(most) * components[place].error.sample_skew).sum();
     if weight > 0.0 { skew / weight } else { 0.0 }
 }
 

@@ -159,7 +159,8 @@ impl Residuals {
         let variance =
             frame.finite_population_correction() * (of_observed / observed + unexplained / (4.0 * observed * observed));
         let skew_so_far = if squares > 0.0 { cubes / squares / squares.sqrt() } else { 0.0 };
-        SamplingError { variance, degrees_of_freedom, skew: skew_so_far * frame.unread().sqrt() }
+        let skew = skew_so_far * frame.unread().sqrt();
+        SamplingError { variance, degrees_of_freedom, skew, sample_skew: skew }
     }
 
     /// The variance of the residuals' sum. Once most blocks are read, the error comes from the unread ones, which lie

@@ -102,7 +102,8 @@ pub(super) fn factors(
         }
         // The allowance for rounding has no skew.
         let of_sampling = if variance > 0.0 { unexplained(place).max(0.0) / variance } else { 0.0 };
-        let error = SamplingError { variance, degrees_of_freedom, skew: skew * of_sampling.powf(1.5) };
+        let [skew, sample_skew] = [skew, skew_of_all].map(|skew| skew * of_sampling.powf(1.5));
+        let error = SamplingError { variance, degrees_of_freedom, skew, sample_skew };
         components.push(ErrorComponent { error, slopes });
     }
     Ok(components)

@@ -102,17 +102,6 @@ struct Outcome {
 /// Holds the first intervals, the first usable answer, the stopped answer, all answers together, and each of the last three
 /// by itself to the gate. It also demands that no answer after the sample is much less precise than the sample's.
 fn check(name: &str, query: &TestQuery, job: Job, outputs: &[OutputColumn<'_>]) -> Outcome {
-    check_with_growth(1.01, name, query, job, outputs)
-}
-
-/// The same, for intervals that may grow up to `growth_max` times after the sample.
-fn check_with_growth(
-    growth_max: f64,
-    name: &str,
-    query: &TestQuery,
-    job: Job,
-    outputs: &[OutputColumn<'_>],
-) -> Outcome {
     let exact = query.exact(outputs);
     let mut misses: [Misses; 7] = Default::default();
     let (mut waits, mut ratios) = (Vec::new(), Vec::new());
@@ -134,10 +123,7 @@ fn check_with_growth(
         ratios.push(median_width_ratio(&answers[CUTS.len() - 2], &answers[whole_sample]));
         for later in &answers[whole_sample + 1..] {
             let ratio = median_width_ratio(later, &answers[whole_sample]);
-            assert!(
-                ratio <= growth_max,
-                "{name}, seed {seed}: intervals grew {ratio} times once the table's blocks began"
-            );
+            assert!(ratio <= 1.01, "{name}, seed {seed}: intervals grew {ratio} times once the table's blocks began");
         }
     }
     waits.sort_unstable();
@@ -285,8 +271,7 @@ fn rare_groups_and_rare_events_pass() {
         let row = rng.row(12);
         Row { is_late: rng.unit() < 0.01 * 0.5f64.powi(row.key as i32), ..row }
     });
-    // An interval that is nearly all room for unseen rows does not narrow, and it moves with its estimate.
-    check_with_growth(1.05, "rare events", &rare_events, JOB, &[plain("late_rate", LATE_RATE)]);
+    check("rare events", &rare_events, JOB, &[plain("late_rate", LATE_RATE)]);
 }
 
 #[test]
