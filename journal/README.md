@@ -89,6 +89,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 171 [A deeper sample](171-a-deeper-sample.md)
 - 172 [Intervals for values of several groups](172-replicates.md)
 - 173 [Minima and maxima, and what has no interval yet](173-what-has-no-interval-yet.md)
+- 240 [Candidates for extreme rows, spread over all reducers](240-spreading-the-candidates.md)
 
 ## Streams and windows
 

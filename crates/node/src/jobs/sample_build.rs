@@ -2,12 +2,11 @@
 //!
 //! ```text
 //! map      a block -> its sampled rows, under hashes that rise with the level and then with the table's order;
-//!                     its candidates for extreme rows, under the lowest hashes; and their tally, for every partition
+//!                     its candidates for extreme rows, under random hashes; and their tally, for every partition
 //!          a block of a segment that is being merged -> its rows, in the level that they had
 //! combine  the union of the rows, and the sum of the tallies
-//! reduce   one range of hashes -> Parquet files, in which the candidates that the tally shows to be extreme are in the
-//!                     level of extreme rows and in no other
-//! finish   the list of all the files, in order
+//! reduce   one range of hashes -> Parquet files without the rows that the tally shows to be extreme; and those rows
+//! finish   the extreme rows, sorted -> Parquet files; the list of all the files, in order
 //! ```
 //!
 //! State is always sorted by hash, and a partition is a range of hashes, so the shuffle itself sorts the sample.
@@ -25,15 +24,18 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use bytes::Bytes;
 use chrono::Utc;
-use firstlight_compute::{ArrowRows, Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, Result, budget};
+use firstlight_compute::{
+    ArrowRows, Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, Result, budget, runs,
+};
 use firstlight_model::{
     BlockId, BlockSet, Chunk, EXTREME_LEVEL, Failure, JobId, Level, Options, Plan, Scan, StageGraph, Work, stored,
 };
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::tables::{
-    Census, Sample, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen, Table, Tally, Thresholds,
+    Census, Sample, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen, StoreFile, Table, Tally, Thresholds,
 };
 use futures::FutureExt;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
 use crate::cluster::catalog::{BuildInput, sample_folder};
@@ -49,6 +51,8 @@ pub(crate) const USER: &str = "(cluster)";
 /// Encoding Parquet is most of a reducer's work, so even a small sample is spread over several.
 const SAMPLE_BYTES_FOR_A_REDUCER: u64 = 1 << 20;
 const REDUCERS_MAX: u32 = 200;
+/// Small pieces are decoded together, so this bounds the memory that the extreme rows take while they are written.
+const PIECES_AT_ONCE: usize = 256;
 
 /// The screen for extreme rows of a job that builds a segment of this design. This reads a few batches of the table.
 pub(crate) async fn screen(input: &BuildInput, design: SampleDesign) -> Result<Screen> {
@@ -135,6 +139,17 @@ pub(super) struct SampleBuild {
     runtime: Handle,
 }
 
+/// What one reducer gives the coordinator.
+#[derive(Default, Serialize, Deserialize)]
+struct Written {
+    thresholds: Thresholds,
+    /// That of the whole build.
+    census: Census,
+    files: Vec<SampleFile>,
+    /// An encoded page of the pieces of its extreme rows. The screen's budget bounds those of all reducers together.
+    extremes: Bytes,
+}
+
 impl SampleBuild {
     /// Fails at once if the table is one that cannot be sampled.
     pub(super) fn new(
@@ -217,6 +232,50 @@ impl SampleBuild {
         Ok(MapOutput { page: Entry::page_of(entries)?, weight: merged.weight(block), skipped_records: 0 })
     }
 
+    fn writer<'a>(&'a self, store_file: StoreFile<'a>) -> Result<SampleWriter<'a>> {
+        let memory_bytes = budget::node_limit_bytes().unwrap_or(u64::MAX);
+        Ok(SampleWriter::new(&self.table, &self.design, store_file)?.within(memory_bytes))
+    }
+
+    /// The piece of those rows of a piece of candidates that are extreme, if any are.
+    fn extremes_of(&self, candidates: &Entry, thresholds: &Thresholds) -> Result<Option<Entry>> {
+        let Some(rows) = self.codec.decode(&[candidates.as_piece()]).next().transpose()? else { return Ok(None) };
+        let rows = rows_of_level(&rows, EXTREME_LEVEL, thresholds).map_err(uncopyable)?;
+        (rows.num_rows() > 0).then(|| self.piece(EXTREME_LEVEL, &rows).map(Entry::unscattered)).transpose()
+    }
+
+    /// Writes the rows of some pieces of one level, but for the last few, which stay `unwritten`.
+    fn write(
+        &self,
+        (level, pieces): (Level, &[Entry]),
+        thresholds: &Thresholds,
+        unwritten: &mut Coalescer,
+        writer: &mut SampleWriter<'_>,
+    ) -> Result<()> {
+        for rows in self.codec.decode(&Vec::from_iter(pieces.iter().map(Entry::as_piece))) {
+            budget::check()?;
+            let mut rows = rows_of_level(&rows?, level, thresholds).map_err(uncopyable)?;
+            rows.remove_column(CANDIDATE_COLUMN);
+            unwritten.push(rows)?.map_or(Ok(()), |rows| writer.write(level, &rows))?;
+        }
+        Ok(())
+    }
+
+    /// Writes the level of extreme rows. One writer gives it a few full row groups, which every query reads first.
+    fn write_extremes(&self, partitions: &[Written], thresholds: &Thresholds) -> Result<Vec<SampleFile>> {
+        let pages = partitions.iter().map(|it| runs::decode(it.extremes.clone())).collect::<Result<Vec<_>>>()?;
+        let mut pieces = Vec::from_iter(pages.iter().flat_map(Entry::all_in));
+        Entry::sort(&mut pieces);
+        let mut store_file = |bytes: Bytes| self.store_file(&bytes);
+        let (mut writer, mut unwritten) = (self.writer(&mut store_file)?, Coalescer::default());
+        writer.set_thresholds(thresholds.clone());
+        for some in pieces.chunks(PIECES_AT_ONCE) {
+            self.write((EXTREME_LEVEL, some), thresholds, &mut unwritten, &mut writer)?;
+        }
+        unwritten.take()?.map_or(Ok(()), |rows| writer.write(EXTREME_LEVEL, &rows))?;
+        writer.finish()
+    }
+
     /// Stores a data file under a new name, and gives its location.
     fn store_file(&self, bytes: &[u8]) -> Result<String> {
         let key = format!("{}/{:032x}.parquet", sample_folder(self.job), rand::random::<u128>());
@@ -277,47 +336,48 @@ impl Program for SampleBuild {
 
     fn reduce(&self, state: Pages<'_>, _: &Coverage) -> Result<Bytes> {
         let mut store_file = |bytes: Bytes| self.store_file(&bytes);
-        let memory_bytes = budget::node_limit_bytes().unwrap_or(u64::MAX);
-        let mut writer = SampleWriter::new(&self.table, &self.design, &mut store_file)?.within(memory_bytes);
-        let (mut thresholds, mut unwritten, mut their_level) = (Thresholds::default(), Coalescer::default(), 0);
-        let mut census = Census::default();
+        let mut writer = self.writer(&mut store_file)?;
+        let (mut written, mut extremes) = (Written::default(), Vec::new());
+        let (mut unwritten, mut their_level) = (Coalescer::default(), 0);
         for page in state {
-            for entries in Vec::from_iter(Entry::all_in(&page?)).chunk_by(|a, b| a.level() == b.level()) {
-                let Some(level) = entries[0].level() else {
-                    let tally = entries[0].tally()?;
-                    thresholds = Thresholds::choose(&self.screen, &tally);
-                    census = tally.census(&thresholds);
-                    writer.set_thresholds(thresholds.clone());
-                    continue;
-                };
-                if level != their_level {
+            let mut ranked = Vec::new();
+            for entry in Entry::all_in(&page?) {
+                budget::check()?;
+                match entry.level() {
+                    None => {
+                        let tally = entry.tally()?;
+                        written.thresholds = Thresholds::choose(&self.screen, &tally);
+                        written.census = tally.census(&written.thresholds);
+                    }
+                    Some(EXTREME_LEVEL) => extremes.extend(self.extremes_of(&entry, &written.thresholds)?),
+                    Some(_) => ranked.push(entry),
+                }
+            }
+            for pieces in ranked.chunk_by(|a, b| a.level() == b.level()) {
+                if let Some(level) = pieces[0].level().filter(|&level| level != their_level) {
                     unwritten.take()?.map_or(Ok(()), |rows| writer.write(their_level, &rows))?;
                     their_level = level;
                 }
-                for rows in self.codec.decode(&Vec::from_iter(entries.iter().map(Entry::as_piece))) {
-                    budget::check()?;
-                    let rows = rows_of_level(rows?, level, &thresholds).map_err(uncopyable)?;
-                    unwritten.push(rows)?.map_or(Ok(()), |rows| writer.write(level, &rows))?;
-                }
+                self.write((their_level, pieces), &written.thresholds, &mut unwritten, &mut writer)?;
             }
         }
         unwritten.take()?.map_or(Ok(()), |rows| writer.write(their_level, &rows))?;
-        Ok(encode(&(thresholds, census, writer.finish()?)))
+        Ok(encode(&Written { files: writer.finish()?, extremes: runs::encode(&Entry::page_of(extremes)?)?, ..written }))
     }
 
     fn finish(&self, partitions: &[Bytes], _: &Coverage) -> Result<ProgramAnswer> {
-        let partitions =
-            partitions.iter().map(|it| decode(it)).collect::<Result<Vec<(Thresholds, Census, Vec<SampleFile>)>>>()?;
+        let partitions = partitions.iter().map(|it| decode(it)).collect::<Result<Vec<Written>>>()?;
         // Reducers that disagreed could have put a row in two levels, or in none.
-        if partitions.windows(2).any(|pair| pair[0].0 != pair[1].0) {
+        if partitions.windows(2).any(|pair| pair[0].thresholds != pair[1].thresholds) {
             return Err(Failure::Permanent(
                 "the nodes disagree on which rows are extreme; run one version everywhere, and add the table again"
                     .into(),
             ));
         }
-        // Every reducer has the census of the whole build.
-        let census = partitions.first().map(|(_, census, _)| census.clone()).unwrap_or_default();
-        let files = Vec::from_iter(partitions.into_iter().flat_map(|(_, _, files)| files));
+        let (thresholds, census) =
+            partitions.first().map(|it| (it.thresholds.clone(), it.census.clone())).unwrap_or_default();
+        let mut files = self.write_extremes(&partitions, &thresholds)?;
+        files.extend(partitions.into_iter().flat_map(|it| it.files));
         let list = stored::encode(&(&files, census));
         budget::block_on_uncharged(&self.runtime, async { self.store.put(&list_key(self.job), list).await })?;
         let count = Arc::new(UInt64Array::from_value(files.len() as u64, 1));
@@ -326,11 +386,11 @@ impl Program for SampleBuild {
     }
 }
 
-/// The rows of a piece that belong in its level, with the columns that a [`SampleWriter`] takes. A candidate that was
-/// also drawn by rank has come in two pieces, and this keeps it in just one. Any other row stays where it is.
-fn rows_of_level(mut piece: RecordBatch, level: Level, thresholds: &Thresholds) -> Result<RecordBatch, ArrowError> {
-    let is_candidate = piece.remove_column(CANDIDATE_COLUMN).as_boolean().values().clone();
-    let is_extreme = thresholds.extremes(&piece.columns()[CANDIDATE_COLUMN..], &is_candidate)?;
-    let belongs = if level == EXTREME_LEVEL { &is_extreme | &!&is_candidate } else { !&is_extreme };
-    filter_record_batch(&piece, &belongs.into())
+/// The rows of a piece that belong in its level. A candidate that was also drawn by rank has come in two pieces, and this
+/// keeps it in just one. Any other row stays where it is.
+fn rows_of_level(piece: &RecordBatch, level: Level, thresholds: &Thresholds) -> Result<RecordBatch, ArrowError> {
+    let is_candidate = piece.column(CANDIDATE_COLUMN).as_boolean().values();
+    let is_extreme = thresholds.extremes(&piece.columns()[CANDIDATE_COLUMN + 1..], is_candidate)?;
+    let belongs = if level == EXTREME_LEVEL { &is_extreme | &!is_candidate } else { !&is_extreme };
+    filter_record_batch(piece, &belongs.into())
 }

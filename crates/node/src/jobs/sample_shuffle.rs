@@ -15,14 +15,11 @@ use arrow::compute::concat;
 use arrow::datatypes::{Int64Type, UInt8Type, UInt32Type, UInt64Type};
 use bytes::Bytes;
 use firstlight_compute::{HashRange, Page, Result};
-use firstlight_model::{BlockId, EXTREME_LEVEL, Level};
+use firstlight_model::{BlockId, EXTREME_LEVEL, Level, mix};
 use firstlight_storage::tables::{BATCH_ROWS, EXAMINED_ROWS, Tally, decoded_bytes};
 
 use crate::cluster::wire::{decode, encode};
 use crate::jobs::sample_pieces::{Piece, PieceCodec, batch_of, uncopyable, unpacked};
-
-/// The extreme rows get the lowest hashes, up to this one.
-const EXTREME_HASHES_END: u64 = HashRange::ALL.end / 64;
 
 /// Wide rows are joined only up to this size.
 const COALESCED_BYTES_MAX: usize = 8 << 20;
@@ -59,6 +56,11 @@ impl Entry {
         first_hashes.map(move |hash| Entry { hash, source: None, is_row_wise: false, bytes: bytes.clone() })
     }
 
+    /// The same piece under the lowest hash, so that a page of such pieces is in the table's order.
+    pub(super) fn unscattered(self) -> Entry {
+        Entry { hash: 0, ..self }
+    }
+
     /// The level of a piece, or `None` for a tally.
     pub(super) fn level(&self) -> Option<Level> {
         self.source.map(|(_, level, _)| level)
@@ -88,9 +90,14 @@ impl Entry {
         })
     }
 
+    /// Puts entries in the order of the state.
+    pub(super) fn sort(entries: &mut [Entry]) {
+        entries.sort_by_key(|entry| (entry.hash, entry.source));
+    }
+
     /// The page of these entries, with each partition's tallies added up.
     pub(super) fn page_of(mut entries: Vec<Entry>) -> Result<Page> {
-        entries.sort_by_key(|entry| (entry.hash, entry.source));
+        Entry::sort(&mut entries);
         let mut merged = Vec::with_capacity(entries.len());
         for same in entries.chunk_by(|a, b| a.hash == b.hash && a.source.is_none() && b.source.is_none()) {
             let mut entry = same[0].clone();
@@ -148,7 +155,8 @@ impl Coalescer {
 }
 
 /// Gives each level a range of hashes in proportion to its size, and each block an equal part of each level's range.
-/// The partitions are then about equally large.
+/// The partitions are then about equally large. Nobody knows beforehand how many candidates for extreme rows there will
+/// be, or in which blocks, so their pieces are scattered over all the hashes.
 pub(super) struct HashLayout {
     pub(super) levels: Level,
     /// The blocks that the build covers, in order.
@@ -158,16 +166,16 @@ pub(super) struct HashLayout {
 
 impl HashLayout {
     fn range_of(&self, level: Level) -> HashRange {
-        if level == EXTREME_LEVEL {
-            return HashRange { start: 0, end: EXTREME_HASHES_END };
-        }
-        let end = (HashRange::ALL.end - EXTREME_HASHES_END) >> (self.levels - 1 - level);
-        HashRange { start: EXTREME_HASHES_END + if level == 0 { 0 } else { end / 2 }, end: EXTREME_HASHES_END + end }
+        let end = HashRange::ALL.end >> (self.levels - 1 - level);
+        HashRange { start: if level == 0 { 0 } else { end / 2 }, end }
     }
 
     /// The hash of one piece. A block's pieces get rising hashes where there is room, because the rows of one hash are
     /// never split into pages, and a compressed text file is a single block.
     fn hash(&self, level: Level, block: BlockId, batch_number: u64) -> u32 {
+        if level == EXTREME_LEVEL {
+            return mix(block.into(), batch_number) as u32;
+        }
         let HashRange { start, end } = self.range_of(level);
         let count = self.blocks.len() as u64;
         let place = self.blocks.partition_point(|&it| it < block) as u64;
@@ -190,8 +198,7 @@ mod tests {
             let layout = HashLayout { levels, blocks: blocks.clone().collect(), reducers };
             let partition_of = |hash| (0..reducers).find(|&it| u64::from(hash) < HashRange::of(it, reducers).end);
             let mut previous = 0;
-            let levels = std::iter::once(EXTREME_LEVEL).chain(0..levels);
-            for (level, block) in levels.flat_map(|level| blocks.clone().map(move |block| (level, block))) {
+            for (level, block) in (0..levels).flat_map(|level| blocks.clone().map(move |block| (level, block))) {
                 let [first, last] = [0, u32::MAX.into()].map(|piece| layout.hash(level, block, piece));
                 let range = layout.range_of(level);
                 assert!(previous <= first && first <= last);
@@ -200,6 +207,16 @@ mod tests {
                 previous = last;
             }
         }
+    }
+
+    #[test]
+    fn the_candidates_of_an_incident_are_spread_over_all_the_reducers() {
+        let layout = HashLayout { levels: 13, blocks: (0..400_000).collect(), reducers: 200 };
+        let mut pieces = [0; 200];
+        for (block, batch) in (7000..8000).flat_map(|block| (0..15).map(move |batch| (block, batch))) {
+            pieces[((u64::from(layout.hash(EXTREME_LEVEL, block, batch)) * 200) >> u32::BITS) as usize] += 1;
+        }
+        assert!(pieces.iter().all(|count| (40..=115).contains(count)), "{pieces:?}");
     }
 
     #[test]

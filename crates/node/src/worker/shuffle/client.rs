@@ -7,6 +7,7 @@ use firstlight_model::{Failure, JobId, Label, NodeId, Partition};
 use firstlight_protocol::{Piece, Pull, Pulled, ReduceTask, Slice};
 use firstlight_transport::{Call, Exchange};
 
+use super::turns::FetchTurns;
 use crate::cluster::wire::{ACKNOWLEDGEMENT, PeerRequest, decode, encode};
 use crate::worker::data::Data;
 use crate::worker::transfer::{PageTransfer, TransferError};
@@ -17,11 +18,12 @@ pub(in crate::worker) struct ShuffleClient {
     job: JobId,
     exchange: Exchange,
     transfer: Arc<PageTransfer>,
+    fetch_turns: Arc<FetchTurns>,
 }
 
 impl ShuffleClient {
     pub(in crate::worker) fn new(job: JobId, exchange: Exchange, transfer: Arc<PageTransfer>) -> ShuffleClient {
-        ShuffleClient { job, exchange, transfer }
+        ShuffleClient { job, exchange, transfer, fetch_turns: Arc::new(FetchTurns::new()) }
     }
 
     /// Stores the pages of a slice that a mapper is pushing on `call`.
@@ -50,7 +52,8 @@ impl ShuffleClient {
         partition: Partition,
         wanted: &Label,
     ) -> Result<Option<Piece<Data>>, Failure> {
-        let mut call = self.call(from, &PeerRequest::RetainedRuns { partition, wanted: wanted.clone() });
+        let request = PeerRequest::RetainedRuns { partition, wanted: wanted.clone() };
+        let mut call = self.fetch_turns.open(from, || self.call(from, &request)).await;
         self.transfer.receive_piece(&mut call, wanted).await
     }
 

@@ -6,6 +6,7 @@
 
 mod client;
 mod sender;
+mod turns;
 
 pub(super) use self::client::ShuffleClient;
 pub(super) use self::sender::{SendEvent, ShuffleSender};

@@ -20,12 +20,15 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use super::census::Census;
+use super::design::approximate_rows;
 use super::{Ranks, SampleDesign, Thresholds};
 use crate::tables::{BATCH_ROWS, Format, Table};
 
 /// Every query reads the extreme rows before its first estimate, so there are at most this many...
 const EXTREME_ROWS_MAX: u64 = 1 << 20;
-/// ...and at most one in this many of the table's rows...
+/// ...and one node sorts them, so they take at most about this much of the table's files...
+const EXTREME_BYTES_MAX: f64 = (64 << 20) as f64;
+/// ...and are at most one in this many of the table's rows...
 const TABLE_ROWS_PER_EXTREME: u64 = 128;
 /// ...and one in this many of the sample's.
 const SAMPLED_ROWS_PER_EXTREME: u64 = 8;
@@ -36,6 +39,11 @@ const PILOT_BATCHES: usize = 16;
 const TRIMMED_ONE_IN: usize = 100;
 /// A candidate lies this many times as far from the centre as the usual range reaches.
 const CANDIDATE_DISTANCE: f64 = 2.0;
+/// A large table can take only a tiny share of its rows as extreme. So a column's candidates lie further still, where a
+/// typical batch has this many times that share...
+const CANDIDATES_PER_EXTREME: f64 = 4.0;
+/// ...or this many values, since fewer would say little.
+const PILOT_CANDIDATES_MIN: usize = 4;
 
 /// The pilot sees only the start of a compressed text file, so all later values of a rising column may seem far out. A
 /// block therefore gives only this many candidates for each column, and then one row in [`TABLE_ROWS_PER_EXTREME`].
@@ -96,16 +104,19 @@ impl Screen {
         // The rows of a file that extends a sample are unusual if they are unlike the table's, however alike they are.
         let readable = (0..table.block_count()).filter(|&block| table.refuse_lost(block..block + 1).is_ok());
         let batches = pilot_batches(table, &Vec::from_iter(readable), &numeric)?;
+        let (rows, bytes) = (approximate_rows(table) as f64, table.index.layout.files.bytes() as f64);
+        let table_rows_max = (EXTREME_ROWS_MAX as f64).min(EXTREME_BYTES_MAX * rows / bytes);
         let mut columns = Vec::new();
         for (place, &column) in numeric.iter().enumerate() {
-            columns.extend(ScreenedColumn::of(column, Vec::from_iter(batches.iter().map(|batch| &batch[place]))));
+            let values = Vec::from_iter(batches.iter().map(|batch| &batch[place]));
+            columns.extend(ScreenedColumn::of(column, values, CANDIDATES_PER_EXTREME * table_rows_max / rows));
         }
         // A build that extends a sample gets the new blocks' share of the limit.
         let share = blocks.iter().map(|&block| table.weight(block)).sum::<u64>() as f64 / table.total_weight() as f64;
         Ok(Screen {
             columns,
             one_in: TABLE_ROWS_PER_EXTREME.max(SAMPLED_ROWS_PER_EXTREME * u64::from(design.one_in)),
-            rows_max: (share * EXTREME_ROWS_MAX as f64) as u64,
+            rows_max: (share * table_rows_max) as u64,
         })
     }
 
@@ -149,8 +160,8 @@ impl Screen {
 }
 
 impl ScreenedColumn {
-    /// `None` if the pilot's batches have no value in this column.
-    fn of(column: usize, batches: Vec<&PilotValues>) -> Option<ScreenedColumn> {
+    /// `None` if the pilot's batches have no value in this column. About `share_max` of the rows may be candidates.
+    fn of(column: usize, batches: Vec<&PilotValues>, share_max: f64) -> Option<ScreenedColumn> {
         let ordered = |statistic: fn(&[f64; 3]) -> f64| {
             let mut values = Vec::from_iter(batches.iter().filter_map(|it| it.quantiles.as_ref()).map(statistic));
             values.sort_unstable_by(f64::total_cmp);
@@ -161,6 +172,8 @@ impl ScreenedColumn {
         // One batch may lie within an incident, whose rows are just those to be found.
         let outermost = usize::from(medians.len() >= PILOT_BATCHES / 2);
         let distance = CANDIDATE_DISTANCE * (highs[highs.len() - 1 - outermost] - centre).max(centre - lows[outermost]);
+        let mut reaches = Vec::from_iter(batches.iter().map(|batch| batch.distance_of_all_but(share_max, centre)));
+        let distance = distance.max(*reaches.select_nth_unstable_by((batches.len() - 1) / 2, f64::total_cmp).1);
 
         let values = batches.iter().flat_map(|batch| &batch.finite);
         let squares: f64 = values.filter(|&value| (value - centre).abs() <= distance).map(|value| value * value).sum();
@@ -258,6 +271,14 @@ impl PilotValues {
         });
         PilotValues { rows: values.len(), finite, quantiles }
     }
+
+    /// The distance from `centre` that only this `share` of the rows exceed.
+    fn distance_of_all_but(&self, share: f64, centre: f64) -> f64 {
+        let beyond = ((share * self.rows as f64) as usize).max(PILOT_CANDIDATES_MIN);
+        let mut distances = Vec::from_iter(self.finite.iter().map(|value| (value - centre).abs()));
+        let nth = distances.len().checked_sub(beyond.saturating_add(1));
+        nth.map_or(0.0, |nth| *distances.select_nth_unstable_by(nth, f64::total_cmp).1)
+    }
 }
 
 /// These columns of some evenly spaced ones among `all` the blocks, by batch and then by column.
@@ -301,4 +322,22 @@ fn thinned_batches(
 
 fn floats(values: &dyn Array) -> Result<Float64Array, ArrowError> {
     Ok(cast(values, &DataType::Float64)?.as_primitive::<Float64Type>().clone())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_table_has_few_more_candidates_than_it_can_take() {
+        let pareto = |row: u64| (firstlight_model::mix(1, row) as f64 / u64::MAX as f64).powf(-2.0);
+        let batch = |nth: u64| PilotValues::of(&(nth << 13..(nth + 1) << 13).map(pareto).collect());
+        let batches = Vec::from_iter((0..PILOT_BATCHES as u64).map(batch));
+        let candidates_in_a_million = |share_max| {
+            let usual = ScreenedColumn::of(0, batches.iter().collect(), share_max).unwrap().usual;
+            (1 << 20..2 << 20).filter(|&row| pareto(row) - usual.centre > usual.distance).count()
+        };
+        assert!(candidates_in_a_million(1.0) > 5000);
+        assert!((700..1600).contains(&candidates_in_a_million(0.001)));
+    }
 }
