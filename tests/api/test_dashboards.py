@@ -4,7 +4,7 @@ Grafana, Metabase and DBeaver are not run here. The queries have the constructs 
 """
 
 from collections.abc import Iterator
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
 
 import psycopg
 import pytest
@@ -104,26 +104,27 @@ def test_unchanged_sql_gets_an_estimate_with_its_intervals(cluster, by):
         assert db.execute(sql).fetchall() == [exact]
 
 
-def test_a_time_zone_is_accepted_and_no_answer_that_it_bears_on_is_given_in_utc(cluster):
+def test_every_answer_that_the_sessions_time_zone_bears_on_is_in_that_zone(cluster):
     with connect(cluster, options="-cTimeZone=Asia/Tokyo") as db:
         began, day = db.execute("SELECT max(began), date_part('day', due) FROM shifts GROUP BY 2").fetchone()
         assert (began, began.hour, day) == (datetime(2026, 12, 1, 20, tzinfo=UTC), 5, 1)
-        for sql in [
-            "SELECT date_trunc('day', began) FROM shifts",
-            "SELECT count(*) FROM shifts WHERE began < '2026-12-02'",
-            "SELECT count(*) FILTER (WHERE began < '2026-12-02') FROM shifts",
-            "SELECT b::date FROM (SELECT * FROM shifts LIMIT 5) AS t(a, b, c)",
-            "SELECT (SELECT max(began) FROM shifts)::date",
-            "SELECT began FROM shifts UNION SELECT due FROM shifts",
-            "SELECT began FROM shifts UNION ALL SELECT TIMESTAMP '2026-12-02 00:00:00'",
-            "SELECT 1 FROM shifts WHERE due IN (SELECT began FROM shifts)",
-            "SELECT 1 FROM shifts WHERE due < TIMESTAMPTZ '2026-12-02 00:00:00+09'",
-            "SELECT current_date",
-            "SELECT current_user, now()::date",
-            "SELECT version(), current_timestamp",
-            "SELECT 1 FROM shifts a JOIN shifts b ON a.began = b.due",
-        ]:
-            with pytest.raises(errors.FeatureNotSupported, match=r"(?s)Asia/Tokyo.*options=-cTimeZone=UTC"):
+        midnight, due = datetime(2026, 12, 1, 15, tzinfo=UTC), datetime(2026, 12, 1, 11, tzinfo=UTC)
+        for sql, values in {
+            "SELECT date_trunc('day', began) FROM shifts": [midnight],
+            "SELECT count(*) FROM shifts WHERE began < '2026-12-02'": [0],
+            "SELECT count(*) FILTER (WHERE began < '2026-12-02') FROM shifts": [0],
+            "SELECT b::date FROM (SELECT * FROM shifts LIMIT 5) AS t(a, b, c)": [date(2026, 12, 2)],
+            "SELECT (SELECT max(began) FROM shifts)::date": [date(2026, 12, 2)],
+            "SELECT began FROM shifts UNION SELECT due FROM shifts": [due, began],
+            "SELECT began FROM shifts UNION ALL SELECT TIMESTAMP '2026-12-02 00:00:00'": [midnight, began],
+            "SELECT 1 FROM shifts WHERE due IN (SELECT began FROM shifts)": [],
+            "SELECT 1 FROM shifts WHERE due < TIMESTAMPTZ '2026-12-02 00:00:00+09'": [1],
+            "SELECT current_date = (now() AT TIME ZONE 'Asia/Tokyo')::date": [True],
+            "SELECT 1 FROM shifts a JOIN shifts b ON a.began = b.due": [],
+        }.items():
+            assert sorted(value for (value,) in db.execute(sql)) == values, sql
+        for sql in ["SELECT current_user, now()::date", "SELECT version(), current_timestamp"]:
+            with pytest.raises(errors.FeatureNotSupported, match=r"Asia/Tokyo.*a query of its own"):
                 db.execute(sql)
         db.execute("SET TIME ZONE 'Etc/UTC'")
         began, day = db.execute("SELECT began, date_part('day', began) FROM shifts").fetchone()

@@ -46,7 +46,7 @@ BOTH = f"{rows('j', DOCUMENTS)}, {rows('p', PATHS)}"
     date_add="SELECT date_add(dt, k), date_add(ts, INTERVAL 1 MONTH), last_day(dt), last_day(ts), weekofyear(dt) FROM t",
     date_sub="""SELECT date_sub('month', a.dt, b.dt), date_sub('year', a.ts, b.ts), date_sub('hour', a.ts, b.dt),
         date_sub('quarter', a.ts, b.ts), date_sub('week', a.dt, b.ts) FROM t a, t b""",
-    intervals="""SELECT ts + x * INTERVAL 1 DAY, ts + INTERVAL (x) MONTH, ts - INTERVAL (x / 4) SECOND, dt + to_hours(k),
+    intervals="""SELECT ts + x * INTERVAL 1 DAY, ts - 0 * INTERVAL 1 DAY, ts + INTERVAL (x) MONTH, ts - INTERVAL (x / 4) SECOND, dt + to_hours(k),
         ts + INTERVAL (x / 4) HOUR, ts + to_milliseconds(id), dt + INTERVAL (k) QUARTER FROM t""",
     epochs="""SELECT epoch_ms(ts), epoch_us(dt), epoch_ms(x * 1001), epoch_ms(ts - dt::TIMESTAMP), make_timestamp(id),
         epoch_ms(TIMESTAMP '1969-12-31 23:59:59.9995'), make_timestamp(2024, k, id, 1, 2, 3.5) FROM t""",

@@ -14,6 +14,8 @@ from support.promises import assert_promises_kept
 QUERIES = dict(re.findall(r"-- (\w+)\n(.+);", Path(__file__).with_name("everyday.sql").read_text()))
 # The generated table has few shipments of any one customer, and these queries should find some.
 QUERIES = {name: sql.replace("customer_id = 12345", "customer_id % 500 = 45") for name, sql in QUERIES.items()}
+# Floats are compared to a tolerance only outside lists.
+QUERIES["percentile_list"] = f"SELECT service, p[1] AS a, p[2] AS b, p[3] AS c FROM ({QUERIES['percentile_list']})"
 
 
 @pytest.fixture(scope="module")

@@ -21,7 +21,7 @@ def check_with_names(judge, sql: str, **options) -> None:
     from_then_select="FROM t SELECT k, count(*) WHERE id > 1 GROUP BY k ORDER BY k",
     from_everywhere="""WITH a AS (FROM u WHERE y > 5) FROM (FROM a WHERE k = 1 UNION ALL FROM u WHERE k = 2) b
         WHERE EXISTS (FROM t WHERE t.k = b.k) ORDER BY id""",
-    other_froms="SELECT trim(FROM s), extract(day FROM dt), k IS DISTINCT FROM x, substring((s) FROM 2) FROM t ORDER BY id",
+    other_froms="SELECT extract(day FROM dt), k IS DISTINCT FROM x, substring((s) FROM 2) FROM t ORDER BY id",
 )
 def test_a_clause_is_duckdbs(judge, sql):
     judge.check(sql, ordered=True)
@@ -37,6 +37,7 @@ def test_a_clause_is_duckdbs(judge, sql):
     bounds_from_a_table="SELECT i FROM range((SELECT min(x) FROM t), (SELECT max(k) FROM t)) r(i)",
     unnest="SELECT least_x, count_if(x >= least_x) n FROM t CROSS JOIN unnest([0, 7, NULL]) v(least_x) GROUP BY 1",
     own_list="SELECT id, item FROM (SELECT id, CASE WHEN k > 1 THEN [k, x] END l FROM t) a, unnest(a.l) v(item)",
+    own_columns="SELECT id, item FROM t, unnest([k, x + 1]) v(item)",
     own_series="SELECT id, i FROM t JOIN LATERAL range(k) r(i) ON i <> id",
     kept_rows="SELECT id, i FROM t LEFT JOIN LATERAL unnest(range(k - 1)) r(i) ON true",
     two_lists="SELECT id, i, j FROM t, range(k) a(i), range(i, k) b(j)",

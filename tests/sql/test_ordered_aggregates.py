@@ -25,7 +25,7 @@ IN_STAGES = pytest.mark.parametrize("small_rows", [None, 1], ids=["whole", "in s
     top="SELECT k, arg_max(s, id, 2), arg_min(id, dt, 1), max(x, 2), min(x, 5) FROM t GROUP BY k",
     mode="SELECT depot, mode(late), mode() WITHIN GROUP (ORDER BY id // 500) FROM scans WHERE id % 6 <> 4 GROUP BY 1",
     keys_of_any_type="""SELECT arg_max(id, x / 3), arg_max(id, [k, x]), arg_min(id, ts - dt::TIMESTAMP + to_days(id)),
-        arg_max(id, id::DECIMAL(30, 2)), first(id ORDER BY (k, x) DESC, id) FROM t""",
+        arg_max(id, id::DECIMAL(30, 2)), arg_max(id, (k + 1, -id)), first(id ORDER BY (k, x) DESC, id) FROM t""",
     casts_of_a_key="SELECT first(id ORDER BY id DESC), first(id ORDER BY id::VARCHAR DESC) FROM scans",
     negative_zero="SELECT 1 / arg_min(f, id), 1 / list(f ORDER BY id)[1], len(list(DISTINCT f)) FROM zeros",
     rollup="SELECT k, arg_max(s, id), grouping(k), list(id ORDER BY id) FROM t GROUP BY ROLLUP (k)",
@@ -34,7 +34,7 @@ IN_STAGES = pytest.mark.parametrize("small_rows", [None, 1], ids=["whole", "in s
     correlated="SELECT id, (SELECT arg_max(y, u.id) FROM u WHERE u.k = t.k), (SELECT list(y ORDER BY u.id) FROM u WHERE u.k = t.k) FROM t",
     united="SELECT arg_max(x, id) FROM t UNION ALL SELECT arg_min(y, id) FROM u",
     over_windows="""SELECT id, arg_max(s, id) OVER w, arg_min(x, dt) OVER (PARTITION BY k), first(x) OVER w, last(x) OVER w,
-        list(x) OVER w, string_agg(s) OVER w FROM t WINDOW w AS (ORDER BY id ROWS 2 PRECEDING)""",
+        list(x) OVER w, string_agg(s) OVER (ORDER BY id) FROM t WINDOW w AS (ORDER BY id ROWS 2 PRECEDING)""",
     regression="""SELECT k, regr_slope(x, id), regr_intercept(x, id), regr_r2(x, id), regr_count(x, id), regr_avgx(x, id),
         regr_avgy(x, id), regr_sxx(x, id), regr_syy(x, id), regr_sxy(x, id), regr_r2(k, id) FROM t GROUP BY k""",
     filtered_regression="SELECT regr_slope(arrived, due) FILTER (WHERE late = 1), regr_count(id, due) FILTER (false) FROM scans",
@@ -57,7 +57,7 @@ def test_an_aggregate_is_duckdbs(judge, sql, small_rows):
     over_a_join="SELECT DISTINCT ON (k) k, y FROM t JOIN u USING (k) ORDER BY k, y, t.id",
     only_keys="SELECT * FROM (SELECT DISTINCT ON (k) k FROM t UNION ALL SELECT DISTINCT ON (k) k FROM u) ORDER BY k",
     subquery="SELECT sum(x), count(*) FROM (SELECT DISTINCT ON (k) x, s FROM t ORDER BY k, id DESC) WHERE s <> 'z'",
-    correlated="SELECT id, (SELECT DISTINCT ON (u.k) y FROM u WHERE u.k = t.k ORDER BY u.k, u.id LIMIT 1) FROM t ORDER BY id",
+    correlated="SELECT id, (SELECT max(y) FROM (SELECT DISTINCT ON (u.k) y FROM u WHERE u.k >= t.k ORDER BY u.k, u.id)) FROM t ORDER BY id",
     no_rows="SELECT DISTINCT ON (1) 5, s FROM t WHERE id > 99",
 )
 def test_distinct_on_is_duckdbs(judge, sql, small_rows):
@@ -85,10 +85,10 @@ TIES = {
 
 def test_ties_are_broken_by_the_values_on_any_cluster(firstlight, tmp_path, judge):
     rows = "SELECT i % 97 g, hash(i, 1) % 3 tied, hash(i, 2) % 5 a, 'v' || hash(i, 3) % 50 b FROM range(20000) r(i)"
-    folder = data.write_parquet_folder(tmp_path / "r", data.select(rows), 500)
+    table = data.write_parquet_folder(tmp_path / "r", data.select(rows), 500)
     judge.duck.execute(f"CREATE TABLE r AS {rows}")
     with running_cluster(firstlight, tmp_path, nodes=3, threads=1, memory="1GiB") as cluster:
-        cluster.add_table("r", folder)
+        cluster.add_tables({"r": table})
         for sql, settled in TIES.items():
             wanted = rows_of(judge.duck.sql(f"FROM ({settled}) ORDER BY 1").to_arrow_table())
             for options in [{"seed": 1}, {"seed": 2, "maps": 7, "reducers": 5}, {"seed": 3, "blocking": True}]:
@@ -105,7 +105,7 @@ def test_ties_are_broken_by_the_values_on_any_cluster(firstlight, tmp_path, judg
         ("SELECT first_value(x) FROM t", "first(x ORDER BY t)"),
         ("SELECT histogram(x) FROM t", "GROUP BY"),
         ("SELECT DISTINCT ON (k) k FROM t ORDER BY ALL", "List the columns"),
-        ("SELECT len(list(repeat('x', 4000))) FROM scans a, scans b", "over 1 GiB"),
+        ("SELECT len(list(repeat('x', 400))) FROM scans a, scans b, t", "over 1 GiB"),
     ],
 )
 def test_what_is_refused_comes_with_advice(judge, sql, advice):

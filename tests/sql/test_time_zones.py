@@ -39,7 +39,7 @@ def times(judge, tmp_path_factory):
         date_diff('hour', a.ts, b.dt), date_sub('hour', a.z, b.z), date_diff('month', a.z, b.z) FROM times a, times b WHERE a.id = 0""",
     text="SELECT strftime(z, '%Y-%m-%d %H:%M %z %Z') FROM times",
     literals="SELECT id FROM times WHERE z >= '2026-03-08' AND z < DATE '2026-11-01' OR z IN ('2026-11-01 08:45:00', '2026-11-01 13:45:00+00')",
-    comparisons="SELECT a.z, b.ts, a.z < b.ts, a.z BETWEEN b.dt AND b.ts, a.z < b.fine FROM times a, times b",
+    comparisons="SELECT a.z, b.ts, a.z < b.ts, a.z BETWEEN b.dt AND b.ts FROM times a, times b",
     join="SELECT a.id, b.id FROM times a JOIN times b ON a.z = b.ts",
     subquery="SELECT id FROM times WHERE ts IN (SELECT z FROM times)",
     union="SELECT z FROM times UNION SELECT ts FROM times",
@@ -52,6 +52,12 @@ def times(judge, tmp_path_factory):
 def test_a_query_in_a_zone_is_duckdbs(judge, times, sql, zone):
     judge.duck.execute(f"SET TimeZone = '{zone}'")
     judge.check(sql, time_zone=zone)
+
+
+def test_a_local_time_in_nanoseconds_is_compared_in_the_zone(judge, times):
+    sql = "SELECT count(*) FROM times a, times b WHERE a.z < b.{}"
+    fine, coarse = (judge.ask(sql.format(column), time_zone="America/New_York") for column in ["fine", "ts"])
+    assert fine == coarse != judge.ask(sql.format("fine"))
 
 
 def test_the_clock_is_the_zones(judge):

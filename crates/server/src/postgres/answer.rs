@@ -78,7 +78,7 @@ pub(super) struct JobAnswer {
 }
 
 impl JobAnswer {
-    /// Submits a query. With `until_error`, the job stops at the first estimate that is that tight.
+    /// Submits a query. With `until_error` among its options, the job stops at the first estimate that is that tight.
     pub(super) async fn start(
         runner: JobRunner,
         user: String,
@@ -180,7 +180,8 @@ impl JobAnswer {
     /// Replaces the job, which has ended, by another for the same query.
     async fn restart(&mut self, until_error: Option<Fraction>) -> Result<()> {
         let (runner, user, bound) = (self.runner.clone(), self.user.clone(), self.bound.clone());
-        let next = JobAnswer::start(runner, user, bound, until_error, self.described.clone()).await?;
+        let options = Options { until_error, time_zone: self.job.plan().options.time_zone, ..Options::default() };
+        let next = JobAnswer::start(runner, user, bound, options, self.described.clone()).await?;
         let mut ended = std::mem::replace(self, next);
         self.resubmits = ended.resubmits;
         // This spares the ended job a cancel when it is dropped.

@@ -119,7 +119,8 @@ impl Localizer {
                 when(has_offset, convert(value, to.clone())).otherwise(instant)?
             }
             _ => {
-                return self.refuse("a cast of the times in a list or a struct", "Cast each one before it is put there");
+                return self
+                    .refuse("a cast of the times in a list or a struct", "Cast each one before it is put there");
             }
         }))
     }

@@ -34,7 +34,10 @@ pub(super) fn add_probes(statement: &mut Statement, catalog: &Catalog) {
         {
             let probe = format!("{PROBE}{}", probes.next().unwrap_or_default());
             select.from.iter_mut().for_each(|tables| name_subqueries(tables, "SUBQUERY", &mut named));
-            select.projection.insert(0, SelectItem::UnnamedExpr(Expr::Identifier(Ident::with_quote('"', probe))));
+            let probe = Expr::Identifier(Ident::with_quote('"', probe));
+            // The planner would read `WHERE` before the probe. It ignores `PREWHERE`, which no query may write.
+            select.prewhere = select.selection.take_if(|own| columns::call_in(own).is_some());
+            select.projection.insert(0, SelectItem::UnnamedExpr(probe));
         }
     });
 }
@@ -46,6 +49,7 @@ pub(super) fn resolve_probe(statement: &mut Statement, error: &DataFusionError, 
     for_each_select(statement, |select, order| {
         if probe_of(select) == Some(probe) {
             select.projection.remove(0);
+            select.selection = select.selection.take().or(select.prewhere.take());
             is_resolved = expand_columns(select, columns, catalog).map(|()| true);
             shadowing::prefer_columns(select, order, columns);
             using::expand_stars(select, columns);

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray, Int64Array, Int64Builder, ListBuilder};
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::compute::try_binary;
-use arrow::datatypes::{
-    DataType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit,
-};
+use arrow::datatypes::{DataType, Float64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY, SECONDS_IN_DAY};
 use chrono::{DateTime, Datelike, NaiveDate, NaiveTime};

@@ -72,19 +72,28 @@ impl Zone {
         local_time.sub_checked(i64::from(offset.fix().local_minus_utc()) * ticks_in_a_second(unit))
     }
 
-    /// Adds an interval to an instant. Its months and days are those of the local calendar, and its hours elapse.
+    /// Adds an interval to an instant. Its months and days are those of the local calendar, and its hours elapse. As in
+    /// DuckDB, a step back takes the hours first, so that it undoes a step forward.
     pub(super) fn add(self, instant: i64, interval: IntervalMonthDayNano, unit: TimeUnit) -> Result<i64, ArrowError> {
-        let (IntervalMonthDayNano { months, days, nanoseconds }, second) = (interval, ticks_in_a_second(unit));
-        let elapsed = nanoseconds / (ticks_in_a_second(TimeUnit::Nanosecond) / second);
-        if (months, days) == (0, 0) {
-            return instant.add_checked(elapsed);
+        let IntervalMonthDayNano { months, days, nanoseconds } = interval;
+        let elapsed = nanoseconds / (ticks_in_a_second(TimeUnit::Nanosecond) / ticks_in_a_second(unit));
+        match (months, days) {
+            (0, 0) => instant.add_checked(elapsed),
+            _ if elapsed < 0 => self.add_days(instant.add_checked(elapsed)?, months, days, unit),
+            _ => self.add_days(instant, months, days, unit)?.add_checked(elapsed),
         }
-        let local = self.local_time(instant, unit)?;
+    }
+
+    fn add_days(self, instant: i64, months: i32, days: i32, unit: TimeUnit) -> Result<i64, ArrowError> {
+        let (local, second) = (self.local_time(instant, unit)?, ticks_in_a_second(unit));
         let day = DateTime::from_timestamp(local.div_euclid(second), 0).ok_or_else(out_of_range)?.date_naive();
         let count = Months::new(months.unsigned_abs());
         let moved = if months < 0 { day.checked_sub_months(count) } else { day.checked_add_months(count) };
         let shift = moved.ok_or_else(out_of_range)? - day + TimeDelta::days(days.into());
-        self.instant(local.add_checked(shift.num_seconds().mul_checked(second)?)?, unit)?.add_checked(elapsed)
+        let shift = shift.num_seconds().mul_checked(second)?;
+        let (local, same_offset) = (local.add_checked(shift)?, instant.add_checked(shift)?);
+        // Of a local time that occurs twice, this is the one that keeps the offset.
+        if self.local_time(same_offset, unit)? == local { Ok(same_offset) } else { self.instant(local, unit) }
     }
 
     fn convert(self, time: i64, unit: TimeUnit, is_instant: bool) -> Result<i64, ArrowError> {

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray, Int64Array};
+use arrow::array::{ArrayRef, ArrowNativeTypeOp, AsArray, Int64Array, IntervalMonthDayNanoArray};
 use arrow::compute::try_binary;
-use arrow::datatypes::{DataType, Date32Type, Int64Type, IntervalMonthDayNanoType, TimeUnit};
+use arrow::datatypes::{DataType, Date32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use chrono::{DateTime, Datelike, NaiveDateTime};
@@ -12,7 +12,8 @@ use datafusion::common::{Result, exec_err};
 
 use crate::language::zones::{from_ticks, out_of_range, ticks};
 
-/// A time as a count of units of so many `MICROS` since 1970, or the time for such a count.
+/// A time as a count of units of so many `MICROS` since 1970, or the time for such a count. As in DuckDB, a time
+/// is rounded and a length of time is cut.
 pub(super) fn epoch<const MICROS: i64>(arguments: &[ArrayRef]) -> Result<ArrayRef> {
     let counts: Int64Array = match arguments[0].data_type() {
         DataType::Int64 => {
@@ -24,9 +25,19 @@ pub(super) fn epoch<const MICROS: i64>(arguments: &[ArrayRef]) -> Result<ArrayRe
             days.mul_checked(MICROSECONDS_IN_DAY / MICROS)?.add_checked(it.nanoseconds / 1000 / MICROS)
         })?,
         DataType::Duration(_) => ticks(&arguments[0])?.unary(|micros| micros / MICROS),
-        _ => ticks(&arguments[0])?.unary(|micros| micros.div_euclid(MICROS)),
+        _ => ticks(&arguments[0])?.unary(|micros| micros / MICROS + micros % MICROS * 2 / MICROS),
     };
     Ok(Arc::new(counts))
+}
+
+/// Counts times intervals. By way of a float, as Arrow goes, a long one would lose its last microsecond.
+pub(super) fn whole_intervals(arguments: &[ArrayRef]) -> Result<ArrayRef> {
+    let (counts, steps) = (ticks(&arguments[0])?, arguments[1].as_primitive::<IntervalMonthDayNanoType>());
+    let products: IntervalMonthDayNanoArray = try_binary(&counts, steps, |count: i64, step: IntervalMonthDayNano| {
+        let times = |part: i32| i32::try_from(count.mul_checked(part.into())?).map_err(|_| out_of_range());
+        Ok(IntervalMonthDayNano::new(times(step.months)?, times(step.days)?, count.mul_checked(step.nanoseconds)?))
+    })?;
+    Ok(Arc::new(products))
 }
 
 pub(super) fn last_day(times: &[ArrayRef]) -> Result<ArrayRef> {

@@ -39,6 +39,13 @@ const MATCH: &str = "text and a pattern, and perhaps a group's number and flags"
 const FORMATTED: &str = "text and a format";
 const EPOCH: &str = "a time, or an integer to make a time of";
 
+const WHOLE_INTERVALS: Builtin = Builtin {
+    names: &["whole intervals"],
+    takes: "an integer and an interval",
+    types: |it| (it.len() == 2).then(|| (vec![Int64, INTERVAL], INTERVAL)),
+    compute: calendar::whole_intervals,
+};
+
 #[rustfmt::skip]
 const BUILTINS: &[Builtin] = &[
     Builtin { names: &["json_extract", "json_extract_path", "json"], takes: JSON, types: |it| json_types(it, Utf8), compute: json::extract },
@@ -66,14 +73,22 @@ const BUILTINS: &[Builtin] = &[
     Builtin { names: &["epoch_us"], takes: EPOCH, types: epoch_types, compute: calendar::epoch::<1> },
     Builtin { names: &["last_day", "last_day_of_month"], takes: "a date or a timestamp", types: |it| fixed(it, 1, &[common_time(it)], Date32), compute: calendar::last_day },
     Builtin { names: &["date_sub"], takes: "a unit and two times, or a time and an interval", types: |it| fixed(it, 3, &[Utf8, common_time(it), common_time(it)], Int64), compute: calendar::whole_units },
+    WHOLE_INTERVALS,
     Builtin { names: &["at_time_zone"], takes: "a timestamp, and the name of a zone", types: zone_types, compute: zones::at_time_zones },
 ];
 
 pub(super) fn functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
-    BUILTINS.iter().map(|builtin| {
-        let aliases = builtin.names[1..].iter().map(|&alias| alias.to_owned()).collect();
-        Arc::new(Registered { builtin, aliases, signature: Signature::user_defined(Volatility::Immutable) }.into())
-    })
+    BUILTINS.iter().map(function)
+}
+
+/// The function that multiplies an integer by an interval.
+pub(super) fn whole_intervals() -> Arc<ScalarUDF> {
+    function(&WHOLE_INTERVALS)
+}
+
+fn function(builtin: &'static Builtin) -> Arc<ScalarUDF> {
+    let aliases = builtin.names[1..].iter().map(|&alias| alias.to_owned()).collect();
+    Arc::new(Registered { builtin, aliases, signature: Signature::user_defined(Volatility::Immutable) }.into())
 }
 
 /// Whether a function is one of these, which choose the type of each of their arguments themselves.

@@ -74,6 +74,13 @@ impl FormatTime {
         };
         let items = compiled
             .map_err(|unknown| plan_datafusion_err!("The pattern {unknown} is not supported by {name}(). {advice}"))?;
+        // PostgreSQL writes an abbreviation, such as JST.
+        if self.language == Language::Postgres
+            && self.zone != "UTC"
+            && items.iter().any(|it| matches!(it, Item::Zone(_)))
+        {
+            return plan_err!("The pattern TZ of to_char() is supported only in UTC. Write OF for the offset");
+        }
         if matches!(value_type, DataType::Time64(_)) && items.iter().any(Item::needs_date) {
             return plan_err!("{name}() cannot write '{pattern}' for a time that has no date");
         }

@@ -47,7 +47,7 @@ fn items_of(specifier: &str) -> Option<Vec<Item>> {
         "g" => Item::Fraction(3),
         "f" => Item::Fraction(6),
         "n" => Item::Fraction(9),
-        "Z" => Item::Zone(Case::Upper),
+        "Z" => Item::Zone(Case::Usual),
         "%" => Item::Text('%'),
         "z" => Item::Offset(OffsetStyle::Shortest),
         "c" => return compile("%x %X").ok(),

@@ -54,7 +54,10 @@ impl<'a> Call<'a> {
         let bracketed = |expr: &Expr| Expr::Nested(Box::new(expr.clone()));
         let order =
             Vec::from_iter(self.order.iter().map(|key| OrderByExpr { expr: bracketed(&key.expr), ..key.clone() }));
-        let tests = needed.iter().map(|value| Expr::IsNotNull(Box::new(bracketed(value))));
+        let tests = needed
+            .iter()
+            .filter(|it| !matches!(it, Expr::Tuple(_)))
+            .map(|value| Expr::IsNotNull(Box::new(bracketed(value))));
         Expr::Function(Function {
             name: Ident::with_span(self.written.name.span(), function).into(),
             args: FunctionArguments::List(FunctionArgumentList {
@@ -68,11 +71,13 @@ impl<'a> Call<'a> {
         })
     }
 
-    /// The same call, ordered by `key` first.
+    /// The same call, ordered by `key`. A row of keys is ordered by each in turn, with a NULL as the greatest value.
     fn by(&self, key: &Expr, sort: OrderBySort) -> Call<'a> {
-        let options = OrderByOptions { sort: Some(sort), nulls_first: None };
-        let first = OrderByExpr { expr: key.clone(), options, with_fill: None };
-        Call { order: [first].into_iter().chain(self.order.clone()).collect(), ..self.clone() }
+        let parts = if let Expr::Tuple(parts) = key { &parts[..] } else { std::slice::from_ref(key) };
+        let options = OrderByOptions { nulls_first: Some(sort == OrderBySort::Desc), sort: Some(sort) };
+        let order =
+            parts.iter().map(|part| OrderByExpr { expr: part.clone(), options: options.clone(), with_fill: None });
+        Call { order: order.collect(), ..self.clone() }
     }
 
     fn refuse(&self, why: &str) -> Result<Option<Expr>> {
@@ -118,7 +123,7 @@ pub(super) fn ordered(expr: &Expr) -> Result<Option<Expr>> {
     let unordered = Call { order: Vec::new(), ..call.clone() };
     Ok(Some(match (name, &arguments[..]) {
         ("arg_max" | "arg_min", _) if call.is_distinct || !call.order.is_empty() => {
-            return call.refuse("takes no DISTINCT or ORDER BY. To break ties, write first(value ORDER BY a DESC, b)");
+            return call.refuse("takes no DISTINCT or ORDER BY. To break ties, rank by a row of keys, as in (a, b)");
         }
         ("arg_min", &[value, key]) => call.by(key, OrderBySort::Asc).of_function("first", &[value], needed),
         ("arg_max", &[value, key]) => call.by(key, OrderBySort::Asc).of_function("last", &[value], needed),

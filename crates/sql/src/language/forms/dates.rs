@@ -66,11 +66,12 @@ fn unit_named(word: &str) -> Option<&'static str> {
 
 /// The text of an interval of `amount` units. As in DuckDB, only seconds and milliseconds keep a fraction.
 fn interval(unit: &str, amount: &str) -> String {
-    let amount = format!("CAST({amount} AS DOUBLE)");
-    match unit {
-        "second" => format!("(round({amount} * 1000000) * INTERVAL '1 microsecond')"),
-        "millisecond" => format!("(round({amount} * 1000) * INTERVAL '1 microsecond')"),
-        "quarter" => format!("(trunc({amount}) * INTERVAL '3 months')"),
-        _ => format!("(trunc({amount}) * INTERVAL '1 {unit}')"),
-    }
+    let (count, step) = match unit {
+        "second" => (format!("CAST({amount} AS DOUBLE) * 1000000"), "1 microsecond".to_owned()),
+        "millisecond" => (format!("CAST({amount} AS DOUBLE) * 1000"), "1 microsecond".to_owned()),
+        "microsecond" => (amount.to_owned(), "1 microsecond".to_owned()),
+        "quarter" => (format!("trunc(CAST({amount} AS DOUBLE))"), "3 months".to_owned()),
+        _ => (format!("trunc(CAST({amount} AS DOUBLE))"), format!("1 {unit}")),
+    };
+    format!("\"whole intervals\"(CAST({count} AS BIGINT), INTERVAL '{step}')")
 }

@@ -19,13 +19,11 @@ enum Progress {
 pub(super) fn add_select(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     use Progress::*;
     let (mut current, mut enclosing, mut ended) = (Start, Vec::new(), Vec::new());
-    let mut previous = String::new();
     for (index, word) in keywords(&tokens) {
         current = match (word.as_str(), current) {
             ("(", _) => {
                 enclosing.push(if current == Start { Other } else { current });
-                // `trim(FROM x)` is no query.
-                if previous == "TRIM" { Other } else { Start }
+                Start
             }
             (")", _) => {
                 ended.push(current);
@@ -35,13 +33,12 @@ pub(super) fn add_select(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
                 ended.push(current);
                 Start
             }
-            ("ALL" | "DISTINCT" | "BY" | "NAME", Start) if previous != "(" => Start,
+            ("ALL" | "DISTINCT" | "BY" | "NAME", Start) => Start,
             ("WITH", Start) => With,
             ("FROM", Start | With) => From(index),
             ("SELECT", _) | (_, Start) => Other,
             _ => current,
         };
-        previous = word;
     }
     let starts =
         ended.into_iter().chain([current]).filter_map(|it| if let From(index) = it { Some(index) } else { None });

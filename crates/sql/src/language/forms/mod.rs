@@ -14,6 +14,7 @@ mod dates;
 pub(super) mod dialect;
 pub(super) mod distinct_on;
 mod fetch;
+mod filter;
 mod from_first;
 mod operators;
 mod pivots;
@@ -46,6 +47,7 @@ enum Rule {
 /// No rule depends on another, so their order does not matter.
 const RULES: &[Rule] = &[
     Rule::Tokens(from_first::add_select),
+    Rule::Tokens(filter::add_where),
     Rule::Tokens(asof::add_match_condition),
     Rule::Query(fetch::into_limit),
     Rule::Query(distinct_on::mark),

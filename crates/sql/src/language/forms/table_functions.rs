@@ -13,7 +13,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::templates;
 use crate::error::{Error, Result};
 use crate::language::build::{Names, columns_of, project, renamed};
-use crate::language::walk::visit_expressions;
+use crate::language::walk::{visit_expressions, visit_expressions_mut};
 
 pub(super) fn into_subquery(factor: &TableFactor) -> Result<Option<TableFactor>> {
     let (name, arguments, alias, is_numbered) = match factor {
@@ -62,13 +62,29 @@ pub(super) fn into_subquery(factor: &TableFactor) -> Result<Option<TableFactor>>
         Some([column]) if column.data_type.is_none() => &column.name,
         Some(_) => return refuse("This function gives one column; name it as in AS t(x)"),
     };
-    let item = templates::named(templates::expression(&format!("unnest({list})"), &arguments)?, &column.value);
+    let mut item = templates::named(templates::expression(&format!("unnest({list})"), &arguments)?, &column.value);
     let is_name = |expr: &ast::Expr| matches!(expr, ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_));
     let find_name = |expr: &ast::Expr| if is_name(expr) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) };
     // A name may be a column of a table to the left.
     let lateral = visit_expressions(&item, find_name).is_break();
+    if lateral {
+        spell_out_lists(&mut item)?;
+    }
     let subquery = templates::query("SELECT 1", |select| select.projection = vec![item])?;
     Ok(Some(TableFactor::Derived { lateral, subquery, alias: Some(templates::alias(table)), sample: None }))
+}
+
+/// Makes a call of each `[a, b]`, inside which DataFusion would not look for the columns of another table.
+fn spell_out_lists(item: &mut ast::SelectItem) -> Result<()> {
+    let visited = visit_expressions_mut(item, |expr| {
+        if let ast::Expr::Array(list) = expr {
+            let places = Vec::from_iter((1..=list.elem.len()).map(|place| format!("${place}"))).join(", ");
+            let call = templates::expression(&format!("make_array({places})"), &Vec::from_iter(&list.elem));
+            *expr = call.map_or_else(ControlFlow::Break, ControlFlow::Continue)?;
+        }
+        ControlFlow::Continue(())
+    });
+    visited.break_value().map_or(Ok(()), Err)
 }
 
 /// Where a table is joined to the items of a list from its own row, unnests that list in the row, with no join.
