@@ -1,8 +1,11 @@
 """The entry point: a connection to a cluster, through whichever node answers, or to a local engine."""
 
+import base64
 import json
 import os
+import re
 import secrets
+import tempfile
 import uuid
 from collections.abc import Generator, Iterable, Iterator
 from dataclasses import dataclass
@@ -39,6 +42,11 @@ SAMPLE_POLL_S = 0.1
 #: The attempt after these is waited for, in case it is the indexing itself that silences nodes.
 ABANDONED_ADDS_MAX = 3
 
+#: The largest file that a node takes as a table.
+UPLOAD_BYTES_MAX = 32 << 20
+
+_CHANGE = re.compile(r"(?:\s|--[^\n]*|/\*.*?\*/)*+(?:create|drop|alter)\b", re.IGNORECASE | re.DOTALL)
+
 
 class Options(TypedDict, total=False):
     """The options of a job. `docs/api.md` explains each."""
@@ -66,13 +74,15 @@ class Options(TypedDict, total=False):
 
 @dataclass(frozen=True)
 class TableSummary:
-    """A table of the catalog. `rows` is unknown for text."""
+    """A table or a view. `rows` is unknown for text. One that a user saved has an `owner`, and a view has its `sql`."""
 
     name: str
     columns: list[Column]
     rows: int | None
     blocks: int
     path: str
+    owner: str | None = None
+    sql: str | None = None
 
 
 class Cluster:
@@ -115,8 +125,14 @@ class Cluster:
             self._nodes.engine.close()
 
     def sql(self, sql: str, **options: Unpack[Options]) -> Query:
-        """Starts a query. Iterate over it for its estimates, or call its `exact`, `wait` or `windows`."""
-        return Query.submit(self._nodes, {"sql": sql} | _api_options(options))
+        """Starts a query. Iterate over it for its estimates, or call its `exact`, `wait` or `windows`.
+
+        A `CREATE`, a `DROP` or an `ALTER` has taken effect by the time that this returns.
+        """
+        query = Query.submit(self._nodes, {"sql": sql} | _api_options(options))
+        if _CHANGE.match(sql):
+            query.exact()
+        return query
 
     def explain(self, sql: str, **options: Unpack[Options]) -> str:
         """How a query would run."""
@@ -209,6 +225,19 @@ class Cluster:
             except SilentError:
                 abandoned.append(f"&replaces={attempt}")
 
+    def upload_table(self, name: str, source: Location | Frame, *, schema: str | None = None) -> TableSummary:
+        """Saves a data frame, or a file on this machine, as a table of your own, in place of any that you have.
+
+        It may take 32 MiB, a frame as Parquet. `schema` is for text. Unlike `add_table`, an analyst may do this.
+        """
+        with tempfile.TemporaryDirectory() as folder:
+            file = Path(source if isinstance(source, str | os.PathLike) else self._store(source, folder))
+            if file.stat().st_size > UPLOAD_BYTES_MAX:
+                raise FirstlightError("an upload may have 32 MiB: have an administrator add the file with `add_table`")
+            upload = {"file_name": file.name, "content": base64.b64encode(file.read_bytes()).decode(), "schema": schema}
+        request = Request("PUT", route("tables", name, "file"), json.dumps(upload).encode())
+        return _summary(self._nodes.fetch(request, UNHEDGED))
+
     def wait_for_table(self, name: str) -> TableSummary:
         """Returns once the table and its sample have its files as they are now. Raises if they cannot."""
         table = self._nodes.fetch(Request("POST", route("tables", name, "sample")), CATCHING_UP)
@@ -225,7 +254,7 @@ class Cluster:
             table = self._nodes.fetch(Request("GET", route("tables", name)), BRIEF)
 
     def drop_table(self, name: str) -> None:
-        """Forgets a table and its sample. The table's own files are not touched."""
+        """Drops a view or a table. An added table's own files are not touched."""
         self._nodes.send(Request("DELETE", route("tables", name)), UNHEDGED)
 
     def tables(self) -> dict[str, TableSummary]:
@@ -314,7 +343,7 @@ class Cluster:
         if not isinstance(frame, Frame):
             raise TypeError(f"a table is a path or a data frame, and not a {type(frame).__name__}")
         if not (place := folder or (self._nodes.engine and self._nodes.engine.folder)):
-            raise FirstlightError("nodes read tables from files: give `folder`, a place that they can all read")
+            raise FirstlightError("nodes read tables from files: give `folder`, a place that they can all read, or `upload_table`")
         if "://" not in absolute(place):
             os.makedirs(absolute(place), exist_ok=True)
         # A new file each time, since a running job may be reading the last.
@@ -351,4 +380,5 @@ def _api_options(options: Options) -> Json:
 
 def _summary(table: Json) -> TableSummary:
     columns = [Column(column["name"], column["type"]) for column in table["columns"]]
-    return TableSummary(table["name"], columns, table["rows"], table["blocks"], table["path"])
+    owner, sql = ((table.get("saved") or {}).get(field) for field in ("owner", "view"))
+    return TableSummary(table["name"], columns, table["rows"], table["blocks"], table["path"], owner, sql)

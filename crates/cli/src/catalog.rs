@@ -1,14 +1,18 @@
 //! `firstlight table`: the tables that a cluster knows by name.
 
+use std::fs::File;
+use std::io::Read;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use firstlight_client::Client;
 use firstlight_model::api::{
     Continuation, FollowOptions, NewTable, SampleOptions, SampleShare, SampleState, SampleSummary, TableDefinition,
     TableSummary,
 };
+use firstlight_model::saved::{UPLOAD_BYTES_MAX, UPLOAD_TOO_LARGE, Upload};
 
 use crate::connect::Remote;
 use crate::output::{self, Cell, Table, counted, grouped};
@@ -64,6 +68,20 @@ pub enum TableCommand {
         #[arg(long)]
         reset: bool,
     },
+    /// Save a file of up to 32 MiB as a table of your own, in place of any that you have under that name
+    Upload {
+        /// What queries will call it
+        name: String,
+        /// A file on this machine: Parquet, CSV or JSON lines
+        file: PathBuf,
+        #[command(flatten)]
+        remote: Remote,
+        /// A text table's columns, in place of those that would be inferred
+        #[arg(long, value_name = "\"col TYPE, ...\"")]
+        schema: Option<String>,
+        #[command(flatten)]
+        text: Box<TextFlags>,
+    },
     /// Wait until a table and its sample have its files as they are now. Fails, with the reason, if they cannot
     Wait {
         /// The table's name
@@ -71,14 +89,14 @@ pub enum TableCommand {
         #[command(flatten)]
         remote: Remote,
     },
-    /// Forget a table and its sample. Its own files are not touched
+    /// Drop a table or a view. An added table's own files are not touched
     Drop {
         /// The table's name
         name: String,
         #[command(flatten)]
         remote: Remote,
     },
-    /// List the tables
+    /// List the tables and views
     List {
         #[command(flatten)]
         remote: Remote,
@@ -152,6 +170,13 @@ impl TableCommand {
                 output::print([""])?;
                 print_columns(&table)
             }
+            TableCommand::Upload { name, file, remote, schema, text } => {
+                let ((csv, text), file_name) = (text.into_options(), file.display().to_string());
+                let reading = Upload { file_name, schema, csv, text, ..Upload::default() };
+                let table = remote.client()?.upload_table(&name, reading, &read_upload(&file)?).await?;
+                output::print([format!("Saved {}: {}.", table.name, size(&table)), String::new()])?;
+                print_columns(&table)
+            }
             TableCommand::Wait { name, remote } => {
                 let table = wait_for_sample(&remote.client()?, &name).await?;
                 warn_of_source(&table);
@@ -164,6 +189,13 @@ impl TableCommand {
             TableCommand::List { remote } => print_tables(&remote.client()?.tables().await?),
         }
     }
+}
+
+fn read_upload(file: &Path) -> Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    let read = File::open(file).and_then(|opened| opened.take(UPLOAD_BYTES_MAX as u64 + 1).read_to_end(&mut bytes));
+    ensure!(read.with_context(|| format!("could not read {}", file.display()))? <= UPLOAD_BYTES_MAX, UPLOAD_TOO_LARGE);
+    Ok(bytes)
 }
 
 /// Returns the table once its sample covers all that it holds now, or at once if it is to have none.
@@ -247,14 +279,15 @@ fn size(table: &TableSummary) -> String {
 
 fn row(table: &TableSummary) -> Vec<Cell> {
     let count = |count: u64| Cell::Number(grouped(&count.to_string()));
-    vec![
-        Cell::text(&table.name),
-        Cell::text(&table.format),
-        count(table.columns.len() as u64),
+    let mut row = vec![Cell::text(&table.name), Cell::text(&table.format), count(table.columns.len() as u64)];
+    let stored = [
         table.rows.map_or(Cell::Number("?".into()), count),
         count(table.files),
         Cell::Number(ByteSize(table.bytes).to_string()),
         Cell::text(describe(table.sample.as_ref())),
-        Cell::text(&table.path),
-    ]
+    ];
+    let is_view = table.saved.as_ref().is_some_and(|saved| saved.view.is_some());
+    row.extend(stored.map(|cell| if is_view { Cell::text("") } else { cell }));
+    row.push(Cell::text(table.saved.as_ref().map_or(table.path.clone(), |saved| format!("saved by {}", saved.owner))));
+    row
 }

@@ -28,7 +28,7 @@ pub const STOP_HINT: &str = "Ctrl-C stops the job";
 /// A query, and where and how to run it.
 #[derive(clap::Args)]
 pub struct QueryArguments {
-    /// The query, or - to read it from standard input
+    /// The query or other statement, or - to read it from standard input
     // SQL may open with a `--` comment.
     #[arg(value_name = "SQL", allow_hyphen_values = true, value_parser = not_an_option)]
     sql: String,

@@ -32,6 +32,7 @@ use base64::prelude::BASE64_STANDARD;
 use firstlight_model::access::{Grant, NewToken, TokenSummary};
 use firstlight_model::api::{Explanation, JobSummary, NewTable, NodeSummary, Submission, TableSummary};
 use firstlight_model::progress::Progress;
+use firstlight_model::saved::Upload;
 use firstlight_model::stream::{Ingested, StreamDefinition, StreamStatus};
 use firstlight_model::{Options, UserProgram};
 use futures::future::ready;
@@ -103,7 +104,7 @@ impl Client {
     /// As [`Client::submit`], for a user's own program and the files that its commands need.
     pub fn submit_program(&self, program: UserProgram, files: &Files, options: Options) -> Events {
         let files = files.iter().map(|(name, bytes)| (name.clone(), BASE64_STANDARD.encode(bytes))).collect();
-        self.start(Submission { sql: None, program: Some(program), files, options })
+        self.start(Submission { program: Some(program), files, options, ..Submission::default() })
     }
 
     fn start(&self, submission: Submission) -> Events {
@@ -171,7 +172,14 @@ impl Client {
         }
     }
 
-    /// The tables in the catalog.
+    /// Saves a small file as a table of this user's, in place of any that they have under this name. `reading` has the
+    /// file's name, and its `content` is replaced.
+    pub async fn upload_table(&self, name: &str, reading: Upload, file: &[u8]) -> Result<TableSummary, Error> {
+        let upload = Upload { content: BASE64_STANDARD.encode(file), ..reading };
+        self.fetch(ApiRequest::new(Method::PUT, &["tables", name, "file"]).json(&upload)?, Timeouts::UNHEDGED).await
+    }
+
+    /// The tables and views in the catalog.
     pub async fn tables(&self) -> Result<Vec<TableSummary>, Error> {
         self.fetch(ApiRequest::new(Method::GET, &["tables"]), Timeouts::BRIEF).await
     }
@@ -186,7 +194,7 @@ impl Client {
         self.fetch(ApiRequest::new(Method::POST, &["tables", name, "sample"]), Timeouts::CATCHING_UP).await
     }
 
-    /// Forgets a table and its sample. The table's own files are not touched.
+    /// Drops a view or a table. An added table's own files are not touched.
     pub async fn drop_table(&self, name: &str) -> Result<(), Error> {
         let request = ApiRequest::new(Method::DELETE, &["tables", name]);
         self.nodes.send(&request, Timeouts::UNHEDGED, |_| ready(Ok(()))).await.map(drop)

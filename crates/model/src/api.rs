@@ -9,13 +9,14 @@ use utoipa::ToSchema;
 pub use crate::following::{AsOf, Continuation, ErrorCode, FollowOptions, RESUBMITS_MAX, RESUBMITTED, SourceSummary};
 use crate::progress::Load;
 pub use crate::sampling::{SampleOptions, SampleShare, SampleState, SampleSummary};
+use crate::saved::{SavedSummary, Session};
 pub use crate::text_options::TextOptions;
 use crate::{Options, UserProgram, stored};
 
 /// The body of `POST /v1/jobs` and `POST /v1/explain`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Submission {
-    /// The query, unless the job is a program.
+    /// The query or other statement, unless the job is a program.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sql: Option<String>,
     /// The program, unless the job is a query.
@@ -27,6 +28,9 @@ pub struct Submission {
     /// The job's options, each by its own name.
     #[serde(flatten)]
     pub options: Options,
+    /// The session that the server runs it in. No client can give this.
+    #[serde(skip)]
+    pub session: Session,
 }
 
 /// The reply to `POST /v1/jobs`.
@@ -612,13 +616,13 @@ pub enum CsvQuoting {
 }
 
 /// The reply to `PUT /v1/tables/NAME`, and one of the list that `GET /v1/tables` returns.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct TableSummary {
     /// The table's name.
     pub name: String,
     /// Where its files are.
     pub path: String,
-    /// `parquet`, `csv` or `jsonl`.
+    /// `parquet`, `csv`, `jsonl` or `view`.
     pub format: String,
     /// The table's columns.
     pub columns: Vec<Column>,
@@ -635,6 +639,9 @@ pub struct TableSummary {
     /// How the table stands to its files. A stream's table has none.
     #[serde(default, deserialize_with = "stored::since::<5, _, _>")]
     pub source: Option<SourceSummary>,
+    /// Whose it is, if it is a view or a table that a user has saved.
+    #[serde(default, deserialize_with = "stored::since::<5, _, _>")]
+    pub saved: Option<SavedSummary>,
 }
 
 /// One of the list that `GET /v1/nodes` returns: a node that holds its lease.

@@ -20,6 +20,7 @@ mod plan;
 mod programs;
 pub mod progress;
 mod sampling;
+pub mod saved;
 mod scan;
 mod stage_graph;
 pub mod stored;

@@ -114,6 +114,11 @@ pub struct Settings {
     #[arg(long, value_name = "SIZE")]
     pub kept_answers: Option<ByteSize>,
 
+    /// How much of the shared store one user's tables may take: those of CREATE TABLE, and uploads.
+    /// [default: 256GiB with --store; otherwise half of --disk, and at least 32MiB]
+    #[arg(long, value_name = "SIZE")]
+    pub saved_tables: Option<ByteSize>,
+
     /// How much of the metadata store one user's jobs may take. Keep it to about half of etcd's quota.
     #[arg(long, value_name = "SIZE", default_value_t = DEFAULT_KEPT_RECORDS)]
     pub kept_records: ByteSize,
@@ -193,6 +198,7 @@ impl Settings {
             retention: retention(DEFAULT_RETENTION).expect("the default is valid"),
             inline_results: DEFAULT_INLINE_RESULTS,
             kept_answers: None,
+            saved_tables: None,
             kept_records: DEFAULT_KEPT_RECORDS,
             cache: DEFAULT_CACHE,
             timeout_scale: 1.0,
@@ -258,13 +264,22 @@ impl Settings {
         self.stream_bytes() / 4
     }
 
-    /// One user's quota of stored answers. The embedded store shares a disk with the spills, whose budget hints at its size.
+    /// One user's quota of stored answers.
     pub(crate) fn kept_answer_bytes(&self) -> u64 {
-        let default = match self.store {
+        self.kept_answers.unwrap_or(self.default_store_quota()).as_u64()
+    }
+
+    /// One user's quota of saved tables.
+    pub(crate) fn saved_table_bytes(&self) -> u64 {
+        self.saved_tables.unwrap_or(self.default_store_quota()).as_u64()
+    }
+
+    /// The embedded store shares a disk with the spills, whose budget hints at its size.
+    fn default_store_quota(&self) -> ByteSize {
+        match self.store {
             Some(_) => DEFAULT_KEPT_ANSWERS,
             None => ByteSize(self.disk.as_u64() / 2).max(DEFAULT_KEPT_ANSWERS_MIN),
-        };
-        self.kept_answers.unwrap_or(default).as_u64()
+        }
     }
 
     /// The prefix of this cluster's keys, which keeps clusters that share an etcd apart. It is derived from the shared

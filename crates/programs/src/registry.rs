@@ -77,6 +77,8 @@ impl Registry {
             whole_weight: 0,
             branches: Vec::new(),
             freshness: Default::default(),
+            statement: None,
+            change: None,
             continuous: None,
             work: Work::Program(Box::new(program)),
         })

@@ -32,6 +32,7 @@
 //! | `semantics` | The meaning of tables, aggregates and floats, shared by the next two |
 //! | `operators` | Expressions, joins, aggregates, sorts and windows over Arrow batches |
 //! | `language` | From text to an optimised logical plan, with DuckDB's semantics |
+//! | `statement` | `CREATE`, `DROP`, `SHOW` and the other statements that are not queries |
 //! | `analysis` | Which table is sampled, what runs where, and what can be estimated |
 //! | `execution` | The map, reduce and finish phases of a single-stage query |
 //! | `planning` | The single-stage planner: blocks, maps and reducers |
@@ -54,6 +55,7 @@ mod planning;
 mod receipt;
 mod semantics;
 mod staged;
+mod statement;
 #[cfg(test)]
 mod tests;
 
@@ -76,19 +78,22 @@ pub use self::continuous::{JoinedRows, table_of_a_window};
 use self::execution::program;
 pub use self::language::{
     Description, KEY_COLUMN, Tables, WINDOWED, WindowCall, check_inlining, costly_calls, may_read_the_clock,
-    type_limiter, walk,
+    type_limiter, walk, with_views,
 };
 use self::language::{Query, Syntax};
 use self::operators::ScanPath;
 use self::planning::sizing;
 pub use self::receipt::plan_receipt;
+pub use self::statement::{CatalogStatement, InnerQuery};
 
 /// Lists the tables that a query mentions, each once and in lower case, so that the caller can fetch them.
 ///
 /// For a continuous query this also returns its `TUMBLE` or `HOP` call. The caller then adds [`table_of_a_window`] to
 /// the tables under the name [`WINDOWED`], and records the stream in the plan.
 pub fn sources(sql: &str) -> Result<(Vec<String>, Option<WindowCall>)> {
-    let syntax = Syntax::parse(sql).map_err(|error| error.pointing_into(sql))?;
+    // Only the node may follow a query with views, which it does after this.
+    let syntax =
+        statement::refuse_several(sql).and_then(|()| Syntax::parse(sql)).map_err(|error| error.pointing_into(sql))?;
     Ok((syntax.mentioned.into_keys().collect(), syntax.window_call))
 }
 

@@ -195,6 +195,8 @@ pub fn plan(job: Job, scan: Scan, weight: u64, observed_ranks: u32) -> Plan {
         whole_weight: 0,
         branches: Vec::new(),
         freshness: Default::default(),
+        statement: None,
+        change: None,
         observed_ranks,
     }
 }

@@ -14,6 +14,7 @@ pub use self::options::{Fraction, Options, OutputFormat};
 pub use self::planner::{PlannerFlags, ScannedBranch, SqlEdition};
 pub use self::tables::{PinnedTable, SegmentId, TableVersion};
 pub use self::work::Work;
+use crate::saved::{CatalogChange, Draft};
 use crate::{Continuous, Freshness, Scan, StageGraph, stored};
 
 /// Determines the output of every chunk of a job. Cluster membership decides only *where* a chunk runs.
@@ -63,12 +64,26 @@ pub struct Plan {
     /// By name, how current the added tables were. Any other table was current at the submit.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub freshness: BTreeMap<String, Freshness>,
+    /// The statement as its user wrote it, for listings, unless that is just the text of `work`.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub statement: Option<String>,
+    /// What the job does to the catalog when it finishes.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub change: Option<Box<CatalogChange>>,
 }
 
 impl Plan {
     /// Whether chunks record anything for the estimator.
     pub fn is_observed(&self) -> bool {
         self.scan.has_sample() || self.observed_ranks > 0
+    }
+
+    /// If the job's output is to be a saved table, the most bytes that one of its files may have.
+    pub fn saved_part_bytes_max(&self) -> Option<u64> {
+        match self.change.as_ref()?.draft {
+            Some((_, Draft::Table { part_bytes_max })) => Some(part_bytes_max),
+            _ => None,
+        }
     }
 
     /// Every table that the job has pinned. One that is both sampled and read whole comes twice.

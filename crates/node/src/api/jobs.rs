@@ -7,8 +7,10 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use firstlight_model::api::{JobPage, JobSummary, Submission};
 use firstlight_model::progress::Progress;
+use firstlight_model::saved::Session;
 use firstlight_model::{Failure, JobId, NodeId, Plan};
 use firstlight_protocol::{Ending, JobState};
+use firstlight_storage::output::Publication;
 use firstlight_transport::Exchange;
 use futures::StreamExt;
 use futures::stream::BoxStream;
@@ -22,6 +24,7 @@ use crate::cluster::wire::{Message, encode};
 use crate::jobs::event::Delivery;
 use crate::jobs::job::{Job, Jobs};
 use crate::jobs::loader::ProgramLoader;
+use crate::jobs::saving::Saver;
 use crate::jobs::{hosting, output, result, sample_build};
 use crate::operations::follow::{Feed, Followers, Start};
 use crate::operations::listing;
@@ -42,6 +45,7 @@ pub struct JobsApi {
     pub(crate) records: Arc<JobRecords>,
     pub(crate) membership: Membership,
     pub(crate) exchange: Exchange,
+    pub(crate) session: Arc<Session>,
 }
 
 /// One job, running or ended.
@@ -70,6 +74,11 @@ pub enum JobOutcome {
 }
 
 impl JobsApi {
+    /// The same, for the statements of this session.
+    pub fn in_session(&self, session: Session) -> JobsApi {
+        JobsApi { session: Arc::new(session), ..self.clone() }
+    }
+
     /// Plans and stores a job. A repeat with the same idempotency `key` returns the job that the first submit started.
     ///
     /// Cancelling `abandoned` stops the planning. Unlike dropping the future, it never leaves a job half stored.
@@ -80,6 +89,7 @@ impl JobsApi {
         submission: Submission,
         abandoned: &CancellationToken,
     ) -> Result<AcceptedJob, SubmitError> {
+        let submission = Submission { session: Session::clone(&self.session), ..submission };
         let Accepted { job, updates } = self.spreader.submit(user, key, submission, abandoned).await?;
         Ok(AcceptedJob { handle: self.handle(job), updates })
     }
@@ -120,17 +130,17 @@ impl JobsApi {
 
     /// Describes how a query would run, without running it.
     pub async fn explain(&self, user: &str, submission: Submission) -> Result<String, Failure> {
-        self.planner.explain(user, submission).await
+        self.planner.explain(user, Submission { session: Session::clone(&self.session), ..submission }).await
     }
 
     /// Describes a query's answer, without running it. A continuous query is refused.
     pub async fn describe(&self, user: &str, sql: String) -> Result<firstlight_sql::Description, Failure> {
-        self.planner.describe(user, sql).await
+        self.planner.describe(user, &self.session, sql).await
     }
 
     /// The SQL types that the planner infers for a query's parameters, by their names, such as `$1`.
     pub async fn parameter_types(&self, user: &str, sql: String) -> Result<HashMap<String, String>, Failure> {
-        self.planner.parameter_types(user, sql).await
+        self.planner.parameter_types(user, &self.session, sql).await
     }
 
     fn handle(&self, job: Arc<Job>) -> JobHandle {
@@ -190,7 +200,11 @@ impl JobHandle {
             Some(Ending::Failed(why)) => JobOutcome::Failed(why),
             Some(Ending::Finished | Ending::Stopped) => {
                 // The coordinator may have died between storing the ending and publishing the output.
-                output::finalize(&self.job.plan, &job_state).await?;
+                let saver = Saver { catalog: &self.api.loader.catalog, records: &self.api.records };
+                let publication = output::finalize(saver, self.job.id, &self.job.plan, &job_state).await?;
+                if let (Publication::Taken(why), Some(_)) = (publication, &self.job.plan.change) {
+                    return Ok(JobOutcome::Failed(why));
+                }
                 JobOutcome::Answered(result::load(&self.api.records, &self.job, job_state.epoch).await?)
             }
         })

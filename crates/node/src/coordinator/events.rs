@@ -13,6 +13,7 @@ use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage};
 use crate::jobs::loader::ProgramLoader;
 use crate::jobs::receipt::has_receipts;
+use crate::jobs::saving::table_report;
 use crate::scheduler::Priority;
 
 /// An answer whose rows are still Arrow. They are converted only by the node that serves a client.
@@ -63,7 +64,12 @@ fn as_of(plan: &Plan) -> BTreeMap<String, AsOf> {
 }
 
 /// Adds the job's id, coverage and receipt to what its program computed at `commit`. The caller fills in the stats.
-pub(super) fn answer(job: &Job, commit: &Commit, finished: ProgramAnswer) -> ArrowAnswer {
+pub(super) fn answer(job: &Job, commit: &Commit, mut finished: ProgramAnswer) -> ArrowAnswer {
+    let saved = job.plan.change.as_ref().filter(|_| job.plan.options.output.is_some());
+    if let Some(change) = saved {
+        let report = ArrowRows::encode(&table_report(change, finished.row_count));
+        (finished.rows, finished.row_count) = (report.expect("text and a number always encode"), 1);
+    }
     let receipt = |rows| Receipt { cut: commit.cut.prefixes().to_vec(), rows };
     ArrowAnswer {
         job: job.id.to_string(),
@@ -83,7 +89,7 @@ pub(super) fn answer(job: &Job, commit: &Commit, finished: ProgramAnswer) -> Arr
         reason: (!commit.complete && finished.precision == Precision::Sufficient).then_some(StopReason::UntilError),
         warnings: Vec::new(),
         receipt: finished.unscaled_rows.map(receipt),
-        output: job.plan.options.output.clone().filter(|_| commit.complete),
+        output: job.plan.options.output.clone().filter(|_| commit.complete && saved.is_none()),
         counters: finished.counters,
         stats: Stats::default(),
     }

@@ -33,6 +33,7 @@ use crate::cluster::wire::encode;
 use crate::jobs::event::EncodedEvent;
 use crate::jobs::job::{Job, coverage_of, short_summary, state_of};
 use crate::jobs::loader::ProgramLoader;
+use crate::jobs::saving::Saver;
 use crate::jobs::{output, result};
 use crate::metrics::Metrics;
 use crate::scheduler::Priority;
@@ -195,7 +196,8 @@ impl CoordinatorRunner {
 
     /// Finalizes an ended job's output, if it has one, and says whether that is done.
     async fn finalize_output(&self, job: &Job, job_state: &JobState) -> bool {
-        let is_done = output::finalize(&job.plan, job_state).await == Ok(Publication::InPlace);
+        let saver = Saver { catalog: &self.catalog, records: &self.records };
+        let is_done = output::finalize(saver, job.id, &job.plan, job_state).await == Ok(Publication::InPlace);
         if is_done {
             output::record_published(&self.records, &self.cluster_clock, &self.membership, job, job_state).await;
         }

@@ -28,6 +28,7 @@ use crate::cluster::records::{Hint, HintWatch, JobRecords, Stored};
 use crate::cluster::versions;
 use crate::jobs::job::{Jobs, short_summary};
 use crate::jobs::output;
+use crate::jobs::saving::Saver;
 use crate::metrics::Metrics;
 use crate::streams::continuous;
 
@@ -232,10 +233,10 @@ impl Takeover {
         if let Some(plan) = records.plan(job).await? {
             // The coordinator may have died between its commit and its rename, with no client there to finish that.
             let mut summary = short_summary(job, &plan, ended, &membership.members());
-            match output::finalize(&plan, ended).await? {
+            match output::finalize(Saver { catalog: &self.runner.catalog, records }, job, &plan, ended).await? {
                 Publication::InPlace => {}
                 // This node assembled the output, so it has the mount, and the user has already taken the output away.
-                Publication::NotFound if ended.coordinator == membership.id() => {}
+                Publication::NotFound if ended.coordinator == membership.id() && plan.change.is_none() => {}
                 Publication::NotFound | Publication::Taken(_) => "failed".clone_into(&mut summary.state),
             }
             continuous::release(&self.streams, job, &plan).await?;

@@ -92,7 +92,7 @@ pub(crate) fn summary(job: JobId, plan: &Plan, job_state: &JobState, members: &M
         coordinator: job_state.ending.is_none().then(|| members.name_of(job_state.coordinator)),
         name: plan.options.name.clone(),
         windows: job_state.window_progress.as_ref().map(|window_progress| window_progress.published.count()),
-        sql: plan.work.to_string(),
+        sql: plan.statement.clone().unwrap_or_else(|| plan.work.to_string()),
     }
 }
 

@@ -13,6 +13,7 @@
 //! | `receipt` | the plan of a job's receipts, and its stored copy |
 //! | `result` | a job's final result in the shared store |
 //! | `output` | commits the files that a job writes |
+//! | `saving` | makes a job's change to the saved views and tables |
 
 pub(crate) mod answer_schema;
 pub(crate) mod event;
@@ -26,3 +27,4 @@ pub(crate) mod result;
 pub(crate) mod sample_build;
 mod sample_pieces;
 mod sample_shuffle;
+pub(crate) mod saving;

@@ -18,6 +18,7 @@ use crate::cluster::clock::ClusterClock;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
 use crate::jobs::job::{Job, short_summary};
+use crate::jobs::saving::Saver;
 
 /// How long a submit waits for the plan of one that races with it and has precedence.
 const RACE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -71,8 +72,9 @@ impl Outputs {
         let intent = self.records.declare_output_intent(job, plan).await?;
         let checked = async {
             check_unfinished_outputs(&self.records, job, plan).await?;
-            // A job may have finished, and so have left the intents, since the target was first admitted.
-            self.admit(target).await
+            // A job may have finished, and so have left the intents, since the target was first admitted. A saved table's
+            // folder is the cluster's own choice.
+            if plan.change.is_some() { Ok(()) } else { self.admit(target).await.map(drop) }
         };
         if let Err(refusal) = checked.await {
             if let Some((key, version)) = intent {
@@ -109,7 +111,7 @@ async fn check_unfinished_outputs(records: &JobRecords, job: JobId, plan: &Plan)
             // The other job's output may be committed and not yet in place, and must be before this one is admitted.
             Some(job_state) if job_state.value.ending.is_some() => {
                 if records.ended_job(other).await?.is_none() {
-                    finalize(&other_plan, &job_state.value).await?;
+                    publish(&other_plan, &job_state.value).await?;
                 }
             }
             _ => {
@@ -145,11 +147,34 @@ pub(crate) async fn assemble(plan: &Plan, epoch: u32, parts: Vec<Part>) -> Resul
     retry_outages(|| outlasting_outages(target.as_ref(), || with_output(plan, assemble.clone()))).await
 }
 
+/// Makes the files and the catalog agree with a stored `job_state` that ends the job. No client hears of the ending before
+/// this. A change that the catalog refuses counts as [`Publication::Taken`].
+pub(crate) async fn finalize(
+    saver: Saver<'_>,
+    job: JobId,
+    plan: &Plan,
+    job_state: &JobState,
+) -> Result<Publication, Failure> {
+    let change = plan.change.as_deref().filter(|change| change.draft.is_some() || !change.edits.is_empty());
+    let Some(change) = change.filter(|_| job_state.ending == Some(Ending::Finished)) else {
+        return publish(plan, job_state).await;
+    };
+    // Once it is decided, the table may have been dropped and its files deleted.
+    let verdict = match Box::pin(saver.verdict(job, plan)).await? {
+        Some(verdict) => verdict,
+        None => match publish(plan, job_state).await? {
+            Publication::InPlace => Box::pin(saver.commit_job(job, plan, change)).await?,
+            unpublished => return Ok(unpublished),
+        },
+    };
+    Ok(verdict.map_or_else(Publication::Taken, |()| Publication::InPlace))
+}
+
 /// Makes the files agree with a stored `job_state` that ends the job: publishes them if it finished, and removes the
-/// drafts. No client hears of the ending before this.
+/// drafts.
 ///
 /// Fails only if output that was committed cannot be put in its place yet. The drafts stay unless it is in place.
-pub(crate) async fn finalize(plan: &Plan, job_state: &JobState) -> Result<Publication, Failure> {
+async fn publish(plan: &Plan, job_state: &JobState) -> Result<Publication, Failure> {
     let mut publication = Publication::InPlace;
     if let (Some(Ending::Finished), Some(output), epoch) = (&job_state.ending, Output::of(plan), job_state.epoch) {
         publication = retry_transient(|| off_the_runtime(output.clone(), move |output| output.publish(epoch))).await?;
@@ -161,20 +186,15 @@ pub(crate) async fn finalize(plan: &Plan, job_state: &JobState) -> Result<Public
 }
 
 /// Like [`finalize`], for a node that is about to tell a client of the ending. Fails unless the output was put in place.
-pub(crate) async fn confirm(
-    records: &JobRecords,
-    job: JobId,
-    plan: &Plan,
-    job_state: &JobState,
-) -> Result<(), Failure> {
+pub(crate) async fn confirm(saver: Saver<'_>, job: JobId, plan: &Plan, job_state: &JobState) -> Result<(), Failure> {
     let target = plan.options.output.as_deref().unwrap_or_default();
     let unseen = || format!("cannot find the job's output {target}; every node must see the same folder there");
     let attempt = || async {
-        match finalize(plan, job_state).await? {
+        match finalize(saver, job, plan, job_state).await? {
             Publication::InPlace => Ok(()),
             Publication::Taken(why) => Err(Failure::Permanent(why)),
             // The node that cleaned up after the job has recorded whether the output was ever in place.
-            Publication::NotFound => match records.ended_job(job).await? {
+            Publication::NotFound => match saver.records.ended_job(job).await? {
                 Some(ended) if ended.summary.state == "finished" => Ok(()),
                 Some(_) => Err(Failure::Permanent(unseen())),
                 None => Err(Failure::Transient(unseen())),

@@ -91,6 +91,8 @@ pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, screen: 
         whole_weight: 0,
         branches: Vec::new(),
         freshness: Default::default(),
+        statement: None,
+        change: None,
         continuous: None,
     }
 }

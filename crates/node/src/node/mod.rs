@@ -146,7 +146,9 @@ impl Node {
 
         let (columns, index_bytes) = (settings.column_cache(), settings.index_bytes());
         limit_cached_footers(index_bytes / 2);
-        let catalog = Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), columns, index_bytes, cache));
+        let quota = settings.saved_table_bytes();
+        let catalog =
+            Arc::new(Catalog::new(meta.clone(), store.clone(), streams.clone(), columns, index_bytes, cache, quota));
         Box::pin(catalog.load_indexes()).await;
 
         // Join the cluster. What peers send from now on waits in `incoming` until the router runs.

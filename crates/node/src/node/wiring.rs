@@ -336,6 +336,7 @@ impl Wiring {
             records: self.records.clone(),
             membership: self.membership.clone(),
             exchange: self.exchange.clone(),
+            session: Arc::default(),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Moves ended jobs from the metadata store to the archive in the shared store, a batch at a time.
 //!
-//! A continuous job stays, since queries read its windows, and so does one with an output, whose line records whether
-//! that was put in place. Both are rare beside queries.
+//! A continuous job stays, since queries read its windows, and so does one with an output or a change to the catalog,
+//! whose line records whether that was made. All are rare beside queries.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -53,7 +53,7 @@ impl Archiver {
                 // An earlier attempt got this far.
                 PlanRecord::Archived(_) => {}
                 PlanRecord::Planned { plan, .. } | PlanRecord::WithoutText { plan, .. } => {
-                    if plan.continuous.is_some() || plan.options.output.is_some() {
+                    if plan.continuous.is_some() || plan.options.output.is_some() || plan.change.is_some() {
                         self.staying.insert(*job);
                         continue;
                     }

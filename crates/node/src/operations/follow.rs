@@ -33,6 +33,7 @@ use crate::coordinator::{Subscription, recovery_event, started_event};
 use crate::jobs::event::{Delivery, EncodedEvent, JobUpdate};
 use crate::jobs::job::Job;
 use crate::jobs::loader::ProgramLoader;
+use crate::jobs::saving::Saver;
 use crate::jobs::{output, result};
 use crate::streams::continuous::windows_after;
 
@@ -196,8 +197,8 @@ impl Follower {
             }
             if job_state.ending.is_some() {
                 // The coordinator may have died between storing the ending and publishing the output.
-                let Followers { records, cluster_clock, membership, .. } = &self.node;
-                output::confirm(records, self.job.id, &self.job.plan, &job_state).await?;
+                let Followers { catalog, records, cluster_clock, membership, .. } = &self.node;
+                output::confirm(Saver { catalog, records }, self.job.id, &self.job.plan, &job_state).await?;
                 output::record_published(records, cluster_clock, membership, &self.job, &job_state).await;
             }
             match &job_state.ending {

@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use chrono::{DateTime, Utc};
 use firstlight_model::api::JobSummary;
-use firstlight_model::{Failure, JobId};
+use firstlight_model::saved::SavedId;
+use firstlight_model::{Failure, JobId, Plan, TableVersion};
 use firstlight_storage::objects::{Priority, with_urgency};
 use firstlight_storage::streams::Streams;
 use tokio::time::{Instant, sleep};
@@ -34,6 +35,9 @@ const GRACE_MAX: Duration = Duration::from_secs(60 * 60);
 
 /// How long a collected job's id stays taken. No node that froze while the job ran is expected back after that.
 const TOMBSTONE_LIFE: Duration = Duration::from_secs(7 * 24 * 60 * 60);
+
+/// How long a temporary view or table lasts, or one that its transaction has not committed.
+const DRAFT_LIFE: Duration = Duration::from_secs(24 * 60 * 60);
 
 const PERIOD_MAX: Duration = Duration::from_secs(10 * 60);
 
@@ -137,6 +141,7 @@ impl Pass<'_> {
             needed_builds.extend(sample.segments().map(|segment| segment.build).chain(sample.running_build()));
         }
 
+        let saved = catalog.stored_relations().await?;
         let ended = records.ended_jobs().await?;
         let running = records.running_plans().await?;
         let hinted = records.hints().await?;
@@ -215,6 +220,7 @@ impl Pass<'_> {
                 records.store().delete_prefix(&prefix).await?;
             }
         }
+        self.remove_unneeded_relations(saved, &running, now).await?;
         self.remove_unneeded_samples(sample_folders, needed_builds).await?;
         self.remove_abandoned_outputs(&ended).await
     }
@@ -230,6 +236,35 @@ impl Pass<'_> {
         let has_stream = streams.list().await?.iter().any(|stream| stream.id() == continuous.stream);
         let is_wanted = has_stream && !records.is_cancelled(job).await?;
         Ok(is_wanted || self.time_as_garbage(format!("windows {job}")) < *retention)
+    }
+
+    /// Deletes those of the `stored` views and tables that have left the directory, or never reached it, unless a running
+    /// job makes or reads them. The directory is read last, since a job's change is made before the job stops running.
+    async fn remove_unneeded_relations(
+        &mut self,
+        stored: BTreeMap<SavedId, Option<TableVersion>>,
+        running: &[Plan],
+        now: DateTime<Utc>,
+    ) -> Result<(), Failure> {
+        let catalog = &self.collector.catalog;
+        let (version, mut directory) = catalog.directory().await?;
+        let made = running.iter().filter_map(|plan| Some(plan.change.as_ref()?.draft.as_ref()?.0));
+        let needed = HashSet::<_>::from_iter(directory.relations().map(|saved| saved.id).chain(made));
+        let read = HashSet::<_>::from_iter(running.iter().flat_map(Plan::tables).map(|table| Some(table.version)));
+        for (id, _) in stored.into_iter().filter(|(id, version)| !needed.contains(id) && !read.contains(version)) {
+            if self.has_outlived_grace(format!("saved {id}")) {
+                catalog.delete_saved(id).await?;
+            }
+        }
+        // A session discards its own drafts, unless its node dies.
+        let drafts = directory.drafts.len();
+        directory
+            .drafts
+            .retain(|id, (_, made)| !self.has_outlived_grace(format!("draft {id}")) || now < *made + DRAFT_LIFE);
+        if directory.drafts.len() < drafts {
+            catalog.swap_directory(version, &directory).await?;
+        }
+        Ok(())
     }
 
     /// Deletes those of the segments' `folders` that are not of `needed` builds, and that no running job writes to.

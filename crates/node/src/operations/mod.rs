@@ -6,6 +6,7 @@
 //! | Module | Role |
 //! | --- | --- |
 //! | `planning` | turns a submission into a plan, or describes a query without running it |
+//! | `statements` | turns `CREATE`, `DROP`, `SHOW` and their like into queries |
 //! | `spreading` | passes a busy node's submits on to other nodes |
 //! | `submit` | stores a plan exactly once and starts its coordinator; cancels a job |
 //! | `follow` | streams a job's events to one client, across changes of coordinator |
@@ -26,6 +27,7 @@ pub(crate) mod planning;
 pub(crate) mod planning_turns;
 pub(crate) mod samples;
 pub(crate) mod spreading;
+mod statements;
 pub(crate) mod submit;
 
 use firstlight_model::Failure;

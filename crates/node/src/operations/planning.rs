@@ -10,28 +10,34 @@ use std::time::Duration;
 use chrono::Utc;
 use firstlight_compute::budget;
 use firstlight_model::api::{RESUBMITS_MAX, Submission};
-use firstlight_model::{Code, Failure, JobId, Options, PinnedTable, Plan, mix};
+use firstlight_model::saved::Session;
+use firstlight_model::{Code, Failure, JobId, Options, PinnedTable, Plan, Work, abridge, mix};
 use firstlight_programs::schema_of_commands;
-use firstlight_sql::{self as sql, JoinedRows, Planned, Request};
+use firstlight_sql::{self as sql, CatalogStatement, JoinedRows, Planned, Request, WindowCall};
 use firstlight_storage::objects;
 use futures::future::OptionFuture;
 use tokio::time::sleep;
 
 use super::planning_turns::PlanningTurns;
 use super::retry_briefly;
-use crate::cluster::catalog::{Catalog, LatestTables, Succession};
+use super::statements::{Translation, Translator, share_quota};
+use crate::cluster::catalog::{Catalog, LatestTables, Resolved, Succession};
 use crate::cluster::membership::Membership;
 use crate::cluster::quarantine::Statement;
 use crate::cluster::records::JobRecords;
 use crate::jobs::hosting::Hosting;
 use crate::jobs::joined;
 use crate::jobs::output::Outputs;
+use crate::jobs::saving::table_report;
 use crate::scheduler::{Pool, Priority};
 use crate::streams::continuous::{ContinuousPlanner, WindowRequest};
 
 const MAPS_MAX: u32 = 20_000;
 const EVERY_MIN: Duration = Duration::from_millis(10);
 const EVERY_MAX: Duration = Duration::from_secs(24 * 60 * 60);
+
+/// How much of a statement a plan keeps for listings, beside the text that it runs.
+const LISTED_TEXT_BYTES_MAX: usize = 32 << 10;
 
 /// How long busy nodes keep to one seed. An unlucky sample then misleads no one for long.
 const SHARED_SEED_LIFE: Duration = Duration::from_secs(300);
@@ -64,14 +70,41 @@ impl Planner {
     /// The text of `EXPLAIN` for a query.
     pub(crate) async fn explain(&self, user: &str, submission: Submission) -> Result<String, Failure> {
         let not_a_query = || Failure::Permanent("only a query can be explained; give `sql`".to_owned());
-        let request = self.request(user, submission.sql.ok_or_else(not_a_query)?, submission.options)?;
-        self.with_tables(request, |request, latest| sql::explain(request, &latest.tables)).await.map(|(text, _)| text)
+        let Submission { sql, options, session, .. } = submission;
+        self.explain_query(user, &session, sql.ok_or_else(not_a_query)?, options).await
     }
 
-    /// The columns of a batch query's answer. Nothing is run.
-    pub(crate) async fn describe(&self, user: &str, sql: String) -> Result<sql::Description, Failure> {
+    pub(super) async fn explain_query(
+        &self,
+        user: &str,
+        session: &Session,
+        sql: String,
+        options: Options,
+    ) -> Result<String, Failure> {
+        let request = self.request(user, sql, options)?;
+        Ok(self.with_tables(request, session, |request, latest| sql::explain(request, &latest.tables)).await?.0)
+    }
+
+    /// The columns of a statement's answer. Nothing is run.
+    pub(crate) async fn describe(
+        &self,
+        user: &str,
+        session: &Session,
+        sql: String,
+    ) -> Result<sql::Description, Failure> {
+        let Translation { sql, .. } = self.translate(user, session, sql, &mut Options::default()).await?;
+        self.describe_query(user, session, sql).await
+    }
+
+    /// The same for a batch query.
+    pub(super) async fn describe_query(
+        &self,
+        user: &str,
+        session: &Session,
+        sql: String,
+    ) -> Result<sql::Description, Failure> {
         let request = self.request(user, sql, Options::default())?;
-        match self.with_tables(request, |request, latest| sql::describe(request, &latest.tables)).await? {
+        match self.with_tables(request, session, |request, latest| sql::describe(request, &latest.tables)).await? {
             (description, None) => Ok(description),
             (_, Some(_)) => Err(Failure::Permanent(
                 "Not supported here: a continuous query never ends. Start it with `firstlight sql --name NAME`, \
@@ -82,9 +115,14 @@ impl Planner {
     }
 
     /// The SQL type that is inferred for each placeholder, such as `$1`, of a prepared statement.
-    pub(crate) async fn parameter_types(&self, user: &str, sql: String) -> Result<HashMap<String, String>, Failure> {
+    pub(crate) async fn parameter_types(
+        &self,
+        user: &str,
+        session: &Session,
+        sql: String,
+    ) -> Result<HashMap<String, String>, Failure> {
         let request = self.request(user, sql, Options::default())?;
-        Ok(self.with_tables(request, |request, latest| sql::parameter_types(request, &latest.tables)).await?.0)
+        Ok(self.with_tables(request, session, |request, latest| sql::parameter_types(request, &latest.tables)).await?.0)
     }
 
     /// The plan for a submission, with its tables pinned. A continuous job's stream is pinned in the name of `job`.
@@ -94,15 +132,10 @@ impl Planner {
             self.outputs.check_outside(target, self.catalog.added_tables().await?).await?;
         }
         let (mut planned, windows) = match submission {
-            Submission { sql: Some(sql), program: None, options, .. } => {
-                let mut request = self.request(user, sql, options)?;
-                // Checking the clock can wait for a peer, or fail, so other queries make do with this node's.
-                if sql::may_read_the_clock(&request.sql) {
-                    request.submitted = self.continuous.cluster_clock.date().await?;
-                }
-                self.with_tables(request, plan_query).await?
+            Submission { sql: Some(sql), program: None, options, session, .. } => {
+                self.plan_statement(user, &session, sql, options).await?
             }
-            Submission { sql: None, program: Some(program), files, options } => {
+            Submission { sql: None, program: Some(program), files, options, .. } => {
                 let request = self.request(user, String::new(), options)?;
                 let windows = self.continuous.windows_of_program(&program.input).await?;
                 let stream = windows.as_ref().map(|windows| &*windows.stream);
@@ -124,6 +157,57 @@ impl Planner {
             None if planned.plan.options.name.is_none() && planned.plan.options.since.is_none() => Ok(planned),
             None => Err(Failure::Permanent("only a job over a stream's windows takes a name or since".to_owned())),
         }
+    }
+
+    async fn plan_statement(
+        &self,
+        user: &str,
+        session: &Session,
+        text: String,
+        mut options: Options,
+    ) -> Result<(Planned, Option<WindowRequest>), Failure> {
+        let Translation { sql, change } = self.translate(user, session, text.clone(), &mut options).await?;
+        let mut request = self.request(user, sql, options)?;
+        // Checking the clock can wait for a peer, or fail, so other queries make do with this node's.
+        if sql::may_read_the_clock(&request.sql) {
+            request.submitted = self.continuous.cluster_clock.date().await?;
+        }
+        let (mut planned, windows) = self.with_tables(request, session, plan_query).await?;
+        if !matches!(&planned.plan.work, Work::Sql(sql) if *sql == text) {
+            planned.plan.statement = Some(abridge(text, LISTED_TEXT_BYTES_MAX));
+        }
+        if let Some(mut change) = change {
+            share_quota(&mut change, self.catalog.saved_bytes_max, planned.plan.reducers);
+            if planned.plan.options.output.is_some() {
+                planned.answer_schema = Some(table_report(&change, 0).schema());
+            }
+            planned.plan.change = Some(Box::new(change));
+        }
+        Ok((planned, windows))
+    }
+
+    /// A query as it is, or the query that stands for another statement.
+    async fn translate(
+        &self,
+        user: &str,
+        session: &Session,
+        sql: String,
+        options: &mut Options,
+    ) -> Result<Translation, Failure> {
+        if !CatalogStatement::may_be(&sql) {
+            return Ok(Translation { sql, change: None });
+        }
+        Box::pin(Translator { planner: self, user, session }.translate(sql, options)).await
+    }
+
+    /// The tables and views that a query names, and its `TUMBLE` or `HOP` call.
+    pub(super) async fn sources(&self, user: &str, sql: String) -> Result<(Vec<String>, Option<WindowCall>), Failure> {
+        let statement = Statement::new(user, &sql);
+        // Even parsing runs on the pool, and under quarantine: a hostile statement can be slow, or overflow the stack.
+        let turn = self.turns.turn(&self.pool, user, false).await;
+        let (priority, account) = (turn.priority(), statement.account(&self.pool, None));
+        let parsing = self.pool.run_task(priority, account, move || turn.run(|| sql::sources(&sql)));
+        statement.unless_quarantined(&self.records, parsing).await
     }
 
     /// Gives a continuous query its own copy of the rows that it joins to.
@@ -170,12 +254,13 @@ impl Planner {
     async fn with_tables<T: Send + 'static>(
         &self,
         request: Request,
+        session: &Session,
         planner: fn(&Request, &LatestTables) -> Result<T, Failure>,
     ) -> Result<(T, Option<WindowRequest>), Failure> {
         let mut attempts = 0;
         loop {
             let mut pins = Vec::new();
-            let failure = match Box::pin(self.try_with_tables(request.clone(), planner, &mut pins)).await {
+            let failure = match Box::pin(self.try_with_tables(request.clone(), session, planner, &mut pins)).await {
                 Ok(planned) => return Ok(planned),
                 Err(failure) => failure,
             };
@@ -191,23 +276,23 @@ impl Planner {
     async fn try_with_tables<T: Send + 'static>(
         &self,
         request: Request,
+        session: &Session,
         planner: fn(&Request, &LatestTables) -> Result<T, Failure>,
         pins: &mut Vec<PinnedTable>,
     ) -> Result<(T, Option<WindowRequest>), Failure> {
+        let (names, window_call) = self.sources(&request.user, request.sql.clone()).await?;
+        let look_up = || async {
+            let Resolved { mut latest, views, names } = self.catalog.resolve(&names, &request.user, session).await?;
+            let sql = sql::with_views(&request.sql, views.iter().map(|(name, view)| (&**name, &*view.sql)));
+            let mut script = Request { sql, ..request.clone() };
+            if views.iter().any(|(_, view)| sql::may_read_the_clock(&view.sql)) {
+                script.submitted = self.continuous.cluster_clock.date().await?;
+            }
+            self.continuous.add_tables(&script, &names, &mut latest.tables).await.map(|()| (script, latest))
+        };
+        let (request, mut latest) = Box::pin(retry_briefly(look_up)).await?;
         let statement = Statement::new(&request.user, &request.sql);
         let account = statement.account(&self.pool, None);
-        // Even parsing runs on the pool, and under quarantine: a hostile statement can be slow, or overflow the stack.
-        let turn = self.turns.turn(&self.pool, &request.user, false).await;
-        let priority = turn.priority();
-        let parse = || turn.run(|| Ok((sql::sources(&request.sql)?, request)));
-        let parsing = self.pool.run_task(priority, account.clone(), parse);
-        let ((names, window_call), request) = statement.unless_quarantined(&self.records, parsing).await?;
-
-        let look_up = || async {
-            let mut latest = self.catalog.latest(names.clone()).await?;
-            self.continuous.add_tables(&request, &names, &mut latest.tables).await.map(|()| latest)
-        };
-        let mut latest = Box::pin(retry_briefly(look_up)).await?;
         pins.extend(latest.tables.iter().map(|(name, table)| table.pin(name)));
         let windows = window_call.map(|call| self.continuous.windows_of_query(call));
         let windows = OptionFuture::from(windows).await.transpose()?;

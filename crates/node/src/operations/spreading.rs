@@ -14,6 +14,7 @@ use bytes::Bytes;
 use firstlight_model::api::Submission;
 use firstlight_model::{Failure, JobId, NodeId, Plan};
 use firstlight_protocol::Liveness;
+use firstlight_sql::CatalogStatement;
 use firstlight_transport::Call;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -63,9 +64,10 @@ impl Spreader {
         abandoned: &CancellationToken,
     ) -> Result<Accepted, SubmitError> {
         let id = key.map_or_else(|| JobId(rand::random()), |key| job_id_for(user, key));
-        // A program's files may be large, and submits of one output or name wait for each other.
-        let Submission { program, options, .. } = &submission;
-        let is_plain = program.is_none() && options.output.is_none() && options.name.is_none();
+        // A program's files may be large, and submits of one output or name wait for each other. A session stays here.
+        let Submission { sql, program, options, session, .. } = &submission;
+        let needs_session = !session.sees_only_committed() || sql.as_deref().is_some_and(CatalogStatement::may_be);
+        let is_plain = program.is_none() && options.output.is_none() && options.name.is_none() && !needs_session;
         let other = is_plain.then(|| self.choose_other_node()).flatten();
         if let Some(node) = other {
             let reply =

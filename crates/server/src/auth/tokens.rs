@@ -10,6 +10,7 @@
 
 use chrono::Utc;
 use firstlight_model::access::{Grant, NewToken, Role, TokenSummary};
+use firstlight_model::saved::Session;
 use firstlight_model::stored::{self, encode};
 use firstlight_model::{Failure, Fraction};
 use firstlight_node::digest_of;
@@ -69,6 +70,11 @@ impl Caller {
                  an administrator can make another with `firstlight token create`"
             ))
         })
+    }
+
+    /// The session of a statement that the caller sends by itself.
+    pub(crate) fn session(&self) -> Session {
+        Session { is_administrator: self.role == Role::Administrator, ..Session::default() }
     }
 
     /// Fails unless the caller is the job's `owner`, or an administrator.

@@ -38,7 +38,8 @@ pub(super) fn needed_role(method: &Method, route: &str) -> Option<Role> {
             | "/v1/streams/{name}",
         )
         | ("POST", "/v1/jobs" | "/v1/explain" | "/v1/tables/{name}/sample")
-        | ("DELETE", "/v1/jobs/{job}") => Some(Role::Analyst),
+        | ("PUT", "/v1/tables/{name}/file")
+        | ("DELETE", "/v1/jobs/{job}" | "/v1/tables/{name}") => Some(Role::Analyst),
         ("GET", "/v1/jobs/{job}/log") => Some(Role::Programmer),
         _ => Some(Role::Administrator),
     }

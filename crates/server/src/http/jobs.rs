@@ -16,6 +16,7 @@ use firstlight_model::access::Role;
 use firstlight_model::api::{Event, Explanation, JobPage, JobSummary, Submission, Submitted};
 use firstlight_model::progress::Progress;
 use firstlight_node::api::{JobHandle, JobsApi};
+use firstlight_sql::CatalogStatement;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use serde::Deserialize;
@@ -50,7 +51,7 @@ pub(super) struct EventParameters {
     omit_large: bool,
 }
 
-/// Starts a job: a query, or a program.
+/// Starts a job: a query, another statement, or a program.
 #[utoipa::path(
     post,
     path = "/v1/jobs",
@@ -82,10 +83,12 @@ pub(super) async fn submit(
     let submission: Submission = parse(&body)?;
     if submission.program.is_some() {
         caller.require(Role::Programmer, "running a program")?;
-        if tokens.is_revoked(&caller).await? {
-            return Ok(super::guard::unauthorized());
-        }
     }
+    let may_change_catalog = submission.sql.as_deref().is_some_and(CatalogStatement::may_be);
+    if (submission.program.is_some() || may_change_catalog) && tokens.is_revoked(&caller).await? {
+        return Ok(super::guard::unauthorized());
+    }
+    let jobs = jobs.in_session(caller.session());
     // If the client hangs up, this future is dropped. That must stop the planning, but not a submit that has begun to
     // store its job, which would then have no coordinator until a takeover.
     let abandoned = CancellationToken::new();

@@ -1,12 +1,21 @@
-//! Handlers for `/v1/tables`: registering, listing and dropping tables.
+//! Handlers for `/v1/tables`: registering, uploading, listing and dropping tables.
 
-use axum::Json;
+use std::sync::Arc;
+
+use axum::body::Body;
 use axum::extract::{Path, RawQuery, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use bytes::Bytes;
+use firstlight_model::access::Role;
 use firstlight_model::api::{NewTable, TableSummary};
+use firstlight_model::saved::{UPLOAD_BYTES_MAX, Upload};
 use firstlight_node::api::{AddAttempt, CatalogApi};
 
+use super::guard::unauthorized;
+use crate::admission::Quotas;
+use crate::auth::{Caller, Tokens};
 use crate::refusal::{Refused, parse};
 
 /// How many abandoned attempts one request may name.
@@ -33,7 +42,26 @@ pub(super) async fn add_table(
     Ok(Json(catalog.add_table(&name, parse(&body)?, &attempt).await?))
 }
 
-/// Every table, with its columns.
+/// Saves a small file as a table of the caller's, in place of any that they have under this name.
+#[utoipa::path(
+    put,
+    path = "/v1/tables/{name}/file",
+    request_body = Upload,
+    params(("name" = String, Path)),
+    responses((status = OK, body = TableSummary))
+)]
+pub(super) async fn upload_table(
+    State(catalog): State<CatalogApi>,
+    State(quotas): State<Arc<Quotas>>,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<String>,
+    body: Body,
+) -> Result<Json<TableSummary>, Refused> {
+    let (body, _reservation) = quotas.read(&caller.user, body, UPLOAD_BYTES_MAX / 2 * 3).await?;
+    Ok(Json(catalog.upload_table(&caller.user, &caller.session(), &name, parse(&body)?).await?))
+}
+
+/// Every table and view, with its columns.
 #[utoipa::path(get, path = "/v1/tables", responses((status = OK, body = Vec<TableSummary>)))]
 pub(super) async fn list_tables(State(catalog): State<CatalogApi>) -> Result<Json<Vec<TableSummary>>, Refused> {
     Ok(Json(catalog.list_tables().await?))
@@ -68,13 +96,25 @@ pub(super) async fn update_sample(
     catalog.update_sample(&name).await?.map(Json).ok_or_else(|| unknown(&name))
 }
 
-/// Forgets a table and its sample. The table's own files are not touched.
+/// Drops a view or a table. An analyst may drop only their own. An added table's files are not touched.
 #[utoipa::path(delete, path = "/v1/tables/{name}", params(("name" = String, Path)), responses((status = NO_CONTENT)))]
 pub(super) async fn drop_table(
     State(catalog): State<CatalogApi>,
+    State(tokens): State<Arc<Tokens>>,
+    Extension(caller): Extension<Caller>,
     Path(name): Path<String>,
-) -> Result<StatusCode, Refused> {
-    if catalog.drop_table(&name).await? { Ok(StatusCode::NO_CONTENT) } else { Err(unknown(&name)) }
+) -> Result<Response, Refused> {
+    if tokens.is_revoked(&caller).await? {
+        return Ok(unauthorized());
+    }
+    let is_administrator = caller.role == Role::Administrator;
+    let is_dropped = match catalog.owner_of(&name).await? {
+        Some(owner) if is_administrator || owner == caller.user => catalog.drop_saved(&owner, &name).await?,
+        _ if is_administrator => catalog.drop_table(&name).await?,
+        None if catalog.table(&name).await?.is_none() => false,
+        _ => caller.require(Role::Administrator, "dropping a table that is not one's own").map(|()| false)?,
+    };
+    if is_dropped { Ok(StatusCode::NO_CONTENT.into_response()) } else { Err(unknown(&name)) }
 }
 
 fn unknown(name: &str) -> Refused {

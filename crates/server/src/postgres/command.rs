@@ -29,12 +29,7 @@ pub(crate) enum Command {
     Close(Option<String>),
     /// `FETCH` of this many of a cursor's rows, or of all.
     Fetch(String, Option<u64>),
-    /// `DROP VIEW` of a temporary view.
-    DropView {
-        name: String,
-        may_be_missing: bool,
-    },
-    /// A command that has no effect on a read-only server, with the command tag to reply with.
+    /// A command that has no effect here, with the command tag to reply with.
     NoOp(&'static str),
 }
 
@@ -64,14 +59,14 @@ impl Command {
             ["set", "session", ref rest @ ..] | ["set", ref rest @ ..] => set(rest, false)?,
             ["reset", "all"] => Command::ResetAll,
             ["reset", ref name @ ..] => Command::Set { name: name_of(name), value: None, is_local: false },
+            ["show", "tables" | "views" | "create" | "columns", ..] | ["show", "all", "tables"] => return Ok(None),
             ["show", ref name @ ..] => Command::Show(one_or_all(&name_of(name))),
             ["discard", "all"] => Command::DiscardAll,
             ["discard", _] => Command::NoOp("DISCARD"),
             ["deallocate", .., name] => Command::Deallocate(one_or_all(name)),
             ["close", name] => Command::Close(one_or_all(name)),
             ["fetch", ref how @ .., name] => Command::Fetch(name.to_owned(), rows_to_fetch(how)?),
-            ["drop", "view", name] => Command::DropView { name: name.to_owned(), may_be_missing: false },
-            ["drop", "view", "if", "exists", name] => Command::DropView { name: name.to_owned(), may_be_missing: true },
+            ["create", "schema", "if", "not", "exists", "public"] => Command::NoOp("CREATE SCHEMA"),
             ["unlisten", _] => Command::NoOp("UNLISTEN"),
             _ => return Ok(None),
         }))

@@ -12,6 +12,7 @@ pub(super) const COLUMNS_CHANGED: &str = "cached plan must not change result typ
 pub(crate) mod code {
     pub(crate) const SUCCESSFUL_COMPLETION: &str = "00000";
     pub(crate) const WARNING: &str = "01000";
+    pub(crate) const TRANSACTION_RESOLUTION_UNKNOWN: &str = "08007";
     pub(crate) const PROTOCOL_VIOLATION: &str = "08P01";
     pub(crate) const FEATURE_NOT_SUPPORTED: &str = "0A000";
     pub(crate) const DATA_EXCEPTION: &str = "22000";
@@ -36,6 +37,8 @@ pub(crate) mod code {
     pub(crate) const UNDEFINED_FUNCTION: &str = "42883";
     pub(crate) const UNDEFINED_TABLE: &str = "42P01";
     pub(crate) const UNDEFINED_PARAMETER: &str = "42P02";
+    pub(crate) const DUPLICATE_TABLE: &str = "42P07";
+    pub(crate) const DISK_FULL: &str = "53100";
     pub(crate) const CONFIGURATION_LIMIT_EXCEEDED: &str = "53400";
     pub(crate) const QUERY_CANCELED: &str = "57014";
     pub(crate) const CANNOT_CONNECT_NOW: &str = "57P03";
@@ -44,9 +47,12 @@ pub(crate) mod code {
 
 /// The engine's failures are plain messages, since they are stored and sent as such, so their SQLSTATE is inferred from
 /// a phrase in them. The first match wins.
-const CODES_BY_PHRASE: [(&str, &str); 17] = [
+const CODES_BY_PHRASE: [(&str, &str); 20] = [
     ("syntax error", code::SYNTAX_ERROR),
     ("there is no table named", code::UNDEFINED_TABLE),
+    ("already exists", code::DUPLICATE_TABLE),
+    ("permission denied: ", code::INSUFFICIENT_PRIVILEGE),
+    ("no room to save", code::DISK_FULL),
     ("no field named", code::UNDEFINED_COLUMN),
     ("ambiguous reference", code::AMBIGUOUS_COLUMN),
     ("invalid function", code::UNDEFINED_FUNCTION),

@@ -79,11 +79,12 @@ pub(crate) struct SessionSettings {
     has_failed: bool,
 }
 
-/// What `SET` and `SET LOCAL` have changed.
+/// What a savepoint restores: what `SET` and `SET LOCAL` have changed, and how far the transaction's edits had got.
 #[derive(Clone, Default)]
 struct Overrides {
     session: BTreeMap<String, String>,
     local: BTreeMap<String, String>,
+    edit_count: usize,
 }
 
 impl SessionSettings {
@@ -173,7 +174,16 @@ impl SessionSettings {
 
     /// `RESET ALL`.
     pub(crate) fn reset_all(&mut self) {
-        self.current = Overrides::default();
+        self.current = Overrides { edit_count: self.current.edit_count, ..Overrides::default() };
+    }
+
+    /// How many of the transaction's edits to the catalog stand.
+    pub(crate) fn edit_count(&self) -> usize {
+        self.current.edit_count
+    }
+
+    pub(crate) fn set_edit_count(&mut self, count: usize) {
+        self.current.edit_count = count;
     }
 
     /// How tight an estimate must be to serve as the answer, if one may.

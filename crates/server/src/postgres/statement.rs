@@ -35,8 +35,8 @@ pub(crate) enum StatementKind {
     Catalog,
     /// `DECLARE` of a cursor with this name, for a statement of this kind.
     Declare(String, Box<StatementKind>),
-    /// `CREATE TEMPORARY VIEW` of this name, for a query.
-    CreateView(String),
+    /// A `CREATE`, a `DROP` or an `ALTER`, which runs as a job too, with its command tag.
+    Change(String),
     /// A command that concerns only the session.
     Command(Command),
 }
@@ -149,11 +149,10 @@ impl Statement {
                 let before = words.iter().take_while(|word| !is_word(word, "for")).count();
                 (StatementKind::Declare(word_of(name), Box::new(query)), before + 1)
             }
-            (None, [create, temporary, view, name, then, ..])
-                if [(create, "create"), (view, "view"), (then, "as")].iter().all(|(word, it)| is_word(word, it))
-                    && (is_word(temporary, "temporary") || is_word(temporary, "temp")) =>
-            {
-                (StatementKind::CreateView(word_of(name)), 5)
+            (None, [verb, rest @ ..]) if ["create", "drop", "alter"].iter().any(|it| is_word(verb, it)) => {
+                let object = rest.iter().find(|word| is_word(word, "view") || is_word(word, "table"));
+                let tag = format!("{} {}", word_of(verb), object.map(|word| word_of(word)).unwrap_or_default());
+                (StatementKind::Change(tag.to_uppercase()), 0)
             }
             (None, _) => (query, 0),
         };

@@ -78,6 +78,7 @@ mod timestamp_text;
 mod unknown_names;
 mod untyped_text;
 mod using;
+mod views;
 pub mod walk;
 mod windows;
 
@@ -95,6 +96,7 @@ use firstlight_model::api::Column;
 use firstlight_model::{Plan, SqlEdition, abridge};
 use firstlight_storage::tables::sql_type_name;
 
+pub(super) use self::allowed::ONLY_QUERIES;
 use self::build::Names;
 use self::catalog::Catalog;
 pub use self::catalog::Tables;
@@ -105,6 +107,9 @@ pub(super) use self::ordering::calls_of;
 pub(super) use self::parameters::parameter_types;
 pub use self::plan_limits::{check_inlining, type_limiter};
 pub(super) use self::syntax::{Syntax, parse_query};
+pub(super) use self::text_limits::check_text;
+pub(super) use self::views::ONE_STATEMENT;
+pub use self::views::with_views;
 pub use self::windows::{WINDOWED, WindowCall};
 use crate::error::{Error, Result};
 use crate::semantics::{CONFIG, distinct_names, floats};

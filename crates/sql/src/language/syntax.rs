@@ -41,7 +41,7 @@ pub(crate) struct Syntax {
     pub window_call: Option<WindowCall>,
 }
 
-/// Parses `sql`, which must be a single query that is small enough to be planned safely.
+/// Parses `sql`, which must be a single query with its [views](super::views), and small enough to be planned safely.
 pub(crate) fn parse_query(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Query>> {
     text_limits::check_text(sql)?;
     let mut tokens = Tokenizer::new(dialect, sql).tokenize_with_location().map_err(ParserError::from)?;
@@ -52,11 +52,10 @@ pub(crate) fn parse_query(dialect: &dyn Dialect, sql: &str) -> Result<Box<ast::Q
     let statements = Parser::new(dialect).with_tokens_with_locations(tokens).parse_statements()?;
     text_limits::check_tree(&statements)?;
     let mut statements = statements.into_iter();
-    match (statements.next(), statements.next()) {
-        (Some(ast::Statement::Query(query)), None) => Ok(query),
-        (None, _) => Err(Error::refusal("The query is empty; write a SELECT")),
-        (Some(_), None) => Err(Error::refusal(ONLY_QUERIES)),
-        (Some(_), Some(next)) => Err(Error::refusal_at(next.span(), "Send one statement at a time")),
+    match statements.next() {
+        Some(ast::Statement::Query(query)) => super::views::inline(query, statements),
+        Some(_) => Err(Error::refusal(ONLY_QUERIES)),
+        None => Err(Error::refusal("The query is empty; write a SELECT")),
     }
 }
 

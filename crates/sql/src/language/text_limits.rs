@@ -47,7 +47,7 @@ const STARS_MAX: usize = 8;
 /// DataFusion builds every subset of a `CUBE`'s keys before it refuses more than 4,096 of them.
 const CUBE_KEYS_MAX: usize = 12;
 
-pub(super) fn check_text(sql: &str) -> Result<()> {
+pub(crate) fn check_text(sql: &str) -> Result<()> {
     check(sql.len(), TEXT_BYTES_MAX, "bytes").break_value().map_or(Ok(()), Err)
 }
 

@@ -202,6 +202,8 @@ pub(crate) fn base_plan(
         whole_weight,
         branches: Vec::new(),
         freshness: Default::default(),
+        statement: None,
+        change: None,
     }
 }
 

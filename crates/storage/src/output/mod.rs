@@ -47,6 +47,8 @@ pub(crate) const CLAIM: &str = "_FIRSTLIGHT";
 pub struct Output {
     target: PathBuf,
     staging: PathBuf,
+    /// What one file may take, if the output counts against a quota.
+    part_bytes_max: Option<u64>,
 }
 
 /// What came of publishing an output.
@@ -72,6 +74,7 @@ pub struct PartFile {
     sink: Sink,
     output: Output,
     extension: &'static str,
+    written_bytes: u64,
 }
 
 enum Sink {
@@ -95,12 +98,14 @@ impl Part {
 impl Output {
     /// The plan's output, if it has one. Its path must have come from [`AllowedOutputs::admit`].
     pub fn of(plan: &Plan) -> Option<Output> {
-        Some(Output::new(Path::new(plan.options.output.as_ref()?), plan.nonce))
+        let output = Output::new(Path::new(plan.options.output.as_ref()?), plan.nonce);
+        Some(Output { part_bytes_max: plan.saved_part_bytes_max(), ..output })
     }
 
     fn new(target: &Path, tag: u64) -> Output {
         let name: String = target.file_name().unwrap_or_default().to_string_lossy().chars().take(40).collect();
-        Output { target: target.to_owned(), staging: target.with_file_name(format!(".{name}.{tag:016x}")) }
+        let staging = target.with_file_name(format!(".{name}.{tag:016x}"));
+        Output { target: target.to_owned(), staging, part_bytes_max: None }
     }
 
     /// Whether the outputs have one target, or either lies inside the other's target or staging folder.
@@ -125,7 +130,12 @@ impl Output {
         if let Some(output) = self.in_store()? {
             let name = format!("draft-{:032x}", rand::random::<u128>());
             let upload = Box::new(output.staging.join(&name)?.upload());
-            return Ok(PartFile { sink: Sink::Object { name, upload }, output: self.clone(), extension });
+            return Ok(PartFile {
+                sink: Sink::Object { name, upload },
+                output: self.clone(),
+                extension,
+                written_bytes: 0,
+            });
         }
         self.check_no_links()?;
         // Use `File::create_new`, not `tempfile`'s private mode, so that others can read the output if the umask
@@ -133,7 +143,7 @@ impl Output {
         let file =
             tempfile::Builder::new().prefix("draft-").rand_bytes(16).make_in(&self.staging, |it| File::create_new(it));
         let file = BufWriter::with_capacity(BUFFER_BYTES, file.map_err(|error| self.failure(&error))?);
-        Ok(PartFile { sink: Sink::File(file), output: self.clone(), extension })
+        Ok(PartFile { sink: Sink::File(file), output: self.clone(), extension, written_bytes: 0 })
     }
 
     /// Builds the folder that will be the target if `epoch` ends the job. The parts are numbered in the order given.
@@ -253,7 +263,7 @@ impl Output {
 impl PartFile {
     /// Makes the file durable.
     pub fn finish(self) -> Result<Part, Failure> {
-        let PartFile { sink, output, extension } = self;
+        let PartFile { sink, output, extension, .. } = self;
         let file = match sink {
             Sink::File(file) => file,
             Sink::Object { name, upload } => {
@@ -275,10 +285,16 @@ impl PartFile {
 
 impl Write for PartFile {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        match &mut self.sink {
+        if self.output.part_bytes_max.is_some_and(|max| self.written_bytes + bytes.len() as u64 > max) {
+            let why = "There is no room to save this table in its user's quota. Drop other tables, save a view instead, or \
+                       give the nodes more --saved-tables";
+            return Err(io::Error::other(Failure::Permanent(why.to_owned())));
+        }
+        let written = match &mut self.sink {
             Sink::File(file) => file.write(bytes),
             Sink::Object { upload, .. } => upload.write(bytes),
-        }
+        };
+        written.inspect(|&count| self.written_bytes += count as u64)
     }
 
     fn flush(&mut self) -> io::Result<()> {

@@ -135,6 +135,7 @@ impl Table {
             rows: (layout.format == Format::Parquet || self.block_count() == 0).then(|| self.total_weight()),
             sample: None,
             source: None,
+            saved: None,
         }
     }
 

@@ -14,6 +14,7 @@ use firstlight_storage::tables::Table;
 use futures::future::try_join_all;
 
 use super::following::{Checked, Patience};
+use super::names::saved_id_in;
 use super::{Catalog, is_plain};
 
 /// Tables for a new job.
@@ -25,6 +26,19 @@ pub(crate) struct LatestTables {
 }
 
 impl LatestTables {
+    pub(super) fn extend(&mut self, more: LatestTables) {
+        self.tables.extend(more.tables);
+        self.freshness.extend(more.freshness);
+    }
+
+    /// This one table, under another name.
+    pub(super) fn renamed(self, name: &str) -> LatestTables {
+        LatestTables {
+            tables: self.tables.into_values().map(|table| (name.to_owned(), table)).collect(),
+            freshness: self.freshness.into_values().map(|freshness| (name.to_owned(), freshness)).collect(),
+        }
+    }
+
     /// Records in a plan that was made from these tables how current they are. Fails if its scan needs a lost file: the
     /// job could only give estimates, and those would count the file's rows twice if it had merely been renamed.
     pub(crate) fn admit(&self, plan: &mut Plan) -> Result<(), Failure> {
@@ -86,7 +100,10 @@ impl Catalog {
         let (asked, stored_name) = (Utc::now(), name.to_lowercase());
         let Some(entry) = self.entry(&stored_name).await? else { return Ok(None) };
         let is_outdated = self.files_of(name, entry.version).await?.is_outdated();
-        let (time, check, entry) = if entry.source.needs_no_check() && !is_outdated {
+        let (time, check, entry) = if saved_id_in(&stored_name).is_some() && !is_outdated {
+            // A saved table's files never change.
+            (asked, SourceCheck::AtSubmit, entry)
+        } else if entry.source.needs_no_check() && !is_outdated {
             (self.last_current(&entry), SourceCheck::Periodic, entry)
         } else {
             match self.check(&stored_name, &entry, Patience::Brief).await? {

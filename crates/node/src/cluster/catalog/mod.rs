@@ -7,6 +7,7 @@
 //! | `names` | which names are valid, and free |
 //! | `adding`, `continuation` | adds and drops tables |
 //! | `lookup` | gives a new job its tables, and says how current they are |
+//! | `saved`, `directory` | stores the views and tables that users save, with their names and owners |
 //! | `following`, `source_record` | compares a table with its source, and publishes new versions |
 //! | `periodic_checks` | has one node do that for every table |
 //! | `indexes`, `index_parts`, `caches`, `preload` | stores, loads and caches versions |
@@ -15,6 +16,7 @@
 mod adding;
 mod caches;
 mod continuation;
+mod directory;
 mod following;
 mod index_parts;
 mod indexes;
@@ -25,6 +27,7 @@ mod pinned_indexes;
 mod preload;
 mod sample_record;
 mod samples;
+mod saved;
 mod single_flight;
 mod source_record;
 mod stream_extras;
@@ -34,6 +37,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::api::TableSummary;
+use firstlight_model::saved::{SavedId, Session, View};
 use firstlight_model::stored::{self, decode, encode};
 use firstlight_model::{Failure, PinnedTable, SegmentId, TableVersion};
 use firstlight_storage::meta::{Generation, MetaStore, Put, Version};
@@ -47,6 +51,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::adding::AddAttempt;
 use self::caches::{IndexKey, IndexSize};
+pub(crate) use self::directory::{Directory, Editor, Outcome, Saved, Verdict, over_quota};
 use self::following::Checks;
 pub(crate) use self::following::Succession;
 pub(crate) use self::index_parts::INDEX_PARTS;
@@ -54,15 +59,16 @@ use self::index_parts::IndexParts;
 use self::indexes::run_blocking;
 pub(crate) use self::indexes::{INDEXES, index_name};
 pub(crate) use self::lookup::LatestTables;
-use self::names::normalised_name;
-pub(crate) use self::names::{REJECTED_SUFFIX, is_plain};
+pub(crate) use self::names::{REJECTED_SUFFIX, is_plain, normalised_name};
 pub(crate) use self::pinned_indexes::{PINNED_INDEXES, pinned_index_name};
 pub(crate) use self::sample_record::BuildStatus;
 use self::sample_record::SampleRecord;
 pub(crate) use self::samples::{BuildInput, SAMPLES, SampleChange, SampledTable, sample_folder};
+pub(crate) use self::saved::{Resolved, refuse_temporary_reads};
 use self::source_record::SourceRecord;
 
 const PREFIX: &str = "tables/";
+const CACHED_VIEWS: usize = 1024;
 const COPIED_SEGMENTS: usize = 512;
 /// How long records that were just acknowledged get to reach a stream's table. They usually take two or three seconds.
 const TABLING_TIMEOUT: Duration = Duration::from_secs(5);
@@ -112,6 +118,9 @@ pub(crate) struct Catalog {
     copied_segments: Cache<SegmentId, ()>,
     decoded: Arc<DecodedColumns>,
     checks: Checks,
+    views: Cache<SavedId, Arc<View>>,
+    /// What one user's saved tables may take.
+    pub(crate) saved_bytes_max: u64,
     /// This node's copies of what it has read from object stores.
     pub(crate) cache: Arc<DiskCache>,
 }
@@ -124,6 +133,7 @@ impl Catalog {
         decoded: DecodedColumns,
         index_bytes: u64,
         cache: Arc<DiskCache>,
+        saved_bytes_max: u64,
     ) -> Catalog {
         Catalog {
             resident: Mutex::default(),
@@ -137,6 +147,8 @@ impl Catalog {
             copied_segments: Cache::new(COPIED_SEGMENTS),
             decoded: Arc::new(decoded.backed_by(cache.clone(), super::versions::BUILD)),
             checks: Checks::default(),
+            views: Cache::new(CACHED_VIEWS),
+            saved_bytes_max,
             cache,
         }
     }
@@ -166,14 +178,17 @@ impl Catalog {
         Ok(outcome)
     }
 
-    /// The table of this name, as [`Catalog::list`] would show it.
+    /// The table of this name, as [`Catalog::list_for`] would show it.
     pub(crate) async fn summary(&self, name: &str) -> Result<Option<TableSummary>, Failure> {
         let name = normalised_name(name)?;
         if let Some(entry) = self.entry(&name).await? {
             return Ok(Some(entry.into_summary()));
         }
-        let Some((stream, side)) = self.of_stream(&name).await? else { return Ok(None) };
-        self.stream_summary(&name, &stream, side).await.map(Some)
+        if let Some((stream, side)) = self.of_stream(&name).await? {
+            return self.stream_summary(&name, &stream, side).await.map(Some);
+        }
+        let Some(saved) = self.directory().await?.1.named.remove(&name) else { return Ok(None) };
+        self.saved_summary(&name, &saved).await
     }
 
     /// If this is a stream's table, has its sample extended to the records that have been acknowledged so far. An added
@@ -201,21 +216,30 @@ impl Catalog {
         self.streams.table(&stream.table_snapshot(side).await?).await
     }
 
-    /// The tables that users have added.
+    /// The tables that have been added, and saved ones under their private names.
     pub(crate) async fn added_tables(&self) -> Result<Vec<TableSummary>, Failure> {
         let listing = self.meta.list(PREFIX).await?;
         listing.values().map(|entry| Ok(decode::<CatalogEntry>(&entry.value)?.into_summary())).collect()
     }
 
-    /// Every table, including the two that each stream has.
-    pub(crate) async fn list(&self) -> Result<Vec<TableSummary>, Failure> {
-        let mut summaries = self.added_tables().await?;
+    /// Every table and view that a session sees, including the two tables that each stream has. Its temporary ones come
+    /// apart.
+    pub(crate) async fn list_for(
+        &self,
+        user: &str,
+        session: &Session,
+    ) -> Result<(Vec<TableSummary>, Vec<TableSummary>), Failure> {
+        let (mut summaries, directory) = tokio::try_join!(self.added_tables(), self.directory_seen_by(user, session))?;
+        summaries.retain(|table| names::saved_id_in(&table.name).is_none());
         for stream in self.streams.list().await? {
             for (side, suffix) in [(StreamTable::Records, ""), (StreamTable::Rejected, REJECTED_SUFFIX)] {
                 let name = format!("{}{suffix}", stream.name());
                 summaries.push(Box::pin(self.stream_summary(&name, &stream, side)).await?);
             }
         }
-        Ok(summaries)
+        let draft = |(name, id): (&String, _)| Some((name.clone(), directory.drafts.get(id)?.0.clone()));
+        let temporary = Vec::from_iter(session.temporary.iter().flatten().filter_map(draft));
+        summaries.extend(self.saved_summaries(directory.named.into_iter().collect()).await?);
+        Ok((summaries, self.saved_summaries(temporary).await?))
     }
 }

@@ -109,6 +109,8 @@ fn plan() -> Plan {
         whole_weight: 0,
         branches: Vec::new(),
         freshness: Default::default(),
+        statement: None,
+        change: None,
     }
 }
 

@@ -8,7 +8,7 @@ use crate::postgres::types::Field;
 
 /// All that a query of the catalog can see.
 pub(crate) struct CatalogSnapshot {
-    /// The cluster's tables, and the session's views.
+    /// The cluster's tables and views, and then the session's temporary ones.
     pub(crate) relations: Vec<Relation>,
     /// Whose token the session has.
     pub user: String,
@@ -18,25 +18,28 @@ pub(crate) struct CatalogSnapshot {
     pub(crate) settings: BTreeMap<String, String>,
 }
 
-/// A table or a temporary view.
+/// A table or a view.
 pub(crate) struct Relation {
     pub(crate) name: String,
     pub(crate) fields: Vec<Field>,
     pub(crate) rows: Option<u64>,
     pub(crate) bytes: u64,
-    pub(crate) is_view: bool,
+    /// Its query, if it is a view.
+    pub(crate) view: Option<String>,
+    pub(crate) is_temporary: bool,
 }
 
 impl From<TableSummary> for Relation {
-    fn from(TableSummary { name, columns, rows, bytes, .. }: TableSummary) -> Relation {
-        Relation { name, fields: columns.into_iter().map(Field::from).collect(), rows, bytes, is_view: false }
+    fn from(TableSummary { name, columns, rows, bytes, saved, .. }: TableSummary) -> Relation {
+        let fields = columns.into_iter().map(Field::from).collect();
+        Relation { name, fields, rows, bytes, view: saved.and_then(|saved| saved.view), is_temporary: false }
     }
 }
 
 impl Relation {
     pub(super) fn oid(&self) -> i64 {
-        // A view may have a table's name.
-        oid_of(&self.name) ^ i64::from(self.is_view)
+        // A temporary relation may have another's name.
+        oid_of(&self.name) ^ i64::from(self.is_temporary)
     }
 }
 

@@ -23,7 +23,7 @@ const TEMPORARY: (i64, &str) = (16_000, "pg_temp_1");
 const OWNER: i64 = 10;
 
 /// Tables of things that Firstlight has none of. Whatever else is in `pg_catalog` is taken to be one of them too.
-const EMPTY: [&str; 18] = [
+const EMPTY: [&str; 17] = [
     "pg_collation",
     "pg_constraint",
     "pg_depend",
@@ -38,7 +38,6 @@ const EMPTY: [&str; 18] = [
     "pg_range",
     "pg_sequence",
     "pg_trigger",
-    "pg_views",
     "pg_am",
     "pg_attrdef",
     "pg_description",
@@ -53,9 +52,9 @@ pub(super) fn is_empty(name: &str) -> bool {
     EMPTY.contains(&name) || default_row(name).is_none()
 }
 
-/// The OID and the name of the schema of the session's views, if it has any.
+/// The OID and the name of the schema of the session's temporary relations, if it has any.
 pub(super) fn temporary_schema(snapshot: &CatalogSnapshot) -> Option<(i64, &'static str)> {
-    snapshot.relations.iter().any(|relation| relation.is_view).then_some(TEMPORARY)
+    snapshot.relations.iter().any(|relation| relation.is_temporary).then_some(TEMPORARY)
 }
 
 /// The words that must be quoted to be names.
@@ -96,6 +95,7 @@ fn default_row(name: &str) -> Option<Value> {
         "pg_tables" => json!({
             "schemaname": "public", "tablename": "", "tableowner": DATABASE, "tablespace": null, "hasindexes": false,
         }),
+        "pg_views" => json!({"schemaname": "public", "viewname": "", "viewowner": DATABASE, "definition": null}),
         "pg_settings" => json!({"name": "", "setting": ""}),
         "pg_get_keywords" => json!({"word": "", "catcode": "R"}),
         "pg_stat_user_tables" => json!({"relid": 0, "schemaname": "public", "relname": "", "n_live_tup": 0}),
@@ -122,9 +122,9 @@ fn default_row(name: &str) -> Option<Value> {
 fn rows(name: &str, snapshot: &CatalogSnapshot) -> Vec<Value> {
     let schemas = [(PG_CATALOG, "pg_catalog"), PUBLIC, (13_000, "information_schema")];
     let schemas = schemas.into_iter().chain(temporary_schema(snapshot));
-    let schema_of = |relation: &Relation| if relation.is_view { TEMPORARY } else { PUBLIC };
+    let schema_of = |relation: &Relation| if relation.is_temporary { TEMPORARY } else { PUBLIC };
     let relations = snapshot.relations.iter();
-    let tables = relations.clone().filter(|relation| !relation.is_view);
+    let tables = relations.clone().filter(|relation| relation.view.is_none());
     let columns = relations.clone().flat_map(|relation| {
         relation.fields.iter().zip(1..).map(move |(field, number)| (relation, &field.name, number, field.pg_type))
     });
@@ -136,16 +136,22 @@ fn rows(name: &str, snapshot: &CatalogSnapshot) -> Vec<Value> {
             snapshot.settings.iter().map(|(name, value)| json!({"name": name, "setting": value})).collect()
         }
         "pg_get_keywords" => reserved_words().iter().map(|word| json!({"word": word})).collect(),
-        "pg_tables" => tables.map(|table| json!({"tablename": table.name})).collect(),
+        "pg_tables" => tables.map(|it| json!({"schemaname": schema_of(it).1, "tablename": it.name})).collect(),
+        "pg_views" => Vec::from_iter(
+            relations
+                .filter(|it| it.view.is_some())
+                .map(|it| json!({"schemaname": schema_of(it).1, "viewname": it.name, "definition": it.view})),
+        ),
         "pg_stat_user_tables" => {
             tables.map(|it| json!({"relid": it.oid(), "relname": it.name, "n_live_tup": it.rows})).collect()
         }
         "information_schema.tables" => Vec::from_iter(relations.map(|it| {
-            let kind = if it.is_view { "VIEW" } else { "BASE TABLE" };
+            let kind = if it.view.is_some() { "VIEW" } else { "BASE TABLE" };
             json!({"table_schema": schema_of(it).1, "table_name": it.name, "table_type": kind})
         })),
         "pg_class" => Vec::from_iter(relations.map(|it| {
-            let (kind, persistence) = if it.is_view { ("v", "t") } else { ("r", "p") };
+            let kind = if it.view.is_some() { "v" } else { "r" };
+            let persistence = if it.is_temporary { "t" } else { "p" };
             json!({
                 "oid": it.oid(), "relname": it.name, "relnamespace": schema_of(it).0, "relkind": kind,
                 "relpersistence": persistence, "relnatts": it.fields.len(),

@@ -36,7 +36,7 @@ impl Session<'_> {
     }
 
     /// Executes a command, and returns its command tag and its rows.
-    pub(super) fn run_command(&mut self, command: &Command) -> Result<(&'static str, PendingRows)> {
+    pub(super) async fn run_command(&mut self, command: &Command) -> Result<(&'static str, PendingRows)> {
         let (settings, mut rows) = (&mut self.settings, PendingRows::default());
         let tag = match command {
             Command::NoOp(tag) => tag,
@@ -47,11 +47,15 @@ impl Session<'_> {
             }
             Command::Commit | Command::Rollback => {
                 self.portals.clear();
-                if settings.end(*command == Command::Commit) { "COMMIT" } else { "ROLLBACK" }
+                if self.end_transaction(*command == Command::Commit).await? { "COMMIT" } else { "ROLLBACK" }
             }
             Command::Savepoint(name) => settings.save(name).map(|()| "SAVEPOINT")?,
             Command::Release(name) => settings.release(name).map(|()| "RELEASE")?,
-            Command::RollbackTo(name) => settings.roll_back_to(name).map(|()| "ROLLBACK")?,
+            Command::RollbackTo(name) => {
+                settings.roll_back_to(name)?;
+                self.roll_back_edits_to(self.settings.edit_count());
+                "ROLLBACK"
+            }
             Command::Set { name, value, is_local } => {
                 if let Some(warning) = settings.set(name, value.as_deref(), *is_local)? {
                     self.wire.report("WARNING", warning);
@@ -64,7 +68,7 @@ impl Session<'_> {
             }
             Command::DiscardAll => {
                 settings.reset_all();
-                self.views = Default::default();
+                self.drop_temporary_relations();
                 self.statements.clear();
                 self.portals.clear();
                 "DISCARD ALL"
@@ -81,9 +85,6 @@ impl Session<'_> {
             Command::Deallocate(name) => {
                 self.statements.retain(|held, _| name.as_ref().is_some_and(|name| held != name));
                 if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }
-            }
-            Command::DropView { name, may_be_missing } => {
-                self.views.drop_view(name, *may_be_missing).map(|()| "DROP VIEW")?
             }
             Command::Close(name) => {
                 self.portals.retain(|held, _| name.as_ref().is_some_and(|name| held != name));

@@ -2,12 +2,13 @@
 //!
 //! Invariant: after an error, messages are skipped until the client's next Sync. No portal outlives its transaction.
 
+mod changes;
 mod commands;
 mod portal;
-mod views;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
+use firstlight_model::saved::{Edit, SavedId};
 use firstlight_node::api::{CatalogApi, ComputeApi};
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::data::ParameterDescription;
@@ -20,7 +21,6 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use self::portal::Portal;
-use self::views::TemporaryViews;
 use crate::admission::holdings::Holding;
 use crate::admission::places::Places;
 use crate::auth::Caller;
@@ -59,7 +59,10 @@ pub(super) struct Session<'a> {
     settings: SessionSettings,
     /// The time zone that the client was last told of.
     reported_zone: String,
-    views: TemporaryViews,
+    /// The drafts that are this session's temporary views and tables.
+    temporary: BTreeMap<String, SavedId>,
+    /// What the open transaction will do to the catalog.
+    uncommitted: Vec<Edit>,
     statements: HashMap<String, Prepared>,
     portals: HashMap<String, Portal>,
     /// The statements' and the portals' part of what all this user's sessions hold.
@@ -90,7 +93,7 @@ impl<'a> Session<'a> {
         settings: SessionSettings,
         cancelled: watch::Receiver<()>,
     ) -> Session<'a> {
-        let (reported_zone, views, statements, portals) = Default::default();
+        let (reported_zone, temporary, uncommitted, statements, portals) = Default::default();
         let holding = backend.runner.quotas.sessions.open(&caller.user);
         Session {
             backend,
@@ -99,7 +102,8 @@ impl<'a> Session<'a> {
             number,
             settings,
             reported_zone,
-            views,
+            temporary,
+            uncommitted,
             statements,
             portals,
             holding,
@@ -245,7 +249,7 @@ impl<'a> Session<'a> {
             // A planning error is ignored here. It is reported later, when the query has its values.
             let stand_in = |index| given(index).map_or_else(|| format!("${}", index + 1), null);
             let sql = statement.bind(&Vec::from_iter((0..parameters.len()).map(stand_in)))?.sql;
-            planned = self.backend.runner.jobs.parameter_types(&self.caller.user, sql).await.unwrap_or_default();
+            planned = self.runner().jobs.parameter_types(&self.caller.user, sql).await.unwrap_or_default();
         }
         for (index, pg_type) in parameters.iter_mut().enumerate() {
             let planned = planned.get(&format!("${}", index + 1)).map(|sql_type| Type::of(sql_type));

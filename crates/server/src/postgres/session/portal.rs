@@ -75,7 +75,7 @@ impl Session<'_> {
             return Ok(fields.clone());
         }
         let fields = match &portal.kind {
-            StatementKind::Empty | StatementKind::Declare(..) | StatementKind::CreateView(_) => Vec::new(),
+            StatementKind::Empty | StatementKind::Declare(..) | StatementKind::Change(_) => Vec::new(),
             StatementKind::Command(Command::Fetch(name, _)) => {
                 self.portals.get(name).and_then(|cursor| cursor.fields.clone()).unwrap_or_default()
             }
@@ -135,15 +135,13 @@ impl Session<'_> {
                 format!("FETCH {count}")
             }
             StatementKind::Command(command) => {
-                let (tag, rows) = self.run_command(&command)?;
+                let (tag, rows) = self.run_command(&command).await?;
                 portal.source = Some(RowSource::Ready(rows));
                 self.put_rows(portal, None).await?;
                 tag.to_owned()
             }
-            StatementKind::CreateView(name) => {
-                let columns = self.describe_query(&portal.bound).await?.columns;
-                self.views.create(name, columns.into_iter().map(Field::from).collect())?;
-                "CREATE VIEW".to_owned()
+            StatementKind::Change(tag) => {
+                self.run_change(&portal.bound, tag).await.map_err(|error| portal.bound.locate(error))?
             }
             StatementKind::Query | StatementKind::Catalog if portal.copy.is_some() => {
                 let count = self.put_rows(portal, None).await?;
@@ -237,7 +235,7 @@ impl Session<'_> {
 
     /// Starts to produce a portal's rows, which must have the columns that were `described`.
     async fn open(&mut self, portal: &Portal, described: Vec<Field>) -> Result<RowSource> {
-        let runner = &self.backend.runner;
+        let runner = self.runner();
         let user = &self.caller.user;
         let rows = match portal.kind {
             StatementKind::Query => {
@@ -247,7 +245,7 @@ impl Session<'_> {
                     return Err(supported_settings::needs_utc(self.settings.time_zone()));
                 }
                 let (bound, until_error) = (portal.bound.clone(), self.settings.until_error());
-                let answer = JobAnswer::start(runner.clone(), user.clone(), bound, until_error, described);
+                let answer = JobAnswer::start(runner, user.clone(), bound, until_error, described);
                 return Ok(RowSource::Job(Box::new(self.unless_cancelled(answer).await?)));
             }
             StatementKind::Catalog => {
@@ -266,24 +264,18 @@ impl Session<'_> {
 
     /// Plans a query, to learn about its answer.
     async fn describe_query(&mut self, bound: &Bound) -> Result<Description> {
-        let (backend, user) = (self.backend, &self.caller.user);
-        if !self.views.is_empty() {
-            let sql = bound.sql.clone();
-            let sources = backend.compute.run_statement(user, &bound.sql, move || firstlight_sql::sources(&sql));
-            if let Ok((tables, _)) = self.unless_cancelled(sources).await? {
-                self.views.check_unread(&tables)?;
-            }
-        }
-        let describing = backend.runner.jobs.describe(user, bound.sql.clone());
+        let jobs = self.runner().jobs;
+        let describing = jobs.describe(&self.caller.user, bound.sql.clone());
         self.unless_cancelled(describing).await.map_err(|error| bound.locate(error))
     }
 
     async fn query_catalog(&mut self, bound: &Bound) -> Result<(Vec<Field>, PendingRows)> {
         let (backend, user, session) = (self.backend, &self.caller.user, self.number);
-        let (settings, views) = (self.settings.all(), Vec::from_iter(self.views.relations()));
+        let (settings, catalog_session) = (self.settings.all(), self.catalog_session());
         let asking = async {
-            let tables = backend.catalog.list_tables().await?;
-            let relations = tables.into_iter().map(catalog::Relation::from).chain(views).collect();
+            let (lasting, temporary) = backend.catalog.list_in_session(user, &catalog_session).await?;
+            let temporary = temporary.into_iter().map(|it| catalog::Relation { is_temporary: true, ..it.into() });
+            let relations = lasting.into_iter().map(catalog::Relation::from).chain(temporary).collect();
             let snapshot = catalog::CatalogSnapshot { relations, user: user.clone(), session, settings };
             let permit = backend.catalog_permits.enter(user).await;
             let sql = bound.sql.clone();
@@ -299,7 +291,10 @@ impl Session<'_> {
     }
 
     /// Awaits `work`, unless the client cancels or hangs up, or `statement_timeout` passes.
-    async fn unless_cancelled<T>(&mut self, work: impl Future<Output = Result<T, impl Into<Error>>>) -> Result<T> {
+    pub(super) async fn unless_cancelled<T>(
+        &mut self,
+        work: impl Future<Output = Result<T, impl Into<Error>>>,
+    ) -> Result<T> {
         let deadline = self.deadline;
         let why = tokio::select! {
             biased;

@@ -1,0 +1,170 @@
+//! Views and tables that users save, and the changes that statements make to them.
+//!
+//! A saved relation is immutable, and has a random id. It begins as a *draft*, which has no name, and an [`Edit`] then names it.
+//! A transaction is its session's list of the edits that are still to be made.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::api::{Column, CsvOptions, TextOptions};
+
+/// The largest file that may be uploaded as a table.
+pub const UPLOAD_BYTES_MAX: usize = 32 << 20;
+
+/// Why a larger one is refused.
+pub const UPLOAD_TOO_LARGE: &str =
+    "an upload may have 32 MiB: make it Parquet, or have an administrator add the file with `firstlight table add`";
+
+/// Identifies a saved relation, whatever its name. It is never used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SavedId(pub u64);
+
+impl fmt::Display for SavedId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// Whether a relation has rows of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RelationKind {
+    /// It has.
+    Table,
+    /// It stands for a query.
+    View,
+}
+
+impl fmt::Display for RelationKind {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(if *self == RelationKind::Table { "table" } else { "view" })
+    }
+}
+
+/// A view's definition.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    /// Its query.
+    pub sql: String,
+    /// The tables and views that the query names. They are looked up again by every query that reads the view.
+    pub reads: Vec<String>,
+    /// The columns that it had when it was made.
+    pub columns: Vec<Column>,
+}
+
+/// What to do if the name for a new relation is in use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IfTaken {
+    /// Fail.
+    Refuse,
+    /// `OR REPLACE`.
+    Replace,
+    /// `IF NOT EXISTS`.
+    Keep,
+}
+
+/// One change to the names of saved relations. Names are in lower case.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "the fields' names say it all")]
+pub enum Edit {
+    /// Gives a draft a name.
+    Name { name: String, id: SavedId, if_taken: IfTaken },
+    /// `DROP`.
+    Drop { name: String, kind: RelationKind, may_be_missing: bool },
+    /// `ALTER ... RENAME TO`.
+    Rename { name: String, new_name: String },
+    /// Drops a draft.
+    Discard(SavedId),
+}
+
+impl Edit {
+    /// The name that this edit takes, if it takes one.
+    pub fn new_name(&self) -> Option<&str> {
+        match self {
+            Edit::Name { name, .. } | Edit::Rename { new_name: name, .. } => Some(name),
+            Edit::Drop { .. } | Edit::Discard(_) => None,
+        }
+    }
+}
+
+/// What a job makes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Draft {
+    /// A view.
+    View(View),
+    /// A table of the job's output.
+    Table {
+        /// The job fails as soon as one of its files is larger, rather than once it has written them all.
+        part_bytes_max: u64,
+    },
+}
+
+/// What a job does to the catalog. It takes effect once, when the job finishes, and before any client is told so.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogChange {
+    /// The relation that the job makes.
+    pub draft: Option<(SavedId, Draft)>,
+    /// The edits, which are all made or none.
+    pub edits: Vec<Edit>,
+    /// Whether they may touch other users' relations.
+    pub is_administrator: bool,
+    /// Edits that the job leaves to its session's transaction.
+    pub uncommitted: Vec<Edit>,
+    /// The temporary relations that its session then has, or no longer has.
+    pub temporary: Vec<(String, Option<SavedId>)>,
+    /// Says what was done, as in "Created view late".
+    pub report: String,
+}
+
+/// The session in which a statement runs.
+#[derive(Clone, Debug, Default)]
+pub struct Session {
+    /// Whether its user may replace and drop other users' relations.
+    pub is_administrator: bool,
+    /// The drafts that it reads as its temporary relations. `None` if it ends with its one statement.
+    pub temporary: Option<BTreeMap<String, SavedId>>,
+    /// The edits of its transaction, if one is open. No other session sees them.
+    pub uncommitted: Option<Vec<Edit>>,
+}
+
+impl Session {
+    /// The draft that has this temporary name.
+    pub fn temporary(&self, name: &str) -> Option<SavedId> {
+        self.temporary.as_ref()?.get(name).copied()
+    }
+
+    /// Whether names mean in this session what they mean in any other.
+    pub fn sees_only_committed(&self) -> bool {
+        self.temporary.iter().flatten().next().is_none() && self.uncommitted.iter().flatten().next().is_none()
+    }
+}
+
+/// What a listing says of a saved relation.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SavedSummary {
+    /// The user who made it, and who may replace or drop it.
+    pub owner: String,
+    /// Its query, if it is a view.
+    pub view: Option<String>,
+}
+
+/// The body of `PUT /v1/tables/NAME/file`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Upload {
+    /// The file's name, whose ending says what it is: `.csv`, `.tsv`, `.jsonl` or `.parquet`, for instance.
+    pub file_name: String,
+    /// The file, in base64.
+    pub content: String,
+    /// For text, `col TYPE, ...`. Without it, the columns are inferred.
+    #[serde(default)]
+    pub schema: Option<String>,
+    /// For CSV, what cannot be told from the file.
+    #[serde(default)]
+    pub csv: CsvOptions,
+    /// For CSV and JSON, how values and lines are written.
+    #[serde(default)]
+    pub text: TextOptions,
+}

@@ -1,0 +1,161 @@
+//! Makes the changes that jobs, transactions and uploads ask of the directory of saved views and tables.
+//!
+//! Invariant: a job's change is made once, however many nodes try, and whenever they wake. Its outcome is written with it,
+//! and stays in the directory until the job's end is recorded. A node looks for both after it has read the directory, and
+//! writes only if that has not changed since.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use firstlight_model::api::TableDefinition;
+use firstlight_model::saved::{CatalogChange, Draft, Edit, IfTaken, RelationKind, SavedId};
+use firstlight_model::{Failure, JobId, Plan};
+
+use crate::cluster::catalog::{Catalog, Directory, Editor, Outcome, Saved, Verdict};
+use crate::cluster::records::JobRecords;
+use crate::streams::continuous::refuse_name_in_use;
+
+/// This many outcomes are kept even of jobs that are over, since only here can a late client learn why one was refused.
+const OUTCOMES_KEPT: usize = 128;
+
+/// The two stores that a change concerns.
+#[derive(Clone, Copy)]
+pub(crate) struct Saver<'a> {
+    pub(crate) catalog: &'a Catalog,
+    pub(crate) records: &'a JobRecords,
+}
+
+impl Saver<'_> {
+    /// What became of a finished job's change, if that has been decided.
+    pub(crate) async fn verdict(self, job: JobId, plan: &Plan) -> Result<Option<Verdict>, Failure> {
+        self.verdict_in(&self.catalog.directory().await?.1, job, plan).await
+    }
+
+    /// Makes a finished job's change, unless that has been decided already. Its output must be in place.
+    pub(crate) async fn commit_job(self, job: JobId, plan: &Plan, change: &CatalogChange) -> Result<Verdict, Failure> {
+        let editor = Editor { user: &plan.user, is_administrator: change.is_administrator };
+        let draft = match self.store_draft(&plan.user, change).await {
+            Err(Failure::Permanent(why)) => Err(why),
+            draft => Ok(draft?),
+        };
+        loop {
+            let (version, mut directory) = self.catalog.directory().await?;
+            if let Some(verdict) = self.verdict_in(&directory, job, plan).await? {
+                return Ok(verdict);
+            }
+            let verdict = match draft.clone() {
+                Ok(draft) => self.try_change(&mut directory, editor, draft, &change.edits).await?,
+                Err(why) => Err(why),
+            };
+            directory.outcomes.push_back(Outcome { job, nonce: plan.nonce, verdict: verdict.clone() });
+            while directory.outcomes.len() > OUTCOMES_KEPT && self.is_over(directory.outcomes[0].job).await? {
+                directory.outcomes.pop_front();
+            }
+            if self.catalog.swap_directory(version, &directory).await? {
+                if let (Err(_), Some((id, _))) = (&verdict, &change.draft) {
+                    // The garbage collector would do this too, but a user at their quota could fill the store meanwhile.
+                    _ = self.catalog.delete_saved(*id).await;
+                }
+                return Ok(verdict);
+            }
+        }
+    }
+
+    /// Makes a change that no job carries. After a transient failure, it may or may not have been made.
+    pub(crate) async fn commit(self, editor: Editor<'_>, draft: Option<Saved>, edits: &[Edit]) -> Result<(), Failure> {
+        loop {
+            let (version, mut directory) = self.catalog.directory().await?;
+            self.try_change(&mut directory, editor, draft.clone(), edits).await?.map_err(Failure::Permanent)?;
+            if self.catalog.swap_directory(version, &directory).await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Makes a table of one file, in place of any that the editor has under this name.
+    pub(crate) async fn upload(
+        self,
+        editor: Editor<'_>,
+        name: &str,
+        (file_name, bytes): (String, Vec<u8>),
+        reading: TableDefinition,
+    ) -> Result<(), Failure> {
+        let id = SavedId(rand::random());
+        let draft = Saved { id, kind: RelationKind::Table, owner: editor.user.to_owned(), bytes: bytes.len() as u64 };
+        let edits = [Edit::Name { name: name.to_owned(), id, if_taken: IfTaken::Replace }];
+        let mut trial = self.catalog.directory().await?.1;
+        self.try_change(&mut trial, editor, Some(draft.clone()), &edits).await?.map_err(Failure::Permanent)?;
+
+        self.catalog.store_saved_file(id, &file_name, bytes).await?;
+        let mut outcome = self.catalog.index_saved(id, reading).await.map(drop);
+        if outcome.is_ok() {
+            outcome = self.commit(editor, Some(draft), &edits).await;
+        }
+        if let Err(Failure::Permanent(_)) = outcome {
+            _ = self.catalog.delete_saved(id).await;
+        }
+        let folder = format!("{}/", self.catalog.saved_folder(id));
+        outcome.map_err(|failure| failure.reworded(|why| why.replace(&folder, "")))
+    }
+
+    /// Changes this copy of the directory, unless an edit takes a name that something outside it has.
+    pub(crate) async fn try_change(
+        self,
+        directory: &mut Directory,
+        editor: Editor<'_>,
+        draft: Option<Saved>,
+        edits: &[Edit],
+    ) -> Result<Verdict, Failure> {
+        for name in edits.iter().filter_map(Edit::new_name) {
+            let check = async {
+                self.catalog.check_name_to_save(name).await?;
+                refuse_name_in_use(self.records, name).await
+            };
+            match check.await {
+                Err(Failure::Permanent(why)) => return Ok(Err(why)),
+                checked => checked?,
+            }
+        }
+        Ok(directory.change(editor, draft, edits, self.catalog.saved_bytes_max))
+    }
+
+    async fn store_draft(self, user: &str, change: &CatalogChange) -> Result<Option<Saved>, Failure> {
+        let Some((id, draft)) = &change.draft else { return Ok(None) };
+        let (kind, bytes) = match draft {
+            Draft::View(view) => (RelationKind::View, self.catalog.store_view(*id, view).await.map(|()| 0)?),
+            Draft::Table { .. } => {
+                (RelationKind::Table, Box::pin(self.catalog.index_saved(*id, TableDefinition::default())).await?.bytes)
+            }
+        };
+        Ok(Some(Saved { id: *id, kind, owner: user.to_owned(), bytes }))
+    }
+
+    async fn verdict_in(self, directory: &Directory, job: JobId, plan: &Plan) -> Result<Option<Verdict>, Failure> {
+        if let Some(outcome) = directory.outcomes.iter().find(|it| (it.job, it.nonce) == (job, plan.nonce)) {
+            return Ok(Some(outcome.verdict.clone()));
+        }
+        Ok(match self.records.ended_job(job).await? {
+            Some(ended) if ended.summary.state == "finished" => Some(Ok(())),
+            Some(_) => Some(Err(format!("job {job} could not make its change; run the statement again"))),
+            None if self.is_collected(job).await? => Some(Err(format!("job {job} has been collected"))),
+            None => None,
+        })
+    }
+
+    async fn is_over(self, job: JobId) -> Result<bool, Failure> {
+        Ok(self.records.ended_job(job).await?.is_some() || self.is_collected(job).await?)
+    }
+
+    /// A job loses its plan before the record of its end, so ask this after looking for that.
+    async fn is_collected(self, job: JobId) -> Result<bool, Failure> {
+        Ok(self.records.plan_without_text(job).await?.is_none())
+    }
+}
+
+/// The one row with which a job that makes a table answers, in place of the rows that it wrote.
+pub(crate) fn table_report(change: &CatalogChange, rows_written: u64) -> RecordBatch {
+    let result: ArrayRef = Arc::new(StringArray::from(vec![change.report.as_str()]));
+    let rows: ArrayRef = Arc::new(Int64Array::from(vec![rows_written as i64]));
+    let columns = [("result", result, true), ("rows", rows, true)];
+    RecordBatch::try_from_iter_with_nullable(columns).expect("both columns have one row")
+}
