@@ -343,7 +343,9 @@ class Cluster:
         if not isinstance(frame, Frame):
             raise TypeError(f"a table is a path or a data frame, and not a {type(frame).__name__}")
         if not (place := folder or (self._nodes.engine and self._nodes.engine.folder)):
-            raise FirstlightError("nodes read tables from files: give `folder`, a place that they can all read, or `upload_table`")
+            raise FirstlightError(
+                "nodes read tables from files: give `folder`, a place that they can all read, or `upload_table`"
+            )
         if "://" not in absolute(place):
             os.makedirs(absolute(place), exist_ok=True)
         # A new file each time, since a running job may be reading the last.

@@ -69,6 +69,7 @@ def test_each_role_may_do_just_what_it_should(cluster, endless_tables, tmp_path)
         (ROLES[2:], "GET", f"/v1/jobs/{program_job}/log"),
         (ROLES[3:], "DELETE", f"/v1/jobs/{query_job}"),
         (ROLES[3:], "PUT", "/v1/tables/again", {"path": str(endless_tables["endless"].path), "sample": "off"}),
+        (ROLES[1:], "POST", "/v1/jobs", {"sql": "DROP VIEW IF EXISTS nothing"}),
         (ROLES[3:], "GET", "/v1/tokens"),
         (ROLES[3:], "POST", "/v1/tokens", {"user": "mallory", "role": "administrator"}),
         (ROLES[3:], "DELETE", f"/v1/tokens/{spare}"),

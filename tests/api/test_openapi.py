@@ -140,6 +140,8 @@ def test_every_request_and_every_kind_of_event_fits_it(cluster, endless_tables, 
     assert ask("get", "/v1/tables/{name}", name="sampled")["sample"]["seed"] == 7
     ask("post", "/v1/tables/{name}/sample", name="sampled")
     ask("delete", "/v1/tables/{name}", name="sampled")
+    ask("put", "/v1/tables/{name}/file", {"file_name": "one.csv", "content": "bgoxCg=="}, name="uploaded")
+    ask("post", "/v1/jobs", {"sql": "CREATE VIEW shared AS FROM tiny"}, "?follow=true")
     steps = [{"mapper": "echo reporter:counter:g,n,1 >&2; cat", "reducer": "cat"}]
     program = {"input": {"lines": str(tmp_path / "lines")}, "code": {"commands": {"steps": steps, "timeout": "1m"}}}
     last = ask("post", "/v1/jobs", {"program": program}, "?follow=true")

@@ -137,26 +137,60 @@ def test_superset_charts_a_time_range_by_a_grain(url, tmp_path):
     assert report_of("superset", url, tmp_path) == {"tables": ["parcels"]} | charts
 
 
-def test_dbt_tests_its_sources(url, tmp_path):
+def dbt(command: str, url: str, folder: Path, files: dict[str, dict | str]) -> str:
+    """What dbt prints for a project that has these files."""
     address = urlsplit(url)
     login = {"host": address.hostname, "port": address.port, "user": "dbt", "password": address.password}
-    output = login | {"type": "postgres", "dbname": "firstlight", "schema": "public"}
+    output = login | {"type": "postgres", "dbname": "firstlight", "schema": "public", "threads": 2}
+    project = {
+        "dbt_project.yml": {"name": "parcels", "profile": "firm"},
+        "profiles.yml": {"firm": {"target": "only", "outputs": {"only": output}}},
+    }
+    (folder / "models").mkdir(exist_ok=True)
+    for name, content in (project | files).items():
+        (folder / name).write_text(content if isinstance(content, str) else json.dumps(content))
+    return run_tool("dbt", "-m", "dbt.cli.main", command, "--no-send-anonymous-usage-stats", folder=folder).stdout
+
+
+def test_dbt_tests_its_sources(url, tmp_path):
     related = {"relationships": {"arguments": {"to": "source('public', 'parcels')", "field": "id"}}}
     columns = [
         {"name": "id", "data_tests": ["unique", "not_null", related]},
         {"name": "depot", "data_tests": ["not_null"]},
     ]
-    files = {
-        "dbt_project.yml": {"name": "parcels", "profile": "firm"},
-        "profiles.yml": {"firm": {"target": "only", "outputs": {"only": output}}},
-        "models/sources.yml": {"sources": [{"name": "public", "tables": [{"name": "parcels", "columns": columns}]}]},
-    }
-    (tmp_path / "models").mkdir()
-    for name, content in files.items():
-        (tmp_path / name).write_text(json.dumps(content))
-    printed = run_tool("dbt", "-m", "dbt.cli.main", "test", "--no-send-anonymous-usage-stats", folder=tmp_path).stdout
+    sources = {"sources": [{"name": "public", "tables": [{"name": "parcels", "columns": columns}]}]}
+    printed = dbt("test", url, tmp_path, {"models/sources.yml": sources})
     assert "PASS=3 WARN=0 ERROR=1" in printed, printed
     assert "Got 600 results" in printed
+
+
+def test_dbt_builds_its_models_and_then_replaces_them(firstlight, tmp_path):
+    def models(least_kg: int) -> dict[str, dict | str]:
+        return {
+            "models/sources.yml": {"sources": [{"name": "public", "tables": [{"name": "parcels"}]}]},
+            "models/heavy.sql": f"select * from {{{{ source('public', 'parcels') }}}} where kg >= {least_kg} -- in kg",
+            "models/overdue.sql": "{{ config(materialized='ephemeral') }} select * from {{ ref('heavy') }} where late",
+            "models/by_day.sql": "{{ config(materialized='table') }} select due, count(*) as n, sum(charge) as charge "
+            "from {{ ref('overdue') }} group by 1",
+            "models/report.sql": "with by_day as (select * from {{ ref('by_day') }}) select * from by_day",
+        }
+
+    duckdb.connect().sql(PARCELS).write_parquet(str(tmp_path / "parcels.parquet"))
+    with running_cluster(firstlight, tmp_path, nodes=1, threads=2, memory="1GiB") as cluster:
+        cluster.add_table("parcels", tmp_path / "parcels.parquet")
+        token = cluster.run("token", "create", "modeller").strip()
+        url = cluster.nodes[0].postgres.replace("admin@", f"admin:{token}@")
+        (project := tmp_path / "project").mkdir()
+        for least_kg in (100, 300):
+            printed = dbt("run", url, project, models(least_kg))
+            assert "PASS=3 WARN=0 ERROR=0" in printed, printed
+            assert "SELECT 3 " in printed, printed
+            sql = (
+                f"SELECT due, count(*), sum(charge) FROM parcels WHERE kg >= {least_kg} AND late GROUP BY 1 ORDER BY 1"
+            )
+            with psycopg.connect(url) as db:
+                assert db.execute("SELECT * FROM report ORDER BY due").fetchall() == expected(sql)
+                assert [name for name, *_ in db.execute("SHOW TABLES")] == ["by_day", "heavy", "parcels", "report"]
 
 
 def copied(db: psycopg.Connection, sql: str) -> bytes:
@@ -187,12 +221,12 @@ def test_copy_neither_writes_nor_hides_a_failure(url, tmp_path):
         assert db.execute("SELECT 1").fetchone() == (1,)
 
 
-def test_a_temporary_view_is_its_sessions_own_and_is_never_taken_for_a_table(url):
+def test_a_temporary_view_is_its_sessions_own_and_hides_a_table_only_there(url):
     listed = "SELECT count(*) FROM pg_class WHERE relkind = 'v'"
     with psycopg.connect(url, autocommit=True) as db, psycopg.connect(url) as other:
         db.execute("CREATE TEMP VIEW parcels AS SELECT 1 AS id")
         assert (db.execute(listed).fetchone(), other.execute(listed).fetchone()) == ((1,), (0,))
-        with pytest.raises(psycopg.errors.FeatureNotSupported, match="can only be described"):
-            db.execute("SELECT count(*) FROM parcels")
+        counts = [session.execute("SELECT count(*) FROM parcels").fetchone() for session in (db, other)]
+        assert counts == [(1,), (3000,)]
         db.execute("DROP VIEW parcels")
         assert db.execute("SELECT count(*) FROM parcels").fetchone() == (3000,)

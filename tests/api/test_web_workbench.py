@@ -125,3 +125,16 @@ def test_a_queued_job_shows_its_place(tab):
     tab.page.route(re.compile("/v1/jobs"), lambda route: route.fulfill(body=body))
     tab.run("SELECT 1")
     tab.wait_for("3rd in the queue")
+
+
+def test_an_upload_and_a_view_of_it_appear_in_the_catalog_at_once(tab, cluster, tmp_path):
+    (tmp_path / "Q3 targets.csv").write_text("depot,goal\nD001,41\n")
+    catalog = tab.page.get_by_label("Catalog")
+    catalog.locator("input[type=file]").set_input_files(tmp_path / "Q3 targets.csv")
+    expect(catalog.locator("summary", has_text="q3_targets")).to_be_visible()
+    tab.run("CREATE VIEW raised AS SELECT goal + 1 AS goal FROM q3_targets")
+    tab.wait_for("Created view raised")
+    expect(catalog.locator("summary", has_text="raised")).to_have_text("raised view")
+    assert cluster.run("sql", "FROM raised", format="csv") == "goal\n42\n"
+    for name in ("raised", "q3_targets"):
+        cluster.run("table", "drop", name)

@@ -169,9 +169,9 @@ REFUSALS = {
     "SELECT wood, first_value(kg) FROM orders GROUP BY wood": "order",
     "SELECT string_agg(wood, ',') FROM orders": "order",
     "SELECT count(*) FROM orders TABLESAMPLE (10 PERCENT)": "sample",
-    "DROP TABLE orders": "SELECT",
+    "DROP TABLE orders": "table drop",
     "INSERT INTO shops VALUES (1, 'a', 2)": "SELECT",
-    "CREATE TABLE copy AS SELECT * FROM shops": "SELECT",
+    "CREATE INDEX by_wood ON orders (wood)": "SELECT",
     "SELECT count(*) FROM '/etc/passwd'": "table add",
     "SELECT 1; SELECT 2": "one statement",
 }

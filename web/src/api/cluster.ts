@@ -105,14 +105,15 @@ export function originOf(name: string) {
 /** Retries at one node after another until a request succeeds. `read` runs within each attempt's timeout. */
 export async function send<T>(
   path: string,
-  request: RequestInit & { signal: AbortSignal },
+  request: RequestInit & { signal: AbortSignal; timeoutMs?: number },
   read: (response: Response) => Promise<T>,
 ): Promise<T> {
   const wanted = AbortSignal.any([request.signal, session.signal]);
   const headers = { ...request.headers, Authorization: `Bearer ${token}` };
   for (let tries = 0; ; tries++) {
     const [origin, overdue] = [node.value, new AbortController()];
-    const timer = setTimeout(() => overdue.abort(), Math.min(FIRST_TIMEOUT_MS * 1.5 ** tries, LONGEST_TIMEOUT_MS));
+    const timeoutMs = request.timeoutMs ?? Math.min(FIRST_TIMEOUT_MS * 1.5 ** tries, LONGEST_TIMEOUT_MS);
+    const timer = setTimeout(() => overdue.abort(), timeoutMs);
     let [trouble, askedMs] = ["No node answers", 0];
     try {
       const signal = AbortSignal.any([wanted, overdue.signal]);

@@ -60,6 +60,7 @@ export type Table = {
   columns: Column[];
   rows: number | null;
   bytes: number;
+  saved?: { owner: string; view: string | null } | null;
   source?: { as_of: string | null; error: string | null } | null;
 };
 export type Held = { memory_bytes: number; spilled_bytes: number };

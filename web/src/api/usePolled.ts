@@ -3,8 +3,11 @@
 import { useEffect, useState } from "preact/hooks";
 import { get, repeat } from "./cluster";
 
-/** Both `data` and `error` are undefined until the first reply. Polling stops once `isLast` returns true. */
-export function usePolled<T>(path: string, periodMs: number, isLast?: (data: T) => boolean) {
+/**
+ * Both `data` and `error` are undefined until the first reply. Polling stops once `isLast` returns true. It starts again at
+ * once when `version` changes.
+ */
+export function usePolled<T>(path: string, periodMs: number, isLast?: (data: T) => boolean, version?: unknown) {
   const [state, setState] = useState<{ data?: T; error?: string }>({});
   useEffect(() => {
     const shown = new AbortController();
@@ -14,6 +17,6 @@ export function usePolled<T>(path: string, periodMs: number, isLast?: (data: T) 
       return !isLast?.(data);
     }).catch((refusal) => setState({ error: refusal.message }));
     return () => shown.abort();
-  }, [path]);
+  }, [path, version]);
   return state;
 }

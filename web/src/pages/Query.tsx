@@ -37,7 +37,11 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
   const [host, editor, catalog] = [useRef<HTMLDivElement>(null), useRef<EditorView>(null), useRef<Catalog>([])];
   const [untilError, setUntilError] = useState("");
   const streams = usePolled<Stream[]>("streams", CATALOG_PERIOD_MS).data ?? [];
-  const listed = usePolled<Table[]>("tables", CATALOG_PERIOD_MS).data;
+  const [uploads, setUploads] = useState(0);
+  // A statement that changes the catalog answers with a `result`.
+  const mayChange = watched.value?.started.value?.columns[0]?.name === "result";
+  const change = mayChange && watched.value!.answer.value && watched.value!.started.value!.job;
+  const listed = usePolled<Table[]>("tables", CATALOG_PERIOD_MS, undefined, `${uploads} ${change}`).data;
   const tables = listed?.filter(({ name }) => !streams.some((stream) => stream.name === name));
   catalog.current = [...(tables ?? []), ...streams];
   const current = watched.value;
@@ -127,6 +131,7 @@ export function QueryPage({ job, showsExecution }: { job?: string; showsExecutio
         tables={tables ?? []}
         streams={streams}
         onColumn={insert}
+        onUpload={() => setUploads((count) => count + 1)}
         onQuery={(sql) => (write(sql), editor.current!.focus())}
       />
     </div>
@@ -154,7 +159,7 @@ function Welcome({ tables, streams, onPick }: { tables: Table[]; streams: Stream
   if (tables.length + streams.length === 0) {
     return (
       <Empty title="There are no tables yet">
-        An administrator adds one with <code>firstlight table add NAME PATH</code>.
+        An administrator adds one with <code>firstlight table add NAME PATH</code>. You can upload a small file.
       </Empty>
     );
   }

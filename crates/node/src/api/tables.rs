@@ -86,7 +86,7 @@ impl CatalogApi {
     /// Like [`CatalogApi::table`], but first has the table take in what its source has now. The state of its
     /// sample is `building` until that covers it all.
     pub async fn update_sample(&self, name: &str) -> Result<Option<TableSummary>, Failure> {
-        self.catalog.catch_up(name).await?;
+        self.catalog.catch_up(&self.catalog.added_name(name).await?).await?;
         self.catalog.want_sample(name).await?;
         self.table(name).await
     }

@@ -244,7 +244,10 @@ impl Output {
 
     /// Fails if a symbolic link has appeared in the path since it was admitted, because it could lead anywhere.
     fn check_no_links(&self) -> Result<(), Failure> {
-        if allowed::resolve(&self.staging).map_err(|error| self.failure(&error))? == self.staging {
+        // A saved table is in the shared store, to which the operator may have given any path.
+        if self.part_bytes_max.is_some()
+            || allowed::resolve(&self.staging).map_err(|error| self.failure(&error))? == self.staging
+        {
             return Ok(());
         }
         let target = self.target.display();

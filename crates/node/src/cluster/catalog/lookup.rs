@@ -14,7 +14,6 @@ use firstlight_storage::tables::Table;
 use futures::future::try_join_all;
 
 use super::following::{Checked, Patience};
-use super::names::saved_id_in;
 use super::{Catalog, is_plain};
 
 /// Tables for a new job.
@@ -100,10 +99,7 @@ impl Catalog {
         let (asked, stored_name) = (Utc::now(), name.to_lowercase());
         let Some(entry) = self.entry(&stored_name).await? else { return Ok(None) };
         let is_outdated = self.files_of(name, entry.version).await?.is_outdated();
-        let (time, check, entry) = if saved_id_in(&stored_name).is_some() && !is_outdated {
-            // A saved table's files never change.
-            (asked, SourceCheck::AtSubmit, entry)
-        } else if entry.source.needs_no_check() && !is_outdated {
+        let (time, check, entry) = if entry.source.needs_no_check() && !is_outdated {
             (self.last_current(&entry), SourceCheck::Periodic, entry)
         } else {
             match self.check(&stored_name, &entry, Patience::Brief).await? {

@@ -29,7 +29,7 @@ const DIRECTORY_KEY: &str = "saved/directory";
 const VIEWS_MAX: usize = 200;
 const READS_AT_ONCE: usize = 16;
 
-/// A saved table's files never change, so they are checked as seldom as can be.
+/// A saved table's files never change, so only queries check them, as they do any small table's.
 const CHECK_EVERY: Duration = Duration::from_secs(7 * 24 * 60 * 60);
 
 /// What the names in a query stand for.
@@ -79,7 +79,7 @@ impl Catalog {
                 let temporary = directory.temporary(session, &name).map_err(Failure::Permanent)?;
                 let Some(saved) = temporary.or(directory.named.get(&name)) else { continue };
                 if saved.kind == RelationKind::Table {
-                    latest.extend(self.latest(vec![private_name(saved.id)]).await?.renamed(&name));
+                    latest.extend(self.saved_table(saved.id).await?.renamed(&name));
                     continue;
                 }
                 let view = self.view(saved.id).await?;
@@ -97,6 +97,21 @@ impl Catalog {
         Ok(Resolved { latest, views: in_order_of_use(views)?, names: seen.into_iter().collect() })
     }
 
+    /// A saved table, which is indexed again if the store has been moved.
+    async fn saved_table(self: &Arc<Self>, id: SavedId) -> Result<LatestTables, Failure> {
+        let Some(entry) = self.entry(&private_name(id)).await? else { return Ok(LatestTables::default()) };
+        if entry.summary.path != self.saved_folder(id) {
+            Box::pin(self.index_saved(id, entry.source.definition.unwrap_or_default())).await?;
+        }
+        self.latest(vec![private_name(id)]).await
+    }
+
+    /// The name under which the table that users call `name` is an added one.
+    pub(crate) async fn added_name(&self, name: &str) -> Result<String, Failure> {
+        let saved = self.directory().await?.1.named.remove(&name.to_lowercase());
+        Ok(saved.map_or_else(|| name.to_owned(), |saved| private_name(saved.id)))
+    }
+
     pub(crate) async fn view(&self, id: SavedId) -> Result<Arc<View>, Failure> {
         let load = async {
             let lost = || Failure::Permanent(format!("a view's query is lost from the store, at {SAVED}/{id}"));
@@ -111,9 +126,7 @@ impl Catalog {
 
     /// The folder of a saved table's files, as a table's path or a job's output names it.
     pub(crate) fn saved_folder(&self, id: SavedId) -> String {
-        let key = format!("{SAVED}/{id}/rows");
-        // An output's path may have no symbolic link in it.
-        self.store.folder().map_or_else(|| self.store.location_of(&key), |it| it.join(&key).display().to_string())
+        self.store.location_of(&format!("{SAVED}/{id}/rows"))
     }
 
     pub(crate) async fn store_saved_file(&self, id: SavedId, name: &str, bytes: Vec<u8>) -> Result<(), Failure> {
@@ -122,10 +135,11 @@ impl Catalog {
 
     /// Indexes the files of a saved table, unless that has been done. `reading` says how to read them.
     pub(crate) async fn index_saved(&self, id: SavedId, reading: TableDefinition) -> Result<TableSummary, Failure> {
-        if let Some(entry) = self.entry(&private_name(id)).await? {
+        let path = self.saved_folder(id);
+        if let Some(entry) = self.entry(&private_name(id)).await?.filter(|entry| entry.summary.path == path) {
             return Ok(entry.into_summary());
         }
-        let definition = TableDefinition { path: self.saved_folder(id), ..reading };
+        let definition = TableDefinition { path, ..reading };
         let following = FollowOptions { check_every: Some(CHECK_EVERY), ..FollowOptions::default() };
         // A reset counts every file, even one that looks like a compaction of the others.
         let table = NewTable { definition, following, reset: true, ..NewTable::default() };
