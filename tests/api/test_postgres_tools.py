@@ -184,7 +184,7 @@ def test_dbt_builds_its_models_and_then_replaces_them(firstlight, tmp_path):
         for least_kg in (100, 300):
             printed = dbt("run", url, project, models(least_kg))
             assert "PASS=3 WARN=0 ERROR=0" in printed, printed
-            assert "SELECT 3 " in printed, printed
+            assert "SELECT 3" in printed, printed
             sql = (
                 f"SELECT due, count(*), sum(charge) FROM parcels WHERE kg >= {least_kg} AND late GROUP BY 1 ORDER BY 1"
             )

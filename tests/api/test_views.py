@@ -14,7 +14,6 @@ from psycopg import errors
 import firstlight as client
 from support import streams
 from support.api import Api, RefusedError
-from support.clients import create_stream
 from support.cluster import Cluster, running_cluster
 from support.events import estimates, final
 from support.pause_points import between_cuts, held_in_scan
@@ -39,7 +38,9 @@ def duck() -> duckdb.DuckDBPyConnection:
 def cluster(firstlight, tmp_path_factory, duck) -> Iterator[Cluster]:
     folder = tmp_path_factory.mktemp("views")
     duck.execute(f"COPY parcels TO '{folder}/parcels.parquet' (ROW_GROUP_SIZE 10000)")
-    with running_cluster(firstlight, folder, nodes=2, threads=2, memory="1GiB", saved_tables="8MiB") as cluster:
+    with running_cluster(
+        firstlight, folder, nodes=2, threads=2, memory="1GiB", node_options=("--saved-tables", "8MiB")
+    ) as cluster:
         cluster.add_table("parcels", folder / "parcels.parquet", sample="1/8")
         cluster.run("table", "wait", "parcels")
         yield cluster
@@ -121,7 +122,7 @@ def test_a_query_through_a_view_gets_the_estimates_of_its_text(ana):
 
 
 def test_a_table_keeps_its_rows_and_types_and_gets_a_sample(cluster, ana, duck):
-    assert rows(ana, "CREATE TABLE kept AS FROM parcels WHERE late", until_error="5%") == [
+    assert rows(ana, "CREATE TABLE kept AS SELECT * FROM parcels WHERE late", until_error="5%") == [
         ("Created table kept", 133334)
     ]
     assert (
@@ -129,7 +130,7 @@ def test_a_table_keeps_its_rows_and_types_and_gets_a_sample(cluster, ana, duck):
         == rows(ana, "DESCRIBE parcels")
         == [it[:2] for it in duck.sql("DESCRIBE parcels").fetchall()]
     )
-    assert rows(ana, "FROM kept EXCEPT ALL FROM parcels WHERE late") == []
+    assert rows(ana, "SELECT * FROM kept EXCEPT ALL SELECT * FROM parcels WHERE late") == []
     assert "is ready" in cluster.run("table", "wait", "kept")
 
     rows(ana, "CREATE OR REPLACE TABLE kept (n) AS SELECT id FROM kept WHERE id < 0")
@@ -148,10 +149,10 @@ def test_the_command_and_its_shell_run_every_statement(cluster, ana):
     assert plan == cluster.run("explain", "SELECT count(*) FROM few", seed=1).splitlines()
 
     script = (
-        b"\\format csv\nCREATE TABLE t AS SELECT 7 AS n; ALTER TABLE t RENAME TO u; FROM u; DROP TABLE u; SHOW VIEWS;"
+        "\\format csv\nCREATE TABLE t AS SELECT 7 AS n; ALTER TABLE t RENAME TO u; FROM u; DROP TABLE u; SHOW VIEWS;"
     )
     with cluster.firstlight.start("shell", stdin=-1) as alone:
-        assert "\nn\n7\nresult\nDropped table u\nname,kind,owner\n" in alone.communicate(script)[0].decode()
+        assert "\nn\n7\nresult\nDropped table u\nname,kind,owner\n" in alone.communicate(script)[0]
 
 
 def test_only_its_owner_or_an_administrator_changes_a_relation(cluster, ana):
@@ -234,7 +235,7 @@ def test_a_name_that_is_taken_while_a_table_is_written_fails_its_job(cluster, an
 
 def test_running_and_continuous_jobs_keep_the_view_that_they_began_with(cluster, ana):
     rows(ana, "CREATE VIEW factor AS SELECT 2 AS times")
-    create_stream(cluster, "live", partitions=1, lateness="1s")
+    cluster.run("stream", "create", "live", schema=streams.SCHEMA, time="scan_time", lateness="1s", partitions=1)
     windows = ana.submit(
         "SELECT sum(times) AS n FROM TUMBLE(live, scan_time, INTERVAL '1 second'), factor", since="start"
     )

@@ -53,16 +53,18 @@ def test_only_what_has_no_name_and_no_reader_is_deleted(firstlight, tmp_path):
         cluster.run("sql", "CREATE TABLE copy AS FROM numbers")
         with held_in_scan(50) as held:
             reader = cluster.api.submit(f"SELECT sum(id)::BIGINT AS n FROM copy {held}")
-            writer = cluster.api.submit(f"CREATE TABLE slow AS {TOTALS.format(held)}")
-            needed = stored(cluster)
+            cluster.api.submit(f"CREATE TABLE slow AS {TOTALS.format(held)}")
+            events, needed = cluster.api.watch(reader), stored(cluster)
+            next(events)
             cluster.run("sql", "DROP TABLE copy")
-            cluster.api.cancel(cluster.api.submit(f"CREATE TABLE cancelled AS {TOTALS.format(held)}"))
+            cancelled = cluster.api.submit(f"CREATE TABLE cancelled AS {TOTALS.format(held)}")
             cluster.run("sql", "CREATE VIEW brief AS SELECT 1")
-            cluster.run("sql", "DROP VIEW brief")
             assert len(stored(cluster) - needed) == 2
+            cluster.api.cancel(cancelled)
+            cluster.run("sql", "DROP VIEW brief")
             wait_until(lambda: stored(cluster) == needed, "the collection of the view and the cancelled table")
-        assert final(list(cluster.api.watch(reader)))["rows"] == [{"n": sum(range(200000))}]
-        final(list(cluster.api.watch(writer)))
+        assert final(list(events))["rows"] == [{"n": sum(range(200000))}]
+        wait_until(lambda: "slow" in cluster.run("table", "list"), "the table that was being written")
         wait_until(lambda: len(stored(cluster) - lasting) == 1, "the collection of the dropped table")
         assert (value(cluster, "FROM total"), value(cluster, "SELECT sum(n) FROM slow")) == (200000, 200000)
 
@@ -72,7 +74,7 @@ def test_a_copy_of_a_stopped_cluster_has_its_saved_tables(firstlight, tmp_path):
     with running_cluster(firstlight, tmp_path / "old", nodes=1, threads=1) as cluster:
         cluster.run("table", "upload", "goals", tmp_path / "goals.csv", schema="goal INTEGER")
         cluster.run("sql", "CREATE TABLE tens AS SELECT 10 * goal AS n FROM goals")
-        cluster.run("sql", "CREATE VIEW total AS SELECT sum(n + goal) FROM tens, goals")
+        cluster.run("sql", "CREATE VIEW total AS SELECT sum(n + goal) AS n FROM tens, goals")
     shutil.copytree(tmp_path / "old", tmp_path / "new", copy_function=shutil.copy, symlinks=True)
     shutil.rmtree(tmp_path / "old")
     with running_cluster(firstlight, tmp_path / "new", nodes=1, threads=1) as cluster:

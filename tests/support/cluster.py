@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from support.api import Api
-from support.binary import Firstlight
+from support.binary import Firstlight, flags
 from support.etcd import running_etcd
 from support.events import Event
 from support.processes import Pid, free_ports, reserve_port
@@ -36,7 +36,8 @@ class Node:
 class Cluster:
     """A cluster of node processes on this machine. `options` are those of `cluster up`."""
 
-    def __init__(self, firstlight: Firstlight, folder: Path, **options):
+    def __init__(self, firstlight: Firstlight, folder: Path, node_options: tuple[str, ...] = (), **options):
+        self.node_options = ("--", *node_options) if node_options else ()
         self.firstlight, self.folder, self.options = firstlight, folder, options
         self.nodes: list[Node] = []
         self._reservations = ExitStack()
@@ -44,7 +45,7 @@ class Cluster:
     def up(self) -> None:
         """Starts the nodes, or those of them that are dead."""
         is_new = not (self.folder / "cluster.json").exists()
-        self.firstlight.run("cluster", "up", dir=self.folder, **self.options)
+        self.firstlight.run("cluster", "up", *flags(dir=self.folder, **self.options), *self.node_options)
         if is_new:
             self._reserve_ports()
         self.look_up()

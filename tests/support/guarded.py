@@ -70,8 +70,7 @@ class Guarded(Cluster):
     """A cluster whose nodes are killed when they pass the ceiling."""
 
     def __init__(self, folder: Path, node_options: tuple[str, ...] = (), binary: Path = RELEASE_BUILD, **options):
-        super().__init__(Firstlight(binary), folder, **options)
-        self.node_options = ("--", *node_options) if node_options else ()
+        super().__init__(Firstlight(binary), folder, node_options, **options)
         self.measure, self.ceilings, self.killed, self.is_watched = resident_mib, {}, {}, True
 
     def up(self) -> None:
