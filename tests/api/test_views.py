@@ -1,6 +1,7 @@
 """Views and tables that analysts save: what they answer, who may change them, and the quota."""
 
 import base64
+import subprocess
 from collections.abc import Iterator
 from dataclasses import replace
 from itertools import count
@@ -14,6 +15,7 @@ from psycopg import errors
 import firstlight as client
 from support import streams
 from support.api import Api, RefusedError
+from support.binary import Firstlight
 from support.cluster import Cluster, running_cluster
 from support.events import estimates, final
 from support.pause_points import between_cuts, held_in_scan
@@ -151,8 +153,8 @@ def test_the_command_and_its_shell_run_every_statement(cluster, ana):
     script = (
         "\\format csv\nCREATE TABLE t AS SELECT 7 AS n; ALTER TABLE t RENAME TO u; FROM u; DROP TABLE u; SHOW VIEWS;"
     )
-    with cluster.firstlight.start("shell", stdin=-1) as alone:
-        assert "\nn\n7\nresult\nDropped table u\nname,kind,owner\n" in alone.communicate(script)[0]
+    alone = subprocess.run(Firstlight().command("shell"), input=script, capture_output=True, text=True, check=True)
+    assert alone.stdout.endswith("\nn\n7\nresult\nDropped table u\nname,kind,owner\n")
 
 
 def test_only_its_owner_or_an_administrator_changes_a_relation(cluster, ana):
