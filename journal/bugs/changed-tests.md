@@ -163,3 +163,4 @@ Each existing test whose expectation or limit has changed since 96875c7, why it 
 - `tests/external/test_remote_nans.py` trades its costly filter for `paced` (53963168), as the tests in `tests/sql` did. Second reader, by reading: as strict. It must still see intervals for `w`, and none for `v`.
 - `tests/faults/test_faults.py::test_every_promise_holds_while_columns_come_from_the_cache` becomes an expected failure (997d1aa8) when [a continuous program falls behind](windows-costly-program-falls-behind.md). Second reader, by reading only: **it excuses more than that bug.** A wrong answer that was recorded still fails. But once the wait for the program's watcher times out, for any cause, all of `nothing_hangs_or_crashes` and `ends_as_it_should` is excused: panics, other hangs and failed jobs too. And a run that ends before the stream's tables are recorded skips `each_record_once`, so a lost record can go unseen. It should excuse single messages from the saved record, not whole checks, and record the stream's tables after the timeout. b3467ed4, which lets a short scan take more levels, changes no test. By reading, it cannot change which rows an exact answer counts; its cost in time was not measured again.
 - After that reading, the cached chaos run excuses no crash or failed job. It still skips `each_record_once` when it gives up; the audit of streams with the cache on checks that.
+- `tests/streams/test_across_windows.py` demanded that every function across windows be refused. [Those that look back in the order of the windows now run](../280-alerts.md), so seven of its twelve refusals became checks of values, against DuckDB or by hand. The other five stay, with nine new ones. The test that read such values from the table of windows went, since `test_windows.py` queries that table. Awaiting a second reader.

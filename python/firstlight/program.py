@@ -23,12 +23,18 @@ class Table:
 
 @dataclass(frozen=True)
 class Windows:
-    """A stream's windows, as a job's input: each `size` long, such as "1m". With a `slide`, they overlap."""
+    """A stream's windows, as a job's input: each `size` long, such as "1m". With a `slide`, they overlap.
+
+    One starts `offset` after midnight in `time_zone`. With `empty_windows`, those with no records are published too.
+    """
 
     stream: str
     size: str
     slide: str | None = None
     columns: Sequence[str] | None = None
+    offset: str | None = None
+    time_zone: str | None = None
+    empty_windows: bool = False
 
 
 def absolute(place: Location) -> str:

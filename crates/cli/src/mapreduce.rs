@@ -31,6 +31,15 @@ pub struct MapReduce {
     /// How often a window starts, if windows overlap
     #[arg(long, value_name = "SPAN", value_parser = humantime::parse_duration, requires = "window")]
     slide: Option<Duration>,
+    /// How long after midnight a window starts, such as 6h for a shift
+    #[arg(long, value_name = "SPAN", requires = "window")]
+    window_offset: Option<String>,
+    /// Cut windows by the clock of this time zone, such as Europe/Berlin [default: UTC]
+    #[arg(long, value_name = "ZONE", requires = "window")]
+    time_zone: Option<String>,
+    /// Also publish the windows that have no records
+    #[arg(long, requires = "window")]
+    empty_windows: bool,
     /// Reads lines of the input, and writes lines of a key, a tab and a value
     #[arg(long, value_name = "CMD")]
     mapper: String,
@@ -102,7 +111,15 @@ impl MapReduce {
             files: None,
         };
         let input = match self.stream.clone().zip(self.window) {
-            Some((stream, size)) => Source::Windows { stream, columns: None, size, slide: self.slide },
+            Some((stream, size)) => Source::Windows {
+                stream,
+                columns: None,
+                size,
+                slide: self.slide,
+                offset: self.window_offset.clone(),
+                time_zone: self.time_zone.clone(),
+                empty_windows: self.empty_windows,
+            },
             None => Source::Lines(self.input.clone().unwrap_or_default()),
         };
         UserProgram { input, code: Code::Commands(commands) }

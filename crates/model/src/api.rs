@@ -335,8 +335,8 @@ fn percent_rounded_up(share: f64) -> String {
 pub struct Window<Rows> {
     /// The job's id.
     pub job: String,
-    /// The window's number: from one, with no gaps, in the order of time. A window that holds no record is not
-    /// published.
+    /// The window's number: from one, with no gaps, in the order of time. A window that holds no record is
+    /// published only if the job asks for empty windows.
     pub seq: u64,
     /// The first moment in it.
     pub start: DateTime<Utc>,

@@ -26,6 +26,7 @@ pub mod stored;
 pub mod stream;
 mod text_options;
 pub mod vital;
+mod wall_clock;
 mod windows;
 mod zones;
 

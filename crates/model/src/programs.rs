@@ -7,6 +7,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::stored;
+
 /// A job that is not SQL.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -46,6 +48,15 @@ pub enum Source {
         #[serde(default, with = "humantime_serde")]
         #[schema(value_type = Option<String>)]
         slide: Option<Duration>,
+        /// How long after midnight one starts, as a shift does.
+        #[serde(default, deserialize_with = "stored::since::<5, _, _>")]
+        offset: Option<String>,
+        /// The time zone by whose clock windows are cut, unless it is UTC.
+        #[serde(default, deserialize_with = "stored::since::<5, _, _>")]
+        time_zone: Option<String>,
+        /// Whether a window with no records is published too, with no rows.
+        #[serde(default, deserialize_with = "stored::since::<5, _, _>")]
+        empty_windows: bool,
     },
 }
 

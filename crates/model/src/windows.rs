@@ -1,8 +1,8 @@
 //! Windows of event time, and what a plan says of a job that never ends.
 //!
-//! Invariant: window `w` is `[w * slide, w * slide + size)`, counted from 1970, on every node and in every job. State
-//! is kept by *pane*, the longest stretch of time that no window's edge divides, so a record is mapped once however
-//! many windows hold it.
+//! Invariant: window `w` is `[offset + w * slide, offset + w * slide + size)`, counted from 1970 on the clock of UTC or of
+//! a time zone, on every node and in every job. State is kept by *pane*, the longest stretch of time that no window's
+//! edge divides, so a record is mapped once however many windows hold it.
 
 use std::ops::Range;
 use std::str::FromStr;
@@ -12,8 +12,9 @@ use chrono::{DateTime, Utc};
 use humantime_serde::re::humantime;
 use serde::{Deserialize, Serialize};
 
-use crate::Cut;
 use crate::stream::StreamId;
+use crate::wall_clock::WallClock;
+use crate::{Cut, JobId, stored};
 
 /// Names a window: its start, divided by the slide.
 pub type WindowId = i64;
@@ -25,6 +26,9 @@ pub type Pane = i64;
 const SIZE_MICROS_MAX: i64 = 366 * 86_400_000_000;
 const SLIDE_MICROS_MIN: i64 = 100_000;
 
+/// When clocks are put back, one window takes in the hour that is repeated. That would swamp a shorter one.
+const LOCAL_PANE_MICROS_MIN: i64 = 3_600_000_000;
+
 /// Closing a window merges this many panes at most.
 const PANES_MAX: i64 = 10_000;
 
@@ -34,6 +38,15 @@ pub struct Windowing {
     slide: i64,
     size: i64,
     pane: i64,
+    /// The start of window zero, which is below the slide.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    offset: i64,
+    /// The clock that the other fields are on, unless it is UTC's.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    clock: Option<WallClock>,
+    /// Whether a window with no records is published too.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub keeps_empty: bool,
 }
 
 impl Windowing {
@@ -53,7 +66,18 @@ impl Windowing {
         if size / pane > PANES_MAX {
             return Err(format!("Make the size a multiple of the slide, and at most {PANES_MAX} times as long"));
         }
-        Ok(Windowing { slide, size, pane })
+        Ok(Windowing { slide, size, pane, offset: 0, clock: None, keeps_empty: false })
+    }
+
+    /// The same windows, starting `offset` later, and cut by the wall clock of `time_zone` if there is one.
+    pub fn aligned(self, offset: i64, time_zone: Option<String>) -> Result<Windowing, String> {
+        let clock = time_zone.map(WallClock::try_from).transpose()?;
+        if clock.is_some() && self.pane < LOCAL_PANE_MICROS_MIN {
+            let why =
+                "With a time zone, the edges of windows must be an hour apart or more; leave it out for shorter ones";
+            return Err(why.to_owned());
+        }
+        Ok(Windowing { offset: offset.rem_euclid(self.slide), clock, ..self })
     }
 
     /// Whether a record can be in several windows.
@@ -66,24 +90,37 @@ impl Windowing {
         self.size.unsigned_abs().div_ceil(self.slide.unsigned_abs())
     }
 
-    /// The times in `window`.
+    /// The times in `window`. There are none if clocks were put forward over the whole of it.
     pub fn bounds(self, window: WindowId) -> Range<i64> {
-        window * self.slide..window * self.slide + self.size
+        let panes = self.panes_of(window);
+        self.start_of(panes.start)..self.start_of(panes.end)
     }
 
     /// The first window that ends after `time`. If that is a watermark, all earlier ones have closed.
     pub fn first_open_at(self, time: i64) -> WindowId {
-        time.saturating_sub(self.size).div_euclid(self.slide) + 1
+        self.windows_of(self.pane_at(time)).start
     }
 
     /// The first window that starts after `time`.
     pub fn first_after(self, time: i64) -> WindowId {
-        time.div_euclid(self.slide) + 1
+        self.windows_of(self.pane_at(time)).end
     }
 
-    /// The pane that holds `time`.
+    /// The pane that holds `time`. It never falls as `time` rises.
     pub fn pane_at(self, time: i64) -> Pane {
-        time.div_euclid(self.pane)
+        let pane_showing = |reading: i64| reading.saturating_sub(self.offset).div_euclid(self.pane);
+        let Some(clock) = self.clock else { return pane_showing(time) };
+        let mut pane = pane_showing(clock.reading_at(time));
+        // A clock that was put back shows an earlier pane's time again.
+        while time < i64::MAX && self.start_of(pane + 1) <= time {
+            pane += 1;
+        }
+        pane
+    }
+
+    fn start_of(self, pane: Pane) -> i64 {
+        let reading = pane.saturating_mul(self.pane).saturating_add(self.offset);
+        self.clock.map_or(reading, |clock| clock.first_reaches(reading))
     }
 
     /// The panes that make up `window`.
@@ -94,7 +131,8 @@ impl Windowing {
 
     /// The windows that `pane` is part of.
     pub fn windows_of(self, pane: Pane) -> Range<WindowId> {
-        self.first_open_at(pane * self.pane)..self.first_after(pane * self.pane)
+        let last_starting_by = |pane: Pane| pane.div_euclid(self.slide / self.pane);
+        last_starting_by(pane - self.size / self.pane) + 1..last_starting_by(pane) + 1
     }
 }
 
@@ -113,8 +151,15 @@ pub struct Continuous {
     /// there, so that a name and a `seq` never stand for two windows.
     pub windows_before: u64,
     /// The numbers up to this one belong to a cluster from which the stream was recovered. Zero if there was none.
-    #[serde(deserialize_with = "crate::stored::since::<5, _, _>")]
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub recovered_at: u64,
+    /// Whether the job starts before the stream had a watermark. The windows before the stream began are not published
+    /// as empty ones.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub precedes_stream: bool,
+    /// The job that had this job's name before.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub previous: Option<JobId>,
 }
 
 /// How far a continuous job is to read, and what that will complete.
@@ -176,20 +221,57 @@ impl From<Since> for String {
 mod tests {
     use super::*;
 
+    const HOUR: i64 = LOCAL_PANE_MICROS_MIN;
+
+    fn assert_panes_agree_with_bounds(windowing: Windowing, times: impl Iterator<Item = i64>) {
+        for time in times.flat_map(|time| [time - 1, time]) {
+            let (pane, near) = (windowing.pane_at(time), windowing.first_after(time));
+            for window in near - 40..near + 40 {
+                let holds = windowing.bounds(window).contains(&time);
+                assert_eq!(windowing.panes_of(window).contains(&pane), holds, "{windowing:?} at {time}");
+                assert_eq!(windowing.windows_of(pane).contains(&window), holds);
+                assert_eq!(window >= windowing.first_open_at(time), windowing.bounds(window).end > time);
+            }
+        }
+    }
+
+    fn at(time: &str) -> i64 {
+        time.parse::<DateTime<Utc>>().unwrap().timestamp_micros()
+    }
+
     #[test]
     fn a_time_is_in_a_window_exactly_when_its_pane_is() {
         const UNIT: i64 = SLIDE_MICROS_MIN;
-        for (slide, size) in [(1, 1), (5, 5), (2, 6), (4, 6), (3, 7)] {
-            let windowing = Windowing::new(slide * UNIT, size * UNIT).unwrap();
-            for time in (-30..30).flat_map(|step| [step * UNIT - 1, step * UNIT]) {
-                let pane = windowing.pane_at(time);
-                for window in -40..40 {
-                    let holds = windowing.bounds(window).contains(&time);
-                    assert_eq!(windowing.panes_of(window).contains(&pane), holds);
-                    assert_eq!(windowing.windows_of(pane).contains(&window), holds);
-                    assert_eq!(window >= windowing.first_open_at(time), windowing.bounds(window).end > time);
-                }
+        for (slide, size, offset) in [(1, 1, 0), (5, 5, 0), (2, 6, 0), (4, 6, 0), (3, 7, 0), (5, 5, -2), (4, 6, 3)] {
+            let windowing = Windowing::new(slide * UNIT, size * UNIT).unwrap().aligned(offset * UNIT, None).unwrap();
+            assert_panes_agree_with_bounds(windowing, (-30..30).map(|step| step * UNIT));
+        }
+    }
+
+    #[test]
+    fn that_holds_where_clocks_change_by_half_an_hour_or_two_or_a_day() {
+        let changes = [
+            ("America/New_York", "2026-03-08T07:00:00Z"),
+            ("America/New_York", "2026-11-01T06:00:00Z"),
+            ("America/Havana", "2026-11-01T05:00:00Z"),
+            ("Australia/Lord_Howe", "2026-04-04T15:00:00Z"),
+            ("Antarctica/Troll", "2026-10-25T01:00:00Z"),
+            ("Pacific/Apia", "2011-12-30T10:00:00Z"),
+        ];
+        for (zone, change) in changes {
+            for (slide, size, offset) in [(1, 1, 0), (1, 1, HOUR / 2), (1, 3, 0), (8, 8, 2 * HOUR), (24, 24, 0)] {
+                let windowing = Windowing::new(slide * HOUR, size * HOUR).unwrap();
+                let times = (-16..16).map(|step| at(change) + step * HOUR / 4);
+                assert_panes_agree_with_bounds(windowing.aligned(offset, Some(zone.to_owned())).unwrap(), times);
             }
         }
+    }
+
+    #[test]
+    fn a_local_day_runs_from_midnight_to_midnight() {
+        let days = Windowing::new(24 * HOUR, 24 * HOUR).unwrap().aligned(0, Some("europe/berlin".to_owned())).unwrap();
+        let day = days.bounds(days.first_open_at(at("2026-10-25T12:00:00Z")));
+        assert_eq!(day, at("2026-10-24T22:00:00Z")..at("2026-10-25T23:00:00Z"));
+        assert!(days.first_open_at(i64::MIN) < days.first_open_at(i64::MAX));
     }
 }

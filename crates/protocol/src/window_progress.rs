@@ -49,7 +49,7 @@ pub struct Base {
     pub digest: Digest,
 }
 
-/// The published windows. They are numbered from one in time order; a window with no records gets no number.
+/// The published windows. They are numbered from one in time order; a window that is passed over gets no number.
 ///
 /// A window is saved under its number *and* its coordinator's epoch, and this says whose copy counts. So a deposed
 /// coordinator, which may save whatever it likes, cannot replace a byte that anyone has seen.
@@ -81,6 +81,9 @@ pub struct EpochStart {
 pub struct EmittedWindows {
     /// How many windows were saved.
     pub saved: u64,
+    /// The first window that is neither saved nor passed over. It falls short of those that the cut closed if too many
+    /// of them were empty, and the next cut then closes the rest again.
+    pub until: WindowId,
     /// The last window that any partition has state for.
     pub last_held: Option<WindowId>,
 }
@@ -104,6 +107,11 @@ impl Published {
     /// How many windows are published, which is also the number of the last.
     pub fn count(&self) -> u64 {
         self.count
+    }
+
+    /// The epoch whose copy of the last window is the published one.
+    pub fn last_author(&self) -> Option<u32> {
+        self.latest.map(|latest| latest.epoch)
     }
 
     /// Whether [`Published::author`] needs the stored epoch starts for window `seq`. A reader that keeps up never does.

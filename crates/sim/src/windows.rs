@@ -34,6 +34,8 @@ pub struct SimStream {
     pub lasts: Duration,
     /// The most chunks of one map that a target frontier adds.
     pub stride: u32,
+    /// Whether some cuts publish only the first of the windows that they close.
+    pub publishes_in_parts: bool,
 }
 
 /// A window as one coordinator saved it.
@@ -66,6 +68,7 @@ impl SimStream {
             disorder_micros: rng.pick(&[1, SPAN / 20, SPAN / 3]),
             lasts: length * rng.pick(&[0, 1, 2]),
             stride: rng.pick(&[1, 3, 100]),
+            publishes_in_parts: false,
         }
     }
 }
@@ -106,6 +109,8 @@ impl Log {
             start,
             windows_before: 0,
             recovered_at: 0,
+            precedes_stream: false,
+            previous: None,
         }
     }
 
@@ -192,17 +197,26 @@ impl World {
         let partitions: Vec<_> =
             partial_results.iter().map(|bytes| self.log().by_window(data::decode(bytes).1)).collect();
         let held: BTreeSet<WindowId> = partitions.iter().flat_map(BTreeMap::keys).copied().collect();
-        for (&window, seq) in held.range(closed.clone()).zip(first_seq..) {
+        // As after a long run of empty windows, a cut may publish only the first of those that it closes.
+        let is_cut_short =
+            commit.cut.prefixes() != self.log().lengths && mix(self.log().seed, first_seq).is_multiple_of(4);
+        let until = if is_cut_short && self.log().stream.publishes_in_parts {
+            closed.end.min(closed.start + 1)
+        } else {
+            closed.end
+        };
+        let windows = Vec::from_iter(held.range(closed.start..until).copied());
+        for (&window, seq) in windows.iter().zip(first_seq..) {
             let records = partitions.iter().map(|share| share.get(&window).cloned().unwrap_or_default()).collect();
             self.store.windows.insert((seq, epoch), Saved { window, records, epoch });
         }
-        let saved = held.range(closed).count() as u64;
+        let saved = windows.len() as u64;
         if saved > 0 && self.store.epoch_starts.iter().all(|epoch_start| epoch_start.epoch != epoch) {
             self.store.epoch_starts.push(EpochStart { seq: first_seq, epoch });
             self.store.epoch_starts.sort_unstable();
         }
         self.reach(|moment| matches!(moment, Moment::Publication(due) if u64::from(due) < first_seq + saved));
-        EmittedWindows { saved, last_held: held.last().copied() }
+        EmittedWindows { saved, until, last_held: held.last().copied() }
     }
 
     /// Promise 5, for each window at the moment that it is published.

@@ -41,7 +41,6 @@
 //! | `bad_records` | The count of the records that were skipped in tables that are read whole |
 //! | `explain` | A plan, described for people |
 
-mod across_windows;
 mod analysis;
 mod bad_records;
 mod continuous;
@@ -148,7 +147,7 @@ pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
 /// Chooses among the three kinds of plan: continuous, multi-stage and single-stage.
 fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<Plan> {
     if let Some(call) = &query.window_call {
-        return continuous::plan(request, query, tables, call.windowing);
+        return continuous::plan(request, query, tables, call);
     }
     if let Some(united) = staged::with_united_aggregates(query, &request.options)? {
         return staged::plan(request, &united, tables);

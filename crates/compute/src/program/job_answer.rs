@@ -42,8 +42,6 @@ pub struct ProgramAnswer {
     pub spilled: Option<String>,
     /// The program's own counters, as in Hadoop.
     pub counters: Counters,
-    /// A continuous job's answers, which it has in place of rows.
-    pub windows: WindowAnswers,
 }
 
 impl ProgramAnswer {
@@ -68,7 +66,6 @@ impl ProgramAnswer {
             written: None,
             spilled: None,
             counters: Counters::new(),
-            windows: WindowAnswers::default(),
         }
     }
 
@@ -88,12 +85,19 @@ impl ProgramAnswer {
     }
 }
 
+/// What a continuous query remembers of the windows that it has published, such as its running sums. Most have nothing.
+pub type Carried = Vec<ArrowRows>;
+
 /// The answers of a continuous job at one cut.
 #[derive(Debug, Default)]
 pub struct WindowAnswers {
-    /// The exact answers of the closed windows, in order. An empty window has none, and one that its own
-    /// records made impossible to compute has the reason.
+    /// The exact answers of the closed windows that are to be published, in order. One that its own records made
+    /// impossible to compute has the reason.
     pub closed: Vec<(WindowId, Result<ProgramAnswer, String>)>,
+    /// The first window that `closed` does not account for.
+    pub until: WindowId,
+    /// What the last of `closed` leaves to later windows.
+    pub carried: Carried,
     /// The results so far of the first few open windows.
     pub open: Vec<(WindowId, ProgramAnswer)>,
     /// The last window that has any state.

@@ -15,11 +15,11 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use firstlight_model::Chunk;
+use firstlight_model::{Chunk, Failure};
 use firstlight_storage::tables::Fetch;
 
 pub use self::coverage::Coverage;
-pub use self::job_answer::{Precision, ProgramAnswer, WindowAnswers};
+pub use self::job_answer::{Carried, Precision, ProgramAnswer, WindowAnswers};
 pub use self::request::Request;
 pub use self::result_spill::ResultSpill;
 pub use self::stage::{Stage, StageInput, Task};
@@ -73,6 +73,11 @@ pub trait Program: Send + Sync {
     /// At an incomplete cut, a permanent failure means only that this cut has no answer. A partial sum may overflow, or
     /// a partial count be a zero divisor, in a query whose exact answer is sound.
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer>;
+
+    /// What a continuous job does in place of `finish`, given what the windows before those of `coverage` left to them.
+    fn finish_windows(&self, _partitions: &[Bytes], _coverage: &Coverage, _carried: Carried) -> Result<WindowAnswers> {
+        Err(Failure::Permanent("this job has no windows".to_owned()))
+    }
 }
 
 /// Lets runs be merged by a program, although they know nothing of programs.

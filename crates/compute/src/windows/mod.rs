@@ -1,8 +1,9 @@
 //! Runs any program once for each window of a stream. State is held by *pane*, the stretch of time between two window
 //! boundaries, so that overlapping windows share it.
 //!
-//! Invariant: a window's rows are what the program gives over just that window's records, as if they were a table. The
-//! program never sees two windows at once, so a top-k, a rank or a user's reducer needs to know nothing of them.
+//! Invariant: a window's rows are what the program gives over just that window's records, as if they were a table, and
+//! from what it has carried over from the windows before. The program never sees two windows at once, so a top-k, a rank
+//! or a user's reducer needs to know nothing of them.
 //! If the program fails for good over a window's records, that failure is the window's result, and no other's.
 //!
 //! ```text
@@ -23,7 +24,7 @@ use std::sync::Arc;
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::{SchemaRef, TimestampMicrosecondType};
 use bytes::Bytes;
-use firstlight_model::{Chunk, Failure, Label, Pane, WindowId, Windowing, abridge};
+use firstlight_model::{Chunk, Continuous, Failure, Label, Pane, WindowId, Windowing, abridge};
 use firstlight_storage::streams::Stream;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -35,11 +36,14 @@ pub use self::table::TableFile;
 use crate::budget;
 use crate::error::Result;
 use crate::page::{HashRange, Page, Pages};
-use crate::program::{Coverage, MapOutput, Program, ProgramAnswer, WindowAnswers};
+use crate::program::{Carried, Coverage, MapOutput, Program, ProgramAnswer, WindowAnswers};
 use crate::runs::{Purpose, Run, RunStore, RunWriter, Snapshot, used_bytes};
 
 /// An estimate shows this many of the open windows, from the oldest.
 const OPEN_WINDOWS_SHOWN: usize = 4;
+
+/// One cut publishes at most this many empty windows, so that a long silence is worked off in steps.
+const EMPTY_WINDOWS_AT_ONCE: usize = 1000;
 
 /// An error may quote a value of any length, and is kept with its window.
 const ERROR_BYTES_MAX: usize = 2000;
@@ -51,6 +55,12 @@ pub trait PaneProgram: Program {
 
     /// Maps those columns of one chunk's records in one pane. Like [`Program::map`], it must be deterministic.
     fn map_pane(&self, pane: Pane, batches: &[RecordBatch]) -> Result<Page>;
+
+    /// Like [`Program::finish`], for one window, which has no `partials` if it is empty. Windows come in order, and each
+    /// may update `carried` for the next, even if it then fails.
+    fn finish_window(&self, partials: &[Bytes], coverage: &Coverage, _carried: &mut Carried) -> Result<ProgramAnswer> {
+        self.finish(partials, coverage)
+    }
 }
 
 /// A continuous job's code: a [`Program`] that runs a [`PaneProgram`] for each window.
@@ -58,6 +68,8 @@ pub struct Windowed {
     inner: Arc<dyn PaneProgram>,
     records: OnTimeRecords,
     windowing: Windowing,
+    /// The job's first window, if the stream had not begun by then.
+    first_before_stream: Option<WindowId>,
     partitions: u32,
     run_store: RunStore,
 }
@@ -75,11 +87,31 @@ impl Windowed {
         inner: Arc<dyn PaneProgram>,
         stream: Arc<Stream>,
         runtime: Handle,
-        windowing: Windowing,
+        continuous: &Continuous,
         partitions: u32,
         run_store: RunStore,
     ) -> Windowed {
-        Windowed { inner, records: OnTimeRecords { stream, runtime }, windowing, partitions, run_store }
+        Windowed {
+            inner,
+            records: OnTimeRecords { stream, runtime },
+            windowing: continuous.windowing,
+            first_before_stream: continuous.precedes_stream.then_some(continuous.start.first_open),
+            partitions,
+            run_store,
+        }
+    }
+
+    /// The windows to publish, of those that are `closed`, and the first that is left for a later cut.
+    fn to_publish(&self, held: &BTreeSet<WindowId>, closed: &Range<WindowId>) -> (Vec<WindowId>, WindowId) {
+        let mut with_records = held.range(closed.clone()).copied();
+        if !self.windowing.keeps_empty {
+            return (with_records.collect(), closed.end);
+        }
+        let precedes_stream = self.first_before_stream == Some(closed.start);
+        let first = if precedes_stream { with_records.next().unwrap_or(closed.end) } else { closed.start };
+        let mut empty = (first..closed.end).filter(|window| !held.contains(window));
+        let until = empty.nth(EMPTY_WINDOWS_AT_ONCE).unwrap_or(closed.end);
+        ((first..until).filter(|&window| !self.windowing.bounds(window).is_empty()).collect(), until)
     }
 
     fn combine_pane(&self, parts: Vec<PaneState>) -> Result<PaneState> {
@@ -209,33 +241,39 @@ impl Program for Windowed {
         postcard::to_stdvec(&partials).map(Bytes::from).map_err(serialization_failure)
     }
 
-    fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer> {
+    fn finish(&self, _partitions: &[Bytes], _coverage: &Coverage) -> Result<ProgramAnswer> {
+        Err(Failure::Permanent("a continuous job has windows, and no one answer".to_owned()))
+    }
+
+    fn finish_windows(&self, partitions: &[Bytes], coverage: &Coverage, mut carried: Carried) -> Result<WindowAnswers> {
         let partitions_partials =
             partitions.iter().map(|bytes| postcard::from_bytes(bytes).map_err(serialization_failure));
         let partitions_partials: Vec<WindowPartials> = partitions_partials.collect::<Result<_>>()?;
         let held: BTreeSet<WindowId> =
             partitions_partials.iter().flat_map(|partials| partials.by_window.keys()).copied().collect();
+        let finish = |window: WindowId, carried: &mut Carried| {
+            let by_window: Result<Vec<Bytes>, String> =
+                partitions_partials.iter().filter_map(|partials| partials.by_window.get(&window).cloned()).collect();
+            let coverage = coverage_of_window(coverage, window);
+            by_window
+                .map_or_else(|why| Ok(Err(why)), |it| attempt(|| self.inner.finish_window(&it, &coverage, carried)))
+        };
+        let (to_publish, until) = self.to_publish(&held, &coverage.windows);
+        let closed = to_publish.into_iter().map(|window| Ok((window, finish(window, &mut carried)?)));
         let mut answers = WindowAnswers {
+            closed: closed.collect::<Result<_>>()?,
+            until,
+            carried: carried.clone(),
+            open: Vec::new(),
             last_held: partitions_partials.iter().filter_map(|it| it.last_held).max(),
-            ..WindowAnswers::default()
         };
         // A window among the first few open ones overall is also among the first few on each partition that holds any
         // of it, so none of its partial results is missing.
-        for window in shown(held.range(coverage.windows.start..).copied(), &coverage.windows) {
-            let by_window: Result<Vec<Bytes>, String> =
-                partitions_partials.iter().filter_map(|partials| partials.by_window.get(&window).cloned()).collect();
-            let answer = match by_window {
-                Ok(partials) => attempt(|| self.inner.finish(&partials, &coverage_of_window(coverage, window)))?,
-                Err(why) => Err(why),
-            };
-            match (answer, coverage.windows.contains(&window)) {
-                (answer, true) => answers.closed.push((window, answer)),
-                (Ok(answer), false) => answers.open.push((window, answer)),
-                // An open window may fail where the closed one will not, as when a divisor is zero so far.
-                (Err(_), false) => {}
-            }
+        for &window in held.range(until..).take(OPEN_WINDOWS_SHOWN).filter(|_| until == coverage.windows.end) {
+            // An open window may fail where the closed one will not, as when a divisor is zero so far.
+            answers.open.extend(finish(window, &mut carried)?.map(|answer| (window, answer)));
         }
-        Ok(ProgramAnswer { windows: answers, ..ProgramAnswer::empty() })
+        Ok(answers)
     }
 }
 

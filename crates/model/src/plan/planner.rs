@@ -20,6 +20,9 @@ pub struct PlannerFlags {
     /// Whether each chunk of the table's own blocks retires that block's sampled rows, so that estimates keep narrowing.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub retires: bool,
+    /// Whether a continuous query's `OVER (ORDER BY window_start)` sees earlier windows. Otherwise it sees only its own.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub reaches_across_windows: bool,
 }
 
 /// A meaning of SQL. A stored query is always planned in its own edition, so that an upgrade changes neither its answers

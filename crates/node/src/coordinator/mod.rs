@@ -15,6 +15,7 @@
 //! | `garbage` | deletes what ended jobs and failed submits left behind |
 //! | `events`, `latency` | the events that clients get, and metrics of how long they waited |
 
+mod carried_state;
 mod driver;
 mod events;
 mod garbage;

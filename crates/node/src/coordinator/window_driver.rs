@@ -26,6 +26,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::carried_state::CarriedState;
 use super::late_records::LateRecords;
 use super::runner::CoordinatorRunner;
 use crate::cluster::membership::Membership;
@@ -76,6 +77,7 @@ pub(super) struct WindowDriver {
     /// The stream, and a watch on each partition's progress. The node tracks a partition only while a watch is held.
     followed: OnceCell<(Arc<Stream>, Vec<watch::Receiver<SequencingProgress>>)>,
     late_records: LateRecords,
+    carried_state: CarriedState,
     pinned_at: Mutex<Instant>,
     /// Set once this coordinator's epoch start is stored.
     epoch_start_saved: OnceCell<()>,
@@ -115,6 +117,7 @@ impl WindowDriver {
             job: job.clone(),
             followed: OnceCell::new(),
             late_records: LateRecords::new(&runner.records, job),
+            carried_state: CarriedState::new(&runner.records, job),
             pinned_at: Instant::now().into(),
             epoch_start_saved: OnceCell::new(),
             reserved_until: Mutex::new(0),
@@ -161,21 +164,25 @@ impl WindowDriver {
         let finish = async || {
             let (program, partial_results, coverage) =
                 (loader.program(job).await?, partial_results.clone(), coverage_of(&commit));
+            let carried = self.carried_state.after(first_seq - 1).await?;
             loader
                 .pool_for(job)
                 .run_task(Priority::QuickOf(job.id), loader.account(job), move || {
-                    program.finish(&partial_results, &coverage)
+                    program.finish_windows(&partial_results, &coverage, carried)
                 })
                 .await
         };
-        let answers = self.retry_for_ever(finish).await?.windows;
-        let emitted = EmittedWindows { saved: answers.closed.len() as u64, last_held: answers.last_held };
+        let answers = self.retry_for_ever(finish).await?;
+        let emitted =
+            EmittedWindows { saved: answers.closed.len() as u64, until: answers.until, last_held: answers.last_held };
 
         // Record where this epoch's windows begin, once, so that readers can tell which epoch published each window.
         if emitted.saved > 0 {
             let save = || window_store::save_epoch_start(store, job, EpochStart { seq: first_seq, epoch });
             self.epoch_start_saved.get_or_try_init(|| self.retry_for_ever(save)).await?;
             self.reserve_numbers(self.continuous.windows_before + first_seq - 1 + emitted.saved).await?;
+            let last = (first_seq - 1 + emitted.saved, epoch);
+            self.retry_for_ever(|| self.carried_state.save(last, &answers.carried)).await?;
             // A backup of the metadata store that lacks the decisions behind these windows could give them other rows.
             self.retry_for_ever(|| self.rollback_detector.mark()).await?;
         }

@@ -139,7 +139,7 @@ impl ProgramLoader {
     async fn load_continuous(
         &self,
         job: &Job,
-        &Continuous { stream, windowing, .. }: &Continuous,
+        continuous @ &Continuous { stream, windowing, .. }: &Continuous,
         mut tables: Tables,
     ) -> Result<Arc<dyn Program>, Failure> {
         let stream = self.streams.get(stream).await?;
@@ -168,7 +168,7 @@ impl ProgramLoader {
             per_window,
             stream,
             Handle::current(),
-            windowing,
+            continuous,
             job.plan.reducers,
             self.run_store.clone(),
         )))

@@ -48,6 +48,8 @@ pub(super) fn continuous_spec() -> JobSpec {
         start: TargetFrontier { end: Cut::start(1), first_open: 0, is_behind: false },
         windows_before: 0,
         recovered_at: 0,
+        precedes_stream: false,
+        previous: None,
     };
     JobSpec { continuous: Some(continuous), ..batch_spec() }
 }

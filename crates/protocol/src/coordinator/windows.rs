@@ -53,14 +53,14 @@ impl WindowPublisher {
         writer: &mut StateWriter,
         answer: &mut AnswerState,
     ) -> Option<Duration> {
-        let EmittedWindows { saved, last_held } = self.emitted.take()?;
+        let EmittedWindows { saved, until, last_held } = self.emitted.take()?;
         let effort = answer.on_finished(now)?;
         // If no window was saved, a successor would only repeat this step, so no write is needed for it.
         let JobState { commit, window_progress, epoch, .. } =
             if saved > 0 { writer.edit() } else { writer.edit_deferred() };
         let progress = window_progress.as_mut()?;
         progress.published.add(saved, *epoch);
-        progress.first_unpublished = commit.window_close.as_ref()?.closed.end;
+        progress.first_unpublished = until;
 
         // This cut can become the base once every window that now has state is published. It replaces an earlier
         // candidate only if it will be ready no later, or else the base might be put off for ever.
@@ -148,7 +148,7 @@ mod tests {
             close_windows(writer.edit());
             assert_eq!(to_emit(&writer), (closed, 1));
         }
-        publisher.on_emitted(EmittedWindows { saved: 2, last_held: Some(2) });
+        publisher.on_emitted(EmittedWindows { saved: 2, until: 2, last_held: Some(2) });
         publisher.publish(at(5), &mut writer, &mut AnswerState::Finishing { since: at(0) });
         assert_eq!(to_emit(&writer), (2..2, 3));
     }

@@ -10,7 +10,14 @@ use super::*;
 /// Sixty windows, one a second.
 fn live(seed: u64) -> Scenario {
     let windowing = Windowing::new(1_000_000, 1_000_000).expect("a second is a sound window");
-    let stream = SimStream { windowing, first: 0, disorder_micros: 500_000, lasts: seconds(60), stride: 100 };
+    let stream = SimStream {
+        windowing,
+        first: 0,
+        disorder_micros: 500_000,
+        lasts: seconds(60),
+        stride: 100,
+        publishes_in_parts: false,
+    };
     Scenario { stream: Some(stream), maps: 8, chunks: 2400, map_time: seconds(1) / 100, ..Scenario::calm(seed) }
 }
 
@@ -99,4 +106,14 @@ fn a_reduce_task_that_has_moved_often_over_the_years_is_waited_for_no_longer() {
     let outcome = run_out(&Scenario { faults, stream, reduce_time: seconds(1) / 2, shows_slowdown: false, ..live(0) });
     let longest_gap = outcome.published_at.windows(2).map(|pair| pair[1] - pair[0]).max();
     assert!(longest_gap < Some(seconds(5 + 15)), "{longest_gap:?} between windows of five seconds");
+}
+
+#[test]
+fn no_window_is_skipped_when_cuts_publish_only_some_of_what_they_close() {
+    let stream = live(0).stream.map(|it| SimStream { lasts: seconds(5), stride: 20, publishes_in_parts: true, ..it });
+    for victim in [Victim::Coordinator, Victim::ReduceTasks(1..2)] {
+        for (harm, seed) in [Harm::Crash, Harm::Freeze, Harm::Isolate].into_iter().cycle().zip(0..REPETITIONS) {
+            run_out(&Scenario { faults: vec![for_good(40, victim.clone(), harm)], stream, ..live(seed) });
+        }
+    }
 }

@@ -10,7 +10,7 @@ use firstlight_model::{Failure, Plan};
 
 use super::early_answer::Errors;
 use super::estimator_setup::{estimator_for, union_estimator};
-use super::finisher::{AnswerRows, Finisher};
+use super::finisher::{AnswerRows, Apply, Finisher};
 use super::known_count;
 use super::large_result::LargeResult;
 use super::output::{Destination, destination, encoded, exact};
@@ -23,7 +23,7 @@ use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::split::PlanSplit;
 use crate::analysis::union_scan::UnionScan;
 use crate::error::Result;
-use crate::operators::{Grouping, RowBatch};
+use crate::operators::{Grouping, RowBatch, local};
 
 /// Builds answers from the state of a query's first aggregate: the reduce and finish phases.
 ///
@@ -159,15 +159,18 @@ impl AnswerBuilder {
         if let Some(why) = partials.iter().find_map(|partial| partial.failure.as_ref()) {
             return Err(Failure::Permanent(why.clone()));
         }
-        if !coverage.windows.is_empty() {
-            // An open window's records are not a random sample of it, so its result is shown unscaled.
-            return Ok(exact(
-                &self.columns,
-                &self.merge(grouping, &partials, |partial| &partial.plain, false)?,
-                &None,
-            )?);
-        }
         Ok(self.early_answer(grouping, &partials, coverage)?)
+    }
+
+    /// The rows of a window that has records, with the coordinator's operators run by `apply`. An open window's records
+    /// are not a random sample of it, so nothing is scaled.
+    pub(crate) fn rows_of_window(&self, partitions: &[Bytes], is_closed: bool, apply: Apply<'_>) -> Result<AnswerRows> {
+        let partials = partitions.iter().map(|bytes| PartialResult::from_bytes(bytes));
+        let partials = partials.collect::<firstlight_compute::Result<Vec<_>>>()?;
+        if let Some(why) = partials.iter().find_map(|partial| partial.failure.clone()) {
+            return Err(Failure::Permanent(why).into());
+        }
+        self.finisher.merge(&self.reducer, partials.iter().map(|partial| &partial.plain), is_closed, apply)
     }
 
     fn partial(&self, grouping: &Grouping, state: Pages<'_>, coverage: &Coverage) -> Result<PartialResult> {
@@ -207,7 +210,7 @@ impl AnswerBuilder {
         if partials.iter().all(|partial| partial.groups == 0) {
             return self.finisher.of_no_groups(grouping, &self.reducer, exact);
         }
-        self.finisher.merge(&self.reducer, partials.iter().map(candidates), exact)
+        self.finisher.merge(&self.reducer, partials.iter().map(candidates), exact, &mut local::apply)
     }
 
     /// Assembles an estimate: its rows, their intervals, and the reasons for any that are missing.

@@ -15,6 +15,9 @@ use crate::analysis::split::PlanSplit;
 use crate::error::Result;
 use crate::operators::{Grouping, Operator, RowBatch, Sink, local};
 
+/// Runs one of the coordinator's operators on its inputs, as [`local::apply`] does.
+pub(crate) type Apply<'a> = &'a mut dyn FnMut(&LogicalPlan, Vec<RowBatch>) -> Result<RowBatch>;
+
 /// The coordinator's part of a single-stage query.
 pub(crate) struct Finisher {
     /// The schema of the rows that the reducers send.
@@ -48,6 +51,7 @@ impl Finisher {
         reducer: &Reducer,
         candidate_sets: impl Iterator<Item = &'a CandidateRows>,
         exact: bool,
+        apply: Apply<'_>,
     ) -> Result<AnswerRows> {
         let (mut offered, mut batches) = (0, Vec::new());
         for candidates in candidate_sets {
@@ -56,14 +60,14 @@ impl Finisher {
         }
         let Some(regrouping) = &reducer.regrouping else {
             let rows = RowBatch::concat(&batches)?.unwrap_or_else(|| RowBatch::empty(&self.reduced));
-            return self.finalize(reducer, &rows, offered, exact);
+            return self.finalize(reducer, &rows, offered, exact, apply);
         };
         // Under a second aggregate the reducers sent partial aggregate state, rather than rows.
         let as_page = |rows: RowBatch| {
             Ok(Page::new(RecordBatch::try_new(regrouping.aggregation.schema().clone(), rows.columns)?))
         };
         let rows = regrouping.finalize(&batches.into_iter().map(as_page).collect::<Result<Vec<_>>>()?)?;
-        self.finalize(reducer, &rows, rows.count, exact)
+        self.finalize(reducer, &rows, rows.count, exact, apply)
     }
 
     /// The answer when no partition has a group. An aggregate without keys returns one row even then.
@@ -82,16 +86,23 @@ impl Finisher {
             }
             None => local::collect(&self.reduced, feed)?,
         };
-        self.finalize(reducer, &rows, rows.count, exact)
+        self.finalize(reducer, &rows, rows.count, exact, &mut local::apply)
     }
 
     /// Sorts the merged rows and runs the remaining operators. `offered` counts the rows before the top-k dropped any.
-    fn finalize(&self, reducer: &Reducer, rows: &RowBatch, offered: usize, exact: bool) -> Result<AnswerRows> {
+    fn finalize(
+        &self,
+        reducer: &Reducer,
+        rows: &RowBatch,
+        offered: usize,
+        exact: bool,
+        apply: Apply<'_>,
+    ) -> Result<AnswerRows> {
         let mut rows = reducer.top_k.rank(rows, exact)?;
         for (operator, others) in &self.operators {
             let mut inputs = others.clone();
             inputs.insert(operator.side, rows);
-            rows = local::apply(&operator.plan, inputs)?;
+            rows = apply(&operator.plan, inputs)?;
         }
         let row_count = reducer.top_k.rows_in_answer(offered).unwrap_or(rows.count);
         Ok(AnswerRows { rows: if exact { rows } else { rows.slice(0, ROWS_IN_AN_ESTIMATE) }, row_count })

@@ -105,6 +105,7 @@ pub(super) use self::ordering::calls_of;
 pub(super) use self::parameters::parameter_types;
 pub use self::plan_limits::{check_inlining, type_limiter};
 pub(super) use self::syntax::{Syntax, parse_query};
+pub(super) use self::windows::BOUNDS;
 pub use self::windows::{WINDOWED, WindowCall};
 use crate::error::{Error, Result};
 use crate::semantics::{CONFIG, distinct_names, floats};

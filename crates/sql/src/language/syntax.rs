@@ -201,7 +201,8 @@ impl VisitorMut for Normalizer {
         match using::named_join_into_subquery(factor).and_then(|()| windows::replace(factor)) {
             // All calls become one table, so even a call that nothing reads would choose the windows.
             Ok(Some(call)) if self.window_call.as_ref().is_some_and(|earlier| *earlier != call) => {
-                let why = "A query can read its windows only once; make a query for each TUMBLE or HOP";
+                let why = "Not supported: a join or a union of two streams, or of two kinds of window. A query can read its \
+                           windows only once; make a query for each TUMBLE or HOP, with --name, and join their tables";
                 return ControlFlow::Break(Error::refusal_at(factor.span(), why));
             }
             Ok(call) => self.window_call = call.or(self.window_call.take()),

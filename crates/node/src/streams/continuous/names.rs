@@ -139,6 +139,7 @@ impl ContinuousPlanner {
         let recovered_at = stored.as_ref().map_or(0, |stored| stored.value.recovered_at);
         if let Some(continuous) = &mut plan.continuous {
             (continuous.windows_before, continuous.recovered_at) = (windows_before, recovered_at);
+            continuous.previous = previous;
         }
         let holder = NameRecord { job: Some(job), since: Utc::now(), windows_before, recovered_at, previous };
         let is_claimed = records.replace_name(&name, stored.as_ref().map(|stored| stored.version), &holder).await?;

@@ -39,8 +39,15 @@ impl ContinuousPlanner {
 
     /// Resolves a program's input, or returns `None` if that is not a stream's windows.
     pub(crate) async fn windows_of_program(&self, input: &Source) -> Result<Option<WindowRequest>, Failure> {
-        let Source::Windows { stream, size, slide, .. } = input else { return Ok(None) };
-        let windowing = Windowing::new(micros(slide.unwrap_or(*size)), micros(*size)).map_err(Failure::Permanent)?;
+        let Source::Windows { stream, size, slide, offset, time_zone, empty_windows, .. } = input else {
+            return Ok(None);
+        };
+        let offset = offset.as_deref().map(humantime::parse_duration).transpose();
+        let offset = offset.map_err(|why| Failure::Permanent(format!("write the windows' offset like 6h: {why}")))?;
+        let mut windowing = Windowing::new(micros(slide.unwrap_or(*size)), micros(*size))
+            .and_then(|windowing| windowing.aligned(offset.map_or(0, micros), time_zone.clone()))
+            .map_err(Failure::Permanent)?;
+        windowing.keeps_empty = *empty_windows;
         Ok(Some(WindowRequest { stream: self.find_stream(&stream.to_lowercase()).await?, windowing }))
     }
 
@@ -90,6 +97,10 @@ impl ContinuousPlanner {
                 )));
             }
         }
+        let precedes_stream = match options.since {
+            None => time.is_none_or(|time| time == MIN_TIME),
+            Some(_) => start.positions.iter().any(|position| position.watermark == MIN_TIME),
+        };
         let end = start.positions.iter().map(|position| chunk_count(position.seq)).collect::<Result<Vec<_>, _>>()?;
         let start = TargetFrontier { end: end.into(), first_open, is_behind: true };
         let nodes = self.membership.members().iter().count() as u32;
@@ -104,6 +115,8 @@ impl ContinuousPlanner {
             start,
             windows_before: 0,
             recovered_at: 0,
+            precedes_stream,
+            previous: None,
         });
         Ok(plan)
     }
@@ -125,7 +138,7 @@ impl ContinuousPlanner {
     pub(crate) async fn refuse_live_tables(&self, tables: &Tables) -> Result<(), Failure> {
         for name in tables.keys() {
             let what = if self.catalog.of_stream(&name.to_lowercase()).await?.is_some() {
-                "a stream's table"
+                "a stream's table, and joins of two streams are not offered"
             } else if let Some(job) = job_behind(&self.records, name).await?
                 && self.records.job_state(job).await?.is_none_or(|job_state| job_state.value.ending.is_none())
             {

@@ -4,6 +4,7 @@
 //! | --- | --- | --- |
 //! | `events/SEQ-EPOCH-NONCE` | a window's event, with Arrow rows | before the job state that publishes it |
 //! | `epoch_starts/SEQ-EPOCH-NONCE` | nothing; the key gives the epoch's first window | before that window |
+//! | `carried/SEQ-EPOCH-NONCE` | what that window leaves to later ones, such as running sums | with the last window of a cut |
 //!
 //! Invariant: a window is read only under the epoch that published it, so a fenced coordinator's copy is never seen.
 //! Live and late readers are both served from here, so all get the same bytes.
@@ -82,6 +83,11 @@ pub(crate) fn windows_after<'a>(
         Ok(futures::stream::iter(authors).map(read).buffered(READS_AT_ONCE))
     };
     events.try_flatten_stream()
+}
+
+/// Where the state that window `seq` leaves to later ones is, if `epoch` published that window.
+pub(crate) fn carried_key(job: &Job, seq: u64, epoch: u32) -> String {
+    format!("windows/{}/carried/{seq:012}-{epoch}-{:016x}", job.id, job.plan.nonce)
 }
 
 fn event_key(job: &Job, seq: u64, epoch: u32) -> String {

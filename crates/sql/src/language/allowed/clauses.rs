@@ -261,6 +261,7 @@ pub(super) fn check_table(factor: &TableFactor) -> Result<()> {
 }
 
 fn check_table_name(name: &ObjectName, arguments: Option<&TableFunctionArgs>) -> Result<()> {
+    arguments.map_or(Ok(()), |_| windows::refuse_other_kinds(name))?;
     let is_file = name.0.last().and_then(|part| part.as_ident()).is_none_or(|table| table.quote_style == Some('\''));
     let why = match arguments {
         Some(TableFunctionArgs { args: _, settings: None }) if windows::is_window_function(name) => return Ok(()),

@@ -108,6 +108,7 @@ fn check_precedence(left: &Expr, op: &BinaryOperator, right: &Expr) -> Result<()
 fn check_call(call: &Function) -> Result<()> {
     let Function { name, uses_odbc_syntax: _, parameters, args, within_group, filter, null_treatment, over } = call;
     let function = macros::last_part(name).to_lowercase();
+    crate::language::windows::refuse_other_kinds(name)?;
     if let Some(why) = why_refused(&function, call) {
         return Err(Error::refusal_at(name.span(), why));
     }

@@ -1,17 +1,15 @@
-//! Refuses a continuous query whose `OVER` clause is meant to reach from one window to another.
+//! Finds the window functions of a continuous query that are meant to reach from one window to another.
 //!
-//! The query runs once for each window, so `lag` would be NULL, and a running sum only its own window's value. Only a
-//! new query is checked: one that is stored keeps its meaning.
+//! The query runs once for each window, so left alone `lag` would be NULL, and a running sum only its own window's value.
 
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Window};
 
-use crate::continuous::BOUNDS;
-use crate::error::{Error, Result};
-use crate::language::{WINDOWED, calls_of};
+use crate::error::Result;
+use crate::language::{BOUNDS, WINDOWED, calls_of};
 use crate::semantics::CatalogTable;
 
 /// For these functions, a sort key after the first only breaks ties.
@@ -20,8 +18,8 @@ const RANKINGS: [&str; 6] = ["row_number", "rank", "dense_rank", "percent_rank",
 /// How a value varies among the rows of one window.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
-    /// `window_start` or `window_end`.
-    Bound,
+    /// `window_start` or `window_end`, by its place in [`BOUNDS`].
+    Bound(usize),
     /// Computed from those alone, so several windows may share it.
     FromBounds,
     /// The group key at this position.
@@ -36,9 +34,28 @@ struct WindowRows {
     unique_by: Option<Vec<Role>>,
 }
 
-/// Fails if any window function of `plan` would need the rows of other windows.
-pub(super) fn refuse(plan: &LogicalPlan) -> Result<()> {
-    rows_of(plan).map(drop)
+/// Which windows a call needs the rows of.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Reach {
+    /// Only its own.
+    Within,
+    /// Others too, which it takes in the order of this one of the [`BOUNDS`].
+    InOrderOf(usize),
+    /// Others too, in some other order than that in which they close.
+    OutOfOrder,
+}
+
+/// The reach of each of a node's calls.
+pub(super) fn of_calls(node: &Window) -> Result<Vec<Reach>> {
+    let (rows, schema) = (rows_of(&node.input)?, node.input.schema());
+    let reach = |call: &WindowFunction| match call.params.order_by.first() {
+        _ if !rows.needs_other_windows(call, schema) => Reach::Within,
+        Some(key) if let (Role::Bound(bound), true) = (rows.role_of(&key.expr, schema), key.asc) => {
+            Reach::InOrderOf(bound)
+        }
+        _ => Reach::OutOfOrder,
+    };
+    Ok(calls_of(node).map(reach).collect())
 }
 
 fn rows_of(plan: &LogicalPlan) -> Result<WindowRows> {
@@ -52,11 +69,8 @@ fn rows_of(plan: &LogicalPlan) -> Result<WindowRows> {
             WindowRows { roles: roles.collect(), ..inputs.remove(0) }
         }
         LogicalPlan::Aggregate(aggregate) => inputs[0].grouped(aggregate)?,
-        LogicalPlan::Window(window) => {
+        LogicalPlan::Window(_) => {
             let mut rows = inputs.remove(0);
-            if let Some(call) = calls_of(window).find(|call| rows.needs_other_windows(call, window.input.schema())) {
-                return Err(refusal(call.fun.name()));
-            }
             rows.roles.resize(plan.schema().fields().len(), Role::Other);
             rows
         }
@@ -66,7 +80,8 @@ fn rows_of(plan: &LogicalPlan) -> Result<WindowRows> {
                 let mut sides = plan.inputs().into_iter().zip(&inputs);
                 let passed =
                     sides.find_map(|(side, rows)| Some(rows.roles[side.schema().maybe_index_of_column(column)?]));
-                passed.unwrap_or(if is_windowed && BOUNDS.contains(&column.name()) { Role::Bound } else { Role::Other })
+                let bound = BOUNDS.iter().position(|&name| is_windowed && name == column.name());
+                passed.or(bound.map(Role::Bound)).unwrap_or(Role::Other)
             };
             WindowRows { roles: plan.schema().columns().iter().map(role).collect(), unique_by: None }
         }
@@ -75,7 +90,7 @@ fn rows_of(plan: &LogicalPlan) -> Result<WindowRows> {
 
 impl Role {
     fn is_window_time(self) -> bool {
-        matches!(self, Role::Bound | Role::FromBounds)
+        matches!(self, Role::Bound(_) | Role::FromBounds)
     }
 }
 
@@ -109,7 +124,7 @@ impl WindowRows {
     fn needs_other_windows(&self, call: &WindowFunction, schema: &DFSchema) -> bool {
         let (name, order) = (call.fun.name(), &call.params.order_by);
         let partition = Vec::from_iter(call.params.partition_by.iter().map(|key| self.role_of(key, schema)));
-        if partition.contains(&Role::Bound) {
+        if partition.iter().any(|role| matches!(role, Role::Bound(_))) {
             return false;
         }
         let mut deciding_keys = order.iter().take(if RANKINGS.contains(&name) { 1 } else { order.len() });
@@ -118,12 +133,4 @@ impl WindowRows {
         let has_one_row = self.unique_by.as_ref().is_some_and(|keys| keys.iter().all(|key| partition.contains(key)));
         is_by_window_time || (has_one_row && (!order.is_empty() || ["lag", "lead"].contains(&name)))
     }
-}
-
-fn refusal(function: &str) -> Error {
-    Error::refusal(format!(
-        "Not supported: this {function}() OVER (...) would have to reach across windows, and a continuous query sees \
-         one window at a time. Run the query without it, with --name NAME, and use it in a query of the table NAME. To \
-         keep it within each window, add PARTITION BY window_start"
-    ))
 }

@@ -3,7 +3,17 @@
 //! The query is planned like any other, over an empty table that has the stream's columns plus `window_start` and
 //! `window_end`. With tumbling windows a pane is a window, and is mapped with its own bounds. With hopping windows a
 //! pane belongs to many windows but is mapped only once, with the bounds of window zero. The keys that hold those
-//! bounds are shifted when a particular window is reduced.
+//! bounds are replaced when a particular window is reduced.
+//!
+//! | Module | Role |
+//! | --- | --- |
+//! | `reach`, `memory`, `across` | window functions that need earlier windows: which do, what they remember, and running them |
+//! | `empty` | the rows of a window that has no records |
+
+mod across;
+mod empty;
+mod memory;
+mod reach;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,23 +26,25 @@ use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use firstlight_compute::Request;
 use firstlight_compute::windows::PaneProgram;
-use firstlight_compute::{Coverage, MapOutput, Page, Pages, Program, ProgramAnswer};
-use firstlight_model::{BlockId, Chunk, Failure, Pane, Plan, Windowing};
+use firstlight_compute::{Carried, Coverage, MapOutput, Page, Pages, Program, ProgramAnswer};
+use firstlight_model::api::Column;
+use firstlight_model::{BlockId, Chunk, Failure, Pane, Plan, WindowId, Windowing};
 use firstlight_storage::tables::Table;
 
-use crate::across_windows;
+use self::across::AcrossWindows;
+use self::empty::EmptyWindow;
 use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::split::{PlanSplit, broadcast_paths, can_be_sampled};
 use crate::error::{Error, Result};
 use crate::execution::answers::AnswerBuilder;
+use crate::execution::finisher::AnswerRows;
 use crate::execution::mapper::Mapper;
-use crate::language::{Query, Tables, WINDOWED};
+use crate::execution::output::exact;
+use crate::language::{BOUNDS, Query, Tables, WINDOWED, WindowCall};
 use crate::operators::limits::MAX_ROWS;
 use crate::operators::lineage::{Lineage, Origin};
 use crate::operators::{ScanPath, local};
 use crate::planning::{sample, sizing};
-
-pub(super) const BOUNDS: [&str; 2] = ["window_start", "window_end"];
 
 /// Builds the empty table that a continuous query is planned against, as [`WINDOWED`], from the stream's schema.
 pub fn table_of_a_window(stream: &Schema) -> firstlight_compute::Result<Arc<Table>> {
@@ -45,9 +57,8 @@ pub fn table_of_a_window(stream: &Schema) -> firstlight_compute::Result<Arc<Tabl
 
 /// Makes the stored plan, to which the caller adds the stream. Joined tables are pinned to their current versions, so
 /// that a replay gives the same windows.
-pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, windowing: Windowing) -> Result<Plan> {
+pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, call: &WindowCall) -> Result<Plan> {
     let split = split_of(&query.plan)?;
-    across_windows::refuse(&query.plan)?;
     let broadcast = broadcast_paths(&query.plan, Some(&split.path))?;
     if let Some(large) = broadcast.iter().find(|path| path.rows_in(&path.needed_blocks()) > MAX_ROWS) {
         return Err(Error::refusal(format!("Windows can be joined only to small tables, and {} is not", large.name)));
@@ -56,9 +67,32 @@ pub(super) fn plan(request: &Request, query: &Query, tables: &Tables, windowing:
     plan.whole.retain(|table| table.name != WINDOWED);
     // Joined tables are read whole, so the job must not depend on their samples.
     plan.whole.iter_mut().for_each(|table| table.sample.clear());
+    plan.planner.reaches_across_windows = !AcrossWindows::of(&split.on_coordinator)?.is_empty();
     // Compile the program once, so that a query that cannot run is refused now rather than at its first record.
-    sample::within_time_limit(|| WindowProgram::new(query, &plan, windowing))?;
+    sample::within_time_limit(|| WindowProgram::new(query, &plan, call.windowing))?;
+    if !call.mentions_empty_windows && EmptyWindow::filters_a_total(&split.path, first_bound(&split)) {
+        sample::within_time_limit(|| refuse_alert_on_silence(query, &plan, call.windowing))?;
+    }
     Ok(plan)
+}
+
+/// Refuses a query whose condition would pass an empty window. It is meant to fire when the records stop, and never would.
+fn refuse_alert_on_silence(query: &Query, plan: &Plan, mut windowing: Windowing) -> Result<()> {
+    windowing.keeps_empty = true;
+    let (program, now) = (WindowProgram::new(query, plan, windowing)?, plan.submitted.timestamp_micros());
+    match program.rows_of(windowing.first_open_at(now), &[], true, &mut Carried::new()) {
+        Ok(shown) if shown.row_count > 0 => Err(Error::refusal(
+            "This query's HAVING would pass a window with no records, but such windows are left out, so it would not fire \
+             when the records stop. To publish them, end the arguments of TUMBLE or HOP with empty_windows => true. To \
+             leave them out, write empty_windows => false",
+        )),
+        _ => Ok(()),
+    }
+}
+
+/// The index of `window_start` in the windowed table. `window_end` follows it, and is the last column.
+fn first_bound(split: &PlanSplit) -> usize {
+    split.path.table.schema().fields().len() - BOUNDS.len()
 }
 
 /// The answer's columns. Those that depend on no aggregate have [`KEY_COLUMN`] in their metadata.
@@ -99,7 +133,8 @@ pub(super) fn split_of(plan: &LogicalPlan) -> Result<PlanSplit> {
     })?;
     if broadcast_paths(plan, Some(&path))?.iter().any(is_windowed) {
         return Err(Error::refusal(
-            "A query can read its windows only once; compare a group to the others with OVER ()",
+            "A query can read its windows only once, so a stream cannot be joined to itself; compare a group to the others \
+             with OVER (), or to earlier windows with lag() OVER (ORDER BY window_start)",
         ));
     }
     Ok(PlanSplit::along(path))
@@ -109,22 +144,29 @@ pub(super) fn split_of(plan: &LogicalPlan) -> Result<PlanSplit> {
 pub(super) struct WindowProgram {
     mapper: Mapper,
     answers: AnswerBuilder,
+    across: AcrossWindows,
+    /// Present if empty windows are published.
+    empty: Option<EmptyWindow>,
+    columns: Vec<Column>,
     schema: SchemaRef,
     windowing: Windowing,
-    /// The index of `window_start` in the windowed table. `window_end` follows it, and is the last column.
     first_bound: usize,
-    /// The page columns that hold window zero's bounds, and must be shifted. Empty for tumbling windows.
+    /// The page columns that hold window zero's bounds, and must be given the window's own. Empty for tumbling windows.
     moving_keys: Vec<usize>,
 }
 
 impl WindowProgram {
     pub(super) fn new(query: &Query, plan: &Plan, windowing: Windowing) -> Result<WindowProgram> {
         let split = split_of(&local::evaluate_subqueries(query.plan.clone())?)?;
-        let first_bound = split.path.table.schema().fields().len() - BOUNDS.len();
+        let first_bound = first_bound(&split);
+        let reaching = if plan.planner.reaches_across_windows { &split.on_coordinator[..] } else { &[] };
         Ok(WindowProgram {
             moving_keys: if windowing.hops() { keys_that_are_bounds(&split, first_bound)? } else { Vec::new() },
             mapper: Mapper::new(&split, plan)?,
             answers: AnswerBuilder::unscaled(&split, plan, query.columns.clone())?,
+            across: AcrossWindows::of(reaching)?,
+            empty: windowing.keeps_empty.then(|| EmptyWindow::new(&split.path, first_bound)).transpose()?,
+            columns: query.columns.clone(),
             schema: answer_schema(query)?,
             windowing,
             first_bound,
@@ -149,11 +191,29 @@ impl WindowProgram {
         Ok(RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), columns, &options)?)
     }
 
-    /// Shifts the window bounds in a page's keys by `micros`. The hashes are kept, so groups stay in their partitions.
-    fn moved_by(&self, micros: i64, page: Page) -> Result<Page> {
+    /// The rows of `window`, from its partial results and what earlier windows have `carried` over.
+    fn rows_of(
+        &self,
+        window: WindowId,
+        partials: &[Bytes],
+        is_closed: bool,
+        carried: &mut Carried,
+    ) -> Result<AnswerRows> {
+        let bounds = self.windowing.bounds(window);
+        let mut apply = |plan: &LogicalPlan, inputs| self.across.apply(plan, inputs, &bounds, carried);
+        match self.empty.as_ref().filter(|_| partials.is_empty()) {
+            Some(empty) => empty.rows(&bounds, &mut apply).map(|rows| AnswerRows { row_count: rows.count, rows }),
+            None => self.answers.rows_of_window(partials, is_closed, &mut apply),
+        }
+    }
+
+    /// Puts the bounds of `window` in a page's keys. The hashes are kept, so groups stay in their partitions.
+    fn moved_to(&self, window: WindowId, page: Page) -> Result<Page> {
+        let (mapped, own) = (self.windowing.bounds(0), self.windowing.bounds(window));
+        let moved = |bound| if bound == mapped.start { own.start } else { own.end };
         let (schema, mut columns, _) = page.batch().clone().into_parts();
         for &key in &self.moving_keys {
-            columns[key] = Arc::new(columns[key].as_primitive::<Int64Type>().unary::<_, Int64Type>(|at| at + micros));
+            columns[key] = Arc::new(columns[key].as_primitive::<Int64Type>().unary::<_, Int64Type>(moved));
         }
         Ok(Page::new(RecordBatch::try_new(schema, columns)?))
     }
@@ -166,6 +226,16 @@ impl PaneProgram for WindowProgram {
 
     fn map_pane(&self, pane: Pane, batches: &[RecordBatch]) -> firstlight_compute::Result<Page> {
         Ok(self.mapper.map_batches(batches.iter().map(|batch| self.with_bounds(pane, batch)))?)
+    }
+
+    fn finish_window(
+        &self,
+        partials: &[Bytes],
+        coverage: &Coverage,
+        carried: &mut Carried,
+    ) -> firstlight_compute::Result<ProgramAnswer> {
+        let shown = self.rows_of(coverage.windows.start, partials, coverage.complete, carried)?;
+        Ok(exact(&self.columns, &shown, &None)?)
     }
 }
 
@@ -183,20 +253,20 @@ impl Program for WindowProgram {
     }
 
     fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> firstlight_compute::Result<Bytes> {
-        let start = self.windowing.bounds(coverage.windows.start).start;
-        let state = state.map(move |page| Ok(self.moved_by(start, page?)?));
+        let window = coverage.windows.start;
+        let state = state.map(move |page| Ok(self.moved_to(window, page?)?));
         self.answers.reduce(&self.mapper.grouping, Box::new(state), coverage)
     }
 
     fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> firstlight_compute::Result<ProgramAnswer> {
-        self.answers.finish(&self.mapper.grouping, partitions, coverage)
+        self.finish_window(partitions, coverage, &mut Carried::new())
     }
 }
 
 /// Finds the page columns that hold a hopping window's bounds.
 ///
 /// Fails if the map phase does anything with a bound but copy it into a group key, since a value computed from window
-/// zero's bounds could not be corrected by shifting.
+/// zero's bounds could not be corrected afterwards.
 fn keys_that_are_bounds(split: &PlanSplit, first_bound: usize) -> Result<Vec<usize>> {
     let ScanPath { columns, schema, .. } = &split.path;
     let mut lineage = Lineage::new(schema);
