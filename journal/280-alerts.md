@@ -11,6 +11,8 @@ day was always UTC's. No options were timed: the choices below were made on corr
 | Options of the job, such as `--empty-windows` | One spelling for SQL and programs | A name follows a running job whose *text* is the same, so a submit with another option would silently follow the old job |
 | **Named arguments of `TUMBLE` and `HOP`** | The text says all that the query means | Programs need fields of their own |
 
+The offset is a last interval, as in Flink. It was first `offset => …`, which the parser takes for the keyword.
+
 ## Empty windows
 
 The coordinator makes them, since no reducer knows of them. Three things were harder than they looked.

@@ -1,4 +1,4 @@
-"""A window function that is ordered by the window's time sees earlier windows. DuckDB over all the records is the oracle."""
+"""A window function that is ordered by the window's time sees earlier windows, as DuckDB does over all the records."""
 
 import random
 
@@ -28,7 +28,7 @@ CALLS = [
     f"max(n) OVER ({BY_CODE}) * 100 + min(n) OVER ({BY_CODE})",
     f"row_number() OVER ({BY_CODE})",
     f"first_value(n) OVER ({BY_CODE})",
-    f"last_value(nullif(n, 1) IGNORE NULLS) OVER ({BY_CODE})",
+    f"last_value(nullif(n, 1)) IGNORE NULLS OVER ({BY_CODE})",
     f"avg(n) OVER ({BY_CODE} ROWS 2 PRECEDING)",
     f"median(n) OVER ({BY_CODE} ROWS BETWEEN 4 PRECEDING AND 1 PRECEDING)",
     f"sum(n) OVER ({BY_CODE} RANGE INTERVAL '3 seconds' PRECEDING)",
@@ -48,7 +48,11 @@ def oracle(sql: str, records: list[dict]) -> list[dict]:
     with duckdb.connect() as db:
         db.register("sent", pa.Table.from_pylist(records))
         windowed = "(SELECT *, date_trunc('second', ts[:19]::TIMESTAMP) AS window_start FROM sent)"
-        return db.sql(sql.replace(SECONDS, windowed)).to_arrow_table().to_pylist()
+        return (
+            db.sql(sql.replace(SECONDS, windowed).replace(") IGNORE NULLS", " IGNORE NULLS)"))
+            .to_arrow_table()
+            .to_pylist()
+        )
 
 
 def published(cluster, job: str, records: list[dict]) -> list[dict]:
@@ -115,7 +119,7 @@ def test_a_window_that_fails_after_its_lag_does_not_fail_the_next(tmp_path):
         f"SELECT lag(n) OVER (ORDER BY at DESC) FROM ({COUNTS})",
         f"SELECT lead(n) OVER (ORDER BY at) FROM ({COUNTS})",
         f"SELECT lag(n, -1) OVER (ORDER BY at) FROM ({COUNTS})",
-        f"SELECT lag(n IGNORE NULLS) OVER (ORDER BY at) FROM ({COUNTS})",
+        f"SELECT lag(n) IGNORE NULLS OVER (ORDER BY at) FROM ({COUNTS})",
         f"SELECT rank() OVER (ORDER BY at) FROM ({COUNTS})",
         f"SELECT median(n) OVER (ORDER BY at) FROM ({COUNTS})",
         f"SELECT count(DISTINCT n) OVER (ORDER BY at) FROM ({COUNTS})",

@@ -54,12 +54,12 @@ def first_windows(cluster, sql: str, count: int) -> list[dict]:
             [[], [1], [2], [3]],
         ),
         (
-            f"SELECT count(*) - lag(count(*)) OVER (ORDER BY window_start) AS v FROM {ALL_SECONDS} GROUP BY window_start",
+            f"SELECT count(*) - lag(count(*)) OVER (ORDER BY window_end) AS v FROM {ALL_SECONDS} GROUP BY window_end",
             [[None], [-2], [0], [1], [-1]],
         ),
         (
-            f"SELECT code AS v FROM (VALUES ('a'), ('b')) AS known(code) LEFT JOIN (SELECT code, count(*) AS n FROM {ALL_SECONDS} "
-            "GROUP BY code) USING (code) WHERE n IS NULL ORDER BY code",
+            "SELECT code AS v FROM (VALUES ('a'), ('b')) AS known(code) LEFT JOIN "
+            f"(SELECT code, count(*) AS n FROM {ALL_SECONDS} GROUP BY code) USING (code) WHERE n IS NULL ORDER BY code",
             [[], ["a", "b"], ["a", "b"], ["b"]],
         ),
         (
@@ -134,9 +134,7 @@ def test_windows_follow_the_local_clock_when_it_changes(loaded, hours, offset):
         return start.replace(tzinfo=NEW_YORK).astimezone(UTC)
 
     expected = Counter(map(local_start, HALF_HOURS))
-    windows = (
-        f"TUMBLE(days, ts, INTERVAL '{hours} hours', offset => INTERVAL '{offset} hours', time_zone => '{NEW_YORK}')"
-    )
+    windows = f"TUMBLE(days, ts, INTERVAL '{hours} hours', INTERVAL '{offset} hours', time_zone => '{NEW_YORK}')"
     found = first_windows(
         loaded, f"SELECT window_start, window_end, count(*) AS n FROM {windows} GROUP BY ALL", len(expected)
     )
@@ -169,7 +167,7 @@ def test_an_offset_can_be_the_last_argument(loaded):
         ("TUMBLE(s, ts, INTERVAL '1 day', time_zone => 'Mars/Olympus')", "is not a time zone"),
         ("TUMBLE(s, ts, INTERVAL '1 minute', time_zone => 'Europe/Berlin')", "an hour apart"),
         ("TUMBLE(s, ts, INTERVAL '1 day', empty => true)", "empty_windows => true"),
-        ("TUMBLE(s, ts, INTERVAL '1 day', INTERVAL '1 hour', offset => INTERVAL '2 hours')", "Write TUMBLE"),
+        ("TUMBLE(s, ts, INTERVAL '1 day', INTERVAL '1 hour', INTERVAL '2 hours')", "Write TUMBLE"),
     ],
 )
 def test_what_is_not_offered_is_refused_clearly(loaded, source, why):

@@ -16,7 +16,7 @@ pub const WINDOWED: &str = "a window";
 pub(crate) const BOUNDS: [&str; 2] = ["window_start", "window_end"];
 
 const USAGE: &str = "Write TUMBLE(stream, time_column, INTERVAL '1 minute'), or HOP(stream, time_column, slide, size) with two intervals. \
-     Either may end with offset => INTERVAL '6 hours', time_zone => 'Europe/Berlin' or empty_windows => true";
+     One more interval is an offset, and then may come time_zone => 'Europe/Berlin' and empty_windows => true";
 
 const NO_SESSIONS: &str = "Not supported: session windows. A stream has TUMBLE and HOP; to find sessions, query its table, \
      and compare each record's time with lag() of it";
@@ -57,7 +57,7 @@ pub(super) fn replace(factor: &mut TableFactor) -> Result<Option<WindowCall>> {
     let refusal = |why: &str| Error::refusal_at(name.span(), why);
     let arguments = Vec::from_iter(call.iter().flat_map(|call| &call.args));
     let positional = Vec::from_iter(arguments.iter().copied().map_while(plain));
-    let (stream, time, slide, size, mut offset) = match (function.as_str(), &positional[..]) {
+    let (stream, time, slide, size, offset) = match (function.as_str(), &positional[..]) {
         ("tumble", &[stream, time, size, ref offset @ ..]) if offset.len() < 2 => {
             (stream, time, size, size, offset.first().copied())
         }
@@ -71,7 +71,6 @@ pub(super) fn replace(factor: &mut TableFactor) -> Result<Option<WindowCall>> {
         let (option, value) = named(argument).ok_or_else(|| refusal(USAGE))?;
         let literal = if let Expr::Value(literal) = value { &literal.value } else { &Value::Null };
         match (option.as_str(), literal) {
-            ("offset", _) if offset.is_none() => offset = Some(value),
             ("time_zone", Value::SingleQuotedString(zone)) if time_zone.is_none() => time_zone = Some(zone.clone()),
             ("empty_windows", &Value::Boolean(wanted)) if keeps_empty.is_none() => keeps_empty = Some(wanted),
             _ => return Err(refusal(USAGE)),
