@@ -10,18 +10,18 @@ from support import scans
 from support.api import RefusedError
 from support.live_stream import SECONDS, record, restart_every_node, send, stream
 
-COUNTS = f"SELECT window_start AS at, code, count(*) AS n FROM {SECONDS} GROUP BY ALL"
+COUNTS = f"SELECT window_start AS began, code, count(*) AS n FROM {SECONDS} GROUP BY ALL"
 HOPS = "HOP(s, ts, INTERVAL '1 second', INTERVAL '2 seconds')"
 FIRST_S = 1_000_000_000
-BY_CODE = "PARTITION BY code ORDER BY at"
+BY_CODE = "PARTITION BY code ORDER BY began"
 
 #: Each is the only computed column of a query over `COUNTS`.
 CALLS = [
     f"n - lag(n) OVER ({BY_CODE})",
     f"lag(n, 3, -1) OVER ({BY_CODE})",
-    "lag(code) OVER (ORDER BY at, code)",
+    "lag(code) OVER (ORDER BY began, code)",
     f"sum(n) OVER ({BY_CODE})",
-    "sum(n) OVER (ORDER BY at)",
+    "sum(n) OVER (ORDER BY began)",
     f"sum(n * 1.25) FILTER (WHERE n > 1) OVER ({BY_CODE})",
     f"count(*) OVER ({BY_CODE}) * 100 + count(nullif(n, 1)) OVER ({BY_CODE})",
     f"avg(n) OVER ({BY_CODE})",
@@ -32,7 +32,7 @@ CALLS = [
     f"avg(n) OVER ({BY_CODE} ROWS 2 PRECEDING)",
     f"median(n) OVER ({BY_CODE} ROWS BETWEEN 4 PRECEDING AND 1 PRECEDING)",
     f"sum(n) OVER ({BY_CODE} RANGE INTERVAL '3 seconds' PRECEDING)",
-    "sum(n) OVER (PARTITION BY code, epoch(at)::BIGINT // 5 ORDER BY at)",
+    "sum(n) OVER (PARTITION BY code, epoch(began)::BIGINT // 5 ORDER BY began)",
 ]
 COLUMNS = ", ".join(f"{call} AS v{place}" for place, call in enumerate(CALLS))
 
@@ -49,7 +49,7 @@ def oracle(sql: str, records: list[dict]) -> list[dict]:
         db.register("sent", pa.Table.from_pylist(records))
         windowed = "(SELECT *, date_trunc('second', ts[:19]::TIMESTAMP) AS window_start FROM sent)"
         return (
-            db.sql(sql.replace(SECONDS, windowed).replace(") IGNORE NULLS", " IGNORE NULLS)"))
+            db.sql(sql.replace(SECONDS, windowed).replace(")) IGNORE NULLS", ") IGNORE NULLS)"))
             .to_arrow_table()
             .to_pylist()
         )
@@ -83,7 +83,7 @@ def cluster(tmp_path_factory):
 
 
 def test_functions_see_earlier_windows_across_cuts_and_restarts(tmp_path):
-    sql = f"SELECT code, {COLUMNS} FROM ({COUNTS}) ORDER BY at, code"
+    sql = f"SELECT code, {COLUMNS} FROM ({COUNTS}) ORDER BY began, code"
     with stream(tmp_path, "1s", partitions=1) as cluster:
         job, sent = cluster.api.submit(sql, since="start", every="100ms"), []
         for first in range(0, 36, 12):
@@ -114,17 +114,17 @@ def test_a_window_that_fails_after_its_lag_does_not_fail_the_next(tmp_path):
         f"SELECT lag(count(*)) OVER (PARTITION BY code ORDER BY max(ts)) FROM {SECONDS} GROUP BY code",
         f"SELECT lead(count(*)) OVER (ORDER BY min(window_start)) FROM {SECONDS} GROUP BY code",
         f"SELECT lag(count(*)) OVER () FROM {SECONDS}",
-        f"WITH c AS ({COUNTS}) SELECT first_value(n) OVER (ORDER BY epoch(at) DESC) FROM c",
-        f"SELECT lag(n) OVER (ORDER BY code, at) FROM ({COUNTS})",
-        f"SELECT lag(n) OVER (ORDER BY at DESC) FROM ({COUNTS})",
-        f"SELECT lead(n) OVER (ORDER BY at) FROM ({COUNTS})",
-        f"SELECT lag(n, -1) OVER (ORDER BY at) FROM ({COUNTS})",
-        f"SELECT lag(n) IGNORE NULLS OVER (ORDER BY at) FROM ({COUNTS})",
-        f"SELECT rank() OVER (ORDER BY at) FROM ({COUNTS})",
-        f"SELECT median(n) OVER (ORDER BY at) FROM ({COUNTS})",
-        f"SELECT count(DISTINCT n) OVER (ORDER BY at) FROM ({COUNTS})",
-        f"SELECT sum(n) OVER (ORDER BY at ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) FROM ({COUNTS})",
-        f"SELECT sum(n) OVER (ORDER BY at ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) FROM ({COUNTS})",
+        f"WITH c AS ({COUNTS}) SELECT first_value(n) OVER (ORDER BY epoch(began) DESC) FROM c",
+        f"SELECT lag(n) OVER (ORDER BY code, began) FROM ({COUNTS})",
+        f"SELECT lag(n) OVER (ORDER BY began DESC) FROM ({COUNTS})",
+        f"SELECT lead(n) OVER (ORDER BY began) FROM ({COUNTS})",
+        f"SELECT lag(n, -1) OVER (ORDER BY began) FROM ({COUNTS})",
+        f"SELECT lag(n) IGNORE NULLS OVER (ORDER BY began) FROM ({COUNTS})",
+        f"SELECT rank() OVER (ORDER BY began) FROM ({COUNTS})",
+        f"SELECT median(n) OVER (ORDER BY began) FROM ({COUNTS})",
+        f"SELECT count(DISTINCT n) OVER (ORDER BY began) FROM ({COUNTS})",
+        f"SELECT sum(n) OVER (ORDER BY began ROWS BETWEEN 1 PRECEDING AND 1 FOLLOWING) FROM ({COUNTS})",
+        f"SELECT sum(n) OVER (ORDER BY began ROWS BETWEEN UNBOUNDED PRECEDING AND 1 PRECEDING) FROM ({COUNTS})",
     ],
 )
 def test_a_function_that_needs_later_windows_or_all_earlier_rows_is_refused(cluster, sql):
@@ -138,15 +138,18 @@ def test_a_function_that_needs_later_windows_or_all_earlier_rows_is_refused(clus
         (f"SELECT lag(count(*)) OVER (ORDER BY window_start) AS v FROM {SECONDS} GROUP BY window_start", [[None], [3]]),
         (f"SELECT sum(count(*)) OVER (ORDER BY window_end) AS v FROM {HOPS} GROUP BY window_end", [[3], [7], [8]]),
         (f"SELECT lag(id) OVER (ORDER BY window_start, ts) AS v FROM {SECONDS} ORDER BY id", [[None, 0, 1], [2]]),
-        (f"SELECT n AS v FROM ({COUNTS}) QUALIFY row_number() OVER (ORDER BY at, code) = 1", [[1], []]),
+        (f"SELECT n AS v FROM ({COUNTS}) QUALIFY row_number() OVER (ORDER BY began, code) = 1", [[1], []]),
         (
-            f"SELECT lag(n) OVER (ORDER BY at) AS v FROM ({COUNTS}) JOIN (VALUES ('a')) AS j(code) USING (code)",
+            f"SELECT lag(n) OVER (ORDER BY began) AS v FROM ({COUNTS}) JOIN (VALUES ('a')) AS j(code) USING (code)",
             [[None], [1]],
         ),
-        (f"SELECT sum(n) OVER () * 10 + sum(n) OVER (ORDER BY at) AS v FROM ({COUNTS})", [[33, 33], [14]]),
+        (f"SELECT sum(n) OVER () * 10 + sum(n) OVER (ORDER BY began) AS v FROM ({COUNTS})", [[33, 33], [14]]),
         (f"SELECT n * 3 / sum(n) OVER () AS v FROM ({COUNTS}) ORDER BY code", [[1, 2]]),
-        (f"SELECT rank() OVER (ORDER BY n DESC, at) AS v FROM ({COUNTS}) ORDER BY code", [[2, 1]]),
-        (f"SELECT max(n) OVER (PARTITION BY at ORDER BY at, code) AS v FROM ({COUNTS}) ORDER BY code", [[1, 2], [1]]),
+        (f"SELECT rank() OVER (ORDER BY n DESC, began) AS v FROM ({COUNTS}) ORDER BY code", [[2, 1]]),
+        (
+            f"SELECT max(n) OVER (PARTITION BY began ORDER BY began, code) AS v FROM ({COUNTS}) ORDER BY code",
+            [[1, 2], [1]],
+        ),
         (
             f"SELECT lag(id) OVER (PARTITION BY code ORDER BY ts) AS v FROM {SECONDS} ORDER BY id",
             [[None, None, 1], [None]],
