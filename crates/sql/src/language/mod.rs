@@ -110,6 +110,7 @@ pub(super) use self::syntax::{Syntax, parse_query};
 pub(super) use self::text_limits::check_text;
 pub(super) use self::views::ONE_STATEMENT;
 pub use self::views::with_views;
+pub(super) use self::windows::BOUNDS;
 pub use self::windows::{WINDOWED, WindowCall};
 use crate::error::{Error, Result};
 use crate::semantics::{CONFIG, distinct_names, floats};
