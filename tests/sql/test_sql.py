@@ -168,9 +168,9 @@ REFUSALS = {
     "SELECT count(DISTINCT uuid()) FROM orders": "uuid",
     "SELECT wood, first_value(kg) FROM orders GROUP BY wood": "first(x ORDER BY t)",
     "SELECT count(*) FROM orders TABLESAMPLE (10 PERCENT)": "sample",
-    "DROP TABLE orders": "SELECT",
+    "DROP TABLE orders": "table drop",
     "INSERT INTO shops VALUES (1, 'a', 2)": "SELECT",
-    "CREATE TABLE copy AS SELECT * FROM shops": "SELECT",
+    "CREATE INDEX by_wood ON orders (wood)": "SELECT",
     "SELECT count(*) FROM '/etc/passwd'": "table add",
     "SELECT 1; SELECT 2": "one statement",
 }

@@ -20,12 +20,14 @@ mod plan;
 mod programs;
 pub mod progress;
 mod sampling;
+pub mod saved;
 mod scan;
 mod stage_graph;
 pub mod stored;
 pub mod stream;
 mod text_options;
 pub mod vital;
+mod wall_clock;
 mod windows;
 mod zones;
 
