@@ -12,11 +12,28 @@ DOCUMENTS = [
     ' "text" ',
     "null",
 ]
-PATHS = ["a", "a b", "k", "0", "$", "$.a.b[3]", "$.a.b[#-2]", '$."a b"', "$[1].a", "$[9]", "$[-1]", "/a/b/1", "/4", "/5"]
+PATHS = [
+    "a",
+    "a b",
+    "k",
+    "0",
+    "$",
+    "$.a.b[3]",
+    "$.a.b[#-2]",
+    '$."a b"',
+    "$[1].a",
+    "$[9]",
+    "$[-1]",
+    "/a/b/1",
+    "/4",
+    "/5",
+]
 
 
 def rows(name: str, texts: list[str]) -> str:
-    return f"(VALUES {', '.join(f'({text!r})'.replace(chr(92) * 2, chr(92)) for text in texts)}, (NULL)) {name}s({name})"
+    return (
+        f"(VALUES {', '.join(f'({text!r})'.replace(chr(92) * 2, chr(92)) for text in texts)}, (NULL)) {name}s({name})"
+    )
 
 
 BOTH = f"{rows('j', DOCUMENTS)}, {rows('p', PATHS)}"
@@ -28,25 +45,30 @@ BOTH = f"{rows('j', DOCUMENTS)}, {rows('p', PATHS)}"
     value=f"SELECT j, p, json_value(j, p) FROM {BOTH}",
     whole=f"SELECT json_type(j), json_keys(j), json_array_length(j), json(j), j::JSON FROM {rows('j', DOCUMENTS)}",
     indexes=f"SELECT j -> 1, j ->> -1, j -> 'a' -> 'b' ->> 0, j ->> NULL FROM {rows('j', DOCUMENTS)}",
-    precedence=f"SELECT j ->> 'k' || '!', (j -> 'a' -> 'b' ->> 1)::DOUBLE + 1 FROM {rows('j', DOCUMENTS)} WHERE j ->> 'k' <> ''",
+    precedence=f"""SELECT j ->> 'k' || '!', (j -> 'a' -> 'b' ->> 1)::DOUBLE + 1 FROM {rows("j", DOCUMENTS)}
+        WHERE j ->> 'k' <> ''""",
     validity="SELECT s, json_valid(s), TRY_CAST(s AS JSON) FROM t",
     not_json="SELECT s ->> 'a' FROM t",
     cast_of_no_json="SELECT s::JSON FROM t",
     extract_a_match=r"""SELECT regexp_extract(s, '\d'), regexp_extract(s, '(a)(x)?', 2), regexp_extract(s, 'a', 3),
         regexp_extract(s, 'a.?', 0, 'i'), regexp_extract('a_b10', s) FROM t""",
-    all_matches=r"""SELECT regexp_extract_all(s, '\w'), regexp_extract_all(s, '(a)|b', 1), regexp_full_match(s, 'a|a.b'),
+    all_matches=r"""SELECT regexp_extract_all(s, '\w'), regexp_extract_all(s, '(a)|b', 1),
+        regexp_full_match(s, 'a|a.b'),
         regexp_split_to_array(s, '[_x0]'), regexp_split_to_array(s, '') FROM t""",
     bad_pattern="SELECT regexp_full_match(s, 'a)(b') FROM t",
-    printf="""SELECT printf('%5s|%-4d|%06.2f|%x|%e|%g|%%|%,d|%s|%s', s, x, x / 8, id, id * 1.5, id / 10, id * 123456, dt, k > 1),
+    printf="""SELECT printf('%5s|%-4d|%06.2f|%x|%e|%g|%%|%,d|%s|%s', s, x, x / 8, id, id * 1.5, id / 10, id * 123456,
+        dt, k > 1),
         printf('%03d', id, s), printf('plain') FROM t""",
     printf_of_another_type="SELECT printf('%d', s) FROM t",
     printf_of_too_few="SELECT printf('%d %d', id) FROM t",
     like_escape=r"SELECT s LIKE 'a!_%' ESCAPE '!', 'a\!' LIKE 'a\!!' ESCAPE '!', s NOT ILIKE '#A_b' ESCAPE '#' FROM t",
     texts="SELECT len(s), len([k, x]), strlen(s || 'é'), string_split(s, '_'), split(s, 'x') FROM t",
-    date_add="SELECT date_add(dt, k), date_add(ts, INTERVAL 1 MONTH), last_day(dt), last_day(ts), weekofyear(dt) FROM t",
+    date_add="""SELECT date_add(dt, k), date_add(ts, INTERVAL 1 MONTH), last_day(dt), last_day(ts),
+        weekofyear(dt) FROM t""",
     date_sub="""SELECT date_sub('month', a.dt, b.dt), date_sub('year', a.ts, b.ts), date_sub('hour', a.ts, b.dt),
         date_sub('quarter', a.ts, b.ts), date_sub('week', a.dt, b.ts) FROM t a, t b""",
-    intervals="""SELECT ts + x * INTERVAL 1 DAY, ts - 0 * INTERVAL 1 DAY, ts + INTERVAL (x) MONTH, ts - INTERVAL (x / 4) SECOND, dt + to_hours(k),
+    intervals="""SELECT ts + x * INTERVAL 1 DAY, ts - 0 * INTERVAL 1 DAY, ts + INTERVAL (x) MONTH,
+        ts - INTERVAL (x / 4) SECOND, dt + to_hours(k),
         ts + INTERVAL (x / 4) HOUR, ts + to_milliseconds(id), dt + INTERVAL (k) QUARTER FROM t""",
     epochs="""SELECT epoch_ms(ts), epoch_us(dt), epoch_ms(x * 1001), epoch_ms(ts - dt::TIMESTAMP), make_timestamp(id),
         epoch_ms(TIMESTAMP '1969-12-31 23:59:59.9995'), make_timestamp(2024, k, id, 1, 2, 3.5) FROM t""",
@@ -54,8 +76,10 @@ BOTH = f"{rows('j', DOCUMENTS)}, {rows('p', PATHS)}"
         strptime('2026-1-2 3 +0230', '%Y-%m-%d %H %z'), strptime('10:05:01.5', '%H:%M:%S.%f'), strptime('68', '%y'),
         strptime('69', '%y'), strptime('2024 060', '%Y %j'), strptime('20240229', '%Y%m%d') FROM t""",
     strptime_of_no_time="SELECT strptime(s, '%Y-%m') FROM t",
-    shifts="""SELECT time_bucket(INTERVAL 8 HOUR, ts, INTERVAL 6 HOUR), time_bucket(INTERVAL 1 WEEK, ts, TIMESTAMP '2024-01-07'),
-        time_bucket(INTERVAL 3 MONTH, ts, TIMESTAMP '2020-02-15 06:00:00'), time_bucket(INTERVAL 1 DAY, ts::TIMESTAMPTZ, 'Europe/Berlin'),
+    shifts="""SELECT time_bucket(INTERVAL 8 HOUR, ts, INTERVAL 6 HOUR),
+        time_bucket(INTERVAL 1 WEEK, ts, TIMESTAMP '2024-01-07'),
+        time_bucket(INTERVAL 3 MONTH, ts, TIMESTAMP '2020-02-15 06:00:00'),
+        time_bucket(INTERVAL 1 DAY, ts::TIMESTAMPTZ, 'Europe/Berlin'),
         time_bucket(INTERVAL 8 HOUR, ts::TIMESTAMPTZ, 'America/New_York') FROM t""",
     zone_of_each_row=f"""SELECT ts AT TIME ZONE z, ts::TIMESTAMPTZ AT TIME ZONE z, timezone(z, ts), dt AT TIME ZONE z
         FROM t, {rows("z", ["Europe/Berlin", "asia/KOLKATA", "UTC"])}""",
@@ -68,7 +92,8 @@ def test_a_function_is_duckdbs(judge, sql):
 
 def test_the_spellings_of_trino_spark_and_mysql_are_understood(judge):
     sql = """SELECT date_add('hour', 2, ts), dateadd(day, -1, dt), date_sub(dt, 31), add_months(dt, 1),
-        datediff(dt, DATE '2024-01-01'), timestampdiff(month, dt, DATE '2024-03-30'), datediff(year, dt, DATE '2025-01-01'),
+        datediff(dt, DATE '2024-01-01'), timestampdiff(month, dt, DATE '2024-03-30'),
+        datediff(year, dt, DATE '2025-01-01'),
         get_json_object('{"a": [1]}', '$.a'), json_extract_scalar('{"a": [1]}', '$.a'), size([1]) FROM t WHERE id = 2"""
     days = [datetime(2024, 1, 31, 2), datetime(2024, 1, 30), datetime(2023, 12, 31), datetime(2024, 2, 29)]
     assert judge.ask(sql) == [(*days, 30, 1, 1, "[1]", None, 1)]

@@ -42,7 +42,8 @@ def early_answers(cluster_on, sql: str) -> list[dict]:
     ("sql", "so_far"),
     [
         (
-            """SELECT service, count(*) AS n, arg_max(charge, scan_time) AS a, mode(depot) AS b, len(list(weight_kg)) AS c,
+            """SELECT service, count(*) AS n, arg_max(charge, scan_time) AS a, mode(depot) AS b,
+                len(list(weight_kg)) AS c,
             regr_slope(charge, weight_kg) AS d FROM scans GROUP BY 1""",
             {"a", "b", "c", "d"},
         ),

@@ -32,7 +32,8 @@ def test_a_clause_is_duckdbs(judge, sql):
     series="SELECT * FROM generate_series(1, 7, 3)",
     range="SELECT * FROM range(3) a(i), range(5, 0, -2) b(j)",
     empty="SELECT * FROM range(0)",
-    calendar="""SELECT day, count(id) n FROM generate_series(DATE '2024-01-31', DATE '2024-04-01', INTERVAL 1 DAY) c(day)
+    calendar="""SELECT day, count(id) n FROM generate_series(DATE '2024-01-31', DATE '2024-04-01',
+        INTERVAL 1 DAY) c(day)
         LEFT JOIN t ON t.dt = day GROUP BY 1""",
     bounds_from_a_table="SELECT i FROM range((SELECT min(x) FROM t), (SELECT max(k) FROM t)) r(i)",
     unnest="SELECT least_x, count_if(x >= least_x) n FROM t CROSS JOIN unnest([0, 7, NULL]) v(least_x) GROUP BY 1",
@@ -95,7 +96,7 @@ def test_snowflakes_asof_join_keeps_every_row(judge):
         ("FROM t ASOF JOIN u ON t.k >= u.k AND y > 5", "Filter in a subquery"),
         ("FROM u ASOF JOIN t ON u.k >= t.s", "from text"),
         ("FROM unnest([1]) WITH ORDINALITY", "list[n]"),
-        ("FROM SESSION(t, ts, INTERVAL 1 HOUR)", "SESSION() in FROM"),
+        ("FROM flatten([[1]])", "takes only generate_series()"),
         ("FROM read_csv('a.csv')", "table add"),
         ("FROM range(10000000000)", "Ask for less"),
         ("SELECT k FROM t ORDER BY COLUMNS(*)", "in the SELECT list or in WHERE"),

@@ -14,10 +14,12 @@ IN_STAGES = pytest.mark.parametrize("small_rows", [None, 1], ids=["whole", "in s
     arg_extremes="SELECT k, arg_max(s, id), arg_min(x, dt), max_by(ts, id), min_by(dt, s) FROM t GROUP BY k",
     null_values="SELECT k, arg_min(x, id), arg_min_null(x, id), arg_max_null(s, x) FROM t GROUP BY k",
     no_rows="SELECT arg_max(s, id), list(s), string_agg(s), mode(x), first(x), any_value(s) FROM t WHERE id > 99",
-    filtered="SELECT k, arg_max(s, id) FILTER (WHERE x > 7), list(x ORDER BY id) FILTER (WHERE x > 7) FROM t GROUP BY k",
+    filtered="""SELECT k, arg_max(s, id) FILTER (WHERE x > 7), list(x ORDER BY id) FILTER (WHERE x > 7) FROM t
+        GROUP BY k""",
     first_and_last="""SELECT k, first(x ORDER BY id), last(x ORDER BY id), first(s ORDER BY x DESC NULLS FIRST, id),
         any_value(x ORDER BY id) FROM t GROUP BY k""",
-    any_value="SELECT id, any_value(s), any_value(ts), any_value([k]), any_value(k > 1), arbitrary(x) FROM t GROUP BY 1",
+    any_value="""SELECT id, any_value(s), any_value(ts), any_value([k]), any_value(k > 1), arbitrary(x) FROM t
+        GROUP BY 1""",
     lists="SELECT k, list(x ORDER BY id DESC), array_agg(s ORDER BY dt, id), list([x] ORDER BY id) FROM t GROUP BY k",
     repeats="SELECT list(x ORDER BY x), list(DISTINCT x ORDER BY x DESC), list(DISTINCT k ORDER BY k) FROM t",
     strings="""SELECT k, string_agg(s, ' > ' ORDER BY id), string_agg(x ORDER BY id DESC), listagg(ts, '' ORDER BY id),
@@ -30,15 +32,21 @@ IN_STAGES = pytest.mark.parametrize("small_rows", [None, 1], ids=["whole", "in s
     negative_zero="SELECT 1 / arg_min(f, id), 1 / list(f ORDER BY id)[1], len(list(DISTINCT f)) FROM zeros",
     rollup="SELECT k, arg_max(s, id), grouping(k), list(id ORDER BY id) FROM t GROUP BY ROLLUP (k)",
     having="SELECT k, count(*) FROM t GROUP BY ALL HAVING arg_max(x, id) > 0 ORDER BY arg_min(s, id)",
-    nested="SELECT last_one, count(*) FROM (SELECT id // 7, arg_max(depot, id) last_one FROM scans GROUP BY 1) GROUP BY 1",
-    correlated="SELECT id, (SELECT arg_max(y, u.id) FROM u WHERE u.k = t.k), (SELECT list(y ORDER BY u.id) FROM u WHERE u.k = t.k) FROM t",
+    nested="""SELECT last_one, count(*) FROM (SELECT id // 7, arg_max(depot, id) last_one FROM scans GROUP BY 1)
+        GROUP BY 1""",
+    correlated="""SELECT id, (SELECT arg_max(y, u.id) FROM u WHERE u.k = t.k),
+        (SELECT list(y ORDER BY u.id) FROM u WHERE u.k = t.k) FROM t""",
     united="SELECT arg_max(x, id) FROM t UNION ALL SELECT arg_min(y, id) FROM u",
-    over_windows="""SELECT id, arg_max(s, id) OVER w, arg_min(x, dt) OVER (PARTITION BY k), first(x) OVER w, last(x) OVER w,
+    over_windows="""SELECT id, arg_max(s, id) OVER w, arg_min(x, dt) OVER (PARTITION BY k), first(x) OVER w,
+        last(x) OVER w,
         list(x) OVER w, string_agg(s) OVER (ORDER BY id) FROM t WINDOW w AS (ORDER BY id ROWS 2 PRECEDING)""",
-    regression="""SELECT k, regr_slope(x, id), regr_intercept(x, id), regr_r2(x, id), regr_count(x, id), regr_avgx(x, id),
+    regression="""SELECT k, regr_slope(x, id), regr_intercept(x, id), regr_r2(x, id), regr_count(x, id),
+        regr_avgx(x, id),
         regr_avgy(x, id), regr_sxx(x, id), regr_syy(x, id), regr_sxy(x, id), regr_r2(k, id) FROM t GROUP BY k""",
-    filtered_regression="SELECT regr_slope(arrived, due) FILTER (WHERE late = 1), regr_count(id, due) FILTER (false) FROM scans",
-    percentiles="""SELECT k, quantile_cont(x, [0.25, 0.5]), quantile_disc(s, [0, 1]), quantile_cont(x, [0.5]) FILTER (id > 4),
+    filtered_regression="""SELECT regr_slope(arrived, due) FILTER (WHERE late = 1),
+        regr_count(id, due) FILTER (false) FROM scans""",
+    percentiles="""SELECT k, quantile_cont(x, [0.25, 0.5]), quantile_disc(s, [0, 1]),
+        quantile_cont(x, [0.5]) FILTER (id > 4),
         percentile_cont([0.1, 0.9]) WITHIN GROUP (ORDER BY id) FROM t GROUP BY k""",
 )
 def test_an_aggregate_is_duckdbs(judge, sql, small_rows):
@@ -57,7 +65,8 @@ def test_an_aggregate_is_duckdbs(judge, sql, small_rows):
     over_a_join="SELECT DISTINCT ON (k) k, y FROM t JOIN u USING (k) ORDER BY k, y, t.id",
     only_keys="SELECT * FROM (SELECT DISTINCT ON (k) k FROM t UNION ALL SELECT DISTINCT ON (k) k FROM u) ORDER BY k",
     subquery="SELECT sum(x), count(*) FROM (SELECT DISTINCT ON (k) x, s FROM t ORDER BY k, id DESC) WHERE s <> 'z'",
-    correlated="SELECT id, (SELECT max(y) FROM (SELECT DISTINCT ON (u.k) y FROM u WHERE u.k >= t.k ORDER BY u.k, u.id)) FROM t ORDER BY id",
+    correlated="""SELECT id, (SELECT max(y) FROM (SELECT DISTINCT ON (u.k) y FROM u WHERE u.k >= t.k ORDER BY u.k,
+        u.id)) FROM t ORDER BY id""",
     no_rows="SELECT DISTINCT ON (1) 5, s FROM t WHERE id > 99",
 )
 def test_distinct_on_is_duckdbs(judge, sql, small_rows):
@@ -76,10 +85,12 @@ TIES = {
         SELECT g, first(a ORDER BY tied, a, b), first(b ORDER BY tied, a, b), last(a ORDER BY tied, a, b),
         last(b ORDER BY tied, a, b) FROM r GROUP BY g""",
     "SELECT g, any_value(b), mode(a) FROM r GROUP BY g": """
-        SELECT g, min(b), first(a ORDER BY n DESC, a) FROM (SELECT *, count(*) OVER (PARTITION BY g, a) n FROM r) GROUP BY g""",
+        SELECT g, min(b), first(a ORDER BY n DESC, a) FROM (SELECT *, count(*) OVER (PARTITION BY g, a) n
+        FROM r) GROUP BY g""",
     "SELECT g, list(a), list(b), string_agg(b ORDER BY tied) FROM r GROUP BY g": """
         SELECT g, list(a ORDER BY a, b), list(b ORDER BY a, b), string_agg(b ORDER BY tied, b) FROM r GROUP BY g""",
-    "SELECT DISTINCT ON (g) g, b, a FROM r ORDER BY g, tied": "SELECT DISTINCT ON (g) g, b, a FROM r ORDER BY g, tied, b, a",
+    "SELECT DISTINCT ON (g) g, b, a FROM r ORDER BY g, tied": """SELECT DISTINCT ON (g) g, b, a FROM r ORDER BY g,
+        tied, b, a""",
 }
 
 

@@ -35,14 +35,16 @@ REWRITTEN = {
         SELECT DISTINCT ON (x) <key> AS x, id FROM <source> a <where> ORDER BY x <direction>, id DESC <limit>;
         6* SELECT id, <built> AS x FROM <table> a;
         3* SELECT a.id, b.id AS x FROM <source> a ASOF <outer> JOIN <other> b ON <asof keys> <asof order> <where:ab>;
-        FROM (SELECT <key> AS x, k, <int> AS y FROM <table> a <where>) PIVOT (sum(y) AS s, count(*) AS n FOR k IN (0, 2));
+        FROM (SELECT <key> AS x, k, <int> AS y FROM <table> a <where>) PIVOT (sum(y) AS s, count(*) AS n FOR k IN (0,
+        2));
         FROM (SELECT id, <int> AS x, <int> AS y FROM <table> a) UNPIVOT <nulls> (amount FOR measure IN (x, y));
         SELECT i, <exact> AS x FROM <table> a, range(<small>, 3) r(i) WHERE <int> > i GROUP BY i;
         SELECT id, item FROM <table> a, unnest([<int>, a.k]) l(item) <where>;
         SELECT min(COLUMNS('^(k|s|d|ts)$')) FROM <source> a <where>;
         FROM <source> a SELECT id <where> ORDER BY id FETCH FIRST 5 ROWS ONLY;
         6* SELECT id, <zoned> AS x, <in zone> AS y FROM <table> a""",
-    "in zone": """<zoned>::DATE; <zoned>::VARCHAR; hour(<zoned>); extract(<part> FROM <zoned>); <zoned> <compare> <moment>;
+    "in zone": """<zoned>::DATE; <zoned>::VARCHAR; hour(<zoned>); extract(<part> FROM <zoned>);
+        <zoned> <compare> <moment>;
         date_diff('<unit>', <zoned>, <moment>); strftime(<zoned>, '%d %H:%M')""",
     "outer": "; LEFT",
     "nulls": "; INCLUDE NULLS",

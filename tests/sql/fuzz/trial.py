@@ -57,7 +57,13 @@ class ValueOracle(Oracle):
 
 
 def run_seed(
-    cluster: Cluster, folder: Path, seed: int, queries: int, nested: bool = False, unions: bool = False, rewritten: bool = False
+    cluster: Cluster,
+    folder: Path,
+    seed: int,
+    queries: int,
+    nested: bool = False,
+    unions: bool = False,
+    rewritten: bool = False,
 ) -> Iterator[Outcome]:
     """`nested` and `unions` pick queries that test the planner. Each is sent to two nodes, which plan it afresh.
     `rewritten` picks the forms of `rewritten.py`, in a time zone that depends on the seed."""
