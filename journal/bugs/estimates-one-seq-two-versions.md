@@ -7,12 +7,16 @@
 - **Tests:** `crates/compute/src/aggregate/tests/edges.rs::observations_do_not_depend_on_the_order_of_the_merges`
 
 **How it showed.** Once, in [the second audit](../54-the-audit.md), before estimates were rounded to 24 bits and margins to 16.
-It has not been seen since, but the test shows that its cause remains. Both versions are sound estimates of the same cut, and one
+It was seen once more, in a chaos run with samples, as a revenue of 5471683.00 and then 5471683.50. The test shows that its cause remains. Both versions are sound estimates of the same cut, and one
 client never gets both. Exact answers and windows are not affected, since their sums are exact.
 
 **Cause.** A successor makes the estimate of the stored cut again. Where a level's or a block's rows are in several pages,
 `merge_observations` adds their floats in the order of the merges. Rounding hides the difference unless the two sums lie
 on either side of one of its steps.
+
+**Made rarer.** We had taken a sum for a random point between two steps. But a sum of cents that is scaled by a power of two is not: with a step of
+0.5, one in 50 ends in .25 or .75, exactly half-way, and any noise then decides. `round_to_bits` now splits a step at an irrational point, so by
+calculation about one cell in 2^25 is at risk. `the_last_bits_of_a_sum_of_cents_do_not_show` tests that.
 
 **Tried.** Three fixes were weighed by reading, and none was built.
 

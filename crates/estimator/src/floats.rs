@@ -24,14 +24,36 @@ pub(super) fn from_floats(floats: &Float64Array, data_type: &DataType) -> Result
     cast(floats, data_type).map_err(failure)
 }
 
-/// The nearest double that has only this many significant `bits`.
+/// The part of a step that rounding adds before it truncates. It is near a half but irrational, since a scaled sum of
+/// cents often lies exactly half-way between two steps, and the sum's last bit would then decide.
+const ROUNDING_OFFSET: f64 = std::f64::consts::FRAC_PI_6;
+
+/// A double within about half a step of `value` that has only this many significant `bits`.
 pub(super) fn round_to_bits(value: f64, bits: u32) -> f64 {
     let dropped = f64::MANTISSA_DIGITS - bits;
-    let rounded = value.to_bits().saturating_add(1 << (dropped - 1)) >> dropped << dropped;
+    let offset = (ROUNDING_OFFSET * (1u64 << dropped) as f64) as u64;
+    let rounded = value.to_bits().saturating_add(offset) >> dropped << dropped;
     if value.is_finite() { f64::from_bits(rounded) } else { value }
 }
 
 /// Arrow's kernels do no I/O, so their errors would recur on any node, and are permanent.
 pub(super) fn failure(error: ArrowError) -> Failure {
     Failure::Permanent(format!("could not estimate: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::round_to_bits;
+
+    #[test]
+    fn the_last_bits_of_a_sum_of_cents_do_not_show() {
+        for cents in 547_168_000..547_268_000 {
+            let sum = f64::from(cents) / 100.0;
+            let rounded = round_to_bits(sum, 24);
+            assert!((rounded - sum).abs() < 0.27, "{sum} became {rounded}");
+            for noisy in [sum.to_bits() - 100, sum.to_bits() + 100].map(f64::from_bits) {
+                assert_eq!(round_to_bits(noisy, 24), rounded, "for {sum}");
+            }
+        }
+    }
 }
