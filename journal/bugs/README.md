@@ -4,10 +4,10 @@
 | --- | ---: | ---: |
 | Lost data | 35 | 0 |
 | Wrong answers | 197 | 0 |
-| Crashes and hangs | 49 | 0 |
+| Crashes and hangs | 50 | 0 |
 | Security | 22 | 1 |
 | Other broken promises | 106 | 30 |
-| **All** | 409 | 31 |
+| **All** | 410 | 31 |
 
 ## Open, and losing data or giving a wrong answer
 
@@ -279,6 +279,7 @@ See also [the tests that were changed](changed-tests.md), [what is only suspecte
 | [Python cannot read a struct that has a map before another field](clients-struct-with-map.md) | fixed | clients 20 |
 | [Builds whose table was out of reach kept other tables from getting their samples](estimates-stalled-builds.md) | fixed | samples (by reading) |
 | [A sample of wide rows made a query run out of memory](estimates-wide-rows.md) | fixed | samples 6 |
+| [Several greedy queries at once can take a node past twice its budget](jobs-failed-query-keeps-its-memory.md) | fixed | new |
 | [A job that must map a very large block again may never finish](jobs-huge-block-is-never-recomputed.md) | fixed | suite 1 |
 | [A job whose state etcd refuses hangs, and cannot be cancelled](jobs-job-state-too-large.md) | fixed | protocol 5 |
 | [One job that is late with a refresh takes all of a node's time, and under load refreshes come over 10 s apart](jobs-late-job-takes-the-node.md) | fixed | protocol 1, protocol 4 |

@@ -37,18 +37,22 @@ pub(super) struct Standing<'a> {
     /// The memory that the query may wait for.
     rivals_bytes: u64,
     all_bytes: u64,
+    /// What other queries have yet to free, although they have failed.
+    failed_bytes: u64,
     is_behind_a_waiter: bool,
 }
 
 impl<'a> Standing<'a> {
     /// `accounts` must be in order of age.
     pub(super) fn of(own: &'a Arc<Charges>, accounts: &[Weak<Charges>], limit_bytes: u64) -> Standing<'a> {
-        let mut standing = Standing { own, limit_bytes, rivals_bytes: 0, all_bytes: 0, is_behind_a_waiter: false };
+        let mut standing =
+            Standing { own, limit_bytes, rivals_bytes: 0, all_bytes: 0, failed_bytes: 0, is_behind_a_waiter: false };
         let mut is_older = true;
         for other in accounts.iter().filter_map(Weak::upgrade).filter(|it| it.spender == Spender::Query) {
             if Arc::ptr_eq(&other, own) {
                 is_older = false;
             } else if other.failure.get().is_some() {
+                standing.failed_bytes += other.held_bytes.load(Relaxed);
                 continue;
             } else {
                 standing.rivals_bytes += if is_older { other.bytes() } else { task_bytes(&other) };
@@ -67,6 +71,16 @@ impl<'a> Standing<'a> {
     /// Whether a shortage is as much the others' doing, and this query's tasks could end it by giving way.
     pub(super) fn can_wait(&self) -> bool {
         self.rivals_bytes >= self.limit_bytes / 8 && self.has_much_to_free()
+    }
+
+    /// Whether this query would grow into memory that a failed one still holds. A failed task frees nothing until it
+    /// next gets a thread, and by then the others could have filled the budget a second time.
+    pub(super) fn must_wait_for_failed_queries(&self, heap_bytes: u64) -> bool {
+        heap_bytes + self.own.reserved_bytes.load(Relaxed) > self.limit_bytes
+            && self.failed_bytes >= self.limit_bytes / 4
+            && self.own.spender == Spender::Query
+            && is_large(self.own, self.limit_bytes)
+            && self.is_patient()
     }
 
     /// The failure of a task that gives way.

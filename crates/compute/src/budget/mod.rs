@@ -125,10 +125,17 @@ impl Budget {
     /// Fails the query with the most working memory, if the rule in the module's documentation calls for that.
     /// Returns a failure only if the `caller`'s task is to give way instead.
     fn enforce(&self, caller: &Arc<Charges>) -> Option<Failure> {
-        let Shared { limit_bytes, reserved_bytes, accounts, spill } = &*self.0;
-        if heap::process_bytes() + reserved_bytes.load(Relaxed) <= *limit_bytes {
+        if heap::process_bytes() + self.0.reserved_bytes.load(Relaxed) <= self.0.limit_bytes {
             return None;
         }
+        self.relieve_shortage(caller).or_else(|| {
+            let standing = Standing::of(caller, &self.0.accounts.lock(), self.0.limit_bytes);
+            standing.must_wait_for_failed_queries(heap::process_bytes()).then(|| standing.give_way())
+        })
+    }
+
+    fn relieve_shortage(&self, caller: &Arc<Charges>) -> Option<Failure> {
+        let Shared { limit_bytes, accounts, spill, .. } = &*self.0;
         if let Some(spill) = spill.get() {
             // Spilling waits for the disk, so the lock is not held meanwhile.
             let (lacking_bytes, _) = self.shortage(&accounts.lock())?;

@@ -92,3 +92,19 @@ fn programs_that_wait_for_memory_are_loaded_in_order_of_age() {
     drop(holder);
     assert!(!loads(&younger, 50) && loads(&older, 200) && loads(&younger, 50));
 }
+
+#[test]
+fn a_large_task_waits_until_a_failed_query_has_freed_its_memory() {
+    let budget = Budget::new(512 << 20);
+    let [failed, large, small] = [(); 3].map(|()| budget.account());
+    failed.charges.held_bytes.fetch_add(450 << 20, Relaxed);
+    failed.charges.failure.set(Failure::Permanent(String::new())).unwrap();
+    large.charges.held_bytes.fetch_add(100 << 20, Relaxed);
+    let waits = |account: &Account, heap_mib: u64| {
+        Standing::of(&account.charges, &budget.0.accounts.lock(), 512 << 20)
+            .must_wait_for_failed_queries(heap_mib << 20)
+    };
+    assert!(waits(&large, 550) && !waits(&large, 500) && !waits(&small, 550));
+    drop(failed);
+    assert!(!waits(&large, 550));
+}
