@@ -41,13 +41,13 @@ class Day:
         return any(0 <= ask.at_s - rush_s <= RUSH_SPREAD_S for rush_s in self.rush_times_s())
 
 
-def add_day_options(parser: argparse.ArgumentParser) -> None:
+def add_day_options(parser: argparse.ArgumentParser, seconds: float = 60, rushes: int = 1, heavy: int = 2) -> None:
     add = parser.add_argument
     add("--analysts", type=int, default=80, help="(default: 80)")
-    add("--seconds", type=float, default=60, help="how long they go on asking (default: 60)")
+    add("--seconds", type=float, default=seconds, help="how long they go on asking (default: %(default)s)")
     add("--think", type=float, default=30, help="the mean seconds between one analyst's asks (default: 30)")
-    add("--rushes", type=int, default=1, help="how often they all ask at once (default: 1)")
-    add("--heavy", type=int, default=2, help="how many heavy exact jobs are kept running (default: 2)")
+    add("--rushes", type=int, default=rushes, help="how often they all ask at once (default: %(default)s)")
+    add("--heavy", type=int, default=heavy, help="how many heavy exact jobs are kept running (default: %(default)s)")
 
 
 def day_of(options: argparse.Namespace) -> Day:

@@ -22,6 +22,7 @@ COUNTDOWN_S = 0.5
 # Like the real client, an analyst that receives nothing for this long tries the next node.
 SILENCE_S = 5
 GIVE_UP_S = 600
+RETRY_AFTER_S = 1
 
 Habit = Literal["waits", "stops", "vanishes"]
 """Whether the analyst waits for the exact answer, or cancels or disconnects once an estimate is usable."""
@@ -120,7 +121,9 @@ class Conversation:
             except RefusedError as refusal:
                 if refusal.status == 429 and self.ask.patience_s < math.inf:
                     break
-                if refusal.status != 503:
+                if refusal.status == 429:
+                    time.sleep(RETRY_AFTER_S)
+                elif refusal.status != 503:
                     print(f"Refused with {refusal.status}: {refusal.body}\n  in {self.ask.truth.query.sql}")
                     break
             except (OSError, HTTPException):

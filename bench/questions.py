@@ -56,6 +56,15 @@ def heavy_question(random: Random) -> Query:
         key = random.choice(["depot", "service"])
         sql = f"SELECT {key}, count(DISTINCT customer_id) AS customers FROM scans s WHERE {period} GROUP BY {key}"
         return Query("customers", "exact", (key,), sql)
+    return _scans_by_shipment(period)
+
+
+def scans_by_shipment(random: Random, span_days: int) -> Query:
+    """The heavy question that is a grouping of a grouping."""
+    return _scans_by_shipment(_period(random, span_days))
+
+
+def _scans_by_shipment(period: str) -> Query:
     shipments = f"SELECT shipment_id, count(*) AS scans FROM scans s WHERE {period} GROUP BY shipment_id"
     return Query("shipments", "exact", ("scans",), f"SELECT scans, count(*) AS n FROM ({shipments}) t GROUP BY scans")
 

@@ -16,18 +16,48 @@ CALL = re.compile(r"\b(count|sum|avg|stddev_samp)\(([^()]*)\)( FILTER \([^()]*\)
 CLAUSES = re.compile(r"SELECT (.*?) (FROM scans.*?)(?: GROUP BY (.*?))?( ORDER BY .*)?")
 # The busiest customers and scanners have the lowest numbers. Should a top row lie beyond this, its check would fail.
 TOP_KEY_MAX = 6000
+FIRST_ROWS = re.compile(r"SELECT [\w, ]+ FROM scans WHERE .*( ORDER BY [\d, ]+ LIMIT \d+)")
+SCANS_BY_SHIPMENT = re.compile(r"SELECT scans, count\(\*\) AS n FROM \(.* (FROM scans .*) GROUP BY shipment_id\) .*")
+# The generator multiplies a shipment's number by a step, modulo a prime. This undoes that, for any id below the prime.
+ID_STEP, ID_PRIME = 48_271, 999_999_999_989
+SHIPMENT_NUMBER = (
+    f"(shipment_id + shipment_id % {ID_STEP} * {pow(-ID_PRIME, -1, ID_STEP)} % {ID_STEP} * {ID_PRIME}) // {ID_STEP}"
+)
 
 
 @dataclass(frozen=True)
 class SplitQuery:
-    """A single-aggregation query split in two: the partial query for each machine, and the merge over `partials`."""
+    """A query split in two: the partial query for each machine, and the merge over `partials`."""
 
     partial: str
     merge: str
 
     @staticmethod
     def of(sql: str) -> "SplitQuery":
-        """Splits a query. Its keys must come first, in the order of the GROUP BY."""
+        if lookup := FIRST_ROWS.fullmatch(sql):
+            return SplitQuery(sql, f"SELECT * FROM partials{lookup[1]}")
+        if heavy := SCANS_BY_SHIPMENT.fullmatch(sql):
+            return SplitQuery._of_scans_by_shipment(heavy[1])
+        return SplitQuery._of_aggregation(sql)
+
+    @staticmethod
+    def _of_scans_by_shipment(source: str) -> "SplitQuery":
+        """A shipment's scans are on several machines, and there are too many shipments to gather.
+
+        So a machine keeps only where the count of scans changes from one shipment's number to the next (a difference
+        array). That is exact for any rows, and short for these, since a file holds runs of consecutive shipments.
+        """
+        partial = f"""SELECT number + after AS number, sum(1 - 2 * after)::BIGINT AS change
+            FROM (SELECT {SHIPMENT_NUMBER} AS number {source}), (VALUES (0), (1)) AS ends(after)
+            GROUP BY 1 HAVING change <> 0"""
+        runs = """SELECT sum(sum(change)) OVER (ORDER BY number) AS scans,
+            lead(number) OVER (ORDER BY number) - number AS n FROM partials GROUP BY number"""
+        merge = f"SELECT scans::BIGINT AS scans, sum(n)::BIGINT AS n FROM ({runs}) WHERE scans > 0 GROUP BY 1"
+        return SplitQuery(partial, merge)
+
+    @staticmethod
+    def _of_aggregation(sql: str) -> "SplitQuery":
+        """The query's keys must come first, in the order of the GROUP BY."""
         selected, source, grouping, order = CLAUSES.fullmatch(" ".join(sql.split())).groups()
         columns, sums = _split(selected), []
         keys = columns[: len(_split(grouping))] if grouping else []

@@ -138,6 +138,8 @@ def is_alive(node: Node) -> bool:
 
 def figures(name: str, waits: list[tuple[float, float]]) -> list[str]:
     """The key figures. Each wait is paired with the time at which it began."""
+    if not waits:
+        return [name, "0", *[""] * 5]
     waits_s = np.array([wait_s for wait_s, _ in waits])
     spread = [f"{wait_s:.2f}" for wait_s in np.percentile(waits_s, [50, 99, 100])]
     return [name, f"{len(waits):,}", *spread, str((waits_s > 2).sum()), f"{moment(max(waits)[1]):%T}"]

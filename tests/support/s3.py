@@ -124,6 +124,7 @@ def serve_replicated() -> None:
     parser.add_argument("--etcd", required=True, help="HOST:PORT of etcd's members, with commas between")
     parser.add_argument("--dir", required=True, type=Path)
     parser.add_argument("--copies", type=int, default=2, help="how many machines hold each byte")
+    parser.add_argument("--volumes", type=int, default=1, help="how many are written at once, for each machine")
     parser.add_argument("--bind", default="0.0.0.0", help="the address to listen on")
     parser.add_argument("--weed", type=Path, default=WEED)
     given = parser.parse_args()
@@ -140,7 +141,8 @@ def serve_replicated() -> None:
     server = start(given.weed.resolve(), folder, given.me, options)
 
     # Writes are synced, as a real store's are, and spread over enough volumes to reach every machine.
-    setup = f"fs.configure -locationPrefix=/buckets/ -fsync -volumeGrowthCount={len(given.machines)} -apply\n"
+    volumes = given.volumes * len(given.machines)
+    setup = f"fs.configure -locationPrefix=/buckets/ -fsync -volumeGrowthCount={volumes} -apply\n"
     setup += f"s3.bucket.create -name {BUCKET}\ns3.bucket.list\n"
     shell = [given.weed, "shell", f"-master={peers}", f"-filer={given.me}:{FILER_PORT}"]
     while given.me == masters[0] and server.poll() is None:
