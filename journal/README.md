@@ -37,6 +37,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 143 [The end of a wide scan, and what a wide job costs](143-the-end-of-a-wide-scan.md)
 - 144 [What a refresh costs](144-what-a-refresh-costs.md)
 - 200 [The new policy on 400 machines](200-the-new-policy-on-400-machines.md)
+- 210 [What a wide opening waits for](210-what-a-wide-opening-waits-for.md)
+- 211 [Planning and stopping in a rush](211-planning-and-stopping-in-a-rush.md)
 - 201 [Format 5 on a quiet machine](201-format-5-on-a-quiet-machine.md)
 
 ## SQL, state and programs

@@ -258,8 +258,8 @@ impl CoordinatorDriver {
     /// Ends a cancelled job that has not stopped in time. Called after each write of the job state, which happens at
     /// least every few seconds.
     fn enforce_stop_timeout(&mut self) {
-        let now = self.runner.clock.now();
-        if self.is_cancelled && self.stop_timer.get_or_insert(StopTimer::new(now)).has_expired(now) {
+        let (now, shuffle_bytes) = (self.runner.clock.now(), || self.coordinator.job_state().stats().shuffle_bytes);
+        if self.is_cancelled && self.stop_timer.get_or_insert(StopTimer::new(now)).has_expired(now, shuffle_bytes()) {
             self.coordinator.stop_without_waiting();
         }
     }

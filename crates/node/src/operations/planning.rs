@@ -15,7 +15,8 @@ use firstlight_programs::schema_of_commands;
 use firstlight_sql::{self as sql, JoinedRows, Planned, Request};
 use firstlight_storage::objects;
 use futures::future::OptionFuture;
-use tokio::time::sleep;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
 
 use super::planning_turns::PlanningTurns;
 use super::retry_briefly;
@@ -41,6 +42,9 @@ const SHARED_SEED_LIFE: Duration = Duration::from_secs(300);
 const PLANNING_SAMPLE_TIMEOUT: Duration = Duration::from_millis(500);
 /// The same while a store is backed up: enough to read a block that is cached.
 const CACHED_SAMPLE_TIMEOUT: Duration = Duration::from_millis(50);
+/// How much longer to wait for a planner that is not seen to wait for a store. It is probably only short of processor time,
+/// and a second attempt would take more of that, for a worse plan.
+const BUSY_PLANNER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The processor time that planning may take. A query that is being planned is in no listing, and only its own client
 /// can stop it, so it must end by itself.
@@ -218,16 +222,17 @@ impl Planner {
         }
 
         let may_wait = latest.tables.values().any(|table| table.is_remote());
-        let latest = Arc::new(latest);
+        let (latest, store_waits) = (Arc::new(latest), Arc::new(Notify::new()));
         let plan = async |skip_planning_sample| {
             let request = Request { skip_planning_sample, ..request.clone() };
-            let latest = latest.clone();
+            let (latest, store_waits) = (latest.clone(), store_waits.clone());
             let turn = self.turns.turn(&self.pool, &request.user, may_wait).await;
             let priority = turn.priority();
             let task = move || {
                 turn.run(|| budget::within(PLANNING_TIME_MAX, || planner(&request, &latest)))?.ok_or_else(too_large)?
             };
-            let planning = self.pool.run_reading(priority, account.clone(), may_wait, task);
+            let on_wait = move || store_waits.notify_waiters();
+            let planning = self.pool.run_reading_watched(priority, account.clone(), may_wait, on_wait, task);
             statement.unless_quarantined(&self.records, planning).await
         };
         // A hedged request: if the planning sample is slow to come, a second attempt that skips it races the first.
@@ -236,6 +241,7 @@ impl Planner {
             if !objects::is_backed_up() {
                 sleep(PLANNING_SAMPLE_TIMEOUT - CACHED_SAMPLE_TIMEOUT).await;
             }
+            _ = timeout(BUSY_PLANNER_TIMEOUT, store_waits.notified()).await;
             plan(true).await
         };
         let planned = tokio::select! {

@@ -85,7 +85,28 @@ impl Pool {
         may_wait: bool,
         task: impl FnOnce() -> Result<T, Failure> + Send + 'static,
     ) -> Result<T, Failure> {
-        self.run_stoppable(priority, may_wait, move |pause| account.run_and_keep(pause, task)).await
+        self.run_reading_watched(priority, account, may_wait, || (), task).await
+    }
+
+    /// The same, with a call of `on_wait` now and then while the task waits for a service.
+    pub(crate) async fn run_reading_watched<T: Send + 'static>(
+        &self,
+        priority: Priority,
+        account: Account,
+        may_wait: bool,
+        on_wait: impl Fn() + Send + Sync + 'static,
+        task: impl FnOnce() -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let run = move |pause: Pause| {
+            let watched = move || {
+                if budget::is_waiting() {
+                    on_wait();
+                }
+                pause()
+            };
+            account.run_and_keep(Arc::new(watched), task)
+        };
+        self.run_stoppable(priority, may_wait, run).await
     }
 
     async fn run_stoppable<T: Send + 'static>(

@@ -112,7 +112,12 @@ impl PlanSplit {
 
     /// Whether the coordinator's first operator has a `LIMIT`, so that only the top k rows matter.
     pub(crate) fn is_limited(&self) -> Result<bool> {
-        self.on_coordinator.first().map_or(Ok(false), |first| Ok(RowLimit::of(&first.plan)?.end() < usize::MAX))
+        Ok(self.rows_kept()? < usize::MAX)
+    }
+
+    /// How many rows that operator needs, at most.
+    pub(crate) fn rows_kept(&self) -> Result<usize> {
+        self.on_coordinator.first().map_or(Ok(usize::MAX), |first| Ok(RowLimit::of(&first.plan)?.end()))
     }
 
     /// The blocks that the job must read.

@@ -13,7 +13,7 @@ use firstlight_model::{BlockId, Plan, mix};
 
 use super::depth::{affordable_share, relative_variance, rows_for_usable, share_to_take};
 use super::kept_sample::NeededSample;
-use super::sizing::STATE_BYTES_FOR_A_REDUCER;
+use super::sizing::{STATE_BYTES_FOR_A_REDUCER, reducers_for};
 use crate::analysis::block_statistics::block_statistics;
 use crate::analysis::split::PlanSplit;
 use crate::error::Result;
@@ -28,6 +28,8 @@ const MIN_BLOCK_ROWS: usize = 16;
 const MIN_RANDOM_ROWS: usize = 512;
 /// About the size of a group with a short key and a few sums.
 const USUAL_GROUP_BYTES: f64 = 64.0;
+/// However wrong a guess is, no reducer gets more groups than this, which take some 2 GiB.
+const ENTRIES_FOR_A_REDUCER_MAX: f64 = (32 << 20) as f64;
 
 /// The expected size of a job's aggregate state.
 pub(crate) struct StateForecast {
@@ -52,17 +54,27 @@ impl StateForecast {
     const TINY: StateForecast =
         StateForecast { groups_in_a_block: 1, state_bytes: 0.0, group_bytes: 0.0, rows: None, needed_share: None };
 
-    /// The forecast without a planning sample, for a job of at most this many `rows`. Most queries have few groups, and
-    /// each needless reducer slows every estimate. So the state is taken to be small unless there is a sign that it is not.
-    pub(super) fn from_statistics(split: &PlanSplit, rows: f64) -> StateForecast {
-        let is_distinct =
-            |call: &Expr| matches!(call.clone().unalias(), Expr::AggregateFunction(it) if it.params.distinct);
-        let entries = match &split.grouping {
-            Some(node) if !node.aggr_expr.iter().any(is_distinct) => max_groups(split).unwrap_or(0.0).min(rows),
-            _ => rows,
-        };
+    /// The forecast for a job of at most this many `rows`, if its planning sample showed that few of them qualify. Most
+    /// queries have few groups, and each needless reducer slows every estimate. So the state is taken to be small unless
+    /// there is a sign that it is not.
+    fn from_statistics(split: &PlanSplit, rows: f64) -> StateForecast {
+        let entries = max_entries(split, rows).unwrap_or(0.0);
         let state_bytes = StateForecast::DEFAULT.state_bytes.min(entries * USUAL_GROUP_BYTES);
         StateForecast { state_bytes, ..StateForecast::DEFAULT }
+    }
+
+    /// The forecast with no planning sample at all. Too many reducers make a job slower, but too few can keep it from ever
+    /// finishing. So it has enough for the most state that statistics allow. `is_costly` says that the query was too costly
+    /// to sample, and so is seldom small.
+    pub(crate) fn unsampled(split: &PlanSplit, rows: f64, is_costly: bool) -> StateForecast {
+        let likely = if is_costly { StateForecast::DEFAULT } else { StateForecast::from_statistics(split, rows) };
+        let reducers = max_entries(split, rows).unwrap_or(rows) / ENTRIES_FOR_A_REDUCER_MAX;
+        StateForecast { state_bytes: likely.state_bytes.max(reducers * STATE_BYTES_FOR_A_REDUCER), ..likely }
+    }
+
+    /// How many reducers the state calls for.
+    pub(crate) fn reducers(&self) -> u32 {
+        reducers_for(self.state_bytes)
     }
 
     /// How many groups there will be. It is not finite if no planning sample showed that.
@@ -218,6 +230,17 @@ fn of_random_rows(
 fn implied_groups(seen: f64, rows: f64) -> f64 {
     let repeats = (rows - seen).max(1.0);
     seen * (1.0 + seen * seen / (2.0 * rows * repeats))
+}
+
+/// The most groups, distinct values or kept rows that so many `rows` can make. `None` for keys of which nothing is known.
+fn max_entries(split: &PlanSplit, rows: f64) -> Option<f64> {
+    let is_distinct = |call: &Expr| matches!(call.clone().unalias(), Expr::AggregateFunction(it) if it.params.distinct);
+    let most = match &split.grouping {
+        Some(node) if node.aggr_expr.iter().any(is_distinct) => rows,
+        Some(_) => max_groups(split)?,
+        None => split.rows_kept().map_or(rows, |kept| kept as f64),
+    };
+    Some(most.min(rows))
 }
 
 /// An upper bound on the number of groups, if each key derives from one integer column with known bounds.

@@ -4,7 +4,7 @@
 //! the query's own mapper, which is why this module builds on [`execution`](crate::execution).
 
 pub(crate) mod depth;
-mod forecast;
+pub(crate) mod forecast;
 mod kept_sample;
 pub(crate) mod sample;
 pub(crate) mod sizing;

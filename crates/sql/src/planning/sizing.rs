@@ -58,6 +58,8 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     if split.passes_every_row() && !split.is_limited()? && split.path.rows_in(&needed) > MAX_ROWS {
         return Err(too_many_rows());
     }
+    let rows = split.path.rows_in(&needed) as f64;
+    let unsampled = |is_costly| StateForecast::unsampled(&split, rows, is_costly);
     set_scan(&mut plan, request, &split.path, needed);
 
     let rolls_up = is_roll_up(&split) && KeyUse::of(&split).is_none();
@@ -69,21 +71,18 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         let mapper = Mapper::new(evaluated.as_ref().unwrap_or(&split), &scanned)?;
         // A corrupt block is left for the job to report. Otherwise the seed, which picks the first block, would decide
         // whether a submission is refused.
-        let forecast = StateForecast::measure(&mapper, &split, &plan, kept.as_ref()).unwrap_or(StateForecast::DEFAULT);
+        let forecast =
+            StateForecast::measure(&mapper, &split, &plan, kept.as_ref()).unwrap_or_else(|_| unsampled(true));
         Ok((forecast, !mapper.grouping.aggregation.measures().is_empty()))
     };
     let may_sample = broadcast_rows <= sample::MAX_BROADCAST_ROWS && !request.skip_planning_sample;
     let measured = if may_sample { sample::within_time_limit(run_sample)? } else { None };
     // Assuming that the query is estimable costs at most some observations that nobody reads.
-    let (forecast, estimable) = measured.unwrap_or_else(|| match request.skip_planning_sample {
-        // A slow store says nothing of the query, whereas one that is too costly to sample is seldom small.
-        true => (StateForecast::from_statistics(&split, plan.weight as f64), true),
-        false => (StateForecast::DEFAULT, true),
-    });
-    let reducers_for = |bytes: f64| (bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32;
-    let mut wanted = reducers_for(forecast.state_bytes);
+    let (forecast, estimable) = measured.unwrap_or_else(|| (unsampled(!request.skip_planning_sample), true));
+    let mut wanted = forecast.reducers();
     // Extrapolation overestimates when keys recur across blocks, so cap it by the keys' ranges if those are known.
     if wanted.min(request.threads) > REDUCERS_FOR_RECURRING_KEYS
+        && forecast.group_bytes > 0.0
         && let Some(most) = max_groups(&split)
     {
         wanted = wanted.min(reducers_for(forecast.group_bytes * most).max(REDUCERS_FOR_RECURRING_KEYS));
@@ -104,6 +103,10 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
         return Ok(plan);
     }
     Ok(with_estimates(plan, request, &split, Some(&forecast)))
+}
+
+pub(super) fn reducers_for(state_bytes: f64) -> u32 {
+    (state_bytes / STATE_BYTES_FOR_A_REDUCER).ceil() as u32
 }
 
 fn affordable_reducers(wanted: u32, threads: u32) -> u32 {

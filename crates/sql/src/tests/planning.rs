@@ -3,6 +3,9 @@
 use firstlight_model::Options;
 
 use super::{BLOCKS, ROWS_IN_A_BLOCK, Warehouse, request};
+use crate::analysis::split::PlanSplit;
+use crate::language::Query;
+use crate::planning::forecast::StateForecast;
 use crate::{explain, plan_receipt, sources};
 
 #[test]
@@ -74,6 +77,21 @@ fn reducers_follow_the_state_and_only_estimates_are_observed() {
     assert!(plan(few, false).observed_ranks > 0);
     assert_eq!(plan(few, true).observed_ranks, 0);
     assert_eq!(plan("SELECT depot, max(kg) FROM scans GROUP BY 1", false).observed_ranks, 0);
+}
+
+#[test]
+fn without_a_planning_sample_there_are_reducers_for_the_most_state_that_statistics_allow() {
+    let warehouse = Warehouse::new();
+    let reducers = |sql: &str, rows: f64| {
+        let query = Query::new(sql, &warehouse.tables, Default::default()).unwrap();
+        StateForecast::unsampled(&PlanSplit::of(&query.plan).unwrap(), rows, false).reducers()
+    };
+    let by_text = "SELECT depot, count(*) FROM scans GROUP BY 1";
+    assert_eq!([1e6, 4e9].map(|rows| reducers(by_text, rows)), [1, 120]);
+    assert_eq!([1e6, 4e9].map(|rows| reducers("SELECT id, kg FROM scans WHERE kg > 1", rows)), [8, 120]);
+    assert_eq!(reducers("SELECT id, count(*) FROM scans GROUP BY 1", 4e9), 1, "the ids have a narrow range");
+    assert_eq!(reducers("SELECT id FROM scans ORDER BY kg LIMIT 20", 4e9), 1);
+    assert_eq!(reducers("SELECT count(*), sum(kg) FROM scans", 4e9), 1);
 }
 
 #[test]

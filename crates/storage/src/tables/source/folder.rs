@@ -33,6 +33,11 @@ use crate::tables::{Table, build, text};
 /// HDFS takes a request for each folder.
 const CHEAP_HDFS_FOLDERS_MAX: usize = 32;
 
+/// A store lists this many files in about the time of any request. A full page takes it ten times as long,
+const QUICK_FILES_MAX: usize = 100;
+/// which is too much for a table of more bytes than this: that has many nodes to query it, and they share no listing.
+const SLOWLY_LISTED_BYTES_MAX: u64 = 10_000_000_000;
+
 /// How often a folder that changes while it is listed or indexed is listed again.
 const LISTINGS_MAX: usize = 8;
 
@@ -142,8 +147,10 @@ impl FolderSource {
 
     fn is_cheap_to_list(&self, listed: &[FileEntry]) -> bool {
         let folders = || listed.iter().filter_map(|file| Some(file.path.rsplit_once('/')?.0)).collect::<HashSet<_>>();
-        listed.len() <= CHEAP_FILES_MAX
-            && !(self.address.as_ref().is_some_and(Address::has_folders) && folders().len() > CHEAP_HDFS_FOLDERS_MAX)
+        let is_costly_in = |store: &Address| {
+            is_slow_to_list(listed) || store.has_folders() && folders().len() > CHEAP_HDFS_FOLDERS_MAX
+        };
+        listed.len() <= CHEAP_FILES_MAX && !self.address.as_ref().is_some_and(is_costly_in)
     }
 }
 
@@ -311,6 +318,11 @@ fn subject<'a>(folder: &Folder, mut files: impl Iterator<Item = &'a FileEntry>) 
     })
 }
 
+/// Whether an object store would be slow to list these files for each query of a rush.
+fn is_slow_to_list(listed: &[FileEntry]) -> bool {
+    listed.len() > QUICK_FILES_MAX && listed.iter().map(|file| file.size_bytes).sum::<u64>() > SLOWLY_LISTED_BYTES_MAX
+}
+
 fn has_data(file: &FileEntry) -> bool {
     file.size_bytes > 0 && !is_known_not_to_be_data(&file.path)
 }
@@ -331,4 +343,23 @@ fn state_of(listed: &[FileEntry]) -> SourceState {
         xxh3_128(&[file.path.as_bytes(), &file.size_bytes.to_le_bytes(), &file.fingerprint.to_le_bytes()].concat())
     };
     SourceState(listed.iter().filter(|file| has_data(file)).map(digest).fold(0, u128::wrapping_add))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_in_a_store_is_listed_for_each_query_only_if_its_files_are_few_or_small() {
+        let is_cheap = |(files, gigabytes): (u64, u64)| {
+            let file = |number: u64| FileEntry {
+                path: format!("{number}.parquet"),
+                size_bytes: gigabytes * 1_000_000_000 / files,
+                fingerprint: 0,
+                logged: None,
+            };
+            !is_slow_to_list(&Vec::from_iter((0..files).map(file)))
+        };
+        assert_eq!([(100, 500), (1000, 10), (101, 11)].map(is_cheap), [true, true, false]);
+    }
 }
