@@ -37,6 +37,8 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 143 [The end of a wide scan, and what a wide job costs](143-the-end-of-a-wide-scan.md)
 - 144 [What a refresh costs](144-what-a-refresh-costs.md)
 - 200 [The new policy on 400 machines](200-the-new-policy-on-400-machines.md)
+- 210 [What a wide opening waits for](210-what-a-wide-opening-waits-for.md)
+- 211 [Planning and stopping in a rush](211-planning-and-stopping-in-a-rush.md)
 - 201 [Format 5 on a quiet machine](201-format-5-on-a-quiet-machine.md)
 
 ## SQL, state and programs
@@ -89,6 +91,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 171 [A deeper sample](171-a-deeper-sample.md)
 - 172 [Intervals for values of several groups](172-replicates.md)
 - 173 [Minima and maxima, and what has no interval yet](173-what-has-no-interval-yet.md)
+- 240 [Candidates for extreme rows, spread over all reducers](240-spreading-the-candidates.md)
 
 ## Streams and windows
 
@@ -103,6 +106,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 105 [A stream of old records waits as long as they were old](105-a-pause-is-not-an-end.md)
 - 106 [Unknown keys go in a hidden column, which a table has only for a query that names it](106-keys-that-are-not-columns.md)
 - 107 [A topic's history is surveyed first, and windows' numbers are reserved ahead](107-what-a-stream-must-remember.md)
+- 280 [Alerts that fire: empty windows, earlier windows and local days](280-alerts.md)
 
 ## Stores and operations
 
@@ -144,6 +148,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 192 [Estimates for dashboards](192-estimates-for-dashboards.md)
 - 193 [The page for a working day](193-the-page-for-a-working-day.md)
 - 194 [What the interfaces cost](194-what-the-interfaces-cost.md)
+- 260 [Views and saved tables](260-views-and-saved-tables.md)
 
 ## Tests and audits
 

@@ -25,6 +25,19 @@ pub(crate) struct LatestTables {
 }
 
 impl LatestTables {
+    pub(super) fn extend(&mut self, more: LatestTables) {
+        self.tables.extend(more.tables);
+        self.freshness.extend(more.freshness);
+    }
+
+    /// This one table, under another name.
+    pub(super) fn renamed(self, name: &str) -> LatestTables {
+        LatestTables {
+            tables: self.tables.into_values().map(|table| (name.to_owned(), table)).collect(),
+            freshness: self.freshness.into_values().map(|freshness| (name.to_owned(), freshness)).collect(),
+        }
+    }
+
     /// Records in a plan that was made from these tables how current they are. Fails if its scan needs a lost file: the
     /// job could only give estimates, and those would count the file's rows twice if it had merely been renamed.
     pub(crate) fn admit(&self, plan: &mut Plan) -> Result<(), Failure> {
