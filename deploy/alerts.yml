@@ -8,6 +8,9 @@ groups:
       - alert: RefreshIsLate
         expr: firstlight_refresh_delay_seconds > 10
         for: 1m
+      - alert: SinkIsStuck
+        expr: max by (sink) (firstlight_sink_failing) > 0
+        for: 5m
       - alert: NodeIsDown
         expr: up{job="firstlight"} == 0
         for: 5m

@@ -105,6 +105,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 106 [Unknown keys go in a hidden column, which a table has only for a query that names it](106-keys-that-are-not-columns.md)
 - 107 [A topic's history is surveyed first, and windows' numbers are reserved ahead](107-what-a-stream-must-remember.md)
 - 280 [Alerts that fire: empty windows, earlier windows and local days](280-alerts.md)
+- 281 [Sinks are readers with a cursor](281-sinks.md)
 
 ## Stores and operations
 

@@ -15,6 +15,7 @@ from firstlight.nodes import FirstlightError, UnavailableError
 from firstlight.program import Table, Windows
 from firstlight.query import Query
 from firstlight.records import Rejection, Sent
+from firstlight.sinks import Sink
 
 __all__ = [
     "Answer",
@@ -27,6 +28,7 @@ __all__ = [
     "Query",
     "Rejection",
     "Sent",
+    "Sink",
     "Table",
     "TableSummary",
     "UnavailableError",

@@ -32,6 +32,7 @@ from firstlight.nodes import (
 from firstlight.program import Table, Windows, absolute
 from firstlight.query import Query, cancel
 from firstlight.records import Frame, Record, Sent, send
+from firstlight.sinks import SinkRequests
 
 #: The pause between two looks at a sample that is being built.
 SAMPLE_POLL_S = 0.1
@@ -75,7 +76,7 @@ class TableSummary:
     path: str
 
 
-class Cluster:
+class Cluster(SinkRequests):
     """A connection to a cluster.
 
     `address` is any node's URL, or several with commas between, or the folder that was given to `cluster up`.

@@ -160,9 +160,15 @@ def test_every_request_and_every_kind_of_event_fits_it(cluster, endless_tables, 
     stream = ask("get", "/v1/streams/{name}", name="scans")
     ask("put", "/v1/streams/{name}/recovery/{id}", name="scans", id=stream["id"])
     ask("get", "/v1/streams/{name}/columns", name="scans")
-    for listing in ("jobs", "tables", "streams", "tokens", "me", "openapi.json"):
+    hook = {"webhook": f"{cluster.api.url}/healthz"}
+    ask("post", "/v1/destinations", hook)
+    ask("put", "/v1/sinks/{name}", {"query": job, "to": hook, "after": 1, "only_with_rows": True}, name="out")
+    ask("get", "/v1/sinks/{name}", name="out")
+    for listing in ("jobs", "tables", "streams", "sinks", "destinations", "tokens", "me", "openapi.json"):
         assert ask("get", f"/v1/{listing}")
     ask("delete", "/v1/jobs/{job}", job=job)
+    ask("delete", "/v1/sinks/{name}", name="out")
+    ask("delete", "/v1/destinations", hook)
     ask("delete", "/v1/streams/{name}", name="scans")
 
     ask("delete", "/v1/tokens/{id}", id=ask("post", "/v1/tokens", {"user": "ada", "role": "analyst"})["id"])

@@ -9,7 +9,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from confluent_kafka import KafkaException, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaError, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic, OffsetSpec
 
 from support.processes import free_ports, wait_until
@@ -99,6 +99,20 @@ class Kafka:
         return len(found.brokers) == len(self.brokers) and all(len(it.isrs) == len(it.replicas) for it in partitions)
 
 
+def read_topic(addresses: str, topic: str, isolation: str = "read_committed") -> list[tuple[str, bytes]]:
+    """The keys and values in a topic's first partition."""
+    settings = {"group.id": "tests", "enable.auto.commit": False, "enable.partition.eof": True}
+    consumer = Consumer({"bootstrap.servers": addresses, "isolation.level": isolation} | settings | QUIET)
+    consumer.assign([TopicPartition(topic, 0, 0)])
+    found = []
+    while (message := consumer.poll(60)) is not None and not message.error():
+        found.append((message.key().decode(), message.value()))
+    consumer.close()
+    assert message is not None
+    assert message.error().code() == KafkaError._PARTITION_EOF
+    return found
+
+
 @contextmanager
 def running_kafka(
     folder: Path, heap: str = "512m", warms_up: bool = False, hosts: Sequence = (), size: int = 3, controllers: int = 3
@@ -127,6 +141,9 @@ def running_kafka(
             "advertised.listeners": clients,
             "listener.security.protocol.map": "CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT",
             "log.dirs": broker.folder / "data",
+            "offsets.topic.replication.factor": size,
+            "transaction.state.log.replication.factor": size,
+            "transaction.state.log.min.isr": min(size, 2),
         }
         properties = broker.folder / "properties"
         properties.write_text(PROPERTIES + "".join(f"{name}={value}\n" for name, value in own.items()))

@@ -24,6 +24,7 @@ mod send;
 mod settings;
 mod shell;
 mod signals;
+mod sink;
 mod stream;
 mod text_flags;
 mod token;
@@ -136,6 +137,9 @@ enum Command {
     /// Create, feed, list and drop a cluster's streams
     #[command(subcommand)]
     Stream(stream::StreamCommand),
+    /// Send a continuous query's windows to a Kafka topic or a webhook
+    #[command(subcommand)]
+    Sink(sink::SinkCommand),
     /// Make, list and revoke the tokens of a cluster's users
     #[command(subcommand)]
     Token(token::TokenCommand),
@@ -193,6 +197,7 @@ impl Command {
             Command::Log { job, remote } => jobs::log(&job, &remote).await?,
             Command::Cancel { job, remote } => jobs::cancel(&job, &remote).await?,
             Command::Table(command) => command.run().await?,
+            Command::Sink(command) => command.run().await?,
             Command::Token(command) => command.run().await?,
             Command::Settings => output::print(settings::reference())?,
             Command::Completions { shell } => {

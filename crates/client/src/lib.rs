@@ -21,6 +21,7 @@ mod events;
 mod lines;
 mod monotonic;
 mod nodes;
+mod sinks;
 
 use std::collections::BTreeMap;
 use std::path::Path;

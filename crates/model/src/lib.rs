@@ -21,6 +21,7 @@ mod programs;
 pub mod progress;
 mod sampling;
 mod scan;
+pub mod sink;
 mod stage_graph;
 pub mod stored;
 pub mod stream;

@@ -34,6 +34,7 @@ mod node;
 mod operations;
 mod scheduler;
 mod settings;
+mod sinks;
 mod streams;
 mod worker;
 

@@ -52,6 +52,7 @@ mod job_state;
 mod message;
 mod scheduling;
 mod sequencer;
+mod sink;
 mod spec;
 mod stage_output;
 mod stored_map_tasks;
@@ -74,6 +75,7 @@ pub use scheduling::{
     WorkItem,
 };
 pub use sequencer::{NextStep, Probe, Sequencer};
+pub use sink::SinkStep;
 pub use spec::{JobSpec, REFRESH_MAX, Time};
 pub use stage_output::{Pull, StageOutputId, StageProgress, StageReport, StageRun, StageSlice};
 pub use takeover::{Shard, Succession, TakeoverStep};

@@ -20,6 +20,7 @@
 //! | `windows` | continuous jobs and their streams, which seeds from [`FIRST_CONTINUOUS_SEED`] on draw |
 //! | `scenario`, `faults` | what goes wrong, and when; seeds from [`FIRST_SAMPLED_SEED`] on also draw a kept sample |
 //! | `checks`, `marks` | one check for each promise, and proof that the rare branches ran |
+//! | `sinks` | a separate model, of one sink and its destination |
 //! | `load` | a separate model, of many jobs that compete for a large cluster: `firstlight-sim load 400 2` |
 
 mod checks;
@@ -35,6 +36,7 @@ mod node;
 mod outcome;
 mod rng;
 mod scenario;
+mod sinks;
 mod stages;
 mod store;
 mod windows;
@@ -47,4 +49,5 @@ pub use load::{Load, Waits};
 pub use marks::Mark;
 pub use outcome::{CallTimes, OpeningCosts, Outcome, SeedReport};
 pub use scenario::{FIRST_CONTINUOUS_SEED, FIRST_SAMPLED_SEED, FIRST_STAGED_SEED, Hazards, Poison, Scenario};
+pub use sinks::{Deliveries, run_sink};
 pub use windows::SimStream;

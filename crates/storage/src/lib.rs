@@ -2,6 +2,7 @@
 //!
 //! - [`tables`]: users' files, indexed once and read a block at a time.
 //! - [`streams`]: logs of ingested records, their sequencers' decisions, and their tables.
+//! - [`sinks`]: where windows may be sent, and how far each sink has got.
 //! - [`meta`]: the metadata store, in a folder or in etcd.
 //! - [`shared`]: the shared store, for indexes, results and checkpoints.
 //! - [`output`]: the files that a job writes for its user.
@@ -17,6 +18,7 @@ pub mod private;
 pub mod retry;
 pub mod secrets;
 pub mod shared;
+pub mod sinks;
 pub mod spill;
 pub mod streams;
 pub mod tables;

@@ -86,13 +86,8 @@ impl JobsApi {
 
     /// The job with this id, or the latest continuous job of this name. `None` if there is none, or it has expired.
     pub async fn find(&self, id_or_name: &str) -> Result<Option<JobHandle>, Failure> {
-        let id = match continuous::as_job_id(id_or_name) {
-            Some(id) => Some(id),
-            None => continuous::job_named(&self.records, id_or_name).await?,
-        };
-        let Some(id) = id else { return Ok(None) };
-        let plan = self.records.plan(id).await?;
-        Ok(plan.map(|plan| self.handle(self.jobs.share(id, Arc::new(plan)))))
+        let found = continuous::find_job(&self.records, id_or_name).await?;
+        Ok(found.map(|(id, plan)| self.handle(self.jobs.share(id, Arc::new(plan)))))
     }
 
     /// The jobs of one page, the oldest first.

@@ -6,17 +6,20 @@
 mod cluster;
 mod jobs;
 mod progress;
+mod sinks;
 mod streams;
 mod tables;
 
 use std::sync::Arc;
 
 use firstlight_model::Failure;
+pub use firstlight_storage::sinks::Sink;
 use firstlight_transport::Tls;
 use tokio::net::TcpListener;
 
 pub use self::cluster::ClusterApi;
 pub use self::jobs::{AcceptedJob, JobHandle, JobOutcome, JobsApi};
+pub use self::sinks::{SinkError, SinksApi};
 pub use self::streams::StreamsApi;
 pub use self::tables::CatalogApi;
 pub use crate::cluster::catalog::AddAttempt;
@@ -37,6 +40,8 @@ pub struct NodeApi {
     pub catalog: CatalogApi,
     /// Manages streams, and ingests their records.
     pub streams: StreamsApi,
+    /// Sends continuous jobs' windows on.
+    pub sinks: SinksApi,
     /// Reports on nodes, and drains them.
     pub cluster: ClusterApi,
     /// Runs the server's own computations on the compute threads.

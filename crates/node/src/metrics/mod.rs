@@ -1,5 +1,6 @@
 //! The counters and histograms that a node's parts add to. `operations::monitor` serves them at `GET /metrics`.
 
+mod sinks;
 mod streams;
 
 use firstlight_protocol::Reason;
@@ -9,6 +10,7 @@ use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
 
+use self::sinks::SinkMetrics;
 use self::streams::StreamMetrics;
 use crate::settings::Settings;
 
@@ -36,6 +38,7 @@ pub(crate) struct Metrics {
     pub(crate) shuffle_bytes: Counter,
     pub(crate) checkpoint_bytes: Counter,
     pub(crate) streams: StreamMetrics,
+    pub(crate) sinks: SinkMetrics,
 }
 
 /// The bounds include the 10 s and 20 s that are promised, so that an alert on either is exact.
@@ -112,5 +115,6 @@ impl Metrics {
             self.peer_verdicts.clone(),
         );
         self.streams.register(registry);
+        self.sinks.register(registry);
     }
 }

@@ -26,6 +26,7 @@ use firstlight_storage::meta::{Lease, MetaStore};
 use firstlight_storage::objects::{self, DiskCache};
 use firstlight_storage::output::AllowedOutputs;
 use firstlight_storage::retry::retry_transient;
+use firstlight_storage::sinks::SinkRecords;
 use firstlight_storage::streams::Streams;
 use firstlight_storage::tables::limit_cached_footers;
 use firstlight_transport::Exchange;
@@ -168,6 +169,7 @@ impl Node {
         let stream_listings = retry_transient(|| streams.watch()).await?;
         let clock = MonotonicClock::start();
         let record_quota = RecordQuota::new(settings.kept_records.as_u64(), settings.retention);
+        let sink_records = SinkRecords(meta.clone());
         let records = Arc::new(JobRecords::open(meta, store.clone(), membership.id(), record_quota).await?);
         let pool = Pool::start(limits.threads, budget.clone()).context("cannot start the compute threads")?;
         if settings.has_room_for_extra_threads() {
@@ -203,6 +205,7 @@ impl Node {
             catalog,
             streams,
             records,
+            sink_records,
             run_store,
         };
         wiring.start_upkeep(budget, settings.retention);

@@ -9,13 +9,14 @@ use std::time::Duration;
 use firstlight_compute::budget::Budget;
 use firstlight_compute::runs::RunStore;
 use firstlight_storage::meta::Snapshot;
+use firstlight_storage::sinks::SinkRecords;
 use firstlight_storage::streams::Streams;
 use firstlight_transport::{Exchange, Incoming};
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::drain::{Drainer, Newcomers};
 use super::router::Router;
-use crate::api::{CatalogApi, ClusterApi, ComputeApi, JobsApi, NodeApi, StreamsApi, Tasks};
+use crate::api::{CatalogApi, ClusterApi, ComputeApi, JobsApi, NodeApi, SinksApi, StreamsApi, Tasks};
 use crate::cluster::catalog::Catalog;
 use crate::cluster::clock::{ClusterClock, MonotonicClock};
 use crate::cluster::health::HealthMonitor;
@@ -38,6 +39,7 @@ use crate::operations::samples::SampleKeeper;
 use crate::operations::spreading::Spreader;
 use crate::operations::submit::{SubmitCounter, Submitter};
 use crate::scheduler::Pool;
+use crate::sinks::Sinks;
 use crate::streams::continuous::ContinuousPlanner;
 use crate::streams::freezes::Freezes;
 use crate::streams::ingest::Ingest;
@@ -58,6 +60,7 @@ pub(super) struct Wiring {
     pub(super) catalog: Arc<Catalog>,
     pub(super) streams: Arc<Streams>,
     pub(super) records: Arc<JobRecords>,
+    pub(super) sink_records: SinkRecords,
     pub(super) jobs: Arc<Jobs>,
     pub(super) loader: ProgramLoader,
     pub(super) outputs: Outputs,
@@ -88,6 +91,7 @@ impl Wiring {
         );
 
         let collector = GarbageCollector {
+            sinks: self.sink_records.clone(),
             records: records.clone(),
             catalog: self.catalog.clone(),
             streams: self.streams.clone(),
@@ -146,7 +150,17 @@ impl Wiring {
         };
         self.lifecycle.spawn_vital("the keeper of samples", sample_keeper.run());
 
+        let sinks = Arc::new(Sinks {
+            records: self.sink_records.clone(),
+            logs: self.streams.log_store().cloned(),
+            jobs: self.jobs.clone(),
+            followers: jobs.followers.clone(),
+            metrics: self.metrics.clone(),
+        });
+        self.lifecycle.spawn_vital("the placement of sinks", sinks.clone().run());
+
         let api = NodeApi {
+            sinks: SinksApi(sinks),
             jobs,
             streams: self.start_streams(stream_listings, threads),
             catalog: CatalogApi { catalog: self.catalog, records: self.records.clone() },

@@ -15,6 +15,7 @@ use chrono::{DateTime, Utc};
 use firstlight_model::api::JobSummary;
 use firstlight_model::{Failure, JobId};
 use firstlight_storage::objects::{Priority, with_urgency};
+use firstlight_storage::sinks::SinkRecords;
 use firstlight_storage::streams::Streams;
 use tokio::time::{Instant, sleep};
 
@@ -48,6 +49,7 @@ pub(crate) struct GarbageCollector {
     pub(crate) records: Arc<JobRecords>,
     pub(crate) catalog: Arc<Catalog>,
     pub(crate) streams: Arc<Streams>,
+    pub(crate) sinks: SinkRecords,
     pub(crate) membership: Membership,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) cluster_clock: ClusterClock,
@@ -141,7 +143,9 @@ impl Pass<'_> {
         let running = records.running_plans().await?;
         let hinted = records.hints().await?;
         for (&job, record) in &ended {
-            if self.keeps_windows_of(job, &record.value.summary).await? {
+            if self.keeps_windows_of(job, &record.value.summary).await?
+                || self.is_awaited_by_a_sink(job, &record.value.summary).await?
+            {
                 continue;
             }
             // A running query may be reading this job's windows as a table.
@@ -230,6 +234,22 @@ impl Pass<'_> {
         let has_stream = streams.list().await?.iter().any(|stream| stream.id() == continuous.stream);
         let is_wanted = has_stream && !records.is_cancelled(job).await?;
         Ok(is_wanted || self.time_as_garbage(format!("windows {job}")) < *retention)
+    }
+
+    /// Whether this is a continuous job, and some sink has yet to get past its windows.
+    async fn is_awaited_by_a_sink(&self, job: JobId, summary: &JobSummary) -> Result<bool, Failure> {
+        let GarbageCollector { records, sinks, .. } = self.collector;
+        let Some(count) = summary.windows else { return Ok(false) };
+        let names_job =
+            |query: &str| summary.name.iter().chain([&summary.job]).any(|it| it.eq_ignore_ascii_case(query));
+        for sink in sinks.list().await?.iter().filter(|sink| names_job(&sink.definition.query)) {
+            let continuous = records.plan_without_text(job).await?.and_then(|plan| plan.continuous);
+            let last = continuous.map_or(0, |continuous| continuous.windows_before + count);
+            if sinks.cursor(sink).await?.is_some_and(|(cursor, _)| cursor.delivered < last) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Deletes those of the segments' `folders` that are not of `needed` builds, and that no running job writes to.

@@ -39,6 +39,7 @@ pub(super) fn needed_role(method: &Method, route: &str) -> Option<Role> {
         )
         | ("POST", "/v1/jobs" | "/v1/explain" | "/v1/tables/{name}/sample")
         | ("DELETE", "/v1/jobs/{job}") => Some(Role::Analyst),
+        ("GET", "/v1/sinks") | (_, "/v1/sinks/{name}") => Some(Role::Analyst),
         ("GET", "/v1/jobs/{job}/log") => Some(Role::Programmer),
         _ => Some(Role::Administrator),
     }

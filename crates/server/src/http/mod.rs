@@ -10,6 +10,7 @@ mod jobs;
 mod json_lines;
 mod openapi;
 mod result;
+mod sinks;
 mod streams;
 mod tables;
 mod tokens;
@@ -20,7 +21,7 @@ use std::sync::Arc;
 use axum::extract::FromRef;
 use axum::http::StatusCode;
 use axum::{Extension, Router, middleware};
-use firstlight_node::api::{CatalogApi, ClusterApi, JobsApi, NodeApi, StreamsApi};
+use firstlight_node::api::{CatalogApi, ClusterApi, JobsApi, NodeApi, SinksApi, StreamsApi};
 use tower_http::timeout::RequestBodyDeadlineLayer;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -49,6 +50,7 @@ router_state! {
     jobs: JobsApi,
     catalog: CatalogApi,
     streams: StreamsApi,
+    sinks: SinksApi,
     cluster: ClusterApi,
     tokens: Arc<Tokens>,
     quotas: Arc<Quotas>,
@@ -57,9 +59,9 @@ router_state! {
 
 /// Every route. Batches of records that are being ingested may hold `ingest_bytes` of memory between them.
 pub(crate) fn routes(api: &NodeApi, tokens: Arc<Tokens>, quotas: Arc<Quotas>, ingest_bytes: u64) -> Router {
-    let NodeApi { jobs, catalog, streams, cluster, .. } = api.clone();
+    let NodeApi { jobs, catalog, streams, sinks, cluster, .. } = api.clone();
     let ingest_budget = IngestBudget::new(ingest_bytes);
-    let state = RouterState { jobs, catalog, streams, cluster, tokens, quotas, ingest_budget };
+    let state = RouterState { jobs, catalog, streams, sinks, cluster, tokens, quotas, ingest_budget };
     // Each `routes!` both routes its handlers and describes them in OpenAPI. Its handlers share one path.
     let (guarded, guarded_described) = OpenApiRouter::new()
         .routes(routes!(jobs::submit, jobs::list))
@@ -76,6 +78,9 @@ pub(crate) fn routes(api: &NodeApi, tokens: Arc<Tokens>, quotas: Arc<Quotas>, in
         .routes(routes!(streams::ingest))
         .routes(routes!(streams::columns))
         .routes(routes!(streams::recover))
+        .routes(routes!(sinks::list))
+        .routes(routes!(sinks::create, sinks::show, sinks::remove))
+        .routes(routes!(sinks::destinations, sinks::allow, sinks::disallow))
         .routes(routes!(cluster::nodes))
         .routes(routes!(cluster::drain))
         .routes(routes!(tokens::holder))

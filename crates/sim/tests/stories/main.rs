@@ -8,6 +8,7 @@ mod heavy;
 mod opening;
 mod overload;
 mod regressions;
+mod sinks;
 mod stages;
 mod starvation;
 mod turnover;

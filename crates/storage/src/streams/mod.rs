@@ -59,7 +59,7 @@ use self::cache::StreamCache;
 pub use self::chunk::{ChunkBuilder, ChunkRows};
 pub use self::decisions::SequencingProgress;
 use self::log::{Description, Topic};
-pub use self::log::{Log, Logs, Message, Reader, Stamp};
+pub use self::log::{Log, Logs, Message, Reader, Stamp, TopicWriter};
 pub use self::pins::Start;
 pub use self::salvage::Salvage;
 use self::shared_read::SharedRead;
@@ -135,6 +135,11 @@ impl Streams {
         let (cache, files) = (StreamCache::new(memory_bytes), table::FileMemory::new(memory_bytes));
         let stores = Stores { meta, store, cache, files, runtime: Handle::current() };
         Streams { stores: Arc::new(stores), logs, open: Mutex::default(), leased: SharedRead::default() }
+    }
+
+    /// Where the streams' logs are kept, if the cluster has anywhere.
+    pub fn log_store(&self) -> Option<&Logs> {
+        self.logs.as_ref()
     }
 
     /// Creates a stream, unless there is one of this name and definition already. `check_name` is asked while the name
@@ -380,7 +385,7 @@ fn dropped(name: &str) -> Failure {
 }
 
 /// Read-modify-write with optimistic concurrency. After a conflict, `change` is called again on the new value.
-async fn update<Value: Serialize + DeserializeOwned, Outcome>(
+pub(crate) async fn update<Value: Serialize + DeserializeOwned, Outcome>(
     meta: &MetaStore,
     key: &str,
     mut change: impl FnMut(&mut Option<Value>) -> Result<Outcome, Failure>,

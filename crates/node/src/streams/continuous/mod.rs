@@ -17,7 +17,7 @@ use std::sync::Arc;
 use firstlight_model::{Failure, JobId, Plan};
 use firstlight_storage::streams::Streams;
 
-pub(crate) use self::names::{as_job_id, job_named, refuse_name_in_use, skip_window_numbers};
+pub(crate) use self::names::{find_job, refuse_name_in_use, skip_window_numbers};
 pub(crate) use self::planning::{WindowRequest, chunk_count};
 pub(crate) use self::window_store::windows_after;
 pub(crate) use self::window_tables::reads_windows_of;

@@ -41,6 +41,16 @@ pub(crate) async fn job_named(records: &JobRecords, name: &str) -> Result<Option
     Ok(if previous.is_none() || records.plan(job).await?.is_some() { Some(job) } else { previous })
 }
 
+/// The job with this id, or the latest of this name, and its plan. `None` if there is none, or it has expired.
+pub(crate) async fn find_job(records: &JobRecords, id_or_name: &str) -> Result<Option<(JobId, Plan)>, Failure> {
+    let job = match as_job_id(id_or_name) {
+        Some(job) => Some(job),
+        None => job_named(records, id_or_name).await?,
+    };
+    let Some(job) = job else { return Ok(None) };
+    Ok(records.plan(job).await?.map(|plan| (job, plan)))
+}
+
 /// Refuses to give a table the name of a running query, whose windows the table would hide.
 pub(crate) async fn refuse_name_in_use(records: &JobRecords, name: &str) -> Result<(), Failure> {
     let name = name.to_lowercase();

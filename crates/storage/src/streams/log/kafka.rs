@@ -68,8 +68,8 @@ type Clients = (FutureProducer, Arc<Admin>);
 type Risk = (&'static str, fn(&str) -> bool, &'static str);
 
 #[derive(Clone)]
-pub(super) struct Kafka {
-    config: ClientConfig,
+pub(in crate::streams) struct Kafka {
+    pub(super) config: ClientConfig,
     brokers: String,
     /// The clients, and when they were created. That is on first use, because each has threads and most nodes of a
     /// large cluster never need them.
@@ -237,6 +237,10 @@ impl LogBackend for Kafka {
             }
             _ => Ok(()),
         }
+    }
+
+    fn as_kafka(&self) -> Result<&Kafka, Failure> {
+        Ok(self)
     }
 
     fn partition(&self, topic: &Topic, partition: u32) -> Arc<dyn Log> {

@@ -9,6 +9,7 @@ mod kafka;
 mod kafka_describe;
 mod kafka_leader;
 mod kafka_reader;
+mod kafka_writer;
 
 use std::path::Path;
 use std::sync::Arc;
@@ -18,6 +19,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use firstlight_model::Failure;
 use firstlight_model::stream::Micros;
+
+pub use self::kafka_writer::TopicWriter;
 
 /// The largest message that any log must take.
 pub const MESSAGE_BYTES_MAX: usize = 32 << 20;
@@ -37,6 +40,16 @@ impl Logs {
     /// No connection is made until one is needed.
     pub fn kafka(brokers: &[String], properties: &str) -> Result<Logs, Failure> {
         Ok(Logs(Arc::new(kafka::Kafka::open(brokers, properties)?)))
+    }
+
+    /// Fails unless the logs are in Kafka, and that has a topic of this name.
+    pub async fn check_topic(&self, topic: &str) -> Result<(), Failure> {
+        self.0.as_kafka()?.inspect(topic).await.map(drop)
+    }
+
+    /// Fences the earlier writers that had this `id`, and says what number the last of their transactions had.
+    pub async fn open_writer(&self, topic: &str, id: &str) -> Result<(TopicWriter, u64), Failure> {
+        TopicWriter::open(self.0.as_kafka()?.clone(), topic.to_owned(), id.to_owned()).await
     }
 
     pub(super) fn backend(&self) -> &dyn LogBackend {
@@ -86,6 +99,9 @@ pub(super) trait LogBackend: Send + Sync {
     }
     async fn remove(&self, name: &str) -> Result<(), Failure>;
     fn partition(&self, topic: &Topic, partition: u32) -> Arc<dyn Log>;
+    fn as_kafka(&self) -> Result<&kafka::Kafka, Failure> {
+        Err(Failure::Permanent("this cluster has no Kafka; start its nodes with --kafka".to_owned()))
+    }
 }
 
 /// One partition of a log.
