@@ -107,7 +107,7 @@ impl SinkCommand {
             SinkCommand::Disallow { to, remote } => remote.client()?.set_allowed(&to.into(), false).await?,
             SinkCommand::Allowed(remote) => remote.client()?.destinations().await?,
         };
-        let rows = allowed.iter().map(|entry| vec![Cell::text(&entry.to_string())]);
+        let rows = allowed.iter().map(|entry| vec![Cell::text(entry.to_string())]);
         output::print(Table::new(["sinks may send to"], rows.collect()).lines())
     }
 }

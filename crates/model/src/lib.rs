@@ -20,6 +20,7 @@ mod plan;
 mod programs;
 pub mod progress;
 mod sampling;
+pub mod saved;
 mod scan;
 pub mod sink;
 mod stage_graph;

@@ -350,6 +350,7 @@ impl Wiring {
             records: self.records.clone(),
             membership: self.membership.clone(),
             exchange: self.exchange.clone(),
+            session: Arc::default(),
         }
     }
 }
