@@ -106,6 +106,7 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 107 [A topic's history is surveyed first, and windows' numbers are reserved ahead](107-what-a-stream-must-remember.md)
 - 280 [Alerts that fire: empty windows, earlier windows and local days](280-alerts.md)
 - 281 [Sinks are readers with a cursor](281-sinks.md)
+- 282 [Two builds in one cluster, and never in one job](282-rolling-upgrades.md)
 
 ## Stores and operations
 

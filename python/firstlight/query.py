@@ -28,7 +28,7 @@ if TYPE_CHECKING:
 
 #: How often one job is submitted again because its tables have changed under it.
 RESUBMITS_MAX = 10
-RESUBMITTED = "a table's files changed under the job, so it was submitted again on the new version"
+RESUBMITTED = "a table's files or the nodes' build changed under the job, so it was submitted again"
 
 
 class Query:

@@ -8,7 +8,7 @@ from firstlight.nodes import BRIEF, PLANNING, UNHEDGED, Json, Nodes, Request, ro
 
 @dataclass(frozen=True)
 class Sink:
-    """A sink, with the `seq` of the last window that it has `delivered`, and of the last that its query has `published`."""
+    """A sink, with the `seq` of the last window that it has `delivered`, and that its query has `published`."""
 
     name: str
     query: str

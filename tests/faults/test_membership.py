@@ -1,4 +1,4 @@
-"""Nodes that join and drain while jobs run, and builds that must not mix."""
+"""Nodes that join and drain while jobs run."""
 
 import os
 import signal
@@ -11,9 +11,8 @@ import pytest
 
 from support import endless
 from support.api import Api
-from support.binary import Firstlight
 from support.cluster import STORES, Cluster, running_cluster
-from support.events import estimates, final, parse_event, parse_events
+from support.events import estimates, final, parse_event
 from support.oracle import Oracle
 from support.processes import is_running, wait_until
 from support.promises import assert_promises_kept
@@ -120,27 +119,3 @@ def test_a_node_that_joins_gets_maps_of_a_running_job(own_cluster, endless_table
     wait_until(lambda: committed() > dealt[at]["committed"], "its chunks are committed")
     own_cluster.api.cancel(job)
     assert_promises_kept(events + list(watcher), endless.QUICK_SQL, Oracle(endless_tables, threads=2))
-
-
-def test_another_build_neither_joins_nor_resumes_a_job(firstlight, endless_tables, tmp_path):
-    with running_cluster(firstlight, tmp_path, nodes=1, threads=1) as cluster:
-        cluster.add_tables(endless_tables)
-        job = cluster.api.submit(endless.SQL)
-        endless.next_estimate(cluster.api.watch(job))
-        (build,) = (name.split('build="')[1][:16] for name in cluster.api.metrics() if "build_info" in name)
-
-        # The compiler may have split the fingerprint into words.
-        other, half = Firstlight(tmp_path / "other"), build[:8].encode()
-        other.path.write_bytes(firstlight.path.read_bytes().replace(half, b"0" * 8))
-        other.path.chmod(0o700)
-        refusal = other.fail("cluster", "up", dir=cluster.folder, nodes=2)
-        assert f"runs build {build}" in refusal
-        assert "stop every node first" in refusal
-
-        cluster.down()
-        cluster.firstlight = other
-        cluster.up()
-        ending = parse_events(cluster.firstlight.attempt("watch", job, cluster=cluster.urls, format="jsonl").stdout)[-1]
-        assert f"begun by build {build}" in ending["message"]
-        assert cluster.sql(endless.QUICK_SQL)[-1]["type"] == "final"
-    other.path.unlink()

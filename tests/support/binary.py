@@ -74,3 +74,16 @@ class Firstlight:
     def events(self, *words, **options) -> list[Event]:
         """The events of a `sql` or `watch` that must succeed."""
         return parse_events(self.run(*words, format="jsonl", **options))
+
+
+def another_build(build: str, folder: Path) -> Firstlight:
+    """The binary that `OTHER_FIRSTLIGHT` names, or else a copy of ours, whose fingerprint is `build`, with another one.
+
+    Nodes know builds apart only by that, so the copy takes the same paths with no second compilation."""
+    if named := os.environ.get("OTHER_FIRSTLIGHT"):
+        return Firstlight(Path(named))
+    other = Firstlight(folder / "other-build")
+    # The compiler may have split the fingerprint into words.
+    other.path.write_bytes(RELEASE_BUILD.read_bytes().replace(build[:8].encode(), b"0" * 8))
+    other.path.chmod(0o700)
+    return other

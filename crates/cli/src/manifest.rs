@@ -62,7 +62,7 @@ pub struct ClusterSettings {
     /// Put one node on each machine of this Ray cluster, given as HOST:PORT or `auto`. DIR is made on each machine
     #[arg(long, value_name = "ADDRESS", conflicts_with = "nodes")]
     pub ray: Option<String>,
-    /// On Ray, the ports that nodes may listen on, which a firewall must let through [default: 10000-31999]
+    /// On Ray, the ports that nodes may listen on, which a firewall must let through [default: 20000-31999]
     #[arg(long, value_name = "FIRST-LAST", requires = "ray", value_parser = ports)]
     pub ports: Option<RangeInclusive<u16>>,
     /// Keep the metadata in this etcd, given as URLs with commas between [default: embedded, in DIR]

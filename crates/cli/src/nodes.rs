@@ -1,5 +1,6 @@
 //! `firstlight nodes` and `drain`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -18,11 +19,21 @@ pub async fn list(remote: &Remote) -> Result<()> {
     // Sorting by length first puts node2 before node10.
     members.sort_by_key(|member| (member.id.len(), member.id.clone()));
     let names = ["node", "state", "url", "starts", "threads", "memory", "busy", "jobs", "held", "spilled"];
-    output::print(Table::new(names, members.iter().map(row).collect()).lines())
+    // A node can be asked for its load only by its own build.
+    let asked_build = members.iter().find(|member| member.load.is_some()).map(|member| &member.build);
+    let rows = members.iter().map(|member| row(member, asked_build.is_some_and(|build| *build != member.build)));
+    output::print(Table::new(names, rows.collect()).lines())?;
+    let mut by_build = BTreeMap::<&str, Vec<&str>>::new();
+    members.iter().for_each(|member| by_build.entry(&member.build).or_default().push(&member.id));
+    for (build, nodes) in by_build.iter().filter(|_| by_build.len() > 1) {
+        output::note(format!("Build {build} runs on {}.", nodes.join(", ")));
+    }
+    Ok(())
 }
 
-fn row(member: &NodeSummary) -> Vec<Cell> {
+fn row(member: &NodeSummary, is_of_other_build: bool) -> Vec<Cell> {
     let state = match member.load {
+        None if is_of_other_build => "other build",
         None => "silent",
         Some(_) if member.draining => "draining",
         Some(_) => "ready",

@@ -87,7 +87,7 @@ pub enum Event<Rows> {
         /// The kind of error, if it is one that a client can act on.
         #[serde(default, skip_serializing_if = "Option::is_none")]
         code: Option<ErrorCode>,
-        /// Whether to submit the job again, with a new idempotency key, since its tables have newer versions.
+        /// Whether to submit the job again, with a new idempotency key, since its tables or the nodes have newer versions.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         resubmit: bool,
     },
@@ -660,6 +660,9 @@ pub struct NodeSummary {
     /// Whether the node is handing its work over, to leave.
     #[serde(default)]
     pub draining: bool,
+    /// The build that the node runs. Nodes differ in this only during a rolling upgrade.
+    #[serde(default)]
+    pub build: String,
     /// How busy the node is, if that was asked for and it answered in time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub load: Option<Load>,

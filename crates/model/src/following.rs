@@ -12,8 +12,8 @@ use crate::Failure;
 /// How often a client submits one job again because its tables have changed under it.
 pub const RESUBMITS_MAX: u32 = 10;
 
-/// What a client tells its user each time. The web page and the Python package have this sentence too.
-pub const RESUBMITTED: &str = "a table's files changed under the job, so it was submitted again on the new version";
+/// What a client tells its user each time. The Python package has this sentence too.
+pub const RESUBMITTED: &str = "a table's files or the nodes' build changed under the job, so it was submitted again";
 
 /// The options of `PUT /v1/tables/NAME` that say how the table follows its source.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -125,6 +125,8 @@ pub enum SourceCheck {
 pub enum ErrorCode {
     /// The job's version of a table can no longer be read, as when a file that it needs is gone.
     TableChanged,
+    /// An upgrade has replaced every node of the build that began the job.
+    BuildChanged,
 }
 
 const UNREADABLE_VERSION: &str = ", so the table cannot be read as it was: ";

@@ -78,7 +78,7 @@ pub use sequencer::{NextStep, Probe, Sequencer};
 pub use sink::SinkStep;
 pub use spec::{JobSpec, REFRESH_MAX, Time};
 pub use stage_output::{Pull, StageOutputId, StageProgress, StageReport, StageRun, StageSlice};
-pub use takeover::{Shard, Succession, TakeoverStep};
+pub use takeover::{Shard, Succession, TakeoverStep, successor_in_larger_build};
 pub use window_progress::{Base, EmittedWindows, EpochStart, Published, WindowClose, WindowProgress};
 pub use worker::{
     AwaitedMapping, BlockedOn, ChunkOutcome, ChunkWork, Delivery, FetchSource, Gathered, MapPriority, Piece, Pulled,

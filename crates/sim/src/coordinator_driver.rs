@@ -8,6 +8,7 @@ use bytes::Bytes;
 use firstlight_model::{Failure, NodeId, TargetFrontier};
 use firstlight_protocol::{
     Commit, Coordinator, CoordinatorAction, CoordinatorStart, JobState, Published, Reason, Report, Time, Verdict,
+    successor_in_larger_build,
 };
 
 use crate::checks::{Answer, POISONED};
@@ -70,7 +71,16 @@ impl World {
         self.outcome.reports.add(began.elapsed());
     }
 
-    pub(crate) fn on_members(&mut self, id: NodeId, members: Rc<[NodeId]>) {
+    pub(crate) fn on_members(&mut self, id: NodeId, mut members: Rc<[NodeId]>) {
+        if self.is_upgrading {
+            let (own, other): (Vec<_>, Vec<_>) =
+                members.iter().partition(|&&it| self.is_upgraded(it) == self.is_upgraded(id));
+            let staying =
+                |nodes: &[NodeId]| Vec::from_iter(nodes.iter().copied().filter(|it| !self.leaving.contains(it)));
+            let successor = successor_in_larger_build(self.job(), &staying(&own), &staying(&other));
+            self.tell_coordinator(id, |coordinator, _| coordinator.on_other_build(successor));
+            (members, self.process(id).of_other_build) = (own.into(), other);
+        }
         let known = std::mem::replace(&mut self.process(id).members, members.clone());
         if !Rc::ptr_eq(&known, &members) && known != members {
             self.tell_coordinator(id, |coordinator, _| coordinator.on_members(&members));

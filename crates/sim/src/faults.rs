@@ -63,6 +63,8 @@ pub enum Harm {
     Crash,
     /// The victims say that they are leaving, and are gone a few seconds later.
     Drain,
+    /// The victims drain, and come back with the new build.
+    Upgrade,
     /// The victims stop, and later go on as if nothing had happened.
     Freeze,
     /// All their work takes a hundred times as long.
@@ -122,7 +124,7 @@ impl World {
             self.apply_fault(seat, &seats, fault.harm, until);
             match fault.harm {
                 Harm::Crash => self.after(fault.lasts, move |world| world.restart(seat)),
-                Harm::Drain => self.after(NOTICE + fault.lasts, move |world| world.restart(seat)),
+                Harm::Drain | Harm::Upgrade => self.after(NOTICE + fault.lasts, move |world| world.restart(seat)),
                 Harm::Freeze => self.after(fault.lasts, move |world| world.wake(seat)),
                 _ => {}
             }
@@ -157,7 +159,10 @@ impl World {
         let (id, active_faults) = (node.id, &mut node.active_faults);
         match harm {
             Harm::Crash => self.crash(id),
-            Harm::Drain => {
+            Harm::Drain | Harm::Upgrade => {
+                if harm == Harm::Upgrade {
+                    (node.upgraded_from, self.is_upgrading) = (node.upgraded_from.min(id.incarnation + 1), true);
+                }
                 self.leaving.push(id);
                 self.on(id, NOTICE, move |world| world.exit(id));
             }

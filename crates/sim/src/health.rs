@@ -9,7 +9,7 @@ use crate::Mark;
 use crate::world::{World, trace};
 
 impl World {
-    fn job(&self) -> JobId {
+    pub(crate) fn job(&self) -> JobId {
         // The seed's last digit picks the job's shard.
         JobId(self.scenario.seed.rotate_right(4))
     }
@@ -19,7 +19,13 @@ impl World {
         let shard = Shard::of(self.job());
         let process = self.process(id);
         named == id
-            || Succession { me: id, members: &process.members, health: process.detector.health() }.watches_hints(shard)
+            || Succession {
+                me: id,
+                members: &process.members,
+                of_other_builds: &process.of_other_build,
+                health: process.detector.health(),
+            }
+            .watches_hints(shard)
     }
 
     pub(crate) fn health(&mut self, id: NodeId) -> Arc<Health> {
@@ -53,7 +59,12 @@ impl World {
         let process = self.process(id);
         watchlist.nodes.extend(process.coordinator_driver.iter().flat_map(|driver| driver.watched()));
         if let Some(named) = process.hint {
-            let succession = Succession { me: id, members: &process.members, health: process.detector.health() };
+            let succession = Succession {
+                me: id,
+                members: &process.members,
+                of_other_builds: &process.of_other_build,
+                health: process.detector.health(),
+            };
             succession.watch(job, named, &mut watchlist);
         }
         watchlist
@@ -72,7 +83,8 @@ impl World {
     pub(crate) fn take_over_if_orphaned(&mut self, id: NodeId) {
         let (job, health) = (self.job(), self.health(id));
         let process = self.process(id);
-        let succession = Succession { me: id, members: &process.members, health: &health };
+        let succession =
+            Succession { me: id, members: &process.members, of_other_builds: &process.of_other_build, health: &health };
         if let Some(named) = process.hint.filter(|&named| succession.is_responsible(job, named)) {
             self.check_job(id, named);
         }
@@ -86,11 +98,19 @@ impl World {
         self.ask_store(id, read, move |world, stored| {
             let Some((version, job_state)) = stored else { return };
             let process = world.process(id);
-            let succession = Succession { me: id, members: &process.members, health: process.detector.health() };
+            let succession = Succession {
+                me: id,
+                members: &process.members,
+                of_other_builds: &process.of_other_build,
+                health: process.detector.health(),
+            };
             let step = succession.next_step(named, job_state.as_deref());
+            let other_build_is_up = !process.of_other_build.is_empty();
+            // A batch job is the old build's for as long as that has a node. No story outlasts that.
+            let is_anothers = other_build_is_up && world.log.is_none() && world.is_upgraded(id);
             let owner = job_state.as_ref().map_or(named, |job_state| job_state.coordinator);
             let take_over = move |world: &mut World, reason| {
-                if world.process(id).coordinator_driver.is_none() {
+                if world.process(id).coordinator_driver.is_none() && !is_anothers {
                     world.coordinate(id, version, job_state, reason);
                 }
             };

@@ -102,7 +102,8 @@ impl World {
     }
 
     pub(crate) fn is_heard(&self, from: NodeId, to: NodeId) -> bool {
-        self.node(from).active_faults.unheard_by.get(&to.seat).is_none_or(|&until| until <= self.now)
+        self.is_upgraded(from) == self.is_upgraded(to)
+            && self.node(from).active_faults.unheard_by.get(&to.seat).is_none_or(|&until| until <= self.now)
     }
 
     /// A connection may be reset at once, or found dead only by its silence.

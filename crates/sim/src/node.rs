@@ -31,6 +31,8 @@ pub(crate) struct SimNode {
     /// What the node would have done while it was frozen.
     pub(crate) backlog: Vec<Callback>,
     pub(crate) active_faults: ActiveFaults,
+    /// The first incarnation that runs the new build, in a rolling upgrade.
+    pub(crate) upgraded_from: u32,
     clock_offset: Duration,
     /// How far its clock moves while true time moves a thousand.
     clock_rate: u32,
@@ -41,6 +43,8 @@ pub(crate) struct SimNode {
 pub(crate) struct Process {
     /// The nodes that held leases when it last heard.
     pub(crate) members: Rc<[NodeId]>,
+    /// Those of the other build, which are not among its `members`.
+    pub(crate) of_other_build: Vec<NodeId>,
     /// The job's hint when it last heard.
     pub(crate) hint: Option<NodeId>,
     pub(crate) detector: Detector,
@@ -72,6 +76,7 @@ impl SimNode {
             process: None,
             backlog: Vec::new(),
             active_faults: ActiveFaults::default(),
+            upgraded_from: u32::MAX,
             clock_offset: rng.up_to(millis(100_000_000)) * rng.within(0..=1),
             clock_rate: rng.within(1000 - scenario.drift_per_mille..=1000 + scenario.drift_per_mille),
             work_percent: rng.within(100..=100 + scenario.unevenness_percent),
@@ -94,6 +99,10 @@ impl World {
 
     pub(crate) fn is_alive(&self, id: NodeId) -> bool {
         self.node(id).id == id && self.node(id).process.is_some()
+    }
+
+    pub(crate) fn is_upgraded(&self, id: NodeId) -> bool {
+        id.incarnation >= self.node(id).upgraded_from
     }
 
     pub(crate) fn is_frozen(&self, id: NodeId) -> bool {
@@ -149,6 +158,7 @@ impl World {
         let detector = Detector::new(self.clock(id), id, Timeouts::default());
         self.node_mut(id).process = Some(Process {
             members: [id].into(),
+            of_other_build: Vec::new(),
             hint: None,
             detector,
             slow_beats: 0,

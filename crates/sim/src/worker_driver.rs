@@ -308,8 +308,10 @@ impl World {
     }
 
     /// Each link of the newest chain may turn out to be damaged.
-    fn restore(&mut self, partition: Partition, mut wanted: Label) -> Found {
+    fn restore(&mut self, id: NodeId, partition: Partition, mut wanted: Label) -> Found {
         let chains = self.store.checkpoints.iter().filter(|(reduce_task, _)| reduce_task.partition == partition);
+        let chains =
+            Vec::from_iter(chains.filter(|(it, _)| self.is_upgraded(it.node) == self.is_upgraded(id))).into_iter();
         let mut found = Found::default();
         for link in chains.max_by_key(|(reduce_task, _)| reduce_task.moves).into_iter().flat_map(|(_, chain)| chain) {
             if wanted.covers(&link.label) && !self.rng.percent(self.scenario.eviction_percent) {
@@ -342,7 +344,7 @@ impl World {
             world.tell_worker(id, |worker, now| worker.on_fetched(now, reduce_task, source, piece));
         };
         let FetchSource::Retained(shuffle_holder) = source else {
-            return self.ask_store(id, move |world| Some(world.restore(partition, wanted)), end);
+            return self.ask_store(id, move |world| Some(world.restore(id, partition, wanted)), end);
         };
         let serve = move |world: &mut World, call| {
             let mut retained =

@@ -53,6 +53,8 @@ pub(crate) struct World {
     pub(crate) last_shown: u64,
     /// Whether the job has had its first coordinator.
     pub(crate) is_submitted: bool,
+    /// Whether any node has been told to change its build.
+    pub(crate) is_upgrading: bool,
     pub(crate) checker: Checker,
     pub(crate) outcome: Outcome,
     pub(crate) tracing: bool,
@@ -110,6 +112,7 @@ impl World {
             leaving: Vec::new(),
             last_shown: 0,
             is_submitted: false,
+            is_upgrading: false,
             checker: Checker::new(&scenario, &spec),
             outcome: Outcome::default(),
             events: BinaryHeap::new(),

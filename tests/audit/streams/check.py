@@ -14,6 +14,7 @@ import pyarrow.parquet as pq
 
 from .queries import QUERIES
 from .side_streams import judge_side_streams
+from .sinks import judge_sinks
 
 IDS_IN_BATCH = 10_000
 UNSURE, AGAIN = (0, 503), (-1, 0, 429, 503)
@@ -82,6 +83,7 @@ class Checker:
         for it in self.record["cache"]:
             self.expect("P0 the cache of columns was used", it["hits"], it)
         judge_side_streams(self.record, self.expect)
+        judge_sinks(self.record, self.windows, self.expect)
         if self.expect(
             "P22 the run reaches its end",
             len(self.record.tables) == 4 and self.record["finished"],

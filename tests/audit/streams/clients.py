@@ -255,6 +255,8 @@ class Clients:
                     "GET", f"{path}/result", headers={"Accept": "application/vnd.apache.arrow.stream"}
                 )
                 return pa.ipc.open_stream(text).read_all() if status == 200 else None
+            if last.get("code") == "build_changed" and last["resubmit"]:
+                return self.rows(sql)
             if last.get("type") in ("error", "stopped"):
                 return self.note("query_failed", sql=sql, event=last)
         return self.note("query_failed", sql=sql, event="it never ended")

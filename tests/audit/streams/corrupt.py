@@ -37,6 +37,12 @@ def sights(record: Record, text: dict) -> list[dict]:
     return [it for it in record["event"] if it["digest"] == text["digest"]]
 
 
+@breaks("P104 a webhook gets each window, with one key and body")
+def a_webhook_misses_a_window(record):
+    sink = next(it for it in record["sink"] if it["to"] == "webhook")
+    sink["messages"] = [it for it in sink["messages"] if not it[0].endswith("-5")]
+
+
 @breaks("P8 no acknowledged record is lost")
 def a_record_is_lost(record):
     edit_table(record, lambda rows: [it for it in rows if it["id"] != timely_id(record)])

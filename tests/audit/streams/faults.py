@@ -8,11 +8,13 @@ import tempfile
 import time
 from contextlib import suppress
 
+from support.binary import another_build
+
 from .world import wrong_clock
 
 ANYWHERE = ["kill_node", "kill_node", "pause_node", "pause_node", "stutter_node", "drain_node", "kill_most", "kill_all"]
 ANYWHERE += ["pause_all", "cut_from_peers", "cut_one_way", "cut_node", "silence", "fill_log_disk"]
-ANYWHERE += ["lone_fast_clock", "lone_slow_clock"]
+ANYWHERE += ["lone_fast_clock", "lone_slow_clock", "change_builds"]
 WITH_SERVICES = ["cut_from_etcd", "cut_from_kafka", "cut_from_store", "kill_etcd_member", "pause_etcd_member"]
 WITH_SERVICES += ["kill_etcd", "pause_etcd", "kill_broker", "pause_broker", "cut_broker", "kill_kafka", "kill_store"]
 WITH_SERVICES += ["pause_store", "kill_everything"]
@@ -71,6 +73,22 @@ class Faults:
         self.clients.note("drain", node=node.name, in_time=node.kill(signal.SIGTERM, patience=80))
         yield [node]
         node.start()
+
+    def change_builds(self):
+        """A rolling upgrade, or the way back. Some nodes crash instead of draining, and it pauses halfway."""
+        world, nodes = self.world, self.rng.sample(self.world.nodes, len(self.world.nodes))
+        if len(world.builds) == 1:
+            build = json.loads(self.clients.ask("GET", "/v1/nodes")[1])[0]["build"]
+            world.builds.append(another_build(build, world.folder).path)
+        old, new = world.builds
+        world.builds.reverse()
+        for place, node in enumerate(nodes):
+            if place == len(nodes) // 2:
+                yield []
+            node.kill(self.rng.choice([signal.SIGTERM, signal.SIGTERM, signal.SIGKILL]), patience=80)
+            node.command[node.command.index(old)] = new
+            node.start()
+            world.wait_ready(20)
 
     def fill_disk(self):
         """The embedded log, metadata and store have room for only a few more writes."""

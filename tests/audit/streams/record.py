@@ -15,12 +15,13 @@ from .clients import AHEAD, LATENESS, PARTITIONS, REGIONS, SCHEMA, STREAM, Clien
 from .faults import Faults
 from .queries import QUERIES
 from .side_streams import SideStreams
+from .sinks import Sinks
 from .topic import TOPIC, TopicClients
 from .world import World
 
 #: What `--without` can leave out, besides faults.
 SUBJECTS = ["dropped_streams", "changed_lookups", "bad_values", "backlogs", "late_records", "stopped_reason"]
-SUBJECTS += ["lookups_changed_at_once"]
+SUBJECTS += ["sinks", "lookups_changed_at_once"]
 PATIENCE = 180  # for all that must happen once every fault has healed
 
 
@@ -77,6 +78,7 @@ def record(binary: Path, out: Path, given) -> None:
         for name in QUERIES:
             if name not in given.without:
                 start(name, name)
+        sinks = None if "sinks" in given.without else Sinks(clients)
         # A query must go on with the rows that it had at its submit, whether or not it has published a window yet.
         changed = [(k, region, factor + 10) for k, region, factor in REGIONS[5:]]
         add_lookup(world, "tariffs", changed)
@@ -128,6 +130,8 @@ def record(binary: Path, out: Path, given) -> None:
             clients.read_to_end(job)
             if (found := clients.rows(f'SELECT * EXCLUDE (window_start, window_end) FROM "windows_{job}"')) is not None:
                 note("window_table", job=job, rows=found.to_pylist())
+        if sinks:
+            sinks.finish()
         dump(clients, out, "after")
         side_streams.finish()
         if setup == "topic":

@@ -113,6 +113,7 @@ class World(ExitStack):
         super().__init__()
         self.binary, self.folder, self.setup, self.given, self.note = binary, folder, given.setup, given, note
         self.logs = folder / "logs"
+        self.builds = [binary]  # The first is the one that nodes run, or are changing to.
         self.token = secrets.token_hex(16)
         self.environment = {k: v for k, v in os.environ.items() if not k.startswith("FIRSTLIGHT_")}
         self.environment["FIRSTLIGHT_TOKEN"] = self.token

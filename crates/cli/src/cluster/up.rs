@@ -19,7 +19,7 @@ use crate::manifest::{ClusterManifest, ClusterSettings, NodeEntry};
 
 /// The ports for nodes. They lie below the kernel's ephemeral range, so that an outgoing connection cannot take the
 /// port of a node that is down.
-pub(super) const PORTS: RangeInclusive<u16> = 10_000..=31_999;
+const PORTS: RangeInclusive<u16> = 10_000..=31_999;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const REPLY_TIMEOUT: Duration = Duration::from_secs(2);

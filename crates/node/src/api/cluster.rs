@@ -7,7 +7,7 @@ use firstlight_model::Failure;
 use firstlight_model::api::NodeSummary;
 use firstlight_transport::Exchange;
 use futures::future::join_all;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::load::{self, NO_JOB};
@@ -16,6 +16,7 @@ use crate::cluster::wire::{PeerRequest, encode};
 use crate::operations::monitor::Monitor;
 
 const DRAIN_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
+const DRAIN_POLL_PERIOD: Duration = Duration::from_millis(50);
 
 /// The status of this node and of its cluster.
 #[derive(Clone)]
@@ -45,8 +46,10 @@ impl ClusterApi {
     /// The members. With `with_load`, each is asked how busy it is, and one that does not reply is listed without.
     pub async fn nodes(&self, with_load: bool) -> Vec<NodeSummary> {
         let members = self.membership.members();
-        let summaries = members.iter().map(async |member: &Member| {
-            let reply = if with_load { load::ask(&self.exchange, member.id, NO_JOB).await } else { None };
+        let summaries = members.of_all_builds().map(async |member: &Member| {
+            let can_be_asked = !members.of_other_builds().contains(&member.id);
+            let reply =
+                if with_load && can_be_asked { load::ask(&self.exchange, member.id, NO_JOB).await } else { None };
             NodeSummary { load: reply.map(|(load, _)| load), ..member.summary() }
         });
         join_all(summaries.collect::<Vec<_>>()).await
@@ -55,10 +58,19 @@ impl ClusterApi {
     /// Asks a member to hand its work over and leave, and returns once it has heard. `None` if none has that name.
     pub async fn drain(&self, name: &str) -> Result<Option<NodeSummary>, Failure> {
         let members = self.membership.members();
-        let Some(member) = members.iter().find(|member| member.name == name) else { return Ok(None) };
-        let mut call = self.exchange.call(member.id, NO_JOB, encode(&PeerRequest::Drain));
+        let Some(member) = members.of_all_builds().find(|member| member.name == name) else { return Ok(None) };
+        let ask = async {
+            if !members.of_other_builds().contains(&member.id) {
+                return self.exchange.call(member.id, NO_JOB, encode(&PeerRequest::Drain)).recv().await.map(drop);
+            }
+            self.membership.store_drain_request(member.id).await?;
+            while self.membership.take_drain_request(member.id).await? {
+                sleep(DRAIN_POLL_PERIOD).await;
+            }
+            Ok(())
+        };
         let silent = |_| Failure::Transient(format!("node {name} does not answer; if it is frozen, kill it"));
-        timeout(DRAIN_REPLY_TIMEOUT, call.recv()).await.map_err(silent)??;
+        timeout(DRAIN_REPLY_TIMEOUT, ask).await.map_err(silent)??;
         Ok(Some(member.summary()))
     }
 

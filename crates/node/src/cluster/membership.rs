@@ -2,6 +2,9 @@
 //!
 //! Membership decides only where work is offered, never what an answer holds. A node that loses its lease keeps its
 //! data, which is labelled and so still true, and is a member again as soon as it can reach the store.
+//!
+//! Invariant: the exchange knows only the members of this node's build, so no message or data passes between two builds.
+//! Only work that goes through the stores alone, such as sequencing, is spread over all of them.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -9,7 +12,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use firstlight_model::api::NodeSummary;
-use firstlight_model::{Failure, NodeId, Placement, stored, vital};
+use firstlight_model::{Failure, JobId, NodeId, Placement, stored, vital};
+use firstlight_protocol::successor_in_larger_build;
 use firstlight_storage::meta::{Lease, Listing, MetaStore, Put};
 use firstlight_storage::retry::retry_transient;
 use firstlight_transport::Exchange;
@@ -20,8 +24,9 @@ use crate::cluster::wire::{decode, encode};
 
 const PREFIX: &str = "nodes/";
 const SEATS_PREFIX: &str = "seats/";
+const DRAINS_PREFIX: &str = "drains/";
 
-/// A node's entry in the metadata store.
+/// A node's entry in the metadata store. Other builds of the same stored format read it, so it may only gain fields at its end.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Member {
     /// The build and the name come first in the encoding, so that any other build can read them.
@@ -34,38 +39,69 @@ pub(crate) struct Member {
     pub(crate) exchange_address: SocketAddr,
     pub(crate) threads: u32,
     pub(crate) memory_bytes: u64,
+    /// The stored format that the node writes.
+    pub(crate) format: u8,
 }
 
 impl Member {
     /// The member's line in listings.
     pub(crate) fn summary(&self) -> NodeSummary {
-        let Member { id, name, url, threads, memory_bytes, is_leaving: draining, .. } = self.clone();
-        NodeSummary { id: name, incarnation: id.incarnation, url, threads, memory_bytes, draining, load: None }
+        let Member { id, name, url, threads, memory_bytes, is_leaving: draining, build, .. } = self.clone();
+        NodeSummary { id: name, incarnation: id.incarnation, url, threads, memory_bytes, draining, build, load: None }
     }
 }
 
-/// The members at one moment, by name. They always include this node.
+/// The members at one moment. They always include this node. A method gives only those of its build, unless it says otherwise.
 pub(crate) struct Members {
     by_name: BTreeMap<String, Member>,
+    build: String,
     sorted_ids: Vec<NodeId>,
+    of_other_builds: Vec<NodeId>,
 }
 
 impl Members {
-    /// The members in a listing that run this node's build, one for each name.
+    /// The members in a listing, one for each name.
     fn of(listing: &Listing, me: &Member) -> Members {
         let listed = listing.values().filter_map(|entry| decode::<Member>(&entry.value).ok());
-        let mut members: Vec<Member> = listed.filter(|member| member.build == me.build).chain([me.clone()]).collect();
+        let mut members: Vec<Member> = listed.chain([me.clone()]).collect();
         // The last entry under each name wins. A restarted node's former incarnation may still hold its lease, but is
         // known to be over; and a notice of leaving overrides the same node's ordinary entry.
         members.sort_by_key(|member| (member.id == me.id, member.id.incarnation, member.is_leaving));
         let by_name: BTreeMap<_, _> = members.into_iter().map(|member| (member.name.clone(), member)).collect();
-        let mut sorted_ids: Vec<NodeId> = by_name.values().map(|member| member.id).collect();
+        let ids =
+            |is_own| by_name.values().filter(move |it| (it.build == me.build) == is_own).map(|it| it.id).collect();
+        let (mut sorted_ids, of_other_builds): (Vec<_>, _) = (ids(true), ids(false));
         sorted_ids.sort_unstable();
-        Members { by_name, sorted_ids }
+        Members { by_name, build: me.build.clone(), sorted_ids, of_other_builds }
     }
 
+    /// The members, by name.
     pub(crate) fn iter(&self) -> impl Iterator<Item = &Member> {
+        self.of_all_builds().filter(|member| member.build == self.build)
+    }
+
+    /// The members of every build, by name.
+    pub(crate) fn of_all_builds(&self) -> impl Iterator<Item = &Member> {
         self.by_name.values()
+    }
+
+    pub(crate) fn ids_of_all_builds(&self) -> Vec<NodeId> {
+        self.of_all_builds().map(|member| member.id).collect()
+    }
+
+    /// The members of other builds. There are some only during a rolling upgrade.
+    pub(crate) fn of_other_builds(&self) -> &[NodeId] {
+        &self.of_other_builds
+    }
+
+    /// The node to which a continuous job should move, if another build has come to have more nodes than this one.
+    pub(crate) fn successor_in_larger_build(&self, job: JobId) -> Option<NodeId> {
+        let mut staying = BTreeMap::<&str, Vec<NodeId>>::new();
+        for member in self.of_all_builds().filter(|member| !member.is_leaving) {
+            staying.entry(&member.build).or_default().push(member.id);
+        }
+        let own = staying.remove(&*self.build).unwrap_or_default();
+        successor_in_larger_build(job, &own, staying.values().max_by_key(|nodes| nodes.len())?)
     }
 
     pub(crate) fn ids(&self) -> Vec<NodeId> {
@@ -88,9 +124,9 @@ impl Members {
         self.iter().filter(|member| member.is_leaving).map(|member| member.id).collect()
     }
 
-    /// A node's name, or its id if it is no longer a member.
+    /// A node's name, or its id if it is no longer a member of any build.
     pub(crate) fn name_of(&self, id: NodeId) -> String {
-        self.iter()
+        self.of_all_builds()
             .find(|member| member.id.seat == id.seat)
             .map_or_else(|| id.to_string(), |member| member.name.clone())
     }
@@ -138,6 +174,21 @@ impl Membership {
         self.meta.announce(&key, encode(&me), self.lease_time).await
     }
 
+    /// Asks a node of another build, which no message can reach, to drain.
+    pub(crate) async fn store_drain_request(&self, node: NodeId) -> Result<(), Failure> {
+        self.meta.put_if(&format!("{DRAINS_PREFIX}{node}"), None, Default::default()).await.map(drop)
+    }
+
+    /// Whether `node` has such a request. It removes its own, which acknowledges it.
+    pub(crate) async fn take_drain_request(&self, node: NodeId) -> Result<bool, Failure> {
+        let key = format!("{DRAINS_PREFIX}{node}");
+        let Some(request) = self.meta.get(&key).await? else { return Ok(false) };
+        if node == self.me.id {
+            _ = self.meta.delete_if(&key, request.version).await;
+        }
+        Ok(true)
+    }
+
     /// Whether this node has given notice that it wants no work.
     pub(crate) fn is_leaving(&self) -> bool {
         self.members().iter().any(|member| member.id == self.me.id && member.is_leaving)
@@ -156,7 +207,10 @@ impl Membership {
     /// Whether this node is the one to do the chores that one node does for the whole cluster. Views of the membership
     /// lag, so two nodes may both think so for a moment, and every such chore must be safe to run twice.
     pub(crate) fn is_first_member(&self) -> bool {
-        self.members().iter().min_by_key(|member| member.is_leaving).is_some_and(|first| first.id == self.me.id)
+        self.members()
+            .of_all_builds()
+            .min_by_key(|member| member.is_leaving)
+            .is_some_and(|first| first.id == self.me.id)
     }
 
     /// The members, as of a moment ago.
@@ -178,7 +232,8 @@ impl Membership {
     /// that lags.
     pub(crate) async fn is_alive(&self, node: NodeId) -> Result<bool, Failure> {
         // A later incarnation proves that this one is dead, even while its lease lasts.
-        let has_restarted = self.members().iter().any(|member| member.id.seat == node.seat && member.id > node);
+        let has_restarted =
+            self.members().of_all_builds().any(|member| member.id.seat == node.seat && member.id > node);
         Ok(!has_restarted && self.meta.get(&key_of(node)).await?.is_some())
     }
 }
@@ -198,14 +253,11 @@ pub(crate) async fn claim_id(meta: &MetaStore, name: &str) -> Result<NodeId, Fai
     }
 }
 
-/// The build and the name of some node that holds a lease and does not run `own_build`.
-pub(crate) async fn member_of_another_build(
-    meta: &MetaStore,
-    own_build: &str,
-) -> Result<Option<(String, String)>, Failure> {
+/// The build and the name of some node that holds a lease, and does not say that it writes this build's stored format.
+pub(crate) async fn member_of_another_format(meta: &MetaStore) -> Result<Option<(String, String)>, Failure> {
     let listing = meta.list(PREFIX).await?;
-    let mut listed = listing.values().filter_map(|entry| decode::<(String, String)>(&entry.value).ok());
-    Ok(listed.find(|(build, _)| build != own_build))
+    let others = listing.values().filter(|it| !decode::<Member>(&it.value).is_ok_and(|it| it.format == stored::FORMAT));
+    Ok(others.filter_map(|entry| decode::<(String, String)>(&entry.value).ok()).next())
 }
 
 fn key_of(node: NodeId) -> String {

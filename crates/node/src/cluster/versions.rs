@@ -1,8 +1,9 @@
 //! Keeps different builds, and different formats of stored records, apart.
 //!
 //! Invariant: all the chunks of an answer are made by one build. A rerun must give the very same bytes, and any change to the
-//! code or its libraries could break that unseen, so no two builds are taken to be compatible. A node does not start
-//! beside another build, sees only its own build as members, and fails a batch job that another build planned.
+//! code or its libraries could break that unseen, so no two builds are taken to be compatible. Builds of one stored
+//! format may share a cluster, but never a job: nodes exchange nothing with another build, a batch job stays with the build
+//! that planned it, and a continuous job that changes build maps its unpublished windows again.
 //!
 //! Invariant: no record is of a later format than the key `format` says, so a build that could not read one never starts.
 //! Each record also names [its own format](firstlight_model::stored).
@@ -73,18 +74,18 @@ pub(crate) async fn adopt_format(meta: &MetaStore) -> Result<(), Failure> {
     retry_transient(|| ClusterFormat::raise(meta, FORMAT, OLDEST_FORMAT)).await
 }
 
-/// Fails if this build cannot read the cluster's records, or a member runs another build. Call it before any other use
+/// Fails if this build cannot read the cluster's records, or a member writes another format. Call it before any other use
 /// of the stores. It changes nothing in a cluster that exists.
 pub(crate) async fn check(meta: &MetaStore, lease_time: Duration) -> anyhow::Result<()> {
     retry_transient(|| ClusterFormat::raise(meta, OLDEST_FORMAT, OLDEST_FORMAT)).await?;
 
     // A node that was killed a moment ago still holds its lease.
     let deadline = Instant::now() + 2 * lease_time;
-    while let Some((build, name)) = retry_transient(|| membership::member_of_another_build(meta, BUILD)).await? {
+    while let Some((build, name)) = retry_transient(|| membership::member_of_another_format(meta)).await? {
         if Instant::now() > deadline {
             bail!(
-                "node {name} runs build {build}, and this is build {BUILD}: different builds cannot share a job. \
-                 Run one binary everywhere; to upgrade, stop every node first"
+                "node {name} runs build {build}, which does not write stored format {FORMAT} as this one does, so the two \
+                 cannot share a cluster. To upgrade, stop every node first"
             );
         }
         sleep(POLL_PERIOD).await;
@@ -92,9 +93,14 @@ pub(crate) async fn check(meta: &MetaStore, lease_time: Duration) -> anyhow::Res
     Ok(())
 }
 
-/// Why a job cannot go on here, if it was planned by another build.
-pub(crate) fn build_mismatch(planned_by: &str) -> Option<String> {
-    (planned_by != BUILD).then(|| {
-        format!("the job was begun by build {planned_by}, and the cluster now runs build {BUILD}; submit it again")
-    })
+const OUTLIVED_BUILD: &str = "the job was begun by build ";
+
+/// Why a batch job has failed, once the build that planned it has no node left.
+pub(crate) fn outlived_build(planned_by: &str) -> String {
+    format!("{OUTLIVED_BUILD}{planned_by}, and the cluster now runs build {BUILD}; submit it again")
+}
+
+/// Whether a job's failure, which its state keeps only as text, is that one.
+pub(crate) fn is_outlived_build(failure: &Failure) -> bool {
+    matches!(failure, Failure::Permanent(why) if why.starts_with(OUTLIVED_BUILD))
 }

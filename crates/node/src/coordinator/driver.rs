@@ -216,6 +216,7 @@ impl CoordinatorDriver {
         let members = self.runner.membership.members();
         self.coordinator.on_members(members.sorted_ids());
         self.coordinator.on_leaving(&members.leaving());
+        self.coordinator.on_other_build(members.successor_in_larger_build(self.job.id));
         self.watch.set_nodes(self.coordinator.watched());
     }
 

@@ -162,6 +162,14 @@ pub(super) fn late_event() -> EncodedEvent {
     status("waiting", message)
 }
 
+/// Tells a client that its node cannot hear the job's coordinator.
+pub(crate) fn other_build_event() -> EncodedEvent {
+    status(
+        "waiting",
+        "an upgrade is under way, and the job runs on another build than this node. Only final answers come here",
+    )
+}
+
 /// The empty answer that ends a continuous job, or one that is stopped with no estimate at hand. If clients may have seen
 /// an estimate that is now lost, it is for the stored cut, so that their coverage does not go backward. It then has the
 /// next `seq`, since one `seq` never names two answers.

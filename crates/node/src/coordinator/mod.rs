@@ -28,7 +28,7 @@ mod takeover;
 mod waitlist;
 mod window_driver;
 
-pub(crate) use self::events::{recovery_event, started_event};
+pub(crate) use self::events::{other_build_event, recovery_event, started_event};
 pub(crate) use self::garbage::collect_job_garbage;
 pub(crate) use self::registry::{
     Claim, CoordinatorInput, CoordinatorRegistry, Subscription, receive_partial_result, send_updates, serve_follower,

@@ -69,7 +69,12 @@ impl Takeover {
         let (me, watch, mut shards) = (self.membership.id(), self.health.watch(), BTreeMap::new());
         loop {
             let (members, health) = (self.membership.members(), health_changes.borrow_and_update().clone());
-            let succession = Succession { me, members: members.sorted_ids(), health: &health };
+            let succession = Succession {
+                me,
+                members: members.sorted_ids(),
+                of_other_builds: members.of_other_builds(),
+                health: &health,
+            };
             self.watch_shards(succession, &mut shards).await;
             let mut hints = Vec::from_iter(shards.values_mut().flat_map(HintWatch::hints));
             let mut watchlist = Watchlist::default();
@@ -178,7 +183,12 @@ impl Takeover {
         };
         let job_state = records.job_state(job).await?;
         let (members, health) = (membership.members(), self.health.current());
-        let succession = Succession { me: id, members: members.sorted_ids(), health: &health };
+        let succession = Succession {
+            me: id,
+            members: members.sorted_ids(),
+            of_other_builds: members.of_other_builds(),
+            health: &health,
+        };
         let reason = match succession.next_step(hint.value.coordinator, job_state.as_ref().map(|it| &it.value)) {
             TakeoverStep::CleanUp => {
                 if let Some(ended) = job_state {
@@ -201,15 +211,19 @@ impl Takeover {
                 Ok(())
             };
         };
+        // A continuous job goes on here: every chunk of its unpublished windows is mapped again, by this build.
+        let is_anothers = build != versions::BUILD && plan.continuous.is_none();
+        if is_anothers && members.of_all_builds().any(|member| member.build == build) {
+            return Ok(());
+        }
         if is_cancelled {
             self.registry.tell(job, CoordinatorInput::Cancel);
         }
         tracing::info!(%job, reason = reason.map(Reason::name), "taking a job over");
         self.metrics.jobs_taken_over.inc();
-        // This build cannot finish another's batch job. The coordinator still starts, in order to store the failure. A
-        // continuous job goes on: every chunk of its unpublished windows is mapped again, by this build.
-        if let Some(why) = versions::build_mismatch(&build).filter(|_| plan.continuous.is_none()) {
-            self.registry.tell(job, CoordinatorInput::Fail(why));
+        // This build cannot finish another's batch job. The coordinator still starts, in order to store the failure.
+        if is_anothers {
+            self.registry.tell(job, CoordinatorInput::Fail(versions::outlived_build(&build)));
         }
         self.runner.take_over(claim, self.jobs.share(job, Arc::new(plan)), job_state, reason);
         records.hint(job, Some(hint.version), id).await

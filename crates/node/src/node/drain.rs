@@ -14,6 +14,7 @@ use firstlight_storage::meta::Lease;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::cluster::membership::Membership;
 use crate::coordinator::CoordinatorRegistry;
@@ -27,6 +28,18 @@ const HANDOVER_TIMEOUT: Duration = Duration::from_secs(45);
 const NEWS_TIME: Duration = Duration::from_secs(7);
 
 const POLL_PERIOD: Duration = Duration::from_millis(20);
+const STORED_REQUEST_PERIOD: Duration = Duration::from_millis(500);
+
+/// Looks for a request to drain from a node of another build, whenever there is such a node.
+pub(super) async fn await_stored_request(membership: Membership, drain_request: CancellationToken) {
+    let mut members = membership.changes();
+    while members.wait_for(|members| !members.of_other_builds().is_empty()).await.is_ok() {
+        if membership.take_drain_request(membership.id()).await == Ok(true) {
+            drain_request.cancel();
+        }
+        sleep(STORED_REQUEST_PERIOD).await;
+    }
+}
 
 /// Hands this node's work over to the other members.
 pub(super) struct Drainer {
@@ -47,10 +60,10 @@ impl Newcomers {
         let mut before = changes.borrow_and_update().clone();
         while changes.changed().await.is_ok() {
             let members = changes.borrow_and_update().clone();
-            let known: HashSet<&str> = before.iter().map(|member| member.url.as_str()).collect();
+            let known: HashSet<&str> = before.of_all_builds().map(|member| member.url.as_str()).collect();
             let mut joined = self.0.lock();
             joined.retain(|_, at| at.elapsed() < NEWS_TIME);
-            let new = members.iter().filter(|member| !known.contains(member.url.as_str()));
+            let new = members.of_all_builds().filter(|member| !known.contains(member.url.as_str()));
             joined.extend(new.map(|member| (member.url.clone(), Instant::now())));
             before = members;
         }
@@ -103,10 +116,10 @@ impl Drainer {
         self.successors().is_empty()
     }
 
-    /// The URLs of the other members that are staying.
+    /// The URLs of the other members that are staying. The last node of a build stays to finish its batch jobs.
     fn successors(&self) -> Vec<String> {
         let members = self.membership.members();
-        let staying = members.iter().filter(|member| member.id != self.membership.id() && !member.is_leaving);
+        let staying = members.of_all_builds().filter(|member| member.id != self.membership.id() && !member.is_leaving);
         staying.map(|member| member.url.clone()).collect()
     }
 }

@@ -165,6 +165,7 @@ impl Node {
             exchange_address,
             threads: limits.threads as u32,
             memory_bytes: settings.memory.as_u64(),
+            format: firstlight_model::stored::FORMAT,
         };
         let (membership, lease) = Membership::join(&meta, &me, exchange.clone(), timeouts.lease).await?;
 

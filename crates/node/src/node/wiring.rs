@@ -14,7 +14,7 @@ use firstlight_storage::streams::Streams;
 use firstlight_transport::{Exchange, Incoming};
 use tokio::sync::{Semaphore, mpsc, watch};
 
-use super::drain::{Drainer, Newcomers};
+use super::drain::{self, Drainer, Newcomers};
 use super::router::Router;
 use crate::api::{CatalogApi, ClusterApi, ComputeApi, JobsApi, NodeApi, SinksApi, StreamsApi, Tasks};
 use crate::cluster::catalog::Catalog;
@@ -120,6 +120,8 @@ impl Wiring {
     ) -> (NodeApi, Drainer) {
         let newcomers = Newcomers::default();
         self.lifecycle.spawn(newcomers.clone().watch(self.membership.clone()));
+        self.lifecycle
+            .spawn(drain::await_stored_request(self.membership.clone(), self.lifecycle.drain_request.clone()));
         let workers = self.workers();
         let runner = self.coordinator_runner();
         let takeover = self.takeover(runner.clone());

@@ -28,8 +28,9 @@ use crate::cluster::health::HealthMonitor;
 use crate::cluster::lifecycle::Lifecycle;
 use crate::cluster::membership::Membership;
 use crate::cluster::records::JobRecords;
+use crate::cluster::versions::is_outlived_build;
 use crate::cluster::wire::{PeerRequest, decode, encode};
-use crate::coordinator::{Subscription, recovery_event, started_event};
+use crate::coordinator::{Subscription, other_build_event, recovery_event, started_event};
 use crate::jobs::event::{Delivery, EncodedEvent, JobUpdate};
 use crate::jobs::job::Job;
 use crate::jobs::loader::ProgramLoader;
@@ -38,6 +39,9 @@ use crate::jobs::{output, result};
 use crate::streams::continuous::windows_after;
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+
+/// How often the state of a job is read while its coordinator is of another build, and so sends this node no updates.
+const OTHER_BUILD_POLL_PERIOD: Duration = Duration::from_millis(250);
 
 /// Where a stream begins.
 pub(crate) enum Start {
@@ -99,6 +103,10 @@ impl Followers {
     /// The event for a job's failure. If a table has changed under the job, the table has its new version by the time
     /// that a client is told to submit the job again.
     async fn error_of(&self, job: &Job, failure: Failure) -> EncodedEvent {
+        if is_outlived_build(&failure) {
+            let (message, code) = (failure.to_string(), Some(ErrorCode::BuildChanged));
+            return EncodedEvent::new(Event::Error { message, code, resubmit: true });
+        }
         let pins = job.plan.tables().filter(|_| job.plan.continuous.is_none()).cloned().collect();
         let succession = self.catalog.succession(&failure, pins).await;
         EncodedEvent::new(Event::Error {
@@ -191,6 +199,7 @@ impl Follower {
                 (*job_state, relay)
             }
         };
+        let mut is_polling = false;
         loop {
             if let Some(window_progress) = &job_state.window_progress {
                 self.send_windows(&window_progress.published).await?;
@@ -207,6 +216,16 @@ impl Follower {
                     return retry_transient(|| result::load(&self.node.records, &self.job, job_state.epoch)).await;
                 }
                 None => {}
+            }
+            if self.node.membership.members().of_other_builds().contains(&job_state.coordinator) {
+                if !std::mem::replace(&mut is_polling, true) {
+                    self.send(other_build_event()).await;
+                }
+                watch.set(Watchlist::default());
+                sleep(OTHER_BUILD_POLL_PERIOD).await;
+                (job_state, relay) = (self.node.current_job_state(&self.job).await?, None);
+                self.failover = Failover::new(self.node.clock.now(), job_state.epoch, job_state.coordinator);
+                continue;
             }
             let (to, request) = match relay {
                 Some(relay) => (relay, PeerRequest::FollowFor(job_state.coordinator)),

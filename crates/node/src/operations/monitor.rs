@@ -85,7 +85,11 @@ impl Monitor {
         let health = self.health.current();
         let is_leaving = self.draining.is_cancelled() || self.membership.is_leaving();
         for (name, help, level) in [
-            ("nodes", "Members of the cluster, as this node sees it", self.membership.members().iter().count()),
+            (
+                "nodes",
+                "Members of the cluster, as this node sees it",
+                self.membership.members().of_all_builds().count(),
+            ),
             ("suspected_nodes", "Nodes that do not answer this one", health.suspects().count()),
             ("slowdown", "Elapsed over processor time in recent work", health.own_vitals().slowdown as usize),
             ("timeout_stretch", "What load multiplies timeouts by", health.stretch(self.membership.id()) as usize),

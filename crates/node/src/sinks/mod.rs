@@ -85,5 +85,5 @@ impl Sinks {
 
 /// The member that is to run `sink`, by rendezvous hashing.
 pub(crate) fn node_of<'a>(sink: &Sink, members: &'a Members) -> Option<&'a Member> {
-    members.iter().max_by_key(|member| (!member.is_leaving, mix(sink.id, member.id.seat.into())))
+    members.of_all_builds().max_by_key(|member| (!member.is_leaving, mix(sink.id, member.id.seat.into())))
 }

@@ -36,7 +36,7 @@ pub(crate) async fn is_conflict(
     is_overdue: bool,
 ) -> Result<bool, Failure> {
     let from_sequencer = async {
-        let sequencers = stream.id().place(stream.partitions(), &membership.members().ids());
+        let sequencers = stream.id().place(stream.partitions(), &membership.members().ids_of_all_builds());
         let request = encode(&PeerRequest::IsConflict { stream: stream.id(), partition, offset });
         let reply = exchange.call(*sequencers.get(partition as usize)?, JobId(0), request).recv().await.ok()??;
         decode::<bool>(&reply).ok()

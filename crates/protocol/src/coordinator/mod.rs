@@ -93,6 +93,8 @@ pub struct Coordinator {
     spec: Arc<JobSpec>,
     writer: StateWriter,
     peers: Peers,
+    /// The node of another build that is to have the job.
+    upgrade_to: Option<NodeId>,
     announcer: Announcer,
     answer: AnswerState,
     cuts: CutAdvancer,
@@ -128,6 +130,7 @@ impl Coordinator {
         let task_nodes = reducer_nodes.chain(state.map_tasks.iter().map(|task| task.node));
         let mut coordinator = Coordinator {
             peers: Peers::new(now, me, members, health, task_nodes, &predecessors),
+            upgrade_to: None,
             // The predecessor's answer died with it, so the stored cut is answered again.
             answer: if state.commit.seq > 0 { AnswerState::gathering(now) } else { AnswerState::Made },
             cuts: CutAdvancer::new(now, spec.clone(), &state),
@@ -165,6 +168,11 @@ impl Coordinator {
     /// These members are draining, and should be relieved of all their tasks.
     pub fn on_leaving(&mut self, leaving: &[NodeId]) {
         self.peers.on_leaving(leaving);
+    }
+
+    /// A continuous job is to move to this node of another build, which maps its unpublished windows again.
+    pub fn on_other_build(&mut self, successor: Option<NodeId>) {
+        self.upgrade_to = successor.filter(|_| self.writer.state().window_progress.is_some());
     }
 
     /// The node's detector has published its verdicts again.
@@ -389,6 +397,10 @@ impl Coordinator {
     /// Keeps every partition and every uncommitted chunk on a trusted node. Starting a job and repairing one are the
     /// same act: compare the job state with what should be, and fill the gaps.
     fn reconcile(&mut self, now: Time) {
+        if let Some(successor) = self.upgrade_to {
+            self.writer.edit().coordinator = successor;
+            return;
+        }
         let Coordinator { spec, writer, peers, answer, recovery, .. } = self;
         let rules = StragglerRules {
             now,

@@ -7,6 +7,9 @@
 //! few in line, the *standbys*, watch a shard's hints and its jobs' coordinators. As their leases expire others move up
 //! and read the hints, so a job is found however many nodes fail.
 //!
+//! During a rolling upgrade each build has its own lines of succession, and leaves alone a job whose coordinator is a live
+//! node of another.
+//!
 //! Invariant: all of this affects only speed. Two nodes may briefly both take a job over, and the conditional write of
 //! the job state then fences one of them (rule 5).
 
@@ -50,8 +53,10 @@ impl fmt::Display for Shard {
 pub struct Succession<'a> {
     /// This node.
     pub me: NodeId,
-    /// The nodes that hold leases, sorted.
+    /// The nodes of this build that hold leases, sorted.
     pub members: &'a [NodeId],
+    /// Those of other builds. No message passes between them and this node, so their silence means nothing.
+    pub of_other_builds: &'a [NodeId],
     /// This node's verdicts on them.
     pub health: &'a Health,
 }
@@ -108,18 +113,29 @@ impl Succession<'_> {
         match self.health.proof_of_loss(coordinator) {
             _ if stored.is_some_and(|state| state.ending.is_some()) => TakeoverStep::CleanUp,
             _ if coordinator == self.me => TakeoverStep::TakeOver(None),
-            Some(reason) if may_be_early => TakeoverStep::TakeOver(Some(reason)),
+            Some(reason) if may_be_early && !self.of_other_builds.contains(&coordinator) => {
+                TakeoverStep::TakeOver(Some(reason))
+            }
             _ => TakeoverStep::CheckLease(coordinator),
         }
     }
 
     fn responsible_node(&self, job: JobId, named: NodeId) -> Option<NodeId> {
+        if self.of_other_builds.contains(&named) {
+            return None;
+        }
         if self.members.binary_search(&named).is_ok() && !self.health.is_suspected(named) {
             return Some(named);
         }
         let responsive = self.members.iter().copied().filter(|&node| !self.health.is_suspected(node));
         responsive.max_by_key(|&node| weight(Shard::of(job), node))
     }
+}
+
+/// The node of another build to which a continuous job should move, once that build has more nodes than its own. Both
+/// lists hold only nodes that are staying. Left alone, all such jobs would gather on the last node of the old build.
+pub fn successor_in_larger_build(job: JobId, own: &[NodeId], other: &[NodeId]) -> Option<NodeId> {
+    other.iter().copied().filter(|_| other.len() > own.len()).max_by_key(|node| mix(job.0, node.seat.into()))
 }
 
 fn weight(shard: Shard, node: NodeId) -> u64 {
@@ -136,13 +152,15 @@ mod tests {
         let (job, named, health) = (JobId(7), members[0], &Health::default());
         let watches = |&me: &NodeId| {
             let mut watchlist = Watchlist::default();
-            Succession { me, members: &members, health }.watch(job, named, &mut watchlist);
+            Succession { me, members: &members, of_other_builds: &[], health }.watch(job, named, &mut watchlist);
             watchlist.nodes.contains(&named)
         };
         let standbys: Vec<NodeId> = members.iter().copied().filter(watches).collect();
         assert_eq!(standbys.len(), STANDBYS);
 
-        let succeeds = |&me: &NodeId| Succession { me, members: &members[1..], health }.is_responsible(job, named);
+        let succeeds = |&me: &NodeId| {
+            Succession { me, members: &members[1..], of_other_builds: &[], health }.is_responsible(job, named)
+        };
         let successors: Vec<NodeId> = members[1..].iter().copied().filter(succeeds).collect();
         assert!(successors.len() == 1 && standbys.contains(&successors[0]));
     }
@@ -152,7 +170,12 @@ mod tests {
         let health = &Health::default();
         for count in [4, 8, 1000] {
             let members: Vec<NodeId> = (0..count).map(|seat| NodeId { seat, incarnation: 1 }).collect();
-            let views = Vec::from_iter(members.iter().map(|&me| Succession { me, members: &members, health }));
+            let views = Vec::from_iter(members.iter().map(|&me| Succession {
+                me,
+                members: &members,
+                of_other_builds: &[],
+                health,
+            }));
             for job in (0..40).map(|it| JobId(mix(1, it))) {
                 let (watchers, others): (Vec<Succession>, Vec<_>) =
                     views.iter().partition(|it| it.watches_hints(Shard::of(job)));

@@ -12,6 +12,7 @@ mod sinks;
 mod stages;
 mod starvation;
 mod turnover;
+mod upgrades;
 mod windows;
 
 use std::time::Duration;

@@ -8,7 +8,7 @@ use firstlight_sim::SimStream;
 use super::*;
 
 /// Sixty windows, one a second.
-fn live(seed: u64) -> Scenario {
+pub(super) fn live(seed: u64) -> Scenario {
     let windowing = Windowing::new(1_000_000, 1_000_000).expect("a second is a sound window");
     let stream = SimStream {
         windowing,
@@ -21,7 +21,7 @@ fn live(seed: u64) -> Scenario {
     Scenario { stream: Some(stream), maps: 8, chunks: 2400, map_time: seconds(1) / 100, ..Scenario::calm(seed) }
 }
 
-fn run_out(scenario: &Scenario) -> Outcome {
+pub(super) fn run_out(scenario: &Scenario) -> Outcome {
     let outcome = scenario.run();
     assert_eq!(outcome.violation, None, "{scenario:?}");
     assert_eq!(outcome.job_state.as_ref().expect("the job began").ending, Some(Ending::Stopped), "{scenario:?}");

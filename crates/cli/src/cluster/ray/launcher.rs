@@ -12,8 +12,12 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
 use crate::cluster::folder::ClusterFolder;
-use crate::cluster::up::{PORTS, common_options};
+use crate::cluster::up::common_options;
 use crate::manifest::{self, ClusterManifest, NodeEntry};
+
+/// The ports for nodes lie between those of Ray's workers, which end at 19999, and the kernel's ephemeral range. So neither
+/// can take the port of a node that is down.
+const PORTS: RangeInclusive<u16> = 20_000..=31_999;
 
 /// The name under which the `--kafka-properties` file is copied into each machine's secrets folder.
 const KAFKA_PROPERTIES: &str = "kafka-properties";

@@ -54,7 +54,8 @@ impl Sequencing {
         // Keyed by stream, partition and whether this node is its standby. Dropping a guard stops that work.
         let mut running = HashMap::<(StreamId, u32, bool), DropGuard>::new();
         loop {
-            let (nodes, listing) = (members.borrow_and_update().ids(), listings.borrow_and_update().clone());
+            let (nodes, listing) =
+                (members.borrow_and_update().ids_of_all_builds(), listings.borrow_and_update().clone());
             let streams = self.streams.in_listing(&listing).unwrap_or_else(|failure| {
                 tracing::error!(%failure, "this node cannot sequence the cluster's streams");
                 Vec::new()

@@ -75,7 +75,8 @@ async fn take_over(owned: &OwnedPartition) -> Result<(Sequencer, Version), Failu
         }
         None => (Head::start(node.membership.id(), 0), None),
     };
-    if head.sequencer != node.membership.id() && node.membership.members().ids().contains(&head.sequencer) {
+    if head.sequencer != node.membership.id() && node.membership.members().ids_of_all_builds().contains(&head.sequencer)
+    {
         // The other node may be a standby that took over because this one cannot reach the log. Do not fence it unless
         // the log answers.
         stream.log(*partition).bounds().await?;

@@ -3,9 +3,10 @@
 //! All of this only saves time. If the node stops at any point, the job recovers as it would from a crash.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use firstlight_protocol::{Piece, ReduceTask};
+use firstlight_protocol::{Piece, ReduceTask, Worker};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -37,7 +38,7 @@ impl WorkerDriver {
             sleep(POLL_PERIOD).await;
         }
         // The cut after the next is made only once every reducer has answered for a cut that came after the move.
-        let cut_seq = || self.step(|worker, _| worker.assignment().seq);
+        let cut_seq = || self.current(|worker| worker.assignment().seq);
         let Some(moved_at) = cut_seq() else { return };
         let two_cuts = async {
             while cut_seq().is_some_and(|seq| seq < moved_at + 2) {
@@ -50,13 +51,13 @@ impl WorkerDriver {
     /// Whether any of the job's map or reduce tasks is assigned to this node.
     pub(crate) fn has_roles(self: &Arc<Self>) -> bool {
         !self.local_reduce_tasks().is_empty()
-            || self.step(|worker, _| !worker.assignment().map_tasks.is_empty()).unwrap_or(false)
+            || self.current(|worker| !worker.assignment().map_tasks.is_empty()).unwrap_or(false)
     }
 
     /// A reducer's state, once it is not between two cuts. `None` if there is no cut yet, or the reducer has moved.
     async fn wait_for_state_at_cut(self: &Arc<Self>, reduce_task: ReduceTask) -> Option<Piece<Data>> {
         loop {
-            let looked = self.step(|worker, _| {
+            let looked = self.current(|worker| {
                 let assignment = worker.assignment();
                 let has_state = assignment.seq > 0 && assignment.reduce_tasks.contains(&reduce_task);
                 has_state.then(|| worker.state_of(reduce_task))
@@ -68,8 +69,13 @@ impl WorkerDriver {
         }
     }
 
+    /// Looks at the worker, unless its job has ended or has moved to another build.
+    fn current<T>(self: &Arc<Self>, look: impl FnOnce(&Worker<Data>) -> T) -> Option<T> {
+        self.step(|worker, _| look(worker)).filter(|_| !self.is_left_behind.load(Relaxed))
+    }
+
     fn local_reduce_tasks(self: &Arc<Self>) -> Vec<ReduceTask> {
-        let reduce_tasks = self.step(|worker, _| worker.assignment().reduce_tasks.clone()).unwrap_or_default();
+        let reduce_tasks = self.current(|worker| worker.assignment().reduce_tasks.clone()).unwrap_or_default();
         reduce_tasks.into_iter().filter(|reduce_task| reduce_task.node == self.services.membership.id()).collect()
     }
 }

@@ -72,6 +72,8 @@ pub(crate) struct WorkerDriver {
     is_loading_program: AtomicBool,
     /// Whether a user has cancelled the job. It then maps no new chunks, though it has not ended yet.
     is_cancelled: AtomicBool,
+    /// Whether the job has moved to another build, which cannot tell this worker that its tasks are gone.
+    is_left_behind: AtomicBool,
 }
 
 struct DriverState {
@@ -128,6 +130,7 @@ impl WorkerDriver {
             wide_pulls: Arc::new(Semaphore::new(threads)),
             is_loading_program: AtomicBool::new(false),
             is_cancelled: AtomicBool::new(false),
+            is_left_behind: AtomicBool::new(false),
         });
         table.insert(job.id, driver.clone());
         driver.scope.pool().register(job.id, &job.plan, driver.clone());
@@ -238,6 +241,7 @@ impl WorkerDriver {
         let revision = state.worker.as_ref().map_or(0, |worker| worker.assignment().revision);
         if std::mem::replace(&mut state.revision, revision) != revision {
             state.end_checked_at = now;
+            self.is_left_behind.store(false, Relaxed);
         } else if now - state.end_checked_at > END_CHECK_PERIOD {
             state.end_checked_at = now;
             self.spawn(self.clone().end_if_over());
@@ -261,7 +265,9 @@ impl WorkerDriver {
         let (records, id) = (&self.services.records, self.scope.job.id);
         // A hint is far smaller than a job state, and a job that has one is running or about to be cleaned up after.
         let Ok(hint) = records.hint_of(id).await else { return };
-        if hint.is_some() {
+        if let Some(hint) = hint {
+            let members = self.services.membership.members();
+            self.is_left_behind.fetch_or(members.of_other_builds().contains(&hint.value.coordinator), Relaxed);
             if records.is_cancelled(id).await.is_ok_and(|is_cancelled| is_cancelled) {
                 self.on_cancelled();
             }
