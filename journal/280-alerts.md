@@ -22,7 +22,7 @@ The coordinator makes them, since no reducer knows of them. Three things were ha
   `count(DISTINCT x)` is planned as two, and only the second is keyed by the window alone. So an empty window runs all the operators above the
   map phase by itself, and any aggregate whose keys are formulas of the bounds gives its one row.
 - **A job that starts before its stream has a first window near the least timestamp.** Publishing from there would never end. The plan records
-  that case, and the first cut then begins at its first window with a record.
+  that case, and such a job begins at its first window with a record. At first it began at the stream's first watermark, which is the lateness earlier, and so fired a false alarm.
 - **A watermark can jump by years**, when a load of old records ends. Skipping part of the gap would break "none is left out". Capping the target
   frontier does not bound the first jump. So an answer may publish a prefix of the windows that its cut closed, up to a thousand empty ones, and says where it
   stopped. The next cut closes the rest again, which the protocol already allowed for a successor. A story of the simulator covers it.

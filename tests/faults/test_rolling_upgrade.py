@@ -8,7 +8,7 @@ from itertools import pairwise
 
 import pytest
 
-from support import endless, scans, streams
+from support import data, endless, scans, streams
 from support.binary import Firstlight, another_build
 from support.cluster import Cluster, running_cluster
 from support.etcd import running_etcd
@@ -20,6 +20,7 @@ from support.processes import is_running, kill, wait_until
 from support.promises import assert_promises_kept
 from support.webhook import running_webhook
 
+ROWS = 50_000
 SMALL = {"threads": 1, "memory": "512MiB"}
 TOTALS = """SELECT count(*) AS n, sum(count(*)) OVER (ORDER BY window_start) AS total
     FROM TUMBLE(scans, scan_time, INTERVAL '1 second', empty_windows => true) GROUP BY window_start"""
@@ -32,6 +33,12 @@ def new_build(tmp_path_factory):
         (node,) = nodes.start("a").json("GET", "/v1/nodes")
     yield another_build(node["build"], folder)
     (folder / "other-build").unlink(missing_ok=True)
+
+
+@pytest.fixture(scope="module")
+def tables(tmp_path_factory):
+    rows = data.select(f"SELECT i AS id, 'lane' || i % 4 AS lane, 10 * unit(i, 1) AS kg FROM range({ROWS}) AS r(i)")
+    return {"endless": data.write_parquet_folder(tmp_path_factory.mktemp("rolling"), rows, block_rows=250)}
 
 
 def builds(api) -> dict[str, str]:
@@ -86,9 +93,9 @@ def test_nodes_change_build_in_turn_while_records_flow(firstlight, new_build, tm
         wait_until(lambda: webhook.taken("/out")[: len(found)] == found, "the sink has sent the same windows")
 
 
-def test_two_builds_never_share_a_job(firstlight, new_build, endless_tables, tmp_path):
+def test_two_builds_never_share_a_job(firstlight, new_build, tables, tmp_path):
     with running_cluster(firstlight, tmp_path, nodes=2, **SMALL) as cluster:
-        cluster.add_tables(endless_tables)
+        cluster.add_tables(tables)
         start_missing(cluster, new_build, 3)
         first, second, new = cluster.nodes
         assert len(set(builds(new.api).values())) == 2
@@ -102,14 +109,14 @@ def test_two_builds_never_share_a_job(firstlight, new_build, endless_tables, tmp
             # The last node of its build stays for the job, and a client of the other build gets the answer.
             second.api.json("POST", f"/v1/nodes/{second.id}/drain")
             wait_until(lambda: any(it["draining"] for it in new.api.json("GET", "/v1/nodes")), "it has given notice")
-        assert_promises_kept(list(new.api.watch(job)), endless.QUICK_SQL, Oracle(endless_tables, threads=2))
+        assert_promises_kept(list(new.api.watch(job)), endless.QUICK_SQL, Oracle(tables, threads=2))
         metrics = new.api.metrics()
         assert (metrics["firstlight_chunks_mapped_total"], metrics["firstlight_jobs_taken_over_total"]) == (0, 0)
 
 
-def test_a_job_that_outlives_its_build_is_not_resumed_but_starts_again(firstlight, new_build, endless_tables, tmp_path):
+def test_a_job_that_outlives_its_build_is_not_resumed_but_starts_again(firstlight, new_build, tables, tmp_path):
     with running_cluster(firstlight, tmp_path, nodes=1, allow_output=tmp_path / "out", **SMALL) as cluster:
-        cluster.add_tables(endless_tables)
+        cluster.add_tables(tables)
         start_missing(cluster, new_build, 2)
         old, new = cluster.nodes
         build, options = builds(old.api)[old.id], {"output": tmp_path / "out/lanes", "output_format": "jsonl"}
@@ -127,7 +134,7 @@ def test_a_job_that_outlives_its_build_is_not_resumed_but_starts_again(firstligh
         assert (command.wait(), events[-1]["type"]) == (0, "final"), command.stderr.read()
         assert events[-1]["job"] != job
         written = [json.loads(line) for part in (tmp_path / "out/lanes").glob("part*") for line in part.open()]
-        assert sum(row["n"] for row in written) == 2_000_000
+        assert sum(row["n"] for row in written) == ROWS
 
 
 def test_a_node_does_not_start_beside_one_of_another_stored_format(tmp_path):

@@ -105,7 +105,7 @@ def test_only_an_allowed_url_is_ever_asked(loaded, webhook):
     assert "secret" not in json.dumps(ben.json("GET", "/v1/sinks")) + (
         loaded.folder / "logs/node0.log"
     ).read_text().replace("secrets", "")
-    with pytest.raises(RefusedError, match="another user's sink"):
+    with pytest.raises(RefusedError, match="dropping another user"):
         ben.text("DELETE", "/v1/sinks/moved")
     loaded.run("sink", "allow", webhook=allowed)
     assert refusal(ben, "moved", f"{allowed}secret") == 409

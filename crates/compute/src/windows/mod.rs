@@ -103,12 +103,15 @@ impl Windowed {
 
     /// The windows to publish, of those that are `closed`, and the first that is left for a later cut.
     fn to_publish(&self, held: &BTreeSet<WindowId>, closed: &Range<WindowId>) -> (Vec<WindowId>, WindowId) {
-        let mut with_records = held.range(closed.clone()).copied();
         if !self.windowing.keeps_empty {
-            return (with_records.collect(), closed.end);
+            return (held.range(closed.clone()).copied().collect(), closed.end);
         }
-        let precedes_stream = self.first_before_stream == Some(closed.start);
-        let first = if precedes_stream { with_records.next().unwrap_or(closed.end) } else { closed.start };
+        // A stream begins with its first record, and its watermark somewhat earlier.
+        let first = match held.first() {
+            _ if self.first_before_stream != Some(closed.start) => closed.start,
+            Some(&first) if first >= closed.end => return (Vec::new(), closed.start),
+            first => first.map_or(closed.end, |&first| first.max(closed.start)),
+        };
         let mut empty = (first..closed.end).filter(|window| !held.contains(window));
         let until = empty.nth(EMPTY_WINDOWS_AT_ONCE).unwrap_or(closed.end);
         ((first..until).filter(|&window| !self.windowing.bounds(window).is_empty()).collect(), until)
@@ -267,9 +270,10 @@ impl Program for Windowed {
             open: Vec::new(),
             last_held: partitions_partials.iter().filter_map(|it| it.last_held).max(),
         };
+        let is_up_to_date = until == coverage.windows.end || answers.closed.is_empty();
         // A window among the first few open ones overall is also among the first few on each partition that holds any
         // of it, so none of its partial results is missing.
-        for &window in held.range(until..).take(OPEN_WINDOWS_SHOWN).filter(|_| until == coverage.windows.end) {
+        for &window in held.range(until..).take(OPEN_WINDOWS_SHOWN).filter(|_| is_up_to_date) {
             // An open window may fail where the closed one will not, as when a divisor is zero so far.
             answers.open.extend(finish(window, &mut carried)?.map(|answer| (window, answer)));
         }
