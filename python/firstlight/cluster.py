@@ -35,6 +35,7 @@ from firstlight.nodes import (
 from firstlight.program import Table, Windows, absolute
 from firstlight.query import Query, cancel
 from firstlight.records import Frame, Record, Sent, send
+from firstlight.sinks import SinkRequests
 
 #: The pause between two looks at a sample that is being built.
 SAMPLE_POLL_S = 0.1
@@ -87,7 +88,7 @@ class TableSummary:
     sql: str | None = None
 
 
-class Cluster:
+class Cluster(SinkRequests):
     """A connection to a cluster.
 
     `address` is any node's URL, or several with commas between, or the folder that was given to `cluster up`.

@@ -26,6 +26,7 @@ use firstlight_storage::meta::{Lease, MetaStore};
 use firstlight_storage::objects::{self, DiskCache};
 use firstlight_storage::output::AllowedOutputs;
 use firstlight_storage::retry::retry_transient;
+use firstlight_storage::sinks::SinkRecords;
 use firstlight_storage::streams::Streams;
 use firstlight_storage::tables::limit_cached_footers;
 use firstlight_transport::Exchange;
@@ -164,12 +165,14 @@ impl Node {
             exchange_address,
             threads: limits.threads as u32,
             memory_bytes: settings.memory.as_u64(),
+            format: firstlight_model::stored::FORMAT,
         };
         let (membership, lease) = Membership::join(&meta, &me, exchange.clone(), timeouts.lease).await?;
 
         let stream_listings = retry_transient(|| streams.watch()).await?;
         let clock = MonotonicClock::start();
         let record_quota = RecordQuota::new(settings.kept_records.as_u64(), settings.retention);
+        let sink_records = SinkRecords(meta.clone());
         let records = Arc::new(JobRecords::open(meta, store.clone(), membership.id(), record_quota).await?);
         let pool = Pool::start(limits.threads, budget.clone()).context("cannot start the compute threads")?;
         if settings.has_room_for_extra_threads() {
@@ -205,6 +208,7 @@ impl Node {
             catalog,
             streams,
             records,
+            sink_records,
             run_store,
         };
         wiring.start_upkeep(budget, settings.retention);
