@@ -83,7 +83,9 @@ fn reducers_follow_the_state_and_only_estimates_are_observed() {
 fn without_a_planning_sample_there_are_reducers_for_the_most_state_that_statistics_allow() {
     let warehouse = Warehouse::new();
     let reducers = |sql: &str, rows: f64| {
-        let query = Query::new(sql, &warehouse.tables, Default::default()).unwrap();
+        let environment =
+            crate::Environment { edition: firstlight_model::SqlEdition::LATEST, now: Default::default(), zone: None };
+        let query = Query::in_environment(environment, sql, &warehouse.tables).unwrap();
         StateForecast::unsampled(&PlanSplit::of(&query.plan).unwrap(), rows, false).reducers()
     };
     let by_text = "SELECT depot, count(*) FROM scans GROUP BY 1";
