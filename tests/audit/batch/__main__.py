@@ -15,6 +15,7 @@ from pathlib import Path
 from support import column_cache
 
 from .faults import ANYWHERE, WITH_NETWORK
+from .improvement import describe_waits
 from .lab import enter_namespaces
 from .statements import NAMES
 from .workload import QUERIES
@@ -45,10 +46,12 @@ def main() -> int:
         from .record import record
 
         record(out, given)
-    from .check import check, load, report
+    from .check import Checker, check, load, report
 
     lines = load(out)
     is_good = report(check(out, lines), out)
+    if waits := Checker(out, lines).usable_waits():
+        print(describe_waits(waits))
     if given.plant:
         from .plant import plant
 

@@ -10,6 +10,7 @@ from concurrent.futures import ProcessPoolExecutor
 from multiprocessing import get_context
 from pathlib import Path
 
+from .improvement import NARROWING_QUERIES, WIDTH_RATIO_MAX, narrowed_to
 from .oracle import judge
 from .statements import judge_statements
 from .workload import QUERIES
@@ -145,6 +146,24 @@ class Checker:
                 problem = f"waited {wait:.1f} s from {start:.0f} s, with {[f['fault'] for f in faults] or 'no fault'}"
                 self.hold(promise, wait <= most, op, problem)
 
+    def estimates_improve(self) -> None:
+        for op, ask in self.asks.items():
+            if ask["query"] in NARROWING_QUERIES:
+                estimates = [line["event"] for line in self.seen(op, "estimate")]
+                if (ratio := narrowed_to(estimates, QUERIES[ask["query"]].keys)) is not None:
+                    problem = f"its last intervals are {ratio:.2f} times as wide as those after the sample"
+                    self.hold("P89 estimates improve", ratio <= WIDTH_RATIO_MAX, op, problem)
+
+    def usable_waits(self) -> list[float]:
+        """For each job that no fault met, and that had a usable estimate, how long its client waited for that."""
+        waits = []
+        for op, ask in self.asks.items():
+            own = (line for line in self.seen(op, "estimate") if line["reader"] == ask["client"])
+            usable = next((line["t"] for line in own if line["event"]["usable"]), None)
+            if usable is not None and not self.faults_in(ask["t"], usable):
+                waits.append(usable - ask["t"])
+        return waits
+
     def ends_as_it_should(self) -> None:
         listed = [line["reply"] for line in self.replies["jobs again", None] if line["status"] == 200][-1]
         states, jobs = {job["job"]: job["state"] for job in listed}, defaultdict(set)
@@ -276,7 +295,7 @@ def check(out: Path, lines: list[dict]) -> dict[str, list]:
     checker = Checker(out, lines)
     for part in ("answers_are_right", "statements_are_right", "one_history", "on_time", "ends_as_it_should"):
         getattr(checker, part)()
-    for part in ("replies_are_right", "outputs_are_whole", "nodes_are_well"):
+    for part in ("estimates_improve", "replies_are_right", "outputs_are_whole", "nodes_are_well"):
         getattr(checker, part)()
     return checker.verdicts
 

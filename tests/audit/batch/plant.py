@@ -91,6 +91,18 @@ def shrink_the_intervals(lines):
             cells |= {name: [row[name] - 1e-3 * estimate["seq"], row[name]] for name in cells}
 
 
+def freeze_the_intervals(lines):
+    first, last = same_seq(lines, 1), same_seq(lines, -1)
+    for estimates, coverage in ((first, 0.2), (last, 0.9)):
+        for estimate in estimates:
+            estimate |= {"basis": "rows", "coverage": coverage} | {
+                name: first[0][name] for name in ("rows", "intervals")
+            }
+    for estimate in events(lines, "estimate"):
+        if not any(estimate is kept for kept in first + last):
+            estimate["basis"] = "blocks"
+
+
 def show_half_an_output(lines):
     op = next(line["op"] for line in lines if line["kind"] == "ask")
     lines.append({"kind": "output", "t": 1, "op": op, "when": "meanwhile", "files": {"part-00000": 1}})
@@ -126,6 +138,7 @@ CORRUPTIONS = {
     forget_the_job_in_a_restart: "P16",
     fail_the_job: "P23",
     shrink_the_intervals: "P31",
+    freeze_the_intervals: "P89",
     show_half_an_output: "P27",
     let_a_node_die: "P38",
     rank_by_the_wrong_column: "P4 sort_keys",
