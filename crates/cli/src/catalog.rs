@@ -230,11 +230,16 @@ fn is_building(table: &TableSummary) -> bool {
 fn describe(sample: Option<&SampleSummary>) -> String {
     let Some(sample) = sample else { return "off".to_owned() };
     match sample.state {
+        SampleState::Building if sample.rows.is_some() => format!("1/{}; sampling ids", sample.one_in),
         SampleState::Building => format!("building, {:.0}%", 100.0 * sample.progress.unwrap_or(0.0)),
         SampleState::Ready if sample.rows == Some(0) => "not needed".to_owned(),
         SampleState::Ready => {
             let by = sample.sample_by.as_ref().map(|column| format!(" by {column}")).unwrap_or_default();
-            format!("1/{}{by}, {}", sample.one_in, ByteSize(sample.bytes.unwrap_or(0)))
+            let ids = sample.ids.iter().map(|id| match id.bytes {
+                Some(bytes) => format!("; 1/{} by {}, {}", id.one_in, id.column, ByteSize(bytes)),
+                None => format!("; by {}, failed", id.column),
+            });
+            format!("1/{}{by}, {}{}", sample.one_in, ByteSize(sample.bytes.unwrap_or(0)), String::from_iter(ids))
         }
         SampleState::Failed => "failed".to_owned(),
     }

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 pub use crate::following::{AsOf, Continuation, ErrorCode, FollowOptions, RESUBMITS_MAX, RESUBMITTED, SourceSummary};
 use crate::progress::Load;
-pub use crate::sampling::{SampleOptions, SampleShare, SampleState, SampleSummary};
+pub use crate::sampling::{IdSampleSummary, SampleOptions, SampleShare, SampleState, SampleSummary};
 pub use crate::text_options::TextOptions;
 use crate::{Options, UserProgram, stored};
 

@@ -14,11 +14,11 @@ pub struct SampleOptions {
     pub sample: Option<SampleShare>,
     /// Decides which rows are kept. Without it, a table keeps the seed that it had, and a new table draws one.
     pub sample_seed: Option<u64>,
-    /// A column of ids. The sample then holds all the rows of an id or none, which gives estimates of distinct counts of
-    /// that column, and of aggregates of aggregates by it.
-    // Gives intervals where a sample of rows has none: `transit_by_service` was usable in 20 runs of 20, in the median
-    // at 1.6% of the rows. Off because the exact answer to an ordinary query then takes about twice the processor time.
-    // Turn it on if a table is mostly asked about its ids (journal/83-sampling-by-a-column.md).
+    /// A column of ids. The table's main sample then holds all the rows of an id or none. Without it, the main sample is
+    /// of rows, and a large table also samples up to two ids beside that.
+    // Gives intervals for an id that is not found by itself, or in a table of under 8 million rows. Off because the exact
+    // answer to an ordinary query then takes about twice the processor time. Turn it on if a table is mostly asked about
+    // that id (journal/83-sampling-by-a-column.md).
     pub sample_by: Option<String>,
 }
 
@@ -105,6 +105,24 @@ pub struct SampleSummary {
     /// Once the sample is ready, its rows. A tiny table may have none drawn, and needs none.
     pub rows: Option<u64>,
     /// Once the sample is ready, the size of its files.
+    pub bytes: Option<u64>,
+    /// Why the build failed, if it did.
+    pub error: Option<String>,
+    /// The ids that are sampled beside it. While any is being built, so is the whole.
+    #[serde(default)]
+    pub ids: Vec<IdSampleSummary>,
+}
+
+/// The sample of one of a table's ids.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct IdSampleSummary {
+    /// The column's name.
+    pub column: String,
+    /// Whether queries can use the sample.
+    pub state: SampleState,
+    /// The sample holds all the rows of one id in this many.
+    pub one_in: u32,
+    /// Once the sample is ready, the size of its files and of its lists of blocks.
     pub bytes: Option<u64>,
     /// Why the build failed, if it did.
     pub error: Option<String>,

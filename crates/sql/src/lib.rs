@@ -70,7 +70,8 @@ use firstlight_compute::{Program, Result, ResultSpill};
 use firstlight_model::{Failure, Plan, Windowing, Work};
 use firstlight_storage::tables::Table;
 
-use self::analysis::sample_key::grouped_by_key_first;
+use self::analysis::joined_aggregates::with_merged_aggregates;
+use self::analysis::sample_key::{counts_keys, grouped_by_key_first, on_key_samples};
 pub use self::bad_records::skipped_in_whole_tables;
 pub use self::continuous::{JoinedRows, table_of_a_window};
 use self::execution::program;
@@ -80,7 +81,7 @@ pub use self::language::{
 };
 use self::language::{Query, Syntax};
 use self::operators::ScanPath;
-use self::planning::sizing;
+use self::planning::{sizing, within_keys};
 pub use self::receipt::plan_receipt;
 
 /// Lists the tables that a query mentions, each once and in lower case, so that the caller can fetch them.
@@ -135,7 +136,7 @@ pub struct Planned {
 /// Like [`plan`], with all else that a submit needs to know of the query.
 pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
     let planned = Query::new(&request.sql, tables, request.submitted).and_then(|query| {
-        let plan = plan_of(request, &query, tables)?;
+        let (_, plan) = with_best_sample(request, query.clone(), tables)?;
         let (schema, joined) = match query.window_call {
             Some(_) => (continuous::answer_schema(&query)?, continuous::joined_rows(&query)?),
             None => (query.schema_with_keys(), Vec::new()),
@@ -143,6 +144,36 @@ pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
         Ok(Planned { plan, answer_schema: Some(schema), joined })
     });
     planned.map_err(|error| error.pointing_into(&request.sql))
+}
+
+/// Plans a query on the sample of one of its tables' ids if only that can estimate it, and otherwise on the main samples.
+/// Also returns the query, over the tables that the plan pins.
+fn with_best_sample(request: &Request, query: Query, tables: &Tables) -> error::Result<(Query, Plan)> {
+    if query.window_call.is_none() && !request.options.blocking {
+        if let Some(merged) = with_merged_aggregates(&query, &request.options)?
+            && let (merged, mut plan) = with_best_sample(request, merged, tables)?
+            && plan.scan.has_sample()
+            && plan.stage_graph.is_empty()
+        {
+            plan.planner.merges_aggregates = true;
+            return Ok((merged, plan));
+        }
+        if let Some(plan) = within_keys::plan(request, &query, tables)? {
+            return Ok((query, plan));
+        }
+        for (by_key, tables) in on_key_samples(&query, tables)? {
+            if let Some(plan) = within_keys::plan(request, &by_key, &tables)? {
+                return Ok((by_key, plan));
+            }
+            if counts_keys(&by_key)? && !counts_keys(&query)? {
+                let plan = plan_of(request, &by_key, &tables)?;
+                if plan.scan.has_sample() && plan.stage_graph.is_empty() {
+                    return Ok((by_key, plan));
+                }
+            }
+        }
+    }
+    plan_of(request, &query, tables).map(|plan| (query, plan))
 }
 
 /// Chooses among the three kinds of plan: continuous, multi-stage and single-stage.
@@ -170,6 +201,8 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
 /// The form of a query that [`plan_of`] made `plan` for. Lists of values that are too long need stages, so a plan that has
 /// such lists and no stages can only be of the form that groups by the sample's key first.
 fn as_planned(query: Query, plan: &Plan) -> error::Result<Query> {
+    let merged = plan.planner.merges_aggregates.then(|| with_merged_aggregates(&query, &plan.options)).transpose()?;
+    let query = merged.flatten().unwrap_or(query);
     if let Some(united) = staged::with_united_aggregates(&query, &plan.options)? {
         return Ok(united);
     }
@@ -200,7 +233,10 @@ pub fn load(plan: &Plan, tables: &Tables, result_spill: &ResultSpill) -> Result<
     let Work::Sql(sql) = &plan.work else { return Err(Failure::Permanent("this job is not a query".to_owned())) };
     let load = if plan.stage_graph.is_empty() { program::load } else { staged::load };
     Query::of_job(sql, tables, plan)
-        .and_then(|query| load(as_planned(query, plan)?, plan, result_spill))
+        .and_then(|query| match plan.planner.is_within_keys {
+            true => execution::within_keys::load(query, plan),
+            false => load(as_planned(query, plan)?, plan, result_spill),
+        })
         .map_err(|error| error.pointing_into(sql))
 }
 
@@ -214,8 +250,10 @@ pub fn load_per_window(sql: &str, plan: &Plan, tables: &Tables, windowing: Windo
 pub fn explain(request: &Request, tables: &Tables) -> Result<String> {
     Query::new(&request.sql, tables, request.submitted)
         .and_then(|query| {
-            let plan = plan_of(request, &query, tables)?;
-            if plan.stage_graph.is_empty() {
+            let (query, plan) = with_best_sample(request, query, tables)?;
+            if plan.planner.is_within_keys {
+                explain::describe_within_keys(&query, &plan)
+            } else if plan.stage_graph.is_empty() {
                 explain::describe(&as_planned(query, &plan)?, &plan)
             } else {
                 explain::staged::describe(&as_planned(query, &plan)?, &plan)

@@ -20,6 +20,15 @@ pub struct PlannerFlags {
     /// Whether each chunk of the table's own blocks retires that block's sampled rows, so that estimates keep narrowing.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub retires: bool,
+    /// Whether the lists of an id have left so few blocks that the scan does without the table's sample.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub is_lookup: bool,
+    /// Whether reducers run the query's self-joins and windows key by key, on rows that one scan gives them.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub is_within_keys: bool,
+    /// Whether the aggregates that the query joins are merged into one.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub merges_aggregates: bool,
 }
 
 /// A meaning of SQL. A stored query is always planned in its own edition, so that an upgrade changes neither its answers

@@ -25,8 +25,8 @@ pub enum Work {
         levels: Level,
         /// The column whose values rank the rows, if any.
         key: Option<crate::SampleKey>,
-        /// How mappers mark the rows that may be extreme, as the build encodes it.
-        screen: Vec<u8>,
+        /// What the build's pilot has decided, as the build encodes it.
+        pilot: Vec<u8>,
     },
 }
 
@@ -47,6 +47,9 @@ impl fmt::Display for Work {
         match self {
             Work::Sql(sql) => sql.fmt(f),
             Work::Program(program) => program.fmt(f),
+            Work::Sample { table, one_in, key: Some(key), .. } => {
+                write!(f, "sample 1/{one_in} of {table} by {}", key.name)
+            }
             Work::Sample { table, one_in, .. } => write!(f, "sample 1/{one_in} of {table}"),
         }
     }

@@ -22,7 +22,7 @@ use crate::cluster::wire::{Message, encode};
 use crate::jobs::event::Delivery;
 use crate::jobs::job::{Job, Jobs};
 use crate::jobs::loader::ProgramLoader;
-use crate::jobs::{hosting, output, result, sample_build};
+use crate::jobs::{hosting, output, result, sample_plan};
 use crate::operations::follow::{Feed, Followers, Start};
 use crate::operations::listing;
 use crate::operations::planning::Planner;
@@ -114,7 +114,7 @@ impl JobsApi {
     /// each job. Unless `is_exact`, which reads another, some may have just ended.
     pub async fn count_running(&self, user: &str, is_exact: bool) -> Result<(usize, usize), Failure> {
         let mut users = self.records.users_of_running(is_exact).await?;
-        users.retain(|owner| owner != sample_build::USER);
+        users.retain(|owner| owner != sample_plan::USER);
         Ok((users.iter().filter(|owner| *owner == user).count(), users.len()))
     }
 

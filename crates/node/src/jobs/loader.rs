@@ -90,9 +90,9 @@ impl ProgramLoader {
             (None, Work::Program(program)) => {
                 self.hosting.load(&self.catalog, job, self.account(job), program, tables).await
             }
-            (None, &Work::Sample { ref table, seed, one_in, levels, ref key, ref screen }) => {
+            (None, &Work::Sample { ref table, seed, one_in, levels, ref key, ref pilot }) => {
                 let (table, design) = (tables[table].clone(), SampleDesign { seed, one_in, levels, key: key.clone() });
-                Ok(Arc::new(SampleBuild::new(job, table, design, screen, self.store.clone())?))
+                Ok(Arc::new(SampleBuild::new(job, table, design, pilot, self.store.clone())?))
             }
         }
     }

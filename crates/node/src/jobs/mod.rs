@@ -7,7 +7,7 @@
 //! | `answer_schema` | the columns of a job's answer, which are known without its program |
 //! | `joined` | a continuous query's own copy of the tables that it joins to |
 //! | `hosting` | plans and loads users' programs, and keeps their files and logs |
-//! | `sample_build` | the plan and the program of the job that builds a table's sample |
+//! | `sample_plan`, `sample_build` | the plan and the program of the job that builds a table's sample |
 //! | `sample_shuffle` | how a sample's rows travel from that job's mappers to its reducers |
 //! | `event` | what a job tells its clients, as nodes send and store it |
 //! | `receipt` | the plan of a job's receipts, and its stored copy |
@@ -23,6 +23,7 @@ pub(crate) mod loader;
 pub(crate) mod output;
 pub(crate) mod receipt;
 pub(crate) mod result;
-pub(crate) mod sample_build;
+mod sample_build;
 mod sample_pieces;
+pub(crate) mod sample_plan;
 mod sample_shuffle;

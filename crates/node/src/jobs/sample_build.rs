@@ -1,8 +1,9 @@
-//! The job that builds a segment of a table's kept sample: its plan, and its [`Program`].
+//! The job that builds a segment of a table's kept sample, as a [`Program`].
 //!
 //! ```text
 //! map      a block -> its sampled rows, under hashes that rise with the level and then with the table's order;
 //!                     its candidates for extreme rows, under random hashes; and their tally, for every partition
+//!                     if the sample is of keys, its part of the block lists, under hashes that rise with the bucket
 //!          a block of a segment that is being merged -> its rows, in the level that they had
 //! combine  the union of the rows, and the sum of the tallies
 //! reduce   one range of hashes -> Parquet files without the rows that the tally shows to be extreme; and those rows
@@ -23,102 +24,28 @@ use arrow::compute::{cast, filter_record_batch, take};
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use bytes::Bytes;
-use chrono::Utc;
 use firstlight_compute::{
     ArrowRows, Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer, Result, budget, runs,
 };
-use firstlight_model::{
-    BlockId, BlockSet, Chunk, EXTREME_LEVEL, Failure, JobId, Level, Options, Plan, Scan, StageGraph, Work, stored,
-};
+use firstlight_model::{BlockId, Chunk, EXTREME_LEVEL, Failure, JobId, Level, stored};
 use firstlight_storage::shared::SharedStore;
 use firstlight_storage::tables::{
-    Census, Sample, SampleDesign, SampleFile, SampleWriter, SampledRow, Screen, StoreFile, Table, Tally, Thresholds,
+    BlockLists, BuildOutput, Census, ListDesign, ListFile, ListWriter, Ranks, Sample, SampleDesign, SampleFile,
+    SampleWriter, SampledRow, Screen, StoreFile, Table, Tally, Thresholds,
 };
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 
-use crate::cluster::catalog::{BuildInput, sample_folder};
-use crate::cluster::membership::Members;
+use crate::cluster::catalog::sample_folder;
 use crate::cluster::wire::{decode, encode};
 use crate::jobs::job::Job;
 use crate::jobs::sample_pieces::{CANDIDATE_COLUMN, PieceCodec, batch_of, uncopyable, unpacked};
-use crate::jobs::sample_shuffle::{Coalescer, Entry, HashLayout};
+use crate::jobs::sample_plan::{Pilot, list_key, sources_of};
+use crate::jobs::sample_shuffle::{Coalescer, Entry, HashLayout, LIST_LEVEL};
 
-/// The user under whom builds are listed. No token can have this name, so a build is in nobody's quota.
-pub(crate) const USER: &str = "(cluster)";
-
-/// Encoding Parquet is most of a reducer's work, so even a small sample is spread over several.
-const SAMPLE_BYTES_FOR_A_REDUCER: u64 = 1 << 20;
-const REDUCERS_MAX: u32 = 200;
 /// Small pieces are decoded together, so this bounds the memory that the extreme rows take while they are written.
 const PIECES_AT_ONCE: usize = 256;
-
-/// The screen for extreme rows of a job that builds a segment of this design. This reads a few batches of the table.
-pub(crate) async fn screen(input: &BuildInput, design: SampleDesign) -> Result<Screen> {
-    let (table, blocks) = (input.table.for_one_pass(), input.blocks.clone());
-    let pilot = tokio::task::spawn_blocking(move || Screen::from_pilot(&table, &design, &blocks));
-    pilot.await.map_err(|error| Failure::Permanent(format!("cannot read the table to sample it: {error}")))?
-}
-
-/// The plan of a job that builds a segment of this design, for the table called `name`.
-pub(crate) fn plan(name: &str, input: BuildInput, design: SampleDesign, screen: &Screen, members: &Members) -> Plan {
-    let (SampleDesign { seed, one_in, levels, key }, BuildInput { table, mut blocks }) = (design, input);
-    let mut weight = blocks.iter().map(|&block| table.weight(block)).sum();
-    if let Some(merged) = table.sample() {
-        let remaining = (0..merged.files().block_count()).filter(|&block| merged.weight(block) > 0);
-        weight += remaining.clone().map(|block| merged.weight(block)).sum::<u64>();
-        blocks.extend(remaining.map(|block| table.block_count() + block));
-    }
-    let placement = members.placement();
-    let maps = Scan::maps_for(&placement, table.block_count());
-    let scan = Scan::new(seed, maps, BlockSet::from_iter(blocks)).placed_on(&placement).numbered_by(table.numbering());
-    let source_weight: u64 = sources_of(&table, &scan).into_iter().map(|block| table.weight(block)).sum();
-    let threads: u32 = members.iter().map(|member| member.threads).sum();
-    let source_bytes = table.summary(name).bytes as f64 * source_weight as f64 / table.total_weight() as f64;
-    let wanted_reducers = source_bytes as u64 / u64::from(one_in) / SAMPLE_BYTES_FOR_A_REDUCER;
-    Plan {
-        nonce: rand::random(),
-        digest: 0,
-        user: USER.to_owned(),
-        submitted: Utc::now(),
-        work: Work::Sample { table: name.to_owned(), seed, one_in, levels, key, screen: encode(screen).into() },
-        options: Options { blocking: true, ..Options::default() },
-        sampled: Some(table.pin(name)),
-        whole: Vec::new(),
-        scan,
-        weight,
-        reducers: wanted_reducers.min(threads.min(REDUCERS_MAX).into()).max(1) as u32,
-        stage_graph: StageGraph::default(),
-        planner: Default::default(),
-        observed_ranks: 0,
-        whole_weight: 0,
-        branches: Vec::new(),
-        freshness: Default::default(),
-        continuous: None,
-    }
-}
-
-/// The blocks of `table` that a build's segment covers, in order: those that it scans, and those of the merged segments.
-pub(crate) fn sources_of(table: &Table, scan: &Scan) -> Vec<BlockId> {
-    let scanned = scan.needed().flatten().filter(|&block| block < table.block_count());
-    let merged = (0..table.block_count()).filter(|&block| table.is_covered_by_sample(block));
-    let mut sources = Vec::from_iter(scanned.chain(merged));
-    sources.sort_unstable();
-    sources
-}
-
-/// The files that a finished build has written, and its census. `None` if their list is lost, or has an older form.
-pub(crate) async fn files_of(store: &SharedStore, build: JobId) -> Result<Option<(Vec<SampleFile>, Census)>> {
-    match store.get(&list_key(build)).await {
-        Err(Failure::Damaged(_)) => Ok(None),
-        list => Ok(list?.and_then(|list| stored::decode(&list).ok())),
-    }
-}
-
-fn list_key(build: JobId) -> String {
-    format!("{}/list", sample_folder(build))
-}
 
 /// The columns of a build's answer, which only says how many files it wrote.
 pub(super) fn answer_schema() -> SchemaRef {
@@ -131,6 +58,7 @@ pub(super) struct SampleBuild {
     table: Table,
     design: SampleDesign,
     screen: Screen,
+    lists: Option<ListDesign>,
     hashes: HashLayout,
     codec: PieceCodec,
     /// Every column of the table.
@@ -146,6 +74,7 @@ struct Written {
     /// That of the whole build.
     census: Census,
     files: Vec<SampleFile>,
+    lists: Vec<ListFile>,
     /// An encoded page of the pieces of its extreme rows. The screen's budget bounds those of all reducers together.
     extremes: Bytes,
 }
@@ -156,17 +85,18 @@ impl SampleBuild {
         job: &Job,
         table: Arc<Table>,
         design: SampleDesign,
-        screen: &[u8],
+        pilot: &[u8],
         store: SharedStore,
     ) -> Result<SampleBuild> {
         SampleWriter::new(&table, &design, &mut |_| Ok(String::new()))?;
-        let blocks = sources_of(&table, &job.plan.scan);
+        let (blocks, Pilot { screen, lists }) = (sources_of(&table, &job.plan.scan), decode(pilot)?);
         Ok(SampleBuild {
             job: job.id,
             hashes: HashLayout { levels: design.levels, blocks, reducers: job.plan.reducers },
             codec: PieceCodec::new(table.schema()),
             design,
-            screen: decode(screen)?,
+            screen,
+            lists,
             columns: (0..table.schema().fields().len()).collect(),
             table: table.for_one_pass(),
             store,
@@ -199,6 +129,15 @@ impl SampleBuild {
 
     fn piece(&self, level: Level, rows: &RecordBatch) -> Result<Entry> {
         Entry::piece(&self.codec, &self.hashes, level, rows)
+    }
+
+    fn list_entries(&self, block: BlockId, ranks: &Ranks) -> Vec<Entry> {
+        self.lists.map(|design| Entry::of_lists(&self.hashes, design, block, ranks)).unwrap_or_default()
+    }
+
+    /// The key, if that is all that is read of one of the table's own blocks, because a merged segment has its rows.
+    fn only_key_of(&self, block: BlockId) -> Option<[usize; 1]> {
+        self.design.key.as_ref().filter(|_| self.table.is_covered_by_sample(block)).map(|key| [key.column])
     }
 
     /// If a chunk's block is of one of the segments that are being merged: those segments, and its number among theirs.
@@ -266,7 +205,7 @@ impl SampleBuild {
         let pages = partitions.iter().map(|it| runs::decode(it.extremes.clone())).collect::<Result<Vec<_>>>()?;
         let mut pieces = Vec::from_iter(pages.iter().flat_map(Entry::all_in));
         Entry::sort(&mut pieces);
-        let mut store_file = |bytes: Bytes| self.store_file(&bytes);
+        let mut store_file = |bytes: Bytes| self.store_file(&bytes, "parquet");
         let (mut writer, mut unwritten) = (self.writer(&mut store_file)?, Coalescer::default());
         writer.set_thresholds(thresholds.clone());
         for some in pieces.chunks(PIECES_AT_ONCE) {
@@ -277,8 +216,8 @@ impl SampleBuild {
     }
 
     /// Stores a data file under a new name, and gives its location.
-    fn store_file(&self, bytes: &[u8]) -> Result<String> {
-        let key = format!("{}/{:032x}.parquet", sample_folder(self.job), rand::random::<u128>());
+    fn store_file(&self, bytes: &[u8], suffix: &str) -> Result<String> {
+        let key = format!("{}/{:032x}.{suffix}", sample_folder(self.job), rand::random::<u128>());
         // The store's threads free what they are given, which would never be credited to this task. So they get a copy
         // that is not charged to it.
         budget::block_on_uncharged(&self.runtime, async {
@@ -297,7 +236,9 @@ impl Program for SampleBuild {
         match self.locate(chunk.block) {
             // A job must prefetch all its chunks or none.
             Some(_) => self.table.is_remote().then(|| std::future::ready(Ok(())).boxed()),
-            None => self.table.fetch(chunk.block, &self.columns),
+            None => {
+                self.table.fetch(chunk.block, self.only_key_of(chunk.block).as_ref().map_or(&self.columns, |it| it))
+            }
         }
     }
 
@@ -306,9 +247,18 @@ impl Program for SampleBuild {
             return self.copy(merged, block);
         }
         let mut ranks = self.design.ranks(&self.table, block)?;
+        let mut entries = self.list_entries(block, &ranks);
+        if self.only_key_of(block).is_some() {
+            entries.extend(Entry::tallies(&self.hashes, &Tally::default()));
+            return Ok(MapOutput {
+                page: Entry::page_of(entries)?,
+                weight: self.table.weight(block),
+                skipped_records: 0,
+            });
+        }
         let mut batches = self.table.dictionary_batches(block, &self.columns)?;
         let mut by_level = BTreeMap::<Level, Coalescer>::new();
-        let (mut tally, mut entries) = (Tally::of_keys(&ranks), Vec::new());
+        let mut tally = Tally::of_keys(&ranks);
         let mut emit = |level: Level, rows: Option<RecordBatch>| {
             rows.map(|rows| self.piece(level, &rows)).transpose().map(|piece| entries.extend(piece))
         };
@@ -335,8 +285,10 @@ impl Program for SampleBuild {
     }
 
     fn reduce(&self, state: Pages<'_>, _: &Coverage) -> Result<Bytes> {
-        let mut store_file = |bytes: Bytes| self.store_file(&bytes);
+        let mut store_file = |bytes: Bytes| self.store_file(&bytes, "parquet");
         let mut writer = self.writer(&mut store_file)?;
+        let mut store_list = |bytes: Bytes| self.store_file(&bytes, "lists");
+        let mut lists = self.lists.map(|design| ListWriter::new(design, &mut store_list));
         let (mut written, mut extremes) = (Written::default(), Vec::new());
         let (mut unwritten, mut their_level) = (Coalescer::default(), 0);
         for page in state {
@@ -350,6 +302,7 @@ impl Program for SampleBuild {
                         written.census = tally.census(&written.thresholds);
                     }
                     Some(EXTREME_LEVEL) => extremes.extend(self.extremes_of(&entry, &written.thresholds)?),
+                    Some(LIST_LEVEL) => lists.iter_mut().try_for_each(|lists| entry.write_list(lists))?,
                     Some(_) => ranked.push(entry),
                 }
             }
@@ -362,6 +315,7 @@ impl Program for SampleBuild {
             }
         }
         unwritten.take()?.map_or(Ok(()), |rows| writer.write(their_level, &rows))?;
+        written.lists = lists.map(ListWriter::finish).transpose()?.unwrap_or_default();
         Ok(encode(&Written { files: writer.finish()?, extremes: runs::encode(&Entry::page_of(extremes)?)?, ..written }))
     }
 
@@ -377,10 +331,12 @@ impl Program for SampleBuild {
         let (thresholds, census) =
             partitions.first().map(|it| (it.thresholds.clone(), it.census.clone())).unwrap_or_default();
         let mut files = self.write_extremes(&partitions, &thresholds)?;
+        let list_files = Vec::from_iter(partitions.iter().flat_map(|it| it.lists.iter().cloned()));
         files.extend(partitions.into_iter().flat_map(|it| it.files));
-        let list = stored::encode(&(&files, census));
+        let (count, lists) = (files.len() as u64, self.lists.map(|design| BlockLists { design, files: list_files }));
+        let list = stored::encode(&BuildOutput { files, census, lists });
         budget::block_on_uncharged(&self.runtime, async { self.store.put(&list_key(self.job), list).await })?;
-        let count = Arc::new(UInt64Array::from_value(files.len() as u64, 1));
+        let count = Arc::new(UInt64Array::from_value(count, 1));
         let answer = RecordBatch::try_new(answer_schema(), vec![count]).map_err(uncopyable)?;
         Ok(ProgramAnswer::plain(1, ArrowRows::encode(&answer)?))
     }

@@ -16,10 +16,13 @@ use arrow::datatypes::{Int64Type, UInt8Type, UInt32Type, UInt64Type};
 use bytes::Bytes;
 use firstlight_compute::{HashRange, Page, Result};
 use firstlight_model::{BlockId, EXTREME_LEVEL, Level, mix};
-use firstlight_storage::tables::{BATCH_ROWS, EXAMINED_ROWS, Tally, decoded_bytes};
+use firstlight_storage::tables::{BATCH_ROWS, EXAMINED_ROWS, ListDesign, ListWriter, Ranks, Tally, decoded_bytes};
 
 use crate::cluster::wire::{decode, encode};
 use crate::jobs::sample_pieces::{Piece, PieceCodec, batch_of, uncopyable, unpacked};
+
+/// The level under which a block's part of the [block lists](firstlight_storage::tables::BlockLists) travels.
+pub(super) const LIST_LEVEL: Level = EXTREME_LEVEL - 1;
 
 /// Wide rows are joined only up to this size.
 const COALESCED_BYTES_MAX: usize = 8 << 20;
@@ -28,7 +31,8 @@ const COALESCED_BYTES_MAX: usize = 8 << 20;
 #[derive(Clone)]
 pub(super) struct Entry {
     hash: u32,
-    /// The block, level and first position of a piece, or `None` for a tally.
+    /// The block, level and first position of a piece, or `None` for a tally. In [`LIST_LEVEL`], the block's place
+    /// among the sources and a bucket stand for the block and the position.
     source: Option<(BlockId, Level, u64)>,
     /// See [`Piece::is_row_wise`].
     is_row_wise: bool,
@@ -47,6 +51,22 @@ impl Entry {
             is_row_wise,
             bytes,
         })
+    }
+
+    /// What a block with these `ranks` gives to each bucket of the lists. A bucket has an equal range of the hashes.
+    pub(super) fn of_lists(hashes: &HashLayout, design: ListDesign, block: BlockId, ranks: &Ranks) -> Vec<Entry> {
+        let (source, sources) = (hashes.place_of(block), hashes.blocks.len() as u64);
+        let entry = |(bucket, bytes): (u32, Bytes)| {
+            let HashRange { start, end } = HashRange::of(bucket, design.buckets());
+            let hash = (start + (end - start) * source / sources) as u32;
+            Entry { hash, source: Some((source as u32, LIST_LEVEL, bucket.into())), is_row_wise: false, bytes }
+        };
+        design.pieces(ranks).into_iter().map(entry).collect()
+    }
+
+    /// Gives an entry of [`LIST_LEVEL`] to `writer`.
+    pub(super) fn write_list(&self, writer: &mut ListWriter<'_>) -> Result<()> {
+        self.source.map_or(Ok(()), |(source, _, bucket)| writer.write(bucket as u32, source, &self.bytes))
     }
 
     /// A copy of a chunk's tally for every partition.
@@ -165,6 +185,10 @@ pub(super) struct HashLayout {
 }
 
 impl HashLayout {
+    fn place_of(&self, block: BlockId) -> u64 {
+        self.blocks.partition_point(|&it| it < block) as u64
+    }
+
     fn range_of(&self, level: Level) -> HashRange {
         let end = HashRange::ALL.end >> (self.levels - 1 - level);
         HashRange { start: if level == 0 { 0 } else { end / 2 }, end }
@@ -178,7 +202,7 @@ impl HashLayout {
         }
         let HashRange { start, end } = self.range_of(level);
         let count = self.blocks.len() as u64;
-        let place = self.blocks.partition_point(|&it| it < block) as u64;
+        let place = self.place_of(block);
         let first_of = |place: u64| start + (end - start) * place / count;
         let first = first_of(place);
         // One writer must get all the rows of a level and block, so they stay in the partition of their first hash.

@@ -16,9 +16,9 @@ const PAUSE_MAX: Duration = Duration::from_secs(4 * 60 * 60);
 /// A stream's build reads only new rows, which every query reads in full until then.
 const STREAM_PAUSE_MAX: Duration = Duration::from_secs(10 * 60);
 
-/// The backoff of each table whose builds have failed since its sample was last ready.
+/// By table and id, the backoff of each sample whose builds have failed since it was last ready.
 #[derive(Default)]
-pub(super) struct BuildRetries(HashMap<String, Backoff>);
+pub(super) struct BuildRetries(HashMap<(String, Option<String>), Backoff>);
 
 struct Backoff {
     pause: Duration,
@@ -31,7 +31,8 @@ impl BuildRetries {
     pub(super) fn take_due<'a>(&mut self, tables: &'a [SampledTable]) -> Vec<&'a SampledTable> {
         let (mut earlier, mut due) = (std::mem::take(&mut self.0), Vec::new());
         for table in tables {
-            let backoff = match (&table.sample.status, earlier.remove(&table.name)) {
+            let name = (table.name.clone(), table.id.clone());
+            let backoff = match (&table.sample.status, earlier.remove(&name)) {
                 (BuildStatus::Ready, _) | (BuildStatus::Building { .. }, None) => continue,
                 (BuildStatus::Building { .. }, Some(backoff)) => Backoff { failed_at: None, ..backoff },
                 (BuildStatus::Failed(_), None) => Backoff { pause: FIRST_PAUSE, failed_at: Some(Instant::now()) },
@@ -44,7 +45,7 @@ impl BuildRetries {
                     Backoff { pause, failed_at: Some(failed_at.unwrap_or_else(Instant::now)) }
                 }
             };
-            self.0.insert(table.name.clone(), backoff);
+            self.0.insert(name, backoff);
         }
         due
     }

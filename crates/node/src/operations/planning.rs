@@ -205,6 +205,7 @@ impl Planner {
 
         let look_up = || async {
             let mut latest = self.catalog.latest(names.clone()).await?;
+            self.catalog.add_id_samples(&mut latest, &request.sql).await;
             self.continuous.add_tables(&request, &names, &mut latest.tables).await.map(|()| latest)
         };
         let mut latest = Box::pin(retry_briefly(look_up)).await?;

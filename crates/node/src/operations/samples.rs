@@ -23,7 +23,7 @@ use crate::cluster::catalog::{BuildInput, BuildStatus, Catalog, SampleChange, Sa
 use crate::cluster::membership::Membership;
 use crate::cluster::records::{Halt, HintWatch, JobRecords};
 use crate::cluster::versions::BUILD;
-use crate::jobs::sample_build;
+use crate::jobs::sample_plan;
 
 /// How often to look for what no watch reports: damage, a new first member, and builds that nobody wants.
 const PERIOD: Duration = Duration::from_secs(1);
@@ -95,7 +95,12 @@ impl BuildQueue {
 impl SampleKeeper {
     pub(crate) async fn run(self) {
         let keeper = Arc::new(self);
-        tokio::join!(keeper.follow_catalog(), keeper.follow_streams(), keeper.cancel_periodically());
+        tokio::join!(
+            keeper.follow_catalog(),
+            keeper.survey_ids(),
+            keeper.follow_streams(),
+            keeper.cancel_periodically()
+        );
     }
 
     async fn follow_catalog(self: &Arc<Self>) {
@@ -130,6 +135,23 @@ impl SampleKeeper {
         }
     }
 
+    async fn survey_ids(&self) {
+        let Ok([mut added, _]) = retry_transient(|| self.catalog.watch_samples()).await else { return };
+        loop {
+            let listing = added.borrow_and_update().clone();
+            if self.membership.is_first_member() {
+                for name in Catalog::tables_to_survey(&listing) {
+                    warn_of(&name, self.catalog.survey_ids(&name).await);
+                }
+            }
+            sleep(PAUSE_MIN).await;
+            tokio::select! {
+                Ok(()) = added.changed() => {}
+                () = sleep(PERIOD) => {}
+            }
+        }
+    }
+
     async fn report_damage(&self, tables: &[SampledTable]) {
         let damaged = self.catalog.damaged_segments();
         for table in tables {
@@ -149,9 +171,10 @@ impl SampleKeeper {
         self.catalog.change_sample(table, &SampleChange::Wanted).await
     }
 
-    /// Takes the next step of each build, and starts as many as there is room for, smallest first.
+    /// Takes the next step of each build, and starts as many as there is room for: main samples first, and then
+    /// the smallest.
     async fn advance_builds(self: &Arc<Self>, mut builds: Vec<(JobId, SampledTable)>, queue: &mut BuildQueue) {
-        builds.sort_by_key(|(_, table)| table.sample.backlog_bytes);
+        builds.sort_by_key(|(_, table)| (table.id.is_some(), table.sample.backlog_bytes));
         let wanted: HashSet<JobId> = builds.iter().map(|(job, _)| *job).collect();
         queue.progress.retain(|job, _| wanted.contains(job));
         queue.starting.retain(|_, task| !task.is_finished());
@@ -175,7 +198,9 @@ impl SampleKeeper {
             large += usize::from(is_large(table) && !(is_stalled && *phase == BuildPhase::Starting));
         }
         for (_, job, table) in builds.into_iter().filter(|it| it.0 == BuildPhase::Queued) {
-            if running >= BUILDS_MAX || (is_large(&table) && large >= LARGE_BUILDS_MAX) {
+            // The samples of ids always leave room for a main one.
+            let reserved = usize::from(table.id.is_some());
+            if running + reserved >= BUILDS_MAX || (is_large(&table) && large + reserved >= LARGE_BUILDS_MAX) {
                 queue.queued.insert(job);
                 continue;
             }
@@ -237,15 +262,14 @@ impl SampleKeeper {
 
     async fn submit(&self, job: JobId, table: &SampledTable) -> Result<BuildPhase, Failure> {
         let Some(input) = self.catalog.build_input(table).await? else { return Ok(BuildPhase::Ended) };
-        let screen = sample_build::screen(&input, table.sample.design.clone()).await?;
+        let pilot = sample_plan::pilot(&input, table.sample.design.clone()).await?;
         let plan =
-            sample_build::plan(&table.name, input, table.sample.design.clone(), &screen, &self.membership.members());
+            sample_plan::plan(&table.name, input, table.sample.design.clone(), &pilot, &self.membership.members());
         self.submitter.submit_planned(job, plan).await.map(|()| BuildPhase::Running(None))
     }
 
     async fn attach(&self, job: JobId, table: &SampledTable) -> Result<BuildPhase, Failure> {
-        let (plan, files) =
-            tokio::try_join!(self.records.plan(job), sample_build::files_of(self.records.store(), job))?;
+        let (plan, files) = tokio::try_join!(self.records.plan(job), sample_plan::files_of(self.records.store(), job))?;
         let Some(((pin, scan), files)) = plan.and_then(|plan| Some((plan.sampled?, plan.scan))).zip(files) else {
             return self.start_again(job, table).await;
         };
@@ -253,7 +277,7 @@ impl SampleKeeper {
             Err(Failure::Permanent(_)) => return self.start_again(job, table).await,
             input => input?,
         };
-        let input = BuildInput { blocks: sample_build::sources_of(&input, &scan), table: input };
+        let input = BuildInput { blocks: sample_plan::sources_of(&input, &scan), table: input };
         self.catalog.attach_segment(table, job, input, files).await.map(|()| BuildPhase::Ended)
     }
 

@@ -226,10 +226,20 @@ impl<'a> BoundsBuilder<'a> {
             }
             LogicalPlan::Join(_) => match self.schema(below).maybe_index_of_column(&column) {
                 Some(own_place) => self.column(own_place, below, guards),
+                None if self.group_rows.is_finite()
+                    && let other = ScanPath::all_in(operator.other_inputs()[0])
+                    && let Some(other) = other.iter().find(|other| other.name == self.path.name) =>
+                {
+                    self.source(place, depth, |this| this.of_self_join(other, &column))
+                }
                 None if self.reads_joined_tables => self.source(place, depth, |_| {
                     Ok(constant(joined_tables::range_of(&column, operator.other_inputs()[0])?))
                 }),
                 None => Ok(constant(ValueRange::ANY)),
+            },
+            LogicalPlan::Window(window) => match place.checked_sub(self.schema(below).fields().len()) {
+                Some(call) => self.source(place, depth, |this| this.of_window(&window.window_expr[call], below)),
+                None => self.column(place, below, &[]),
             },
             LogicalPlan::Aggregate(node) => self.source(place, depth, |this| this.of_inner_groups(node, place, below)),
             _ => Ok(constant(ValueRange::ANY)),
@@ -275,18 +285,53 @@ impl<'a> BoundsBuilder<'a> {
         })
     }
 
+    /// The range of a value over all the table's blocks.
+    fn overall(&self, bounds: &ArgumentBounds) -> ValueRange {
+        let table = &self.path.table;
+        let one_of_each_zone = (0..table.zone_rows().len()).map(|zone| table.zones().blocks(zone).start);
+        one_of_each_zone.map(&**bounds).fold(ValueRange::EMPTY, ValueRange::hull)
+    }
+
+    /// The bounds of a `column` that a join takes from any block of the sampled table, by this `other` path.
+    fn of_self_join(&self, other: &ScanPath, column: &Column) -> Result<ArgumentBounds> {
+        let mut builder = BoundsBuilder { nodes_left: MAX_NODES, ..BoundsBuilder::new(other, self.sample) };
+        builder = builder.reading_joined_tables().with_group_rows(self.group_rows);
+        let depth = other.operators.len();
+        let Some(place) = builder.schema(depth).maybe_index_of_column(column) else {
+            return Ok(constant(ValueRange::ANY));
+        };
+        Ok(constant(self.overall(&builder.column(place, depth, &[])?)))
+    }
+
+    /// The bounds of a window function, whose partition is no larger than an inner group. Its rows may be from any blocks.
+    fn of_window(&mut self, call: &Expr, depth: usize) -> Result<ArgumentBounds> {
+        let Expr::WindowFunction(call) = call.clone().unalias_nested().data else {
+            return Ok(constant(ValueRange::ANY));
+        };
+        let (rows, mut values) = (ValueRange::of([0.0, self.group_rows]), ValueRange::EMPTY);
+        // The second argument is an offset, and the third a default.
+        for argument in call.params.args.iter().step_by(2) {
+            let bounds = self.expression(argument, depth, &[])?;
+            values = values.hull(self.overall(&bounds));
+        }
+        Ok(constant(match call.fun.name() {
+            "lead" | "lag" | "first_value" | "last_value" | "nth_value" | "min" | "max" | "avg" => values,
+            "count" | "row_number" | "rank" | "dense_rank" => rows,
+            "sum" => arithmetic::binary(values, Operator::Multiply, rows),
+            _ => ValueRange::ANY,
+        }))
+    }
+
     /// The bounds of a key or a call of an inner aggregate. A group's rows may be from any blocks.
     fn of_inner_groups(&mut self, node: &Aggregate, place: usize, depth: usize) -> Result<ArgumentBounds> {
-        let table = &self.path.table;
-        let one_of_each_zone = || (0..table.zone_rows().len()).map(|zone| table.zones().blocks(zone).start);
-        let overall =
-            |bounds: ArgumentBounds| one_of_each_zone().map(&*bounds).fold(ValueRange::EMPTY, ValueRange::hull);
         let Some(call) = place.checked_sub(node.group_expr.len()) else {
-            return Ok(constant(overall(self.expression(&node.group_expr[place], depth, &[])?)));
+            let bounds = self.expression(&node.group_expr[place], depth, &[])?;
+            return Ok(constant(self.overall(&bounds)));
         };
         let call = node.aggr_expr.get(call).map(|call| call.clone().unalias_nested().data);
         let Some(Expr::AggregateFunction(call)) = call else { return Ok(constant(ValueRange::ANY)) };
-        let (values, rows) = (overall(self.argument(&call, depth)?), ValueRange::of([0.0, self.group_rows]));
+        let bounds = self.argument(&call, depth)?;
+        let (values, rows) = (self.overall(&bounds), ValueRange::of([0.0, self.group_rows]));
         Ok(constant(match function_of(&call).map(|(function, _)| function) {
             Ok(Function::Count | Function::CountDistinct | Function::ApproxDistinct) => rows,
             Ok(Function::Sum | Function::SumDistinct) => arithmetic::binary(values, Operator::Multiply, rows),

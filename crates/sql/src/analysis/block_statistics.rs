@@ -10,7 +10,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, NullArray};
 use arrow::compute::concat;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::{Expr, col};
+use datafusion::logical_expr::{Aggregate, Expr, col};
 use firstlight_estimator::{ArgumentBounds, BlockStatistics, ExpressionBounds, Role, RowBounds};
 use firstlight_model::Zones;
 use firstlight_storage::tables::Sample;
@@ -40,12 +40,15 @@ pub(crate) fn block_statistics_after(
     collect(split, sample, BoundsBuilder::new(&split.path, sample).reading_joined_tables(), copies)
 }
 
-/// The statistics for the outer aggregate of an aggregate of aggregates, whose inner groups have at most `key_rows`.
-pub(crate) fn outer_statistics(split: &PlanSplit, sample: Option<&Sample>, key_rows: f64) -> Result<BlockStatistics> {
-    let Some(node) = &split.regrouping else { return Ok(BlockStatistics::default()) };
-    let below = split.path.operators.len() - split.on_coordinator.len() - 1;
-    let mut builder = BoundsBuilder::new(&split.path, sample).reading_joined_tables().with_group_rows(key_rows);
-    Ok(BlockStatistics { arguments: builder.of_calls(node, below)?, ..of_table(&split.path, sample) })
+/// The statistics for an aggregate, `node`, above so many operators of `path`, within which a key has at most `key_rows`.
+pub(crate) fn outer_statistics(
+    (path, depth): (&ScanPath, usize),
+    node: &Aggregate,
+    sample: Option<&Sample>,
+    key_rows: f64,
+) -> Result<BlockStatistics> {
+    let mut builder = BoundsBuilder::new(path, sample).reading_joined_tables().with_group_rows(key_rows);
+    Ok(BlockStatistics { arguments: builder.of_calls(node, depth)?, ..of_table(path, sample) })
 }
 
 /// What the statistics of any query of this table start from.

@@ -38,7 +38,7 @@ pub(super) fn range_of(column: &Column, side: &LogicalPlan) -> Result<ValueRange
 }
 
 /// The most rows of `side` that have the same `keys`.
-fn most_matches(side: &LogicalPlan, keys: &[&Expr], nulls: NullEquality) -> Result<f64> {
+pub(super) fn most_matches(side: &LogicalPlan, keys: &[&Expr], nulls: NullEquality) -> Result<f64> {
     let places = Vec::from_iter(keys.iter().filter_map(|key| side.schema().maybe_index_of_column(key.try_as_col()?)));
     let mut unique = side.schema().functional_dependencies().iter().filter(|it| it.mode == Dependency::Single);
     if side.max_rows() == Some(1) || unique.any(|it| it.source_indices.iter().all(|place| places.contains(place))) {

@@ -7,6 +7,8 @@
 //! - [`derived`]: which of those that are computed from several groups can too.
 //! - [`proportions`]: which of those columns are proportions, whose errors are judged in points.
 //! - [`sample_key`]: what more can be estimated if the table is sampled by a column.
+//! - [`within_keys`]: which self-joins and windows can be run key by key, on that sample.
+//! - [`joined_aggregates`], [`merged_aggregate`] and [`shared_scan`]: how one scan feeds several aggregates of a table.
 //! - [`scaling`]: which values are only over the rows read so far, and which mix those with totals of the whole input.
 //! - [`membership`]: how `HAVING` and `LIMIT` choose groups by their estimates.
 //! - [`block_statistics`]: what the table's index tells the estimator about the blocks that are still unread.
@@ -20,11 +22,15 @@ pub(crate) mod branches;
 pub(crate) mod derived;
 mod interval_arithmetic;
 pub(crate) mod intervals;
+pub(crate) mod joined_aggregates;
 pub(crate) mod joined_tables;
 pub(crate) mod membership;
+mod merged_aggregate;
 mod proportions;
 pub(crate) mod sample_key;
 pub(crate) mod scaling;
+mod shared_scan;
 pub(crate) mod size_limits;
 pub(crate) mod split;
 pub(crate) mod union_scan;
+pub(crate) mod within_keys;

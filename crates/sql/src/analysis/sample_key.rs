@@ -2,19 +2,21 @@
 //!
 //! Invariant: only the bare column counts as the key. An expression of it may give one value to keys of several levels.
 
+use std::sync::Arc;
+
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan};
+use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, TableScan};
 use firstlight_compute::aggregate::Function;
 use firstlight_estimator::{InnerGroups, KeyDesign, is_estimable_from_rows};
 use firstlight_model::SampleKey;
 
 use super::split::PlanSplit;
 use crate::error::Result;
-use crate::language::Query;
 use crate::language::by_value::aggregate_by_value;
+use crate::language::{Query, Tables};
 use crate::operators::lineage::{Lineage, Origin};
 use crate::operators::{Operator, ScanPath};
-use crate::semantics::function_of;
+use crate::semantics::{CatalogTable, function_of};
 
 /// The part that the sample's key plays in a query.
 pub(crate) struct KeyUse {
@@ -65,6 +67,37 @@ impl KeyUse {
         };
         Some(KeyUse { design, nested })
     }
+}
+
+/// The same query and tables, once for each sample of an id that could stand in for its table's main sample.
+pub(crate) fn on_key_samples(query: &Query, tables: &Tables) -> Result<Vec<(Query, Tables)>> {
+    let mut variants = Vec::new();
+    for (name, table) in tables {
+        for by_key in table.key_samples().iter().filter(|it| it.sample().is_some()) {
+            // The other ids' lists can still skip blocks.
+            let others = table.key_samples().iter().filter(|other| !Arc::ptr_eq(other, by_key));
+            let by_key = Arc::new(by_key.with_key_samples(others.cloned().collect()));
+            let source = Arc::new(CatalogTable::new(name, &by_key));
+            let plan = query.plan.clone().transform_up_with_subqueries(|node| {
+                let is_of_table = CatalogTable::of(&node).is_some_and(|it| it.name == *name);
+                Ok(match node {
+                    LogicalPlan::TableScan(scan) if is_of_table => {
+                        Transformed::yes(LogicalPlan::TableScan(TableScan { source: source.clone(), ..scan }))
+                    }
+                    other => Transformed::no(other),
+                })
+            });
+            let tables = tables.clone().into_iter().chain([(name.clone(), by_key)]).collect();
+            variants.push((Query { plan: plan?.data, ..query.clone() }, tables));
+        }
+    }
+    Ok(variants)
+}
+
+/// Whether a query counts the keys that its table is sampled by.
+pub(crate) fn counts_keys(query: &Query) -> Result<bool> {
+    let split = PlanSplit::of(&query.clone().with_largest_total_as_input()?.plan);
+    Ok(split.and_then(|split| KeyUse::of(&split)).is_some_and(|it| it.design.counts_keys()))
 }
 
 /// The same query as an aggregate of aggregates by the key, if it has distinct counts of the key and of nothing else.

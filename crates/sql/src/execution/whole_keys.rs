@@ -9,7 +9,7 @@
 //! finish   the partitions' outer state, merged -> an estimate, just as if the inner groups were sampled rows
 //! ```
 
-use arrow::array::{ArrayRef, BooleanArray, RecordBatch, UInt32Array};
+use arrow::array::{ArrayRef, BooleanArray, UInt32Array};
 use arrow::compute::filter_record_batch;
 use bytes::Bytes;
 use firstlight_compute::aggregate::{READ_WHOLE, replicate_number};
@@ -21,7 +21,7 @@ use firstlight_storage::tables::SampleDesign;
 
 use super::answers::AnswerBuilder;
 use super::estimator_setup::estimator_with;
-use super::partial_result::CandidateRows;
+use super::outer_aggregate::{OuterAggregate, OuterState};
 use super::sampled_scan::sample_of;
 use super::units::{UnitGrouper, as_read_whole, carrying};
 use crate::analysis::block_statistics::outer_statistics;
@@ -35,12 +35,12 @@ pub(super) struct WholeKeys {
     design: SampleDesign,
     scan: Scan,
     /// Absent if the query has one aggregate, with distinct counts of the key.
-    outer: Option<OuterAggregate>,
+    nested: Option<InnerGroups>,
 }
 
 /// How much of a key the whole levels of a cut hold.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Holding {
+pub(super) enum Holding {
     /// All its rows. This is the number of its random group.
     Whole(BlockId),
     /// A sample of its rows: it is a heavy hitter, or NULL.
@@ -49,28 +49,14 @@ enum Holding {
     Nothing,
 }
 
-struct OuterAggregate {
+/// The reducers' part of an aggregate of aggregates.
+struct InnerGroups {
     key_place: usize,
     /// Scales the inner aggregates of heavy hitters.
     estimator: Estimator,
     /// The row-wise operators between the two aggregates.
     pipeline: Pipeline,
-    grouping: Grouping,
-    answers: AnswerBuilder,
-    /// Whether an outer group that only partial keys have is shown, with its values so far.
-    shows_partial_keys: bool,
-    receipt: bool,
-}
-
-/// The outer aggregate's state, over three kinds of inner groups.
-#[derive(Default, serde::Serialize, serde::Deserialize)]
-struct OuterState<T> {
-    /// Those of whole keys, observed by random group.
-    whole: T,
-    /// Those of heavy hitters, with their aggregates scaled up.
-    heavy: T,
-    /// All but the whole ones, as they stand. With those, they make the receipt.
-    partial: T,
+    outer: OuterAggregate,
 }
 
 impl WholeKeys {
@@ -80,9 +66,9 @@ impl WholeKeys {
         let Some((KeyUse { design, nested }, sample)) = key_use.zip(sample_of(&split.path.table, &plan.scan)) else {
             return Ok(None);
         };
-        let outer =
-            nested.map(|nested| OuterAggregate::new(split, nested, &design, plan, columns, copies)).transpose()?;
-        Ok(Some(WholeKeys { design: sample.design().clone(), scan: plan.scan.clone(), outer }))
+        let nested =
+            nested.map(|nested| InnerGroups::new(split, nested, &design, plan, columns, copies)).transpose()?;
+        Ok(Some(WholeKeys { design: sample.design().clone(), scan: plan.scan.clone(), nested }))
     }
 
     /// Like [`AnswerBuilder::reduce`], at an incomplete cut. `answers` and `grouping` are those of the exact answer.
@@ -93,24 +79,18 @@ impl WholeKeys {
         coverage: &Coverage,
     ) -> firstlight_compute::Result<Bytes> {
         let levels = self.scan.whole_levels(&coverage.cut);
-        let Some(outer) = &self.outer else {
+        let Some(nested) = &self.nested else {
             let number = |holding| match holding {
                 Holding::Whole(unit) => Some(unit),
                 Holding::Heavy => Some(READ_WHOLE),
                 Holding::Nothing => None,
             };
-            let numbers = |keys: &ArrayRef| Ok(self.holdings(keys, levels)?.into_iter().map(number).collect());
+            let numbers = |keys: &ArrayRef| Ok(holdings(&self.design, keys, levels)?.into_iter().map(number).collect());
             let observed = state.map(|page| grouping.aggregation.observe_keys(page?, numbers));
             return answers.reduce(grouping, Box::new(observed), coverage);
         };
-        let holdings = |keys: &ArrayRef| self.holdings(keys, levels);
-        // As in any early answer, an error over part of the input withholds only this one.
-        let outcome = match outer.reduce(grouping, state, coverage, holdings).map_err(Failure::from) {
-            Err(Failure::Permanent(why)) => Err(why),
-            outcome => Ok(outcome?),
-        };
-        let bytes = postcard::to_stdvec(&outcome).map(Bytes::from);
-        bytes.map_err(|error| Failure::Permanent(format!("could not encode an answer: {error}")))
+        let holdings = |keys: &ArrayRef| holdings(&self.design, keys, levels);
+        nested.outer.encode(nested.reduce(grouping, state, coverage, holdings), coverage)
     }
 
     /// Like [`AnswerBuilder::finish`], for what [`WholeKeys::reduce`] gave.
@@ -120,30 +100,27 @@ impl WholeKeys {
         partitions: &[Bytes],
         coverage: &Coverage,
     ) -> firstlight_compute::Result<ProgramAnswer> {
-        let Some(outer) = &self.outer else { return answers.finish(grouping, partitions, coverage) };
-        let decode = |bytes: &Bytes| {
-            let outcome = postcard::from_bytes::<std::result::Result<_, String>>(bytes);
-            let damaged = |error| Failure::Transient(format!("a reducer's answer is damaged: {error}"));
-            outcome.map_err(damaged)?.map_err(Failure::Permanent)
-        };
-        Ok(outer.finish(&partitions.iter().map(decode).collect::<firstlight_compute::Result<Vec<_>>>()?, coverage)?)
-    }
-
-    /// What the first so many `levels` hold of each of these keys.
-    fn holdings(&self, keys: &ArrayRef, levels: Level) -> firstlight_compute::Result<Vec<Holding>> {
-        let Some(highest) = levels.checked_sub(1) else { return Ok(vec![Holding::Nothing; keys.len()]) };
-        let limit = self.design.rank_limit(highest);
-        let holding = |rank: Option<u64>| match rank {
-            None => Holding::Heavy,
-            // Only sums over all the whole levels are used, so every key is observed as if it were of the lowest.
-            Some(rank) if rank < limit => Holding::Whole(replicate_number(0, rank)),
-            Some(_) => Holding::Nothing,
-        };
-        Ok(self.design.ranks_of_keys(keys)?.into_iter().map(holding).collect())
+        match &self.nested {
+            Some(nested) => nested.outer.finish(partitions, coverage),
+            None => answers.finish(grouping, partitions, coverage),
+        }
     }
 }
 
-impl OuterAggregate {
+/// What the first so many `levels` of a sample of this `design` hold of each of these keys.
+pub(super) fn holdings(design: &SampleDesign, keys: &ArrayRef, levels: Level) -> Result<Vec<Holding>, Failure> {
+    let Some(highest) = levels.checked_sub(1) else { return Ok(vec![Holding::Nothing; keys.len()]) };
+    let limit = design.rank_limit(highest);
+    let holding = |rank: Option<u64>| match rank {
+        None => Holding::Heavy,
+        // Only sums over all the whole levels are used, so every key is observed as if it were of the lowest.
+        Some(rank) if rank < limit => Holding::Whole(replicate_number(0, rank)),
+        Some(_) => Holding::Nothing,
+    };
+    Ok(design.ranks_of_keys(keys)?.into_iter().map(holding).collect())
+}
+
+impl InnerGroups {
     fn new(
         split: &PlanSplit,
         nested: Nested,
@@ -154,17 +131,15 @@ impl OuterAggregate {
     ) -> Result<Self> {
         let Nested { key_place, outer, is_grouped_by_totals } = nested;
         let estimator = |statistics| estimator_with(split, plan, statistics).by_keys(design.clone());
-        let of_inner_groups =
-            outer_statistics(split, sample_of(&split.path.table, &plan.scan), design.largest_key_rows * copies)?;
         let node = outer.grouping.as_ref().ok_or_else(|| Failure::Permanent("an aggregate is missing".to_owned()))?;
-        Ok(OuterAggregate {
+        let below = (&split.path, split.path.operators.len() - outer.path.operators.len());
+        let sample = sample_of(&split.path.table, &plan.scan);
+        let of_inner_groups = outer_statistics(below, node, sample, design.largest_key_rows * copies)?;
+        Ok(InnerGroups {
             key_place,
             estimator: estimator(BlockStatistics::default()),
             pipeline: Pipeline::new(&split.on_reducers)?,
-            grouping: Grouping::new(node, true)?.with_joint_calls(&outer.joint_calls()),
-            answers: AnswerBuilder::unscaled(&outer, plan, columns.to_vec())?.scaled_by(estimator(of_inner_groups)),
-            shows_partial_keys: !is_grouped_by_totals,
-            receipt: plan.options.receipt,
+            outer: OuterAggregate::new(&outer, plan, columns, estimator(of_inner_groups), !is_grouped_by_totals)?,
         })
     }
 
@@ -174,7 +149,7 @@ impl OuterAggregate {
         state: Pages<'_>,
         coverage: &Coverage,
         holdings: impl Fn(&ArrayRef) -> firstlight_compute::Result<Vec<Holding>>,
-    ) -> Result<OuterState<CandidateRows>> {
+    ) -> Result<OuterState<Vec<Page>>> {
         let sample = self.estimator.at(coverage)?;
         let mut pages = OuterState::<Vec<Page>>::default();
         for page in state {
@@ -195,53 +170,18 @@ impl OuterAggregate {
             let scaled = RowBatch::new([keys, values].concat(), heavy.rows());
             self.fold(&mut pages.heavy, as_read_whole(scaled))?;
 
-            if self.shows_partial_keys || self.receipt {
+            if self.outer.needs_partial_keys() {
                 let partial = groups.filter(&mask(|it| !matches!(it, Holding::Whole(_))))?;
-                self.pipeline.run(partial, &mut |rows| self.grouping.fold(&mut pages.partial, &rows))?;
+                self.pipeline.run(partial, &mut |rows| self.outer.grouping.fold(&mut pages.partial, &rows))?;
             }
         }
-        let encoded = |pages: &[Page]| {
-            CandidateRows::new(0, Some(self.grouping.aggregation.combine(pages)?.batch().clone().into()))
-        };
-        Ok(OuterState {
-            whole: encoded(&pages.whole)?,
-            heavy: encoded(&pages.heavy)?,
-            partial: encoded(&pages.partial)?,
-        })
+        Ok(pages)
     }
 
     /// Aggregates inner `groups`, which carry their sampling units, onto `pages`.
     fn fold(&self, pages: &mut Vec<Page>, groups: RowBatch) -> Result<()> {
-        let mut grouper = UnitGrouper::new(&self.grouping);
+        let mut grouper = UnitGrouper::new(&self.outer.grouping);
         self.pipeline.run(groups, &mut |rows| grouper.update(&rows))?;
-        self.grouping.fold_page(pages, grouper.finish()?)
-    }
-
-    fn finish(&self, partitions: &[OuterState<CandidateRows>], coverage: &Coverage) -> Result<ProgramAnswer> {
-        let aggregation = &self.grouping.aggregation;
-        let merged = |kind: fn(&OuterState<CandidateRows>) -> &CandidateRows| -> Result<Page> {
-            let mut pages = Vec::new();
-            for rows in partitions.iter().filter_map(|state| kind(state).rows().transpose()) {
-                pages.push(Page::new(RecordBatch::try_new(aggregation.schema().clone(), rows?.columns)?));
-            }
-            Ok(aggregation.combine(&pages)?)
-        };
-        let answer_from = |state: Page| {
-            let pages = Box::new((state.rows() > 0).then_some(Ok(state)).into_iter());
-            self.answers.finish(&self.grouping, &[self.answers.reduce(&self.grouping, pages, coverage)?], coverage)
-        };
-        let (whole, partial) = (merged(|it| &it.whole)?, merged(|it| &it.partial)?);
-        let mut shown = aggregation.combine(&[whole.clone(), merged(|it| &it.heavy)?])?;
-        if self.shows_partial_keys {
-            // Partial keys must not touch a group that has an estimate: their aggregates are not yet what they will be.
-            let is_new = partial.hashes().iter().map(|hash| Some(shown.hashes().binary_search(hash).is_err()));
-            let new_groups = Page::new(filter_record_batch(partial.batch(), &is_new.collect())?);
-            shown = aggregation.combine(&[shown, new_groups])?;
-        }
-        let mut answer = answer_from(shown)?;
-        if self.receipt {
-            answer.unscaled_rows = answer_from(aggregation.combine(&[whole, partial])?)?.unscaled_rows;
-        }
-        Ok(answer)
+        self.outer.grouping.fold_page(pages, grouper.finish()?)
     }
 }

@@ -14,6 +14,7 @@ use crate::analysis::intervals::IntervalAnalysis;
 use crate::analysis::sample_key::KeyUse;
 use crate::analysis::scaling::Scaling;
 use crate::analysis::split::PlanSplit;
+use crate::analysis::within_keys::WithinKeys;
 use crate::continuous;
 use crate::error::Result;
 use crate::execution::caveats::Caveats;
@@ -63,6 +64,27 @@ pub(crate) fn describe(query: &Query, plan: &Plan) -> Result<String> {
     Ok(lines.join("\n"))
 }
 
+/// Describes a plan whose reducers run its self-joins and windows key by key.
+pub(crate) fn describe_within_keys(query: &Query, plan: &Plan) -> Result<String> {
+    let Some(WithinKeys { scan, outer, aggregate, .. }) = WithinKeys::of(&query.plan)? else {
+        return describe(query, plan);
+    };
+    let mut lines = vec![format!("Sampled: {}", blocks_read(&scan, &plan.scan))];
+    lines.push(format!("\nMaps ({})\n  Shuffle the rows by their key", plan.scan.own_maps()));
+    lines.push(format!("\nReducers ({}), for each key", plan.reducers));
+    lines.extend(indented(&aggregate.input, 2));
+    lines.push("\nCoordinator".to_owned());
+    lines.extend(outer.path.operators.iter().flat_map(describe_operator));
+    lines.push("\nEarly answers".to_owned());
+    lines.extend(early_answers(
+        &outer,
+        &query.columns,
+        &Caveats::new(&Scaling::of(&outer, plan)?, &query.columns),
+        plan,
+    )?);
+    Ok(lines.join("\n"))
+}
+
 /// Describes which columns of an early answer are scaled up and get intervals, and why the others do not.
 fn early_answers(split: &PlanSplit, columns: &[Column], caveats: &Caveats, plan: &Plan) -> Result<Vec<String>> {
     if plan.options.blocking {
@@ -97,9 +119,11 @@ fn missing_intervals(mut no_interval: BTreeMap<String, String>, caveats: &Caveat
 /// Which table a scan reads, and how much of it.
 fn blocks_read(path: &ScanPath, scan: &Scan) -> String {
     let (name, own_blocks, blocks) = (&path.name, scan.len() - scan.sample_len(), path.table.block_count());
+    let key = path.table.sample().and_then(|sample| sample.design().key.as_ref());
+    let by = key.map(|key| format!(" by {}", key.name)).unwrap_or_default();
     match scan.sample_len() {
         0 => format!("{name}, {own_blocks} of its {blocks} blocks"),
-        first => format!("{name}, {own_blocks} of its {blocks} blocks, after {first} for its sample"),
+        first => format!("{name}, {own_blocks} of its {blocks} blocks, after {first} for its sample{by}"),
     }
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::Result;
 use datafusion::functions_aggregate::expr_fn::count;
-use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams};
+use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, Projection, cast, ident, lit, when,
 };
@@ -70,13 +70,24 @@ pub(crate) fn aggregate_by_value(node: &Aggregate) -> Result<Option<LogicalPlan>
     Ok(Some(LogicalPlan::Projection(projection?)))
 }
 
+/// A call of the aggregate function of this name.
+pub(crate) fn aggregate_call(function: &str, argument: Expr, filter: Option<Expr>) -> Expr {
+    let function = FUNCTIONS.aggregate[function].clone();
+    Expr::AggregateFunction(AggregateFunction::new_udf(
+        function,
+        vec![argument],
+        false,
+        filter.map(Box::new),
+        Vec::new(),
+        None,
+    ))
+}
+
 impl Calls {
     /// Adds `function(argument)`, with the `FILTER` of `call`, to the inner aggregate. Returns its column.
     fn inner(&mut self, call: &AggregateFunction, function: &str, argument: Expr) -> Expr {
-        let params = AggregateFunctionParams { args: vec![argument], distinct: false, ..call.params.clone() };
         let name = format!("INNER{}", self.inner.len());
-        let func = FUNCTIONS.aggregate[function].clone();
-        self.inner.push(Expr::AggregateFunction(AggregateFunction { func, params }).alias(&name));
+        self.inner.push(aggregate_call(function, argument, call.params.filter.as_deref().cloned()).alias(&name));
         ident(name)
     }
 

@@ -227,7 +227,7 @@ fn key_sets(sets: &GroupingSet, keys: &[Expr], id_type: &DataType) -> Result<Vec
 }
 
 /// The index of `expr` in `list`, which gains it if it is new. Calls with the same argument can then share their state.
-fn place_in(list: &mut Vec<Expr>, expr: &Expr) -> usize {
+pub(crate) fn place_in(list: &mut Vec<Expr>, expr: &Expr) -> usize {
     list.iter().position(|known| known == expr).unwrap_or_else(|| {
         list.push(expr.clone());
         list.len() - 1

@@ -7,7 +7,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DFSchemaRef, JoinType};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
-use super::Operator;
+use super::{Operator, SharedInput};
 
 /// How a column derives from the base.
 #[derive(Clone, Debug)]
@@ -16,6 +16,15 @@ pub(crate) enum Origin {
     Formula(Expr),
     /// The column depends on these columns of the base, but also on other rows or other tables.
     Opaque(Vec<usize>),
+}
+
+impl Origin {
+    pub(crate) fn formula(self) -> Option<Expr> {
+        match self {
+            Origin::Formula(formula) => Some(formula),
+            Origin::Opaque(_) => None,
+        }
+    }
 }
 
 /// The origin of each column at one point of a plan.
@@ -64,6 +73,10 @@ impl Lineage {
                 (JoinType::RightMark, _) | (_, 0) => [ours, foreign(width - self.columns.len())].concat(),
                 _ => [foreign(width - ours.len()), ours].concat(),
             },
+            (plan, _) if let Some(shared) = SharedInput::of(plan) => {
+                let of_input = Vec::from_iter(ours.iter().map(|origin| self.sources(origin)));
+                sources_in(shared, &shared.body, &of_input).into_iter().map(Origin::Opaque).collect()
+            }
             // For any other operator, assume that every output depends on every column of the base.
             _ => vec![Origin::Opaque((0..self.base.fields().len()).collect()); width],
         };
@@ -96,6 +109,21 @@ impl Lineage {
             Origin::Opaque(sources) => sources.clone(),
         }
     }
+}
+
+/// The sources of each column of a `part` of the body of `shared`, given those `of_input`.
+fn sources_in(shared: &SharedInput, part: &LogicalPlan, of_input: &[Vec<usize>]) -> Vec<Vec<usize>> {
+    if shared.is_input(part) {
+        return of_input.to_vec();
+    }
+    let mut sources = vec![Vec::new(); part.schema().fields().len()];
+    for (side, input) in part.inputs().into_iter().enumerate() {
+        let columns = sources_in(shared, input, of_input).into_iter().map(Origin::Opaque).collect();
+        let mut lineage = Lineage { columns, ..Lineage::new(input.schema()) };
+        lineage.pass(&Operator { plan: part.clone(), side });
+        sources.iter_mut().zip(&lineage.columns).for_each(|(all, origin)| all.extend(lineage.sources(origin)));
+    }
+    sources
 }
 
 /// The indexes in `schema` of the columns that `expr` reads, sorted and without repeats.

@@ -10,10 +10,10 @@ use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, DataFusionError, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
-use datafusion::logical_expr::{Expr, LogicalPlan, TableSource};
+use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, TableScanBuilder, TableSource};
 
 use super::limits::MAX_BYTES;
-use super::{Grouping, Operator, Order, Pipeline, RowBatch, RowLimit, ScanPath, Sink, delegate};
+use super::{Grouping, Operator, Order, Pipeline, RowBatch, RowLimit, ScanPath, SharedInput, Sink, delegate};
 use crate::error::{Error, Result};
 
 /// A table source that holds decoded rows.
@@ -49,7 +49,7 @@ pub(crate) fn collect(schema: &DFSchema, produce: impl FnOnce(Sink<'_>) -> Resul
 }
 
 /// Sends `sink` the rows of `plan`. Filters and projections are pipelined, so their input is never held whole.
-fn stream(plan: &LogicalPlan, sink: Sink<'_>) -> Result<()> {
+pub(crate) fn stream(plan: &LogicalPlan, sink: Sink<'_>) -> Result<()> {
     let mut operators = Vec::new();
     let mut source = plan;
     while let operator = (Operator { plan: source.clone(), side: 0 })
@@ -100,6 +100,12 @@ pub(crate) fn apply(plan: &LogicalPlan, inputs: Vec<RowBatch>) -> Result<RowBatc
             Order::new(&sort.expr, plan.schema())?.first(input, RowLimit::of(plan)?.fetch)
         }
         (LogicalPlan::Limit(_), [input]) => RowLimit::of(plan).map(|slice| input.slice(slice.skip, slice.fetch)),
+        (_, [input]) if let Some(shared) = SharedInput::of(plan) => {
+            let source = Arc::new(InMemoryRows(RowBatch::new(input.columns.clone(), input.count)));
+            let scan = TableScanBuilder::new("input", source).build()?;
+            let projected_schema = shared.input.schema().clone();
+            evaluate(&shared.body_over(&LogicalPlan::TableScan(TableScan { projected_schema, ..scan }))?)
+        }
         (LogicalPlan::Union(_), _) => {
             // One branch may carry intervals. The rows of the others get NULLs in their place.
             let carried = inputs.iter().map(|it| &it.carried).max_by_key(|it| it.len()).cloned().unwrap_or_default();

@@ -27,6 +27,7 @@ mod partitioned_join;
 mod pipeline;
 mod pruning;
 mod scan_path;
+mod shared_input;
 mod sizes;
 mod sliding;
 pub(crate) mod sorter;
@@ -41,7 +42,7 @@ use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan, Projection};
 pub(super) use self::batch::{RowBatch, page_of, rows_of};
 pub(super) use self::bounds_proof::BoundsProof;
 pub(super) use self::expression::{Expression, is_comparison};
-pub(super) use self::grouping::Grouping;
+pub(super) use self::grouping::{Grouping, place_in};
 pub(super) use self::join_index::any_null;
 pub(super) use self::metered::is_cheap_call;
 pub(super) use self::order::{Order, RowLimit};
@@ -49,6 +50,7 @@ pub(super) use self::partitioned_join::PartitionedJoin;
 pub(super) use self::pipeline::Pipeline;
 pub(super) use self::pruning::Pruner;
 pub(super) use self::scan_path::ScanPath;
+pub(super) use self::shared_input::SharedInput;
 pub(super) use self::sizes::reserve;
 pub(super) use self::streamed_window::StreamedWindow;
 use crate::error::Result;
@@ -60,6 +62,14 @@ pub(super) type Sink<'a> = &'a mut dyn FnMut(RowBatch) -> Result<()>;
 pub(super) fn renaming(input: LogicalPlan, schema: &DFSchemaRef) -> Result<LogicalPlan> {
     let columns = input.schema().columns().into_iter().map(Expr::Column).collect();
     Ok(LogicalPlan::Projection(Projection::try_new_with_schema(columns, Arc::new(input), schema.clone())?))
+}
+
+/// The `columns` of `input` under the names of `schema`. Each is an alias, since a projection's schema is derived again
+/// when its subqueries are replaced by their values.
+pub(super) fn named_as(schema: &DFSchemaRef, columns: Vec<Expr>, input: LogicalPlan) -> Result<LogicalPlan> {
+    let named = columns.into_iter().zip(schema.iter());
+    let named = named.map(|(column, (table, field))| column.alias_qualified(table.cloned(), field.name()));
+    Ok(LogicalPlan::Projection(Projection::try_new_with_schema(named.collect(), Arc::new(input), schema.clone())?))
 }
 
 /// An empty relation with this schema.

@@ -119,7 +119,7 @@ impl ScanPath {
     }
 
     /// The position in the table of one of the scan's columns.
-    pub(super) fn table_column(&self, column: &Column) -> Option<usize> {
+    pub(crate) fn table_column(&self, column: &Column) -> Option<usize> {
         Some(self.columns[self.schema.index_of_column_by_name(None, &column.name)?])
     }
 }

@@ -7,6 +7,8 @@ use std::f64::consts::SQRT_2;
 use firstlight_model::{BlockId, BlockSet, Level, Plan, SampleLevel};
 
 use super::depth::USUAL_SHARE;
+use crate::analysis::sample_key::KeyUse;
+use crate::analysis::split::PlanSplit;
 use crate::execution::sample_reader::over_sample;
 use crate::execution::sampled_scan::SampledScan;
 use crate::operators::ScanPath;
@@ -43,8 +45,8 @@ impl<'a> NeededSample<'a> {
     /// It is also `None` if the query needs many rows of the files that the sample lacks, and more than of the sample.
     /// Reading those first would then put estimates off for longer than sampling by block is likely to.
     pub(super) fn of(path: &'a ScanPath, plan: &Plan, share: f64) -> Option<NeededSample<'a>> {
-        let design =
-            path.table.sample().filter(|sample| !sample.is_damaged() && !sample.is_out_of_reach(&path.table))?.design();
+        let sample = path.table.sample().filter(|_| !plan.planner.is_lookup)?;
+        let design = (!sample.is_damaged() && !sample.is_out_of_reach(&path.table)).then(|| sample.design())?;
         // Levels double, so this picks the one that is nearest.
         let is_affordable = |level: &Level| design.share_through(*level) < share * SQRT_2;
         let most = (0..design.levels).take_while(is_affordable).count().max(1) as Level;
@@ -57,8 +59,9 @@ impl<'a> NeededSample<'a> {
         let sample = path.table.sample_with_levels(levels)?;
         let own_blocks = BlockSet::from_iter(plan.scan.needed());
         let uncovered = own_blocks.intersection(sample.uncovered());
-        // A sample by key promises all the rows of each of its keys, and the uncovered blocks may hold more of them.
-        if !uncovered.is_empty() && sample.design().key.is_some() {
+        // Uncovered blocks may hold more rows of a sampled key. Only a query that counts keys brings those together.
+        let counts_keys = || KeyUse::of(&PlanSplit::along(path.clone())).is_some_and(|it| it.design.counts_keys());
+        if !uncovered.is_empty() && sample.design().key.is_some() && !plan.planner.is_within_keys && !counts_keys() {
             return None;
         }
         let mut levels = sample.levels_from(path.table.block_count());

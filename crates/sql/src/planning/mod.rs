@@ -6,6 +6,8 @@
 pub(crate) mod depth;
 mod forecast;
 mod kept_sample;
+mod lookup;
 pub(crate) mod sample;
 pub(crate) mod sizing;
 mod union_sample;
+pub(crate) mod within_keys;

@@ -11,6 +11,7 @@ use firstlight_model::{BlockId, BlockSet, Plan, PlannerFlags, Scan, SqlEdition, 
 use super::depth::share_to_take;
 use super::forecast::{StateForecast, max_groups};
 use super::kept_sample::NeededSample;
+use super::lookup::listed_blocks;
 use super::sample;
 use super::union_sample::starting_with_samples;
 use crate::analysis::block_statistics::{block_statistics, union_statistics};
@@ -23,7 +24,7 @@ use crate::execution::mapper::Mapper;
 use crate::execution::replication::REPLICATED_GROUPS_MAX;
 use crate::language::{Query, Tables};
 use crate::operators::limits::{MAX_ROWS, too_many_rows};
-use crate::operators::{Operator, ScanPath, local};
+use crate::operators::{Operator, ScanPath, SharedInput, local};
 
 /// Every node sends a slice to every reducer for each estimate. So beyond this many, reducers are added only to keep each
 /// one's state below [`LARGE_REDUCER_FACTOR`] times the usual.
@@ -36,6 +37,10 @@ const REDUCERS_FOR_RECURRING_KEYS: u32 = 32;
 
 /// A plan lists at most so many stretches of its table, in about 20 KB. Mappers prune the blocks that lie between more.
 const RANGES_MAX: usize = 2048;
+/// Mappers have no lists of ids to prune by, so a lookup may list more.
+const LOOKUP_RANGES_MAX: usize = 16 << 10;
+/// An id that is in under one block in this many has too few sampled rows to be worth reading the sample for.
+const LOOKUP_ONE_IN: u64 = 8;
 
 /// A block that is wholly in the sample has no chunk, so its rows are never retired, and stay scaled up to the end. The
 /// room for unseen rows covers so many.
@@ -95,12 +100,14 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
             return Ok(with_sample);
         }
     }
-    if rolls_up && !options.blocking && forecast.groups() <= REPLICATED_GROUPS_MAX as f64 {
+    let can_replicate = forecast.groups() <= REPLICATED_GROUPS_MAX as f64;
+    if rolls_up && !options.blocking && can_replicate {
         // Blocks give a roll-up no intervals.
         let estimated = with_estimates(plan.clone(), request, &split, Some(&forecast));
         return Ok(if estimated.scan.has_sample() { estimated } else { plan });
     }
-    if !estimable || !split.is_estimated() || options.blocking {
+    let shares_groups = split.on_coordinator.iter().any(|operator| SharedInput::of(&operator.plan).is_some());
+    if !estimable || shares_groups && !can_replicate || !split.is_estimated() || options.blocking {
         return Ok(plan);
     }
     Ok(with_estimates(plan, request, &split, Some(&forecast)))
@@ -222,7 +229,13 @@ fn weight_of_branch(branch: &LogicalPlan, sampled: &ScanPath) -> u64 {
 
 /// Assigns the `needed` blocks to maps, in the random order that the plan's seed gives.
 pub(crate) fn set_scan(plan: &mut Plan, request: &Request, path: &ScanPath, mut needed: BlockSet) {
-    plan.planner.mappers_prune |= needed.coarsen(RANGES_MAX) || !path.table.zones().is_per_block();
+    let mut ranges_max = RANGES_MAX;
+    if let Some(listed) = listed_blocks(path) {
+        let (unlisted_weight, listed) = (path.table.weight_of(&needed), needed.intersection(&listed));
+        plan.planner.is_lookup = LOOKUP_ONE_IN * path.table.weight_of(&listed) <= unlisted_weight;
+        (needed, ranges_max) = (listed, LOOKUP_RANGES_MAX);
+    }
+    plan.planner.mappers_prune |= needed.coarsen(ranges_max) || !path.table.zones().is_per_block();
     plan.weight = path.table.weight_of(&needed);
     plan.scan = scan_of(plan, request, path, path.table.block_count(), needed);
 }

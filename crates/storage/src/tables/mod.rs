@@ -63,9 +63,9 @@ pub use self::packed::{PackedColumn, Selection, count_marks, dictionary_of, gath
 pub use self::parquet::limit_cached_footers;
 pub use self::reader::{BlockRows, CopyReader};
 pub use self::sample::{
-    Census, DrawnRows, EXAMINED_ROWS, Ranks, Sample, SampleCoverage, SampleDesign, SampleFile, SampleSelection,
-    SampleWriter, SampledRow, Screen, Segment, SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows,
-    decoded_bytes,
+    BlockLists, BuildOutput, Census, DrawnRows, EXAMINED_ROWS, ListDesign, ListFile, ListWriter, Ranks, Sample,
+    SampleCoverage, SampleDesign, SampleFile, SampleSelection, SampleWriter, SampledRow, Screen, Segment,
+    SegmentCoverage, StoreFile, Tally, Thresholds, UnsampledRows, decoded_bytes,
 };
 pub use self::scan_batch::{ScanBatch, ScanColumn};
 pub use self::seal::finish_sealed;

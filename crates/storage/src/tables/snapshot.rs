@@ -30,6 +30,8 @@ pub struct Table {
     /// The version of the index without `sample`.
     pub(super) files_version: TableVersion,
     pub(super) sample: Option<Sample>,
+    /// See [`Table::with_key_samples`].
+    pub(super) key_samples: Vec<Arc<Table>>,
     /// See [`Table::known_bad_records`].
     pub(super) bad_records: Arc<Mutex<HashMap<BlockId, u64>>>,
     pub(super) caches: Caches,
@@ -53,6 +55,7 @@ impl Table {
             version,
             files_version: version,
             sample: None,
+            key_samples: Vec::new(),
             bad_records: Arc::default(),
             caches: Caches::default(),
             copy: None,

@@ -87,8 +87,8 @@ impl Catalog {
             let stored = self.meta.get(&key).await?;
             let former: Option<CatalogEntry> = stored.as_ref().and_then(|stored| decode(&stored.value).ok());
             // Adding a table again is the remedy for a lost index of its sample, which this node's cache would hide.
-            let segments = former.iter().flat_map(|former| &former.sample).flat_map(SampleRecord::segments);
-            segments.for_each(|id| drop(self.segments.remove(&id)));
+            let samples = former.iter().flat_map(|former| former.sample.iter().chain(&former.ids.samples));
+            samples.flat_map(SampleRecord::segments).for_each(|id| drop(self.segments.remove(&id)));
             let entry = self.entry_for(&name, &table, &sampling, sample_key.clone(), former, source.clone()).await?;
             // Indexing may have taken minutes. This check spares a rival from being hidden until the next one.
             check_name().await?;

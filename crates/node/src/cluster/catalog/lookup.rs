@@ -14,7 +14,7 @@ use firstlight_storage::tables::Table;
 use futures::future::try_join_all;
 
 use super::following::{Checked, Patience};
-use super::{Catalog, is_plain};
+use super::{Catalog, CatalogEntry, is_plain};
 
 /// Tables for a new job.
 #[derive(Default)]
@@ -22,6 +22,8 @@ pub(crate) struct LatestTables {
     pub(crate) tables: Tables,
     /// How current each added table is. A stream's table is always current.
     freshness: BTreeMap<String, Freshness>,
+    /// For each id of those tables that has a sample, its name and what pins that sample.
+    pub(super) id_pins: Vec<(String, PinnedTable)>,
 }
 
 impl LatestTables {
@@ -45,19 +47,20 @@ impl Catalog {
     /// The latest versions of those of `names` that exist, and of the streams that continue them.
     pub(crate) async fn latest(self: &Arc<Self>, names: Vec<String>) -> Result<LatestTables, Failure> {
         let load = async |name: String| {
-            let (pin, freshness) = match Box::pin(self.pin_added(&name)).await? {
-                Some((pin, freshness)) => (Some(pin), Some(freshness)),
-                None => (Box::pin(self.snapshot(name)).await?, None),
+            let (pin, freshness, id_pins) = match Box::pin(self.pin_added(&name)).await? {
+                Some((entry, freshness)) => (Some(entry.pin(name.clone())), Some(freshness), entry.id_pins(&name)),
+                None => (Box::pin(self.snapshot(name)).await?, None, Vec::new()),
             };
             let Some(pin) = pin else { return Ok(None) };
-            Ok::<_, Failure>(Some((self.with_sample_if_at_hand(&pin).await?, pin.name, freshness)))
+            Ok::<_, Failure>(Some((self.with_sample_if_at_hand(&pin).await?, pin.name, freshness, id_pins)))
         };
         let mut loaded = try_join_all(names.iter().filter(|name| is_plain(name)).cloned().map(load)).await?;
         let continuations = loaded.iter().flatten().filter_map(|(table, ..)| table.definition().continuation.clone());
         let streams = BTreeSet::from_iter(continuations.map(|it| it.stream).filter(|name| !names.contains(name)));
         loaded.extend(try_join_all(streams.into_iter().map(load)).await?);
         let mut latest = LatestTables::default();
-        for (table, name, freshness) in loaded.into_iter().flatten() {
+        for (table, name, freshness, id_pins) in loaded.into_iter().flatten() {
+            latest.id_pins.extend(id_pins);
             latest.freshness.extend(freshness.map(|freshness| (name.clone(), freshness)));
             latest.tables.insert(name, table);
         }
@@ -81,8 +84,8 @@ impl Catalog {
         Ok(plan.freshness.values().flat_map(|freshness| freshness.warnings.clone()).chain(halts).collect())
     }
 
-    /// The version of an added table that a job which is submitted now is to read.
-    async fn pin_added(self: &Arc<Self>, name: &str) -> Result<Option<(PinnedTable, Freshness)>, Failure> {
+    /// The entry of an added table that a job which is submitted now is to read.
+    async fn pin_added(self: &Arc<Self>, name: &str) -> Result<Option<(CatalogEntry, Freshness)>, Failure> {
         let (asked, stored_name) = (Utc::now(), name.to_lowercase());
         let Some(entry) = self.entry(&stored_name).await? else { return Ok(None) };
         let is_outdated = self.files_of(name, entry.version).await?.is_outdated();
@@ -97,14 +100,12 @@ impl Catalog {
             }
         };
         entry.source.refuse_if_stuck(name)?;
-        Ok(Some((
-            entry.pin(name.to_owned()),
-            Freshness { time, commit: entry.source.commit, check, warnings: entry.source.warnings },
-        )))
+        let (commit, warnings) = (entry.source.commit.clone(), entry.source.warnings.clone());
+        Ok(Some((entry, Freshness { time, commit, check, warnings })))
     }
 
     /// A sample that cannot be loaded costs a new job only time.
-    async fn with_sample_if_at_hand(&self, pin: &PinnedTable) -> Result<Arc<Table>, Failure> {
+    pub(super) async fn with_sample_if_at_hand(&self, pin: &PinnedTable) -> Result<Arc<Table>, Failure> {
         let files = self.files_of(&pin.name, pin.version).await?;
         let table = self.store.unless_away(self.table(pin)).await.unwrap_or(files.clone());
         let is_lost = pin.sample.iter().any(|id| self.lost_segments.lock().contains(id));

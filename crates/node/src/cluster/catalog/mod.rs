@@ -11,11 +11,13 @@
 //! | `periodic_checks` | has one node do that for every table |
 //! | `indexes`, `index_parts`, `caches`, `preload` | stores, loads and caches versions |
 //! | `samples`, `sample_record`, `pinned_indexes` | records tables' samples |
+//! | `id_samples` | chooses a table's ids, and records their samples |
 
 mod adding;
 mod caches;
 mod continuation;
 mod following;
+mod id_samples;
 mod index_parts;
 mod indexes;
 mod lookup;
@@ -49,6 +51,7 @@ pub use self::adding::AddAttempt;
 use self::caches::{IndexKey, IndexSize};
 use self::following::Checks;
 pub(crate) use self::following::Succession;
+use self::id_samples::IdSamples;
 pub(crate) use self::index_parts::INDEX_PARTS;
 use self::index_parts::IndexParts;
 use self::indexes::run_blocking;
@@ -77,6 +80,8 @@ struct CatalogEntry {
     generation: Generation,
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     source: SourceRecord,
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    ids: IdSamples,
 }
 
 impl CatalogEntry {
@@ -89,8 +94,8 @@ impl CatalogEntry {
     }
 
     fn into_summary(self) -> TableSummary {
-        let source = Some(self.source.into_summary(self.version));
-        TableSummary { sample: self.sample.as_ref().map(SampleRecord::summary), source, ..self.summary }
+        let sample = self.sample_summary();
+        TableSummary { sample, source: Some(self.source.into_summary(self.version)), ..self.summary }
     }
 }
 

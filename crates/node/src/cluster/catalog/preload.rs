@@ -67,8 +67,13 @@ impl Catalog {
                 if let Err(failure) = self.preload_table(&pin, lanes_held, &mut fetched).await {
                     tracing::warn!(table = pin.name, %failure, "cannot load a table ahead of its use");
                 }
+                let of_ids = Vec::from_iter(entry.id_pins(&pin.name).into_iter().map(|(_, pin)| pin));
+                // A query that needs one of these loads it, and meets any failure itself.
+                join_all(of_ids.iter().map(|pin| self.table(pin))).await;
                 if entry.summary.blocks >= PRELOADED_BLOCKS {
-                    for key in [(pin.version, Vec::new()), (pin.version, pin.sample.clone())] {
+                    let samples =
+                        [Vec::new(), pin.sample.clone()].into_iter().chain(of_ids.into_iter().map(|it| it.sample));
+                    for key in samples.map(|sample| (pin.version, sample)) {
                         let table = self.resident.lock().get(&key).cloned().or_else(|| self.indexes.get(&key));
                         resident.extend(table.map(|table| (key, table)));
                     }

@@ -100,6 +100,11 @@ impl SampleRecord {
         self.job.filter(|_| matches!(self.status, BuildStatus::Building { .. }))
     }
 
+    /// The name of the column that it is sampled by, if any.
+    pub(super) fn key_name(&self) -> Option<&str> {
+        self.design.key.as_ref().map(|key| key.name.as_str())
+    }
+
     pub(crate) fn latest_build(&self) -> Option<JobId> {
         self.job
     }
@@ -170,6 +175,7 @@ impl SampleRecord {
             rows: total(|segment| segment.rows),
             bytes: total(|segment| segment.bytes),
             error,
+            ids: Vec::new(),
         }
     }
 }

@@ -15,7 +15,7 @@ use firstlight_model::stream::StreamId;
 use firstlight_model::{BlockId, Failure, JobId, PinnedTable, SampleKey, SegmentId};
 use firstlight_storage::meta::{Generation, Listing, Put, Snapshot, Version};
 use firstlight_storage::streams::{Stream, StreamTable};
-use firstlight_storage::tables::{Census, SampleCoverage, SampleFile, Segment, Table};
+use firstlight_storage::tables::{BuildOutput, SampleCoverage, Segment, Table};
 use futures::future::join_all;
 use tokio::sync::watch;
 
@@ -38,12 +38,14 @@ pub(crate) fn sample_folder(build: JobId) -> String {
     format!("{SAMPLES}/{build}")
 }
 
-/// A table that wants a sample, as its record was at one moment.
+/// A table and one sample that it wants, as its record was at one moment.
 #[derive(Clone)]
 pub(crate) struct SampledTable {
     pub(crate) name: String,
     /// The stream whose table it is, if it is not an added one.
     pub(crate) stream: Option<StreamId>,
+    /// The id that the sample is of, unless it is the table's main one.
+    pub(crate) id: Option<String>,
     pub(crate) sample: SampleRecord,
 }
 
@@ -72,16 +74,30 @@ pub(crate) struct BuildInput {
 impl SampledTable {
     /// The tables that want a sample, in a listing of the added tables or of the streams' samples.
     pub(crate) fn all_in(listing: &Listing) -> impl Iterator<Item = Result<SampledTable, Failure>> {
-        listing.iter().filter_map(|(key, entry)| {
+        let of_record = |key: &str, value: &[u8]| {
             if key.starts_with(STREAM_PREFIX) {
-                let of_stream = |(name, stream, sample)| SampledTable { name, stream: Some(stream), sample };
-                return Some(decode(&entry.value).map(of_stream));
+                let (name, stream, sample) = decode(value)?;
+                return Ok(vec![SampledTable { name, stream: Some(stream), id: None, sample }]);
             }
-            let of_entry = |entry: CatalogEntry| {
-                Some(SampledTable { name: entry.summary.name, stream: None, sample: entry.sample? })
-            };
-            decode(&entry.value).map(of_entry).transpose()
+            let CatalogEntry { summary, sample, ids, .. } = decode(value)?;
+            let of_ids = ids.samples.into_iter().map(|sample| (sample.key_name().map(str::to_owned), sample));
+            let samples = sample.map(|main| (None, main)).into_iter().chain(of_ids);
+            Ok(samples
+                .map(|(id, sample)| SampledTable { name: summary.name.clone(), stream: None, id, sample })
+                .collect())
+        };
+        listing.iter().flat_map(move |(key, entry)| match of_record(key, &entry.value) {
+            Ok(tables) => tables.into_iter().map(Ok).collect(),
+            Err(failure) => vec![Err(failure)],
         })
+    }
+
+    /// This sample's record in the `entry` of its table.
+    fn record_in<'a>(&self, entry: &'a mut CatalogEntry) -> Option<&'a mut SampleRecord> {
+        match &self.id {
+            None => entry.sample.as_mut(),
+            Some(id) => entry.ids.samples.iter_mut().find(|record| record.key_name() == Some(id)),
+        }
     }
 
     fn key(&self) -> String {
@@ -116,14 +132,27 @@ impl Catalog {
             None => false,
         };
         let generation = Generation::after(former.as_ref().map(|former| former.generation));
-        let mut sample = SampleRecord::wanted(table, options, key, former.and_then(|former| former.sample), continues);
-        if let Some(sample) = &mut sample {
+        let (former, former_ids) = former.map(|former| (former.sample, former.ids)).unwrap_or_default();
+        let former_options = SampleRecord::options_of(former.as_ref());
+        let sample = self.fitted(table, SampleRecord::wanted(table, options, key, former, continues)).await?;
+        let keeps_ids = continues && SampleRecord::options_of(sample.as_ref()) == former_options;
+        let ids = if keeps_ids { self.extended_ids(table, former_ids).await? } else { Default::default() };
+        Ok(CatalogEntry { version: table.version(), summary: table.summary(name), sample, generation, source, ids })
+    }
+
+    /// The same record, with just the segments that cover any of `table`, and with a build if they do not cover it all.
+    pub(super) async fn fitted(
+        &self,
+        table: &Table,
+        mut record: Option<SampleRecord>,
+    ) -> Result<Option<SampleRecord>, Failure> {
+        if let Some(sample) = &mut record {
             let segments = self.sound_segments(sample).await?;
             if sample.fit(table, &segments)? && sample.running_build().is_none() {
                 sample.begin_build();
             }
         }
-        Ok(CatalogEntry { version: table.version(), summary: table.summary(name), sample, generation, source })
+        Ok(record)
     }
 
     /// The record of a stream's sample. It has none until its first build is wanted.
@@ -142,7 +171,7 @@ impl Catalog {
         let sample = self.stream_sample(stream.id()).await?.unwrap_or_else(|| first_record(stream.id(), &table));
         let coverage = SampleCoverage::of(&table, &self.sound_segments(&sample).await?)?;
         let rows = table.weight_of(coverage.uncovered());
-        Ok((rows, SampledTable { name: stream.name().to_owned(), stream: Some(stream.id()), sample }))
+        Ok((rows, SampledTable { name: stream.name().to_owned(), stream: Some(stream.id()), id: None, sample }))
     }
 
     /// The streams, after deleting the records of those that have been dropped.
@@ -172,21 +201,20 @@ impl Catalog {
         Ok(Some(BuildInput { table: self.table(&pin).await?, blocks }))
     }
 
-    /// Indexes and stores the segment that `job` has written in `files`, of these `blocks` of `input`, and attaches it.
+    /// Indexes and stores the segment that `job` has written as `output`, of these `blocks` of `input`, and attaches it.
     pub(crate) async fn attach_segment(
         &self,
         table: &SampledTable,
         job: JobId,
         BuildInput { table: input, blocks }: BuildInput,
-        (files, census): (Vec<SampleFile>, Census),
+        output: BuildOutput,
     ) -> Result<(), Failure> {
         // A watch lags behind this node's own writes, and indexing a large segment twice would take long.
         if self.if_still_building(table).await?.is_none() {
             return Ok(());
         }
         let (source, design) = (input.clone(), table.sample.design.clone());
-        let (segment, bytes) =
-            run_blocking(move || Segment::index(job, &source, design, &blocks, files, &census)).await?;
+        let (segment, bytes) = run_blocking(move || Segment::index(job, &source, design, &blocks, output)).await?;
         blobs::put(&self.store, &index_name(segment.id().index), bytes).await?;
         let segment = self.segments.get_or_insert_with(&segment.id(), || Ok::<_, Failure>(Arc::new(segment)))?;
         self.change_sample(table, &SampleChange::Built { job, input, segment }).await
@@ -220,7 +248,11 @@ impl Catalog {
                 return Ok(());
             }
             let value = match (entry, table.stream) {
-                (Some(entry), _) => encode(&CatalogEntry { sample: Some(changed), ..entry }),
+                (Some(mut entry), _) => {
+                    let Some(record) = table.record_in(&mut entry) else { return Ok(()) };
+                    *record = changed;
+                    encode(&entry)
+                }
                 (None, Some(stream)) => encode(&(&table.name, stream, changed)),
                 (None, None) => return Ok(()),
             };
@@ -348,8 +380,8 @@ impl Catalog {
             return Ok(self.stored_stream_sample(stream).await?.map(|(version, sample)| (version, sample, None)));
         }
         let Some(stored) = self.meta.get(&table.key()).await? else { return Ok(None) };
-        let entry: CatalogEntry = decode(&stored.value)?;
-        Ok(entry.sample.clone().map(|sample| (stored.version, sample, Some(entry))))
+        let mut entry: CatalogEntry = decode(&stored.value)?;
+        Ok(table.record_in(&mut entry).cloned().map(|sample| (stored.version, sample, Some(entry))))
     }
 
     async fn stored_stream_sample(&self, stream: StreamId) -> Result<Option<(Version, SampleRecord)>, Failure> {

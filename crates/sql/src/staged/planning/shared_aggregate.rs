@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use datafusion::common::{DFSchema, DFSchemaRef, ScalarValue};
+use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::{
     Aggregate, EmptyRelation, Expr, ExprSchemable, LogicalPlan, Projection, Union, ident, lit,
 };
@@ -133,14 +133,6 @@ impl SharedAggregate {
         }
         Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns, rows)?)))
     }
-}
-
-/// The `columns` of `input` under the names of `schema`. Each is an alias, since a projection's schema is derived again
-/// when its subqueries are replaced by their values.
-pub(super) fn named_as(schema: &DFSchemaRef, columns: Vec<Expr>, input: LogicalPlan) -> Result<LogicalPlan> {
-    let named = columns.into_iter().zip(schema.iter());
-    let named = named.map(|(column, (table, field))| column.alias_qualified(table.cloned(), field.name()));
-    Ok(LogicalPlan::Projection(Projection::try_new_with_schema(named.collect(), Arc::new(input), schema.clone())?))
 }
 
 /// The calls of `node` over columns that are numbered from `first`, and the arguments and filters that those stand for.

@@ -11,13 +11,13 @@ use datafusion::logical_expr::{Expr, ExprSchemable, Filter, LogicalPlan, Sort, U
 use firstlight_model::Options;
 
 use super::choice::union_scan;
-use super::shared_aggregate::{SharedAggregate, named_as};
+use super::shared_aggregate::SharedAggregate;
 use super::united_totals;
 use crate::analysis::branches::{BRANCH, of_each_branch};
 use crate::error::Result;
 use crate::language::Query;
 use crate::operators::lineage::{Lineage, Origin};
-use crate::operators::{Operator, with_inputs};
+use crate::operators::{Operator, named_as, with_inputs};
 
 /// What one branch does above its aggregate, restated over the shared aggregate's output.
 struct AggregatedBranch {
@@ -102,9 +102,5 @@ impl AggregatedBranch {
 }
 
 fn formulas(origins: Vec<Origin>) -> Option<Vec<Expr>> {
-    let formula = |origin| match origin {
-        Origin::Formula(formula) => Some(formula),
-        Origin::Opaque(_) => None,
-    };
-    origins.into_iter().map(formula).collect()
+    origins.into_iter().map(Origin::formula).collect()
 }

@@ -12,9 +12,9 @@ use datafusion::logical_expr::{Aggregate, Expr, LogicalPlan, Projection, Subquer
 use firstlight_model::Options;
 
 use super::choice::union_scan;
-use super::shared_aggregate::{SharedAggregate, named_as};
+use super::shared_aggregate::SharedAggregate;
 use crate::error::Result;
-use crate::operators::ScanPath;
+use crate::operators::{ScanPath, named_as};
 
 /// Whether `plan` is one row that is computed from totals which can share an aggregate.
 pub(super) fn is_of_totals(plan: &LogicalPlan) -> bool {

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use firstlight_model::Failure;
 use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::RowGroupMetaData;
@@ -61,8 +62,12 @@ impl Checksums {
 
 impl RangeChecksum {
     fn verify(&self, file: &OpenFile) -> Result<(), Failure> {
-        let Range { start, end } = self.bytes;
-        let read = file.read(start, (end - start) as usize).map_err(|error| file.failure(error))?;
-        if xxh3_64(&read) == self.hash { Ok(()) } else { Err(file.failure("it does not match its checksums")) }
+        read_checked(file, self.bytes.clone(), self.hash).map(drop)
     }
+}
+
+/// Reads a `range` of a file, or fails if those bytes do not have this `hash`.
+pub(super) fn read_checked(file: &OpenFile, range: Range<u64>, hash: u64) -> Result<Bytes, Failure> {
+    let read = file.read(range.start, (range.end - range.start) as usize).map_err(|error| file.failure(error))?;
+    if xxh3_64(&read) == hash { Ok(read) } else { Err(file.failure("it does not match its checksums")) }
 }

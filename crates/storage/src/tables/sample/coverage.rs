@@ -122,6 +122,11 @@ impl SegmentCoverage {
         Some(stretch.blocks.start + (source - stretch.first_source)).filter(|&block| block < stretch.blocks.end)
     }
 
+    /// The blocks that it covers.
+    pub(super) fn blocks(&self) -> impl Iterator<Item = Range<BlockId>> {
+        self.stretches.iter().map(|stretch| stretch.blocks.clone())
+    }
+
     /// Those of `blocks` that the segment covers, as its sources.
     pub(super) fn sources_of(&self, blocks: &BlockSet) -> BlockSet {
         let stretches = self.stretches.iter();

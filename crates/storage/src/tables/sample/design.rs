@@ -13,12 +13,13 @@
 
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::buffer::BooleanBuffer;
+use arrow::util::bit_util::{get_bit, set_bit};
 use firstlight_model::{BlockId, EXTREME_LEVEL, Failure, Level, SampleKey, mix};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::key::{fingerprints, unhashable};
-use super::sizing::default_one_in;
+use super::sizing::{default_one_in, one_in_for_an_id};
 use crate::tables::{Format, Table};
 
 /// The lowest level has from one to two times this many rows, unless the whole sample is smaller.
@@ -51,6 +52,11 @@ impl SampleDesign {
     /// The default `one_in` for a sample of `table` by a key.
     pub fn default_one_in_by_key(table: &Table) -> u32 {
         default_one_in(table, true)
+    }
+
+    /// The `one_in` for a sample of keys that `table` keeps beside its main sample.
+    pub fn one_in_for_an_id(table: &Table) -> u32 {
+        one_in_for_an_id(table)
     }
 
     /// The chance that a row is in `level` or a lower one.
@@ -86,8 +92,14 @@ impl SampleDesign {
     /// The rank of each of these values of the design's key. NULL and heavy hitters have none.
     pub fn ranks_of_keys(&self, values: &ArrayRef) -> Result<Vec<Option<u64>>, Failure> {
         let heavy_hitters = self.key.as_ref().map_or(&[][..], |key| &key.heavy_hitters);
-        let rank =
-            |fingerprint: u64| heavy_hitters.binary_search(&fingerprint).is_err().then(|| mix(self.seed, fingerprint));
+        // Nearly every value is told from the heavy hitters by one bit, which is far quicker than a search.
+        let mut may_be_heavy = [0_u8; 1 << (u16::BITS - 3)];
+        heavy_hitters.iter().for_each(|&heavy| set_bit(&mut may_be_heavy, usize::from(heavy as u16)));
+        let rank = |fingerprint: u64| {
+            let is_heavy = get_bit(&may_be_heavy, usize::from(fingerprint as u16))
+                && heavy_hitters.binary_search(&fingerprint).is_ok();
+            (!is_heavy).then(|| mix(self.seed, fingerprint))
+        };
         Ok(fingerprints(values).map_err(unhashable)?.into_iter().map(|it| it.and_then(rank)).collect())
     }
 

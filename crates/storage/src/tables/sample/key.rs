@@ -118,11 +118,7 @@ impl Table {
         let most_rows = if self.format() == Format::Parquet { SURVEYED_PARQUET_ROWS } else { SURVEYED_TEXT_ROWS };
         let rows_in_blocks = table_rows * blocks / u64::from(self.block_count().max(1));
         let one_in = rows_in_blocks.min(most_rows).div_ceil(COUNTED_ROWS).max(1);
-        let drawn_from = |place: u64| {
-            let [first, end] = [place, place + 1].map(|place| place * u64::from(self.block_count()) / blocks);
-            let block = first + mix(place, blocks) % (end - first);
-            self.draw_keys(block as BlockId, column, most_rows / blocks, one_in)
-        };
+        let drawn_from = |place| self.draw_keys(self.block_in_part(place, blocks), column, most_rows / blocks, one_in);
         let threads = indexing_threads(self.definition())?;
         let drawn = threads.install(|| (0..blocks).into_par_iter().map(drawn_from).collect::<Result<Vec<_>, _>>())?;
 
@@ -132,6 +128,12 @@ impl Table {
             fingerprint.into_iter().for_each(|fingerprint| *survey.counts.entry(fingerprint).or_default() += 1);
         }
         Ok(survey)
+    }
+
+    /// A block at random from the part at this `place`, if the table is cut into so many equal `parts`.
+    pub(super) fn block_in_part(&self, place: u64, parts: u64) -> BlockId {
+        let [first, end] = [place, place + 1].map(|place| place * u64::from(self.block_count()) / parts);
+        (first + mix(place, parts) % (end - first)) as BlockId
     }
 
     /// The fingerprints of one row in `one_in`, drawn at random from about the first `most_rows` of a block.

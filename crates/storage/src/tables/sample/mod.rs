@@ -11,6 +11,7 @@
 //! Invariant: the sample's blocks, and the [`UnsampledRows`] of the table's blocks, together hold every record
 //! exactly once. The sample is derived data: a block of it that is lost or damaged is made again from the table.
 
+mod block_lists;
 mod census;
 mod checksums;
 mod coverage;
@@ -18,6 +19,7 @@ mod design;
 mod drawn;
 mod encodings;
 mod extremes;
+mod ids;
 mod key;
 mod key_bytes;
 mod lowest_levels;
@@ -41,13 +43,14 @@ use firstlight_model::{
 };
 use xxhash_rust::xxh3::xxh3_128;
 
+pub use self::block_lists::{BlockLists, ListDesign, ListFile, ListWriter};
 pub use self::census::Census;
 pub use self::coverage::{SampleCoverage, SegmentCoverage};
 pub use self::design::{Ranks, SampleDesign, SampledRow};
 pub use self::drawn::DrawnRows;
 pub use self::encodings::EXAMINED_ROWS;
 pub use self::screen::{Screen, Tally};
-pub use self::segment::Segment;
+pub use self::segment::{BuildOutput, Segment};
 use self::sources::LevelGroups;
 pub use self::thresholds::Thresholds;
 pub use self::unsampled::UnsampledRows;
@@ -101,6 +104,16 @@ impl Table {
     /// The table's sample, if it has one that holds any rows.
     pub fn sample(&self) -> Option<&Sample> {
         self.sample.as_ref().filter(|sample| sample.files.block_count() > 0)
+    }
+
+    /// The same table, for a planner that may choose among these versions of it, each with a sample of one of its ids.
+    pub fn with_key_samples(&self, key_samples: Vec<Arc<Table>>) -> Table {
+        Table { key_samples, ..self.clone() }
+    }
+
+    /// What [`Table::with_key_samples`] was given. A job pins one sample only, so the tables that it loads have none.
+    pub fn key_samples(&self) -> &[Arc<Table>] {
+        &self.key_samples
     }
 
     /// Whether the table's sample has all the sampled rows of one of its blocks. If not, it has none of them.

@@ -17,6 +17,7 @@ use firstlight_model::{BlockId, Failure, JobId, Level, SampleKey, SegmentId, Tab
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
+use super::block_lists::BlockLists;
 use super::census::Census;
 use super::extremes::{ExtremeRows, note_extreme_rows};
 use super::sources::{GroupTotals, LevelGroups, Source, Sources};
@@ -61,6 +62,19 @@ pub(super) struct StoredSegment {
     sources: Vec<Source>,
     /// The levels that have any rows, from the lowest.
     pub(super) levels: Vec<SegmentLevel>,
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub(super) lists: Option<BlockLists>,
+}
+
+/// What a build has written.
+#[derive(Default, Serialize, Deserialize)]
+pub struct BuildOutput {
+    /// What its writers gave, with each level's in the table's order.
+    pub files: Vec<SampleFile>,
+    /// The census of the blocks that it sampled.
+    pub census: Census,
+    /// The lists of all its sources, if it has a key and can afford them.
+    pub lists: Option<BlockLists>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,15 +86,13 @@ pub(super) struct SegmentLevel {
 }
 
 impl Segment {
-    /// Indexes what `build` wrote of the sorted `blocks` of `table`, and gives the bytes to store. The `files` are what
-    /// its writers gave, with each level's in the table's order, and `scanned` is the census of the blocks that it read.
+    /// Indexes what `build` wrote of the sorted `blocks` of `table`, and gives the bytes to store.
     pub fn index(
         build: JobId,
         table: &Table,
         design: SampleDesign,
         blocks: &[BlockId],
-        mut files: Vec<SampleFile>,
-        scanned: &Census,
+        BuildOutput { mut files, census: scanned, lists }: BuildOutput,
     ) -> Result<(Segment, Bytes), Failure> {
         let (source_files, mut sources) = describe_sources(table, blocks);
         for (source, rows) in files.iter_mut().flat_map(|file| &mut file.groups).flat_map(|group| &mut group.sources) {
@@ -93,14 +105,15 @@ impl Segment {
         note_extreme_rows(table, blocks, &files, &mut sources);
         let of_merged = table.sample().map_or(Some(Census::default()), |merged| merged.census());
         let census = of_merged.map(|mut all| {
-            all.add(scanned);
+            all.add(&scanned);
             all
         });
         files.sort_by_key(|file| file.level);
         let levels = Vec::from_iter(files.chunk_by(|a, b| a.level == b.level));
         let threads = thread_pool(files.len().clamp(1, ATTACHING_THREADS))?;
         let levels = threads.install(|| in_parallel(&levels, |files| index_level(table, files)))?;
-        let stored = StoredSegment { design, reading_digest: table.reading_digest()?, source_files, sources, levels };
+        let stored =
+            StoredSegment { design, reading_digest: table.reading_digest()?, source_files, sources, levels, lists };
         let mut source_numbers = Vec::from_iter(blocks.iter().map(|&block| table.index.layout.block(block).file));
         source_numbers.dedup();
         let dialect_digests = source_numbers.into_iter().map(|file| table.dialect_digest(file));
@@ -154,7 +167,8 @@ impl Segment {
 
     /// The size of its files.
     pub fn bytes(&self) -> u64 {
-        self.files.iter().map(|files| files.index.layout.files.bytes()).sum()
+        let of_lists = self.stored.lists.iter().flat_map(|lists| &lists.files).map(|file| file.bytes);
+        self.files.iter().map(|files| files.index.layout.files.bytes()).chain(of_lists).sum()
     }
 
     /// About how much memory this index takes. Most of it is small numbers, which take more room once decoded.

@@ -54,9 +54,8 @@ fn segment(table: &Table, blocks: &[u32], folder: &TempDir) -> Arc<Segment> {
         }
     }
     let files = writer.finish().unwrap();
-    Arc::new(
-        Segment::index(JobId(1), table, DESIGN.clone(), blocks, files, &crate::tables::Census::default()).unwrap().0,
-    )
+    let output = crate::tables::BuildOutput { files, ..Default::default() };
+    Arc::new(Segment::index(JobId(1), table, DESIGN.clone(), blocks, output).unwrap().0)
 }
 
 fn ids(column: &ArrayRef) -> Vec<i64> {

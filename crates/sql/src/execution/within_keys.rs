@@ -1,0 +1,190 @@
+//! The [`Program`] of a query that [aggregates what happens within each key](crate::analysis::within_keys). One scan feeds
+//! both sides of a self-join, so the first estimate needs only the sample.
+//!
+//! ```text
+//! map      block -> the rows that any of the query's scans needs, under the hash of their key
+//! reduce   a batch of keys -> the joins, windows and inner aggregates -> the aggregate's state
+//! finish   the partitions' state, merged -> the answer
+//! ```
+//!
+//! Invariant: no hash is in two pages, so every batch has all the rows that have been read of each of its keys.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::logical_expr::{LogicalPlan, TableScan};
+use firstlight_compute::aggregate::hash_keys;
+use firstlight_compute::{Coverage, Fetch, MapOutput, Page, Pages, Program, ProgramAnswer};
+use firstlight_model::{BlockId, Chunk, Failure, Plan, Scan};
+use firstlight_storage::tables::SampleDesign;
+
+use super::caveats::Caveats;
+use super::estimator_setup::estimator_with;
+use super::outer_aggregate::{OuterAggregate, OuterState};
+use super::sampled_scan::sample_of;
+use super::scan_reader::ScanReader;
+use super::thinning::WHOLE;
+use super::whole_keys::{Holding, holdings};
+use crate::analysis::block_statistics::outer_statistics;
+use crate::analysis::scaling::Scaling;
+use crate::analysis::within_keys::WithinKeys;
+use crate::error::{Error, Result};
+use crate::language::Query;
+use crate::operators::local::{self, InMemoryRows};
+use crate::operators::{Grouping, RowBatch, ScanPath, page_of, rows_of};
+
+/// Keys are evaluated in batches of about this many rows, since each batch compiles the operators again.
+const BATCH_ROWS: usize = 1 << 16;
+/// An estimate fills a batch for each of the random groups at once, so all of them together hold at most this many rows.
+const WAITING_ROWS_MAX: usize = 1 << 19;
+
+struct WithinKeysProgram {
+    schema: SchemaRef,
+    parts: WithinKeys,
+    reader: ScanReader,
+    design: SampleDesign,
+    scan: Scan,
+    outer: OuterAggregate,
+    caveats: Caveats,
+}
+
+/// Compiles the program of a plan that is marked as being within keys.
+pub(crate) fn load(query: Query, plan: &Plan) -> Result<Arc<dyn Program>> {
+    let differs = || Error::refusal("This node plans the query differently from the one that took it; run one version");
+    let parts = WithinKeys::of(&query.plan)?.ok_or_else(differs)?;
+    let (sample, keys) = (sample_of(&parts.scan.table, &plan.scan).ok_or_else(differs)?, parts.design()?);
+    let below = (&parts.inner, parts.inner.operators.len());
+    let statistics = outer_statistics(below, &parts.aggregate, Some(sample), keys.largest_key_rows)?;
+    let estimator = estimator_with(&parts.outer, plan, statistics).by_keys(keys);
+    Ok(Arc::new(WithinKeysProgram {
+        schema: query.answer_schema(),
+        reader: ScanReader::new(&parts.scan, plan, &vec![true; parts.scan.columns.len()])?,
+        design: sample.design().clone(),
+        scan: plan.scan.clone(),
+        // A window or a join over some of a key's rows may put it in a group that does not exist.
+        outer: OuterAggregate::new(&parts.outer, plan, &query.columns, estimator, false)?,
+        caveats: Caveats::new(&Scaling::of(&parts.outer, plan)?, &query.columns),
+        parts,
+    }))
+}
+
+/// The state of the aggregate of `parts` over the keys whose rows are in `batches`, observed as this `unit` if any.
+pub(crate) fn aggregate_keys(
+    parts: &WithinKeys,
+    grouping: &Grouping,
+    batches: &[RowBatch],
+    unit: Option<BlockId>,
+) -> Result<Page> {
+    let rows = RowBatch::concat(batches)?.unwrap_or_else(|| RowBatch::empty(&parts.scan.schema));
+    let input = LogicalPlan::clone(&parts.aggregate.input).transform_up(|node| {
+        Ok(match (ScanPath::from_scan(&node, Vec::new()), node) {
+            (Some(path), LogicalPlan::TableScan(scan)) if path.name == parts.scan.name => {
+                let places = path.columns.iter().map(|column| parts.scan.columns.partition_point(|it| it < column));
+                let own = RowBatch::new(places.map(|place| rows.columns[place].clone()).collect(), rows.count);
+                Transformed::yes(LogicalPlan::TableScan(TableScan { source: Arc::new(InMemoryRows(own)), ..scan }))
+            }
+            (_, other) => Transformed::no(other),
+        })
+    });
+    let mut grouper = grouping.aggregation.grouper();
+    local::stream(&input?.data, &mut |rows| grouping.update(&mut grouper, &rows))?;
+    Ok(grouper.finish(unit)?)
+}
+
+/// Rows that wait until they are enough for a batch, by their random group. Those of partial keys have none.
+#[derive(Default)]
+struct Waiting {
+    by_unit: BTreeMap<Option<BlockId>, Vec<RowBatch>>,
+    rows: usize,
+}
+
+impl WithinKeysProgram {
+    fn map_rows(&self, block: BlockId) -> Result<MapOutput> {
+        let mut skipped_records = 0;
+        let rows = local::collect(&self.parts.scan.schema, |sink| {
+            let plain = &mut |rows: RowBatch| sink(RowBatch::new(rows.columns, rows.count));
+            self.reader.read(block, &WHOLE, plain, &mut |_| Ok(())).map(|skipped| skipped_records = skipped)
+        })?;
+        let hashes = hash_keys(&[rows.columns[self.parts.key_place].clone()], rows.count)?;
+        let mut order =
+            Vec::from_iter(hashes.into_iter().zip(0_u32..).map(|(hash, row)| u64::from(hash) << 32 | u64::from(row)));
+        order.sort_unstable();
+        let sorted = rows.take(&order.iter().map(|&it| it as u32).collect::<Vec<_>>().into())?;
+        let page = page_of(order.iter().map(|it| (it >> 32) as u32).collect(), sorted)?;
+        Ok(MapOutput { page, weight: self.reader.weight(block), skipped_records })
+    }
+
+    fn aggregate(&self, state: Pages<'_>, coverage: &Coverage) -> Result<OuterState<Vec<Page>>> {
+        let (mut pages, mut waiting) = (OuterState::default(), Waiting::default());
+        let rows_max = if coverage.complete { BATCH_ROWS } else { WAITING_ROWS_MAX };
+        for page in state {
+            for (unit, rows) in self.by_unit(rows_of(&page?), coverage)? {
+                waiting.rows += rows.count;
+                waiting.by_unit.entry(unit).or_default().push(rows);
+            }
+            if waiting.rows >= rows_max {
+                self.fold(std::mem::take(&mut waiting), &mut pages, coverage)?;
+            }
+        }
+        self.fold(waiting, &mut pages, coverage).map(|()| pages)
+    }
+
+    /// The rows that an answer needs of one page, by their random group.
+    fn by_unit(&self, rows: RowBatch, coverage: &Coverage) -> Result<Vec<(Option<BlockId>, RowBatch)>> {
+        if coverage.complete {
+            return Ok(vec![(None, rows)]);
+        }
+        let mut places = BTreeMap::<_, Vec<u32>>::new();
+        let levels = self.scan.whole_levels(&coverage.cut);
+        for (holding, row) in holdings(&self.design, &rows.columns[self.parts.key_place], levels)?.into_iter().zip(0..)
+        {
+            match holding {
+                Holding::Whole(unit) => places.entry(Some(unit)).or_default().push(row),
+                _ if self.outer.needs_partial_keys() => places.entry(None).or_default().push(row),
+                _ => {}
+            }
+        }
+        places.into_iter().map(|(unit, places)| Ok((unit, rows.take(&places.into())?))).collect()
+    }
+
+    fn fold(&self, waiting: Waiting, pages: &mut OuterState<Vec<Page>>, coverage: &Coverage) -> Result<()> {
+        for (unit, batches) in waiting.by_unit {
+            let pages = if unit.is_some() || coverage.complete { &mut pages.whole } else { &mut pages.partial };
+            self.outer.grouping.fold_page(pages, aggregate_keys(&self.parts, &self.outer.grouping, &batches, unit)?)?;
+        }
+        Ok(())
+    }
+}
+
+impl Program for WithinKeysProgram {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn fetch(&self, chunk: &Chunk) -> Option<Fetch> {
+        self.reader.fetch(chunk.block)
+    }
+
+    fn map(&self, chunk: &Chunk) -> Result<MapOutput, Failure> {
+        Ok(self.map_rows(chunk.block)?)
+    }
+
+    fn combine(&self, pages: &[Page]) -> Result<Page, Failure> {
+        match pages {
+            [] => Ok(page_of(Vec::new(), RowBatch::empty(&self.parts.scan.schema)).map_err(Error::from)?),
+            pages => Page::interleave(pages),
+        }
+    }
+
+    fn reduce(&self, state: Pages<'_>, coverage: &Coverage) -> Result<Bytes, Failure> {
+        self.outer.encode(self.aggregate(state, coverage), coverage)
+    }
+
+    fn finish(&self, partitions: &[Bytes], coverage: &Coverage) -> Result<ProgramAnswer, Failure> {
+        let answer = self.outer.finish(partitions, coverage)?;
+        Ok(if coverage.complete { answer } else { self.caveats.apply(answer)? })
+    }
+}

@@ -1,0 +1,49 @@
+//! Plans a query that [aggregates what happens within each key](crate::analysis::within_keys).
+//!
+//! Invariant: such a plan always starts with the sample of keys. Without that, stages give the same answer.
+
+use firstlight_compute::{Request, budget};
+use firstlight_model::Plan;
+
+use super::kept_sample::NeededSample;
+use super::sample::within_time_limit;
+use super::sizing::{MANY_REDUCERS, base_plan, set_scan, starting_with_sample};
+use crate::analysis::within_keys::WithinKeys;
+use crate::error::Result;
+use crate::execution::within_keys::aggregate_keys;
+use crate::language::{Query, Tables};
+use crate::operators::{Grouping, RowBatch, ScanPath};
+
+/// The coordinator merges the aggregate's groups, so they must be few. The planner looks at about this many rows...
+const PLANNING_ROWS: usize = 1 << 17;
+/// ...of which a group must have so many on average.
+const ROWS_PER_GROUP_MIN: usize = 4;
+
+/// The plan, if the query is of this kind and its table's sample can serve it.
+pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<Option<Plan>> {
+    let Some(parts) = WithinKeys::of(&query.plan)? else { return Ok(None) };
+    let joined = Vec::from_iter(ScanPath::all_in(&query.plan).into_iter().filter(|it| it.name != parts.scan.name));
+    let mut plan = base_plan(request, query, tables, Some(&parts.scan), &joined);
+    set_scan(&mut plan, request, &parts.scan, parts.scan.needed_blocks());
+    plan.planner.is_within_keys = true;
+    plan.reducers = request.options.reducers.unwrap_or(request.threads.min(MANY_REDUCERS)).max(1);
+    let Some(kept) = NeededSample::of(&parts.scan, &plan, 0.0) else { return Ok(None) };
+    // A block that cannot be read, or an expression that fails, is left for the other plan to report.
+    let has_few_groups = within_time_limit(|| Ok(has_few_groups(&parts, &kept).unwrap_or(false)))?;
+    Ok(starting_with_sample(&plan, request, &parts.scan, 1.0).filter(|_| has_few_groups == Some(true)))
+}
+
+fn has_few_groups(parts: &WithinKeys, kept: &NeededSample<'_>) -> Result<bool> {
+    let (table, mut batches) = (&parts.scan.table, Vec::<RowBatch>::new());
+    let Some(sample) = table.sample() else { return Ok(false) };
+    for block in kept.lowest_level().0 {
+        if batches.iter().map(|rows| rows.count).sum::<usize>() < PLANNING_ROWS {
+            let read = sample.read(table, block - table.block_count(), &parts.scan.columns, &budget::check)?;
+            batches.extend(read.into_iter().map(|it| RowBatch::from(it).decoded()).collect::<Result<Vec<_>, _>>()?);
+        }
+    }
+    let grouping = Grouping::new(&parts.aggregate, true)?;
+    let page = aggregate_keys(parts, &grouping, &batches, None)?;
+    let rows: f64 = grouping.aggregation.totals(&page).first().into_iter().flatten().sum();
+    Ok(parts.aggregate.group_expr.is_empty() || rows >= (ROWS_PER_GROUP_MIN * page.rows().max(1)) as f64)
+}
