@@ -20,6 +20,9 @@ pub struct PlannerFlags {
     /// Whether each chunk of the table's own blocks retires that block's sampled rows, so that estimates keep narrowing.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub retires: bool,
+    /// Whether a continuous query's `OVER (ORDER BY window_start)` sees earlier windows. Otherwise it sees only its own.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub reaches_across_windows: bool,
     /// Whether the lists of an id have left so few blocks that the scan does without the table's sample.
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     pub is_lookup: bool,
