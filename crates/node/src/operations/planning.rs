@@ -295,6 +295,7 @@ impl Planner {
             if views.iter().any(|(_, view)| sql::may_read_the_clock(&view.sql)) {
                 script.submitted = self.continuous.cluster_clock.date().await?;
             }
+            self.catalog.add_id_samples(&mut latest, &script.sql).await;
             self.continuous.add_tables(&script, &names, &mut latest.tables).await.map(|()| (script, latest))
         };
         let (request, mut latest) = Box::pin(retry_briefly(look_up)).await?;
