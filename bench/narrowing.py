@@ -30,13 +30,18 @@ def widths(query: Query, estimate: Event) -> dict[tuple, float]:
 
 
 def main() -> None:
-    with set_stage(common_options(__doc__).parse_args()) as stage:
+    parser = common_options(__doc__)
+    parser.add_argument("--neediest-first", action="store_true", help="read the smallest groups' blocks first")
+    given = parser.parse_args()
+    order = {"neediest_first": True} if given.neediest_first else {}
+    with set_stage(given) as stage:
         api, judge, gate = stage.cluster.api, Judge(stage.peer), Gate()
         asked = questions(stage.random, QUESTIONS)
         ratios: dict[float, list[float]] = {coverage: [] for coverage in COVERAGES}
         usable_at = []
         for query in asked:
-            truth, recording = Truth(query, stage.peer), api.record(f"{query.sql} {between_cuts(20)}", every="10ms")
+            recording = api.record(f"{query.sql} {between_cuts(20)}", every="10ms", **order)
+            truth = Truth(query, stage.peer)
             usable_at.append(judge.score(recording, truth, "all queries").usable_coverage)
             later = [it for it in estimates(recording.events) if it["coverage"] >= AFTER_SAMPLE]
             for coverage, found in ratios.items():
@@ -48,10 +53,10 @@ def main() -> None:
             print(f"Median width with {coverage:.0%} read, against that with {AFTER_SAMPLE:.1%}: {median(found):.2f}")
         print(f"Those estimates: {gate}")
         print(f"Usable at: mean {mean(usable_at):.0%};", *(f"{it:.0%}" for it in sorted(usable_at)))
-        for blocking in (False, True) * 3:
+        for blocking in (False, True) * given.runs:
             with metered(stage.node_pids) as usage:
                 for query in asked:
-                    api.run(query.sql, blocking=blocking)
+                    api.run(query.sql, blocking=blocking, **order)
             print(f"CPU s to the exact answers{', blocking' if blocking else ''}: {usage.cpu_s:.2f}")
         judge.conclude([])
 

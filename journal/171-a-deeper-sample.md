@@ -14,7 +14,7 @@ Both tables are from a study of commit 0d75ffb4. From its simulation of 600 mill
 | The blocks with most sampled variance first | 17, 29, 38, 50 | 26, 39, 40, 47 | 69, 90, 100, 100 |
 
 The last is dishonest: for one customer, no interval held. Key ranges cost no storage, but help only if the table is clustered by the group's key,
-and their order must be fixed in the plan, before any estimate exists. **They were only simulated, and are not built in the engine.**
+and their order must be fixed in the plan, before any estimate exists. They were only simulated then, and [were built later](244-the-neediest-blocks-first.md).
 
 | A deeper sample of 100 million rows | 1/28 | 1/9 | 1/2 |
 | --- | --- | --- | --- |

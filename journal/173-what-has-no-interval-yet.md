@@ -22,5 +22,5 @@ So the intervals over the whole table stay, and the command still says that `tab
 
 ## Not built
 
-Samples of keys beside the sample of rows, narrowing for counts of keys, and lists of blocks by id. A table's record, its pin in a plan and its preloading
+[All but the narrowing came later.](241-samples-of-ids.md) Samples of keys beside the sample of rows, narrowing for counts of keys, and lists of blocks by id. A table's record, its pin in a plan and its preloading
 each assume one sample. Narrowing a distinct count needs one flag for each sampled key: whether a table's block has shown it.

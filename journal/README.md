@@ -92,6 +92,10 @@ Start with [the ledger](01-one-ledger.md), [the estimator](08-estimator.md) and 
 - 172 [Intervals for values of several groups](172-replicates.md)
 - 173 [Minima and maxima, and what has no interval yet](173-what-has-no-interval-yet.md)
 - 240 [Candidates for extreme rows, spread over all reducers](240-spreading-the-candidates.md)
+- 241 [Samples of ids, beside the sample of rows](241-samples-of-ids.md)
+- 242 [The blocks that an id is in](242-lists-of-blocks.md)
+- 243 [Joined aggregates](243-joined-aggregates.md)
+- 244 [The neediest blocks first](244-the-neediest-blocks-first.md)
 
 ## Streams and windows
 

@@ -101,3 +101,20 @@ def test_a_job_takes_the_levels_that_its_question_needs_and_keeps_the_lowest(clu
     assert share_taken("SELECT sum(stripe) FROM t WHERE k % 500 = 7") == pytest.approx(1 / 2, rel=0.05)
     # This needs an eighth of the table's blocks, and every block of each level that it takes.
     assert 0 < share_taken("SELECT k, sum(k) FROM t WHERE stripe = 3 GROUP BY 1") < 1 / 8
+
+
+def test_the_smallest_groups_can_be_read_first_and_stay_honest(cluster, tmp_path):
+    rows = data.select(f"SELECT floor(pow(40, i / {ROWS}))::INT AS k, unit(i, 0) AS v FROM range({ROWS}) r(i)")
+    tables, sql = {"t": data.write_parquet_folder(tmp_path, rows, 2000)}, "SELECT k, count(*) AS n, sum(v) AS v FROM t"
+    sql, gate, narrowed = f"{sql} GROUP BY k {between_cuts(4)}", Gate(), []
+    truth = Truth(Query("neediest", "estimate", ("k",), sql), Oracle(tables, threads=2))
+    for seed in range(GATE_RUNS):
+        cluster.add_sampled_table("t", tables["t"], "1/16", seed)
+        events = cluster.api.run(sql, seed=seed, every="10ms", neediest_first=True)
+        first = next(it for it in estimates(events) if it["coverage"] > 0.06)
+        later = next(it for it in estimates(events) if it["coverage"] > 0.4)
+        gate.add(truth, later)
+        in_random_order = ((1 - later["coverage"]) / (1 - first["coverage"])) ** 0.5
+        narrowed.append(widths(later)[38, "n"] / widths(first)[38, "n"] / in_random_order)
+    assert gate.honest, gate
+    assert median(narrowed) < 0.7

@@ -154,7 +154,7 @@ pub fn plan_in_full(request: &Request, tables: &Tables) -> Result<Planned> {
 /// Also returns the query, over the tables that the plan pins.
 fn with_best_sample(request: &Request, query: Query, tables: &Tables) -> error::Result<(Query, Plan)> {
     if query.window_call.is_none() && !request.options.blocking {
-        if let Some(merged) = with_merged_aggregates(&query, &request.options)?
+        if let Some(merged) = with_merged_aggregates(&query, &request.options)
             && let (merged, mut plan) = with_best_sample(request, merged, tables)?
             && plan.scan.has_sample()
             && plan.stage_graph.is_empty()
@@ -205,7 +205,7 @@ fn plan_of(request: &Request, query: &Query, tables: &Tables) -> error::Result<P
 /// The form of a query that [`plan_of`] made `plan` for. Lists of values that are too long need stages, so a plan that has
 /// such lists and no stages can only be of the form that groups by the sample's key first.
 fn as_planned(query: Query, plan: &Plan) -> error::Result<Query> {
-    let merged = plan.planner.merges_aggregates.then(|| with_merged_aggregates(&query, &plan.options)).transpose()?;
+    let merged = plan.planner.merges_aggregates.then(|| with_merged_aggregates(&query, &plan.options));
     let query = merged.flatten().unwrap_or(query);
     if let Some(united) = staged::with_united_aggregates(&query, &plan.options)? {
         return Ok(united);

@@ -54,6 +54,12 @@ pub struct Options {
     #[serde(deserialize_with = "stored::since::<5, _, _>")]
     #[schema(value_type = Option<String>)]
     pub time_zone: Option<TimeZone>,
+    /// After the sample, read first the blocks of the smallest groups, if the table is clustered by the first key.
+    // With a sample of 1/28, a late rate by depot was usable at 31 to 37% read in place of 92 to 96%, on tables that are sorted
+    // by depot. Off because the other groups narrow later, and jobs no longer share an order. Turn it on for a query that
+    // outruns a sparse sample of such a table (journal/244-the-neediest-blocks-first.md).
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub neediest_first: bool,
 }
 
 impl Default for Options {
@@ -72,6 +78,7 @@ impl Default for Options {
             name: None,
             since: None,
             time_zone: None,
+            neediest_first: false,
         }
     }
 }

@@ -288,9 +288,13 @@ pub(super) fn job_id_for(user: &str, key: &[u8]) -> JobId {
     JobId(u64::from_le_bytes(id))
 }
 
+/// The JSON of the options that format 4 lacked, when they are not given.
+const UNSET_LATER_OPTIONS: [&str; 2] = [r#","time_zone":null"#, r#","neediest_first":false"#];
+
 /// A digest of the parsed request, so that the spacing and the order of its JSON do not matter.
 fn request_digest(user: &str, submission: &Submission) -> RequestDigest {
-    let mut hasher = blake3::Hasher::new();
-    serde_json::to_writer(&mut hasher, &(user, submission)).expect("plain data always serialises");
-    hasher.finalize().into()
+    let json = serde_json::to_string(&(user, submission)).expect("plain data always serialises");
+    // A request that is sent again after an upgrade must keep its digest. Quotes within a user's text are escaped.
+    let json = UNSET_LATER_OPTIONS.into_iter().fold(json, |json, unset| json.replace(unset, ""));
+    blake3::hash(json.as_bytes()).into()
 }

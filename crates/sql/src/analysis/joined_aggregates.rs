@@ -24,7 +24,12 @@ use crate::operators::lineage::{Lineage, Origin};
 use crate::operators::{Operator, ScanPath, SharedInput, named_as, placeholder};
 
 /// The rewritten `query`, if all its scans of large tables are under aggregates that can be merged.
-pub(crate) fn with_merged_aggregates(query: &Query, options: &Options) -> Result<Option<Query>> {
+pub(crate) fn with_merged_aggregates(query: &Query, options: &Options) -> Option<Query> {
+    // The query is valid as it is, so a rewritten one that cannot be built costs only its estimates.
+    rewrite(query, options).ok().flatten()
+}
+
+fn rewrite(query: &Query, options: &Options) -> Result<Option<Query>> {
     let large_scans = |plan: &LogicalPlan| {
         ScanPath::all_in(plan).iter().filter(|path| !SizeLimits::of(options).holds_in_stages(path)).count()
     };

@@ -7,6 +7,7 @@ pub(crate) mod depth;
 pub(crate) mod forecast;
 mod kept_sample;
 mod lookup;
+mod neediest;
 pub(crate) mod sample;
 pub(crate) mod sizing;
 mod union_sample;

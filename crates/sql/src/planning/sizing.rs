@@ -12,6 +12,7 @@ use super::depth::share_to_take;
 use super::forecast::{StateForecast, max_groups};
 use super::kept_sample::NeededSample;
 use super::lookup::listed_blocks;
+use super::neediest::neediest_first;
 use super::sample;
 use super::union_sample::starting_with_samples;
 use crate::analysis::block_statistics::{block_statistics, union_statistics};
@@ -134,7 +135,12 @@ pub(crate) fn with_estimates(
         Some(_) => (1.0, 1.0),
         None => (forecast.affordable_share(split), share_to_take(forecast.needed_share, split.path.table_rows())),
     };
-    if let Some(mut sampled) = starting_with_sample(&plan, request, &split.path, needed.min(affordable)) {
+    // A block of the sample that cannot be read is left for the job to report.
+    let order = |scan: Scan| match request.options.neediest_first {
+        true => neediest_first(scan.clone(), split).unwrap_or(scan),
+        false => scan,
+    };
+    if let Some(mut sampled) = with_sample_and_order(&plan, request, &split.path, needed.min(affordable), order) {
         // Stages that sort long lists estimate from the lowest levels alone.
         sampled.planner.retires = affordable >= 1.0
             && !plan.planner.has_long_lists
@@ -173,8 +179,19 @@ fn observed_ranks(scan: &Scan, forecast: &StateForecast) -> u32 {
 
 /// The same plan, starting with at most about this `share` of the table's rows from its kept sample, if it has one to use.
 pub(crate) fn starting_with_sample(plan: &Plan, request: &Request, path: &ScanPath, share: f64) -> Option<Plan> {
+    with_sample_and_order(plan, request, path, share, |scan| scan)
+}
+
+/// The same, with the table's own blocks in the `order` that is made of their random one.
+fn with_sample_and_order(
+    plan: &Plan,
+    request: &Request,
+    path: &ScanPath,
+    share: f64,
+    order: impl FnOnce(Scan) -> Scan,
+) -> Option<Plan> {
     let (kept, mut plan) = (NeededSample::of(path, plan, share)?, plan.clone());
-    plan.scan = scan_of(&plan, request, path, path.table.block_count(), kept.later_blocks());
+    plan.scan = order(scan_of(&plan, request, path, path.table.block_count(), kept.later_blocks()));
     Some(kept.start(plan))
 }
 
