@@ -173,6 +173,7 @@ class Cluster(SinkRequests):
         sample_seed: int | None = None,
         # Off by default: see `SampleOptions::sample_by` in crates/model/src/sampling.rs.
         sample_by: str | None = None,
+        sample_ids: int | None = None,
         # Off by default: see `FollowOptions::follow_removals` in crates/model/src/following.rs.
         follow_removals: bool | None = None,
         check_every: str | None = None,
@@ -194,6 +195,7 @@ class Cluster(SinkRequests):
         The table can be queried at once, while a job builds its sample of rows. `sample` is the share of the rows to
         keep, such as "1/32", or "off". `sample_seed` decides which rows those are. With `sample_by`, a column of ids,
         the sample holds all the rows of an id or none, so its distinct counts and aggregates by it have intervals.
+        A large table also samples up to `sample_ids` ids by itself, which is 2 by default.
 
         The table takes in new files by itself: a small one for every query, and a larger one each `check_every`, which
         is "1m" by default. With `follow_removals` it also drops the files that are gone. Adding it again, with the same
@@ -213,7 +215,7 @@ class Cluster(SinkRequests):
             definition["continuation"] = {"stream": stream, "cut_over": instant.isoformat()}
         text = {"date_format": date_format, "null_markers": null_markers, "decimal_comma": decimal_comma}
         lines = {"encoding": encoding, "skip_lines": skip_lines, "keep_empty_rows": keep_empty_rows}
-        sampling = {"sample": sample, "sample_seed": sample_seed, "sample_by": sample_by}
+        sampling = {"sample": sample, "sample_seed": sample_seed, "sample_by": sample_by, "sample_ids": sample_ids}
         following = {"follow_removals": follow_removals, "check_every": check_every, "reset": reset}
         body = json.dumps(definition | {"text": text | lines} | sampling | following).encode()
         abandoned: list[str] = []

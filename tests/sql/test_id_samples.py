@@ -71,8 +71,10 @@ def test_ids_are_found_sampled_used_and_followed(cluster_on, tmp_path):
     assert before < segments()
     assert_estimated(cluster, table, dict(list(QUERIES.items())[:2]))
 
-    cluster.add_table("t", table.path, sample="off")
+    cluster.add_table("t", table.path, sample=None, sample_ids=0)
     assert "sample" not in scan_of(cluster, distinct)
+    assert_estimated(cluster, table, dict(list(QUERIES.items())[-1:]))
+    assert "0, 1 or 2" in cluster.fail("table", "add", "t", table.path, sample_ids=3)
 
 
 def test_a_small_table_samples_no_id(cluster_on, tmp_path):

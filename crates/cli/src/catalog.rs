@@ -57,6 +57,9 @@ pub enum TableCommand {
         // Off by default: see `SampleOptions::sample_by` in crates/model/src/sampling.rs.
         #[arg(long, value_name = "COLUMN")]
         sample_by: Option<String>,
+        /// The most ids that a large table samples by itself, for their distinct counts and lookups [default: 2]
+        #[arg(long, value_name = "N")]
+        sample_ids: Option<u8>,
         /// The Delta Lake version, or the Iceberg snapshot, tag or branch, to read in place of the current one
         #[arg(long, value_name = "VERSION")]
         snapshot: Option<String>,
@@ -145,6 +148,7 @@ impl TableCommand {
                 sample,
                 sample_seed,
                 sample_by,
+                sample_ids,
                 snapshot,
                 continuation,
                 following,
@@ -155,7 +159,7 @@ impl TableCommand {
                     continuation: continuation.into_option(),
                     ..definition(&path, schema, skip_bad_records, *text)?
                 };
-                let sampling = SampleOptions { sample, sample_seed, sample_by };
+                let sampling = SampleOptions { sample, sample_seed, sample_by, sample_ids };
                 let following =
                     FollowOptions { follow_removals: following.follow_removals, check_every: following.check_every };
                 let table =

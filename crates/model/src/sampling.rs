@@ -5,6 +5,8 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::stored;
+
 /// The options of `PUT /v1/tables/NAME` that concern the table's sample.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
@@ -20,15 +22,22 @@ pub struct SampleOptions {
     // answer to an ordinary query then takes about twice the processor time. Turn it on if a table is mostly asked about
     // that id (journal/83-sampling-by-a-column.md).
     pub sample_by: Option<String>,
+    /// The most ids that a large table samples by itself, beside its main sample: 0, 1 or 2, which is the default.
+    #[serde(deserialize_with = "stored::since::<5, _, _>")]
+    pub sample_ids: Option<u8>,
 }
 
 impl SampleOptions {
+    /// The most keys that a table is sampled by, counting one that `sample_by` names.
+    pub const IDS_MAX: u8 = 2;
+
     /// These options, with `earlier` ones for those that are not given and do not contradict them.
     pub fn or(self, earlier: SampleOptions) -> SampleOptions {
         let sample =
             self.sample.or(earlier.sample.filter(|&share| share != SampleShare::Off || self.sample_by.is_none()));
         SampleOptions {
             sample,
+            sample_ids: self.sample_ids.or(earlier.sample_ids),
             sample_seed: self.sample_seed.or(earlier.sample_seed),
             sample_by: self.sample_by.or(earlier.sample_by.filter(|_| sample != Some(SampleShare::Off))),
         }

@@ -9,7 +9,7 @@ use anyhow::Result;
 use console::style;
 use firstlight_client::Client;
 use firstlight_model::Options;
-use firstlight_model::api::NewTable;
+use firstlight_model::api::{NewTable, SampleOptions};
 
 use crate::cluster::{self, ClusterFolder};
 use crate::generate::{Dataset, Layout, Shard};
@@ -92,7 +92,9 @@ async fn prepare(rows: Option<u64>, signals: &Signals) -> Result<ClusterManifest
     for name in ["scans", "depots"] {
         let definition =
             catalog::definition(&dataset.out.join(name).to_string_lossy(), None, false, Default::default())?;
-        client.add_table(name, &NewTable { definition, ..NewTable::default() }).await?;
+        // The demo's query needs no sample of an id, and building two would treble the wait for it.
+        let sampling = SampleOptions { sample_ids: Some(0), ..SampleOptions::default() };
+        client.add_table(name, &NewTable { definition, sampling, ..NewTable::default() }).await?;
     }
     catalog::wait_for_sample(&client, "scans").await?;
     let took = seconds(began.elapsed());

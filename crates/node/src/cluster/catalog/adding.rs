@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use chrono::Utc;
 use firstlight_model::Failure;
-use firstlight_model::api::{NewTable, SampleShare, TableSummary};
+use firstlight_model::api::{NewTable, SampleOptions, SampleShare, TableSummary};
 use firstlight_model::stored::{decode, encode};
 use firstlight_storage::meta::Put;
 use firstlight_storage::tables::{Occasion, Table, source_of};
@@ -127,6 +127,8 @@ impl Catalog {
 fn check_options(NewTable { sampling, following, .. }: &NewTable) -> Result<(), Failure> {
     let complaint = if sampling.sample_by.is_some() && sampling.sample == Some(SampleShare::Off) {
         "--sample-by needs a sample; leave out either it or --sample off"
+    } else if sampling.sample_ids.is_some_and(|ids| ids > SampleOptions::IDS_MAX) {
+        "--sample-ids must be 0, 1 or 2"
     } else if !(CHECK_EVERY_MIN..=CHECK_EVERY_MAX).contains(&following.period()) {
         "--check-every must be from a second to a week"
     } else {

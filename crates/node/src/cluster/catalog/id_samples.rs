@@ -19,8 +19,6 @@ use serde::{Deserialize, Serialize};
 use super::sample_record::SampleRecord;
 use super::{Catalog, CatalogEntry, LatestTables, run_blocking};
 
-/// The most keys that a table is sampled by, counting one that `--sample-by` names.
-const IDS_MAX: usize = 2;
 /// The exact answer of a smaller table comes about as soon as an estimate would.
 const TABLE_ROWS_MIN: u64 = 8_000_000;
 /// A guess at the size of a text record.
@@ -38,7 +36,7 @@ impl CatalogEntry {
     /// Whether the table's ids are still to be chosen.
     fn needs_survey(&self) -> bool {
         let rows = self.summary.rows.unwrap_or(self.summary.bytes / TEXT_BYTES_PER_ROW);
-        self.sample.as_ref().is_some_and(|main| main.segments().next().is_some())
+        self.sample.as_ref().is_some_and(|main| main.segments().next().is_some() && main.wanted_ids() > 0)
             && rows >= TABLE_ROWS_MIN
             && self.summary.bytes / 2 >= self.ids.surveyed_bytes
     }
@@ -161,7 +159,11 @@ fn choose_keys(table: &Table, entry: &CatalogEntry) -> Result<Vec<SampleKey>, Fa
     let mut names = table.ids()?;
     names.retain(|name| Some(name.as_str()) != named);
     names.sort_by_key(|name| former(name).is_none());
-    names.iter().take(IDS_MAX - named.iter().len()).map(|name| table.sample_key(name, former(name))).collect()
+    names
+        .iter()
+        .take(entry.sample.as_ref().map_or(0, SampleRecord::wanted_ids))
+        .map(|name| table.sample_key(name, former(name)))
+        .collect()
 }
 
 /// An id's sample is no denser than a `main` one whose share was given. It keeps its `former` share until that is twice too
@@ -170,5 +172,6 @@ fn options_for(table: &Table, key: &SampleKey, main: &SampleRecord, former: Opti
     let SampleOptions { sample, sample_seed, .. } = SampleRecord::options_of(Some(main));
     let ideal = SampleDesign::one_in_for_an_id(table).max(sample.map_or(0, |_| main.design.one_in));
     let one_in = former.map(|former| former.design.one_in).filter(|one_in| ideal < 2 * one_in).unwrap_or(ideal);
-    SampleOptions { sample: Some(SampleShare::OneIn(one_in)), sample_seed, sample_by: Some(key.name.clone()) }
+    let (sample, sample_by) = (Some(SampleShare::OneIn(one_in)), Some(key.name.clone()));
+    SampleOptions { sample, sample_seed, sample_by, sample_ids: None }
 }

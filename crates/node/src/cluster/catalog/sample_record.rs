@@ -71,7 +71,8 @@ impl SampleRecord {
         let mut fresh = SampleRecord::new(table, SampleOptions { sample_seed: Some(seed), ..options.clone() });
         fresh.design.key = key;
         let Some(mut record) = former else { return Some(fresh) };
-        let is_same_wish = record.options == fresh.options && record.design.key == fresh.design.key;
+        let former_wish = SampleOptions { sample_ids: fresh.options.sample_ids, ..record.options.clone() };
+        let is_same_wish = former_wish == fresh.options && record.design.key == fresh.design.key;
         let keeps_design = record.design == fresh.design || (is_same_wish && !record.is_outgrown_by(table));
         if !(continues && keeps_design) {
             record.design = fresh.design;
@@ -98,6 +99,12 @@ impl SampleRecord {
     /// The job that is building the next segment, or is waiting for its turn to.
     pub(crate) fn running_build(&self) -> Option<JobId> {
         self.job.filter(|_| matches!(self.status, BuildStatus::Building { .. }))
+    }
+
+    /// How many ids a large table samples beside this, if it is the main sample.
+    pub(super) fn wanted_ids(&self) -> usize {
+        let most = SampleOptions::IDS_MAX - u8::from(self.options.sample_by.is_some());
+        self.options.sample_ids.unwrap_or(most).min(most).into()
     }
 
     /// The name of the column that it is sampled by, if any.
