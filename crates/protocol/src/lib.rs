@@ -59,7 +59,7 @@ mod takeover;
 mod window_progress;
 mod worker;
 
-pub use coordinator::{Coordinator, CoordinatorAction, CoordinatorStart, Verdict, lanes_held_by};
+pub use coordinator::{Coordinator, CoordinatorAction, CoordinatorStart, Verdict, lanes_backed_by, lanes_held_by};
 pub use follower::{Failover, Floor, Reconnect};
 pub use health::{
     CpuShare, Detector, Findings, Health, HealthMessage, Liveness, NodeVerdict, Reason, Remedy, TICK, Timeouts,

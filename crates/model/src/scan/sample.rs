@@ -22,6 +22,7 @@ use crate::{BlockId, BlockSet, ChunkId, Cut, Level, MapId};
 const LANE_ROWS: u64 = 600_000;
 const LANES_MIN: u32 = 4;
 const LANES_MAX: u32 = 1024;
+const ROUND_LANES_FOR_A_NODE: u64 = 2;
 
 /// The first estimate waits for this many rows. Fewer are seldom usable, and say little of how many would be.
 const FIRST_ESTIMATE_ROWS: u64 = 500_000;
@@ -187,6 +188,14 @@ impl Scan {
             rows >= FIRST_ESTIMATE_ROWS
         });
         last.map_or(self.sample_len(), |level| level.ranks.end)
+    }
+
+    /// How many levels, from the lowest, have so few rows that spreading them over the cluster leaves each node about one
+    /// round trip's worth of mapping.
+    pub fn levels_in_one_round(&self) -> Level {
+        let mut rows_left = ROUND_LANES_FOR_A_NODE * LANE_ROWS * u64::from(self.placement.node_count());
+        let fits = |level: &&ScanLevel| rows_left.checked_sub(level.rows).inspect(|&left| rows_left = left).is_some();
+        self.levels.iter().take_while(fits).count() as Level
     }
 
     /// How many of the sample's levels end at or before this rank.

@@ -161,8 +161,8 @@ impl CutAdvancer {
             tasks.iter().flat_map(|task| offers_of(task, state, peers)).map(|offer| offer.label.len()).sum()
         };
         let (offered, offered_ahead) = (chunks_offered(&due), chunks_offered(&ahead));
-        let offered_labels = due.iter().flat_map(|task| offers_of(task, state, peers)).map(|offer| &offer.label);
-        let lacking = ramp_up.lacking_of_lowest_level(state, offered_labels);
+        let offered_labels = || due.iter().flat_map(|task| offers_of(task, state, peers)).map(|offer| &offer.label);
+        let lacking = ramp_up.lacking_of_lowest_level(state, offered_labels());
         let is_awaited =
             |task: &&&MapTask| offers_of(task, state, peers).is_empty() || !task.todo.intersection(&lacking).is_empty();
         let awaited: BTreeSet<MapTaskId> = due.iter().filter(is_awaited).map(|task| task.id).collect();
@@ -178,7 +178,7 @@ impl CutAdvancer {
         }
 
         if ramp_up.is_in_sample() {
-            if offered > 0 && offered >= ramp_up.uncommitted(state) {
+            if offered > 0 && offered >= ramp_up.uncommitted(state) && ramp_up.is_reached_by(state, offered_labels()) {
                 // However quick the job, its first answer is an estimate.
                 return Some(if reaches_end && state.commit.seq > 0 { Parcels::All } else { Parcels::Due });
             }
@@ -261,17 +261,20 @@ impl CutAdvancer {
         commit.parcels = parcels;
         commit.complete = commit.cut == self.end && commit.window_close.is_none();
 
-        self.withdraw_spent_map_tasks(now, writer, peers);
+        self.withdraw_spent_map_tasks(now, ramp_up, writer, peers);
         self.refresh.on_cut(now);
         self.waiting = OfferWait::default();
         true
     }
 
     /// Withdraws the map tasks that are done, and those that overlap the cut because another run of their chunks won.
-    fn withdraw_spent_map_tasks(&self, now: Time, writer: &mut StateWriter, peers: &mut Peers) {
+    fn withdraw_spent_map_tasks(&self, now: Time, ramp_up: &RampUp, writer: &mut StateWriter, peers: &mut Peers) {
         let cut = writer.state().commit.cut.clone();
         let has_lost = |task: &MapTask| task.todo.spans().iter().any(|span| span.start != cut.prefix(span.map));
-        if self.spec.continuous.is_some() || writer.state().horizon.is_some() {
+        // A wide opening races nodes that are only briefly late. Leaving one would move its reducers and its cached blocks.
+        let is_wide_opening =
+            ramp_up.is_in_sample() && peers.is_wide() && matches!(writer.state().phase, Phase::Opening { .. });
+        if self.spec.continuous.is_some() || writer.state().horizon.is_some() && !is_wide_opening {
             // Otherwise the next target frontier's chunks, or the next level's, would go to the same straggler, and be late again.
             for task in writer.state().map_tasks.iter().filter(|task| task.is_speculated() && has_lost(task)) {
                 peers.exclude(now, task.node, Reason::SlowMapping);

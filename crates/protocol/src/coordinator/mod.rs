@@ -58,7 +58,7 @@ use self::cuts::CutAdvancer;
 use self::failures::TaskFailures;
 use self::handover::Handover;
 use self::lane_race::LaneRaces;
-pub use self::placement::lanes_held_by;
+pub use self::placement::{lanes_backed_by, lanes_held_by};
 use self::ramp_up::{RampUp, first_horizon};
 use self::recompute::Recomputes;
 use self::recovery::Recovery;

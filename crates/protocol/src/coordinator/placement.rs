@@ -10,6 +10,7 @@ use firstlight_model::stream::StreamId;
 use firstlight_model::{Label, MapId, NodeId, Scan, Span, mix};
 
 use crate::ReduceTask;
+use crate::health::peers::NARROW_NODES_MAX;
 
 /// The rendezvous weight of `node` for `key`. It ignores the incarnation, so a restarted node gets the same maps.
 pub(super) fn affinity(key: u64, node: NodeId) -> u64 {
@@ -93,10 +94,29 @@ pub(super) fn place_lanes(lanes: u32, coordinator: NodeId, members: &[NodeId], t
     lane_holders(lanes, members).iter().enumerate().map(|it| place(it).expect("every lane is held")).collect()
 }
 
+/// The same for a second run of the lanes, on one of the `others`: it goes to a lane's standby if it has no other holder.
+pub(super) fn place_lanes_again(lanes: u32, coordinator: NodeId, members: &[NodeId], others: &[NodeId]) -> Vec<NodeId> {
+    let placed = place_lanes(lanes, coordinator, members, others).into_iter().zip(lane_holders(lanes, members));
+    let standby = |holders: &[NodeId]| standby_of(holders, members).filter(|node| others.binary_search(node).is_ok());
+    placed.map(|(node, holders)| standby(&holders).filter(|_| !holders.contains(&node)).unwrap_or(node)).collect()
+}
+
 /// Which of the `lanes` of a sample's level `node` may be asked to map, and so should have in its cache. `members` must
 /// be sorted.
 pub fn lanes_held_by(node: NodeId, lanes: u32, members: &[NodeId]) -> Vec<u32> {
     (0..).zip(lane_holders(lanes, members)).filter(|(_, holders)| holders.contains(&node)).map(|it| it.0).collect()
+}
+
+/// Likewise, the lanes that `node` may be asked to map when their only holder is late.
+pub fn lanes_backed_by(node: NodeId, lanes: u32, members: &[NodeId]) -> Vec<u32> {
+    let holders = (0..).zip(lane_holders(lanes, members));
+    holders.filter(|(_, holders)| standby_of(holders, members) == Some(node)).map(|it| it.0).collect()
+}
+
+/// On a cluster that is large enough for a wide job, a lane with one holder is also cached by the next member.
+fn standby_of(holders: &[NodeId], members: &[NodeId]) -> Option<NodeId> {
+    let [holder] = holders else { return None };
+    (members.len() > NARROW_NODES_MAX).then(|| members[members.partition_point(|node| node <= holder) % members.len()])
 }
 
 /// The nodes that hold each lane. With more nodes than lanes each node holds one, and otherwise each lane has one node.
@@ -197,6 +217,20 @@ mod tests {
                     let held = lanes_held_by(node, lanes, &nodes);
                     assert!(held.contains(&lane) && held.len() as u32 <= lanes.div_ceil(count as u32));
                 }
+            }
+        }
+    }
+
+    #[test]
+    fn on_a_large_cluster_a_second_run_of_any_lane_finds_it_cached() {
+        let mut members = Vec::from_iter((0..100).map(|it| NodeId { seat: mix(1, it) as u32, incarnation: 1 }));
+        members.sort_unstable();
+        for lanes in [4, 64, 256] {
+            for (lane, late) in (0..).zip(place_lanes(lanes, members[0], &members, &members)).step_by(5) {
+                let others = Vec::from_iter(members.iter().copied().filter(|&node| node != late));
+                let racer = place_lanes_again(lanes, members[0], &members, &others)[lane as usize];
+                let cached = [lanes_held_by, lanes_backed_by].map(|lanes_of| lanes_of(racer, lanes, &members));
+                assert!(racer != late && cached.concat().contains(&lane), "lane {lane} of {lanes}");
             }
         }
     }

@@ -29,7 +29,8 @@ const FIRST_BLOCKS: u32 = 128;
 /// With this many blocks for each node below the horizon, hardly any node would be spared.
 const BLOCKS_FOR_A_NODE_MAX: u32 = 4;
 
-/// A forecast from few rows tends to be too high, so the horizon doubles at most this often in one move.
+/// A forecast from few rows tends to be too high, so the horizon doubles at most this often in one move. It goes
+/// further only to levels that the cluster maps in less time than one more estimate would take.
 pub(super) const DOUBLINGS_MAX: u8 = 4;
 
 /// A queued job whose nodes have run out of chunks brings in those of this many more map tasks.
@@ -66,6 +67,12 @@ impl RampUp {
     pub(super) fn uncommitted(&self, state: &JobState) -> u64 {
         let spans = self.within.iter().flat_map(Label::spans);
         spans.map(|span| u64::from(span.end.saturating_sub(state.commit.cut.prefix(span.map)))).sum()
+    }
+
+    /// Whether the `offered` chunks, which two tasks may both have, are all those below the horizon that are uncommitted.
+    pub(super) fn is_reached_by<'a>(&self, state: &JobState, offered: impl Iterator<Item = &'a Label>) -> bool {
+        let offered: Label = offered.flat_map(Label::spans).copied().collect();
+        offered.len() >= self.uncommitted(state)
     }
 
     /// The chunks of the sample's lowest level that are neither committed nor `offered`. Without them a cut may hold
@@ -141,7 +148,7 @@ impl RampUp {
     /// The horizon after an answer that needs more rows. It stays if the answer was only a refresh, made while the
     /// chunks below it were still being mapped: a job that is merely slow must not grow wider.
     fn further(&self, horizon: u32, doublings: u8, state: &JobState) -> Option<u32> {
-        let (scan, doublings) = (&self.spec.scan, doublings.clamp(1, DOUBLINGS_MAX));
+        let (scan, forecast, doublings) = (&self.spec.scan, doublings, doublings.clamp(1, DOUBLINGS_MAX));
         // A round of blocks leaves its stragglers out. A level cannot, and a straggler's part of it is run elsewhere.
         let enough = if self.is_in_sample() { horizon } else { horizon / 2 };
         if state.commit.cut.chunk_count() < enough.into() {
@@ -151,7 +158,9 @@ impl RampUp {
             return Some(horizon << doublings).filter(|&it| spares_nodes(it, &self.spec, state.map_tasks.len()));
         }
         // Each level doubles the rows. The whole sample gets an answer of its own, since the next better one is far off.
-        let levels_left = &scan.levels()[scan.levels_before(horizon).into()..];
+        let levels_read = scan.levels_before(horizon);
+        let levels_left = &scan.levels()[levels_read.into()..];
+        let doublings = doublings.max(forecast.min(scan.levels_in_one_round().saturating_sub(levels_read)));
         levels_left.iter().take(doublings.into()).next_back().map(|it| it.ranks.end).filter(|&it| it < scan.len())
     }
 }
@@ -173,7 +182,7 @@ fn spares_nodes(horizon: u32, spec: &JobSpec, nodes: usize) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use firstlight_model::{SampleLevel, Scan};
+    use firstlight_model::{Placement, SampleLevel, Scan};
 
     use super::*;
     use crate::coordinator::fixtures::{batch_spec, stored_writer};
@@ -196,6 +205,21 @@ mod tests {
             |horizon, doublings| horizon_after(horizon, horizon as usize, Verdict::Imprecise { doublings }, false);
         assert_eq!([0, 1, 3, 200].map(|doublings| after(30, doublings)), [40, 40, 60, 70].map(Some));
         assert_eq!([after(70, 4), after(80, 1)], [Some(80), None]);
+    }
+
+    #[test]
+    fn a_large_cluster_goes_straight_to_a_distant_level() {
+        let rows_after_one_answer = |nodes: u32, doublings: u8| {
+            let level = |number: u32| SampleLevel::whole(1000 + number..1001 + number, 1 << (20 + number.max(1) - 1));
+            let scan = Scan::new(1, 400, 0..1000).placed_on(&Placement::new((0..nodes).map(|seat| (seat, 1))));
+            let scan = scan.starting_with_sample(&Vec::from_iter((0..11).map(level)));
+            let spec = Arc::new(JobSpec { scan, ..batch_spec() });
+            let mut writer = stored_writer(&spec);
+            assert!(writer.edit().commit.cut.extend(&spec.scan.in_order().take(1).map(|it| it.id).collect()));
+            RampUp::new(spec, Some(1)).further(1, doublings, writer.state()).map(|levels| 1 << (levels - 1))
+        };
+        assert_eq!([4, 100, 400].map(|nodes| rows_after_one_answer(nodes, 10)), [16, 64, 256].map(Some), "in millions");
+        assert_eq!(rows_after_one_answer(400, 6), Some(64));
     }
 
     #[test]

@@ -18,7 +18,8 @@ use crate::{JobState, MapTask, MapTaskReport, Report, Time};
 /// This many departed nodes stay in the job state by name. Some were only frozen, and will report their costs again.
 const DEPARTED_MAX: usize = 16;
 
-const NARROW_NODES_MAX: usize = 16;
+/// A job on more nodes than this is wide.
+pub(crate) const NARROW_NODES_MAX: usize = 16;
 
 /// The latest report of each node, and the job's trust in it.
 pub(crate) struct Peers {

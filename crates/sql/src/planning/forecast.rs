@@ -77,6 +77,12 @@ impl StateForecast {
         reducers_for(self.state_bytes)
     }
 
+    /// How much state so many `nodes` will send in all, for a job of at most so many `rows`, if each has met every group.
+    /// It is zero if no planning sample showed the size of a group.
+    pub(super) fn bytes_sent_by(&self, nodes: u32, rows: f64) -> f64 {
+        (self.state_bytes * f64::from(nodes)).min(self.rows.unwrap_or(rows) * self.group_bytes)
+    }
+
     /// How many groups there will be. It is not finite if no planning sample showed that.
     pub(super) fn groups(&self) -> f64 {
         self.state_bytes / self.group_bytes

@@ -33,6 +33,8 @@ pub(super) const STATE_BYTES_FOR_A_REDUCER: f64 = (4 << 20) as f64;
 /// The reducers allowed for a state that stays small only because its keys recur. Every node still sends its own copy
 /// of each group, and merging those takes several reducers.
 const REDUCERS_FOR_RECURRING_KEYS: u32 = 32;
+/// Up to that many, a reducer is to receive no more than this of those copies, which it merges in about 50 ms.
+const RECEIVED_BYTES_FOR_A_REDUCER: f64 = (16 << 20) as f64;
 
 /// A plan lists at most so many stretches of its table, in about 20 KB. Mappers prune the blocks that lie between more.
 const RANGES_MAX: usize = 2048;
@@ -87,6 +89,8 @@ pub(crate) fn plan(request: &Request, query: &Query, tables: &Tables) -> Result<
     {
         wanted = wanted.min(reducers_for(forecast.group_bytes * most).max(REDUCERS_FOR_RECURRING_KEYS));
     }
+    let for_copies = forecast.bytes_sent_by(request.placement.node_count(), rows) / RECEIVED_BYTES_FOR_A_REDUCER;
+    wanted = wanted.max((for_copies.ceil() as u32).min(REDUCERS_FOR_RECURRING_KEYS));
     plan.reducers = options.reducers.unwrap_or(affordable_reducers(wanted, request.threads)).max(1);
     if !options.blocking && KeyUse::of(&split).is_some_and(|it| it.design.counts_keys()) {
         // Blocks split keys, so the table's own retire none.

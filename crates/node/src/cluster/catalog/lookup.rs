@@ -12,6 +12,7 @@ use firstlight_sql::Tables;
 use firstlight_storage::streams::StreamTable;
 use firstlight_storage::tables::Table;
 use futures::future::try_join_all;
+use tokio_util::sync::CancellationToken;
 
 use super::following::{Checked, Patience};
 use super::{Catalog, is_plain};
@@ -57,8 +58,9 @@ impl LatestTables {
 impl Catalog {
     /// The latest versions of those of `names` that exist, and of the streams that continue them.
     pub(crate) async fn latest(self: &Arc<Self>, names: Vec<String>) -> Result<LatestTables, Failure> {
+        let has_large_table = CancellationToken::new();
         let load = async |name: String| {
-            let (pin, freshness) = match Box::pin(self.pin_added(&name)).await? {
+            let (pin, freshness) = match Box::pin(self.pin_added(&name, &has_large_table)).await? {
                 Some((pin, freshness)) => (Some(pin), Some(freshness)),
                 None => (Box::pin(self.snapshot(name)).await?, None),
             };
@@ -95,14 +97,22 @@ impl Catalog {
     }
 
     /// The version of an added table that a job which is submitted now is to read.
-    async fn pin_added(self: &Arc<Self>, name: &str) -> Result<Option<(PinnedTable, Freshness)>, Failure> {
+    async fn pin_added(
+        self: &Arc<Self>,
+        name: &str,
+        has_large_table: &CancellationToken,
+    ) -> Result<Option<(PinnedTable, Freshness)>, Failure> {
         let (asked, stored_name) = (Utc::now(), name.to_lowercase());
         let Some(entry) = self.entry(&stored_name).await? else { return Ok(None) };
         let is_outdated = self.files_of(name, entry.version).await?.is_outdated();
         let (time, check, entry) = if entry.source.needs_no_check() && !is_outdated {
+            has_large_table.cancel();
             (self.last_current(&entry), SourceCheck::Periodic, entry)
         } else {
-            match self.check(&stored_name, &entry, Patience::Brief).await? {
+            // A table whose index is out of date cannot do without its check.
+            let unhurried = CancellationToken::new();
+            let patience = Patience::Brief(if is_outdated { &unhurried } else { has_large_table });
+            match self.check(&stored_name, &entry, patience).await? {
                 Checked::Entry(entry) => (asked, SourceCheck::AtSubmit, *entry),
                 Checked::Dropped => return Ok(None),
                 Checked::Unknown(failure) if is_outdated => return Err(failure),

@@ -2,12 +2,13 @@
 //!
 //! Invariant: preloading affects only speed. A job loads whatever it finds missing.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use firstlight_model::stored::decode;
-use firstlight_model::{BlockId, Failure, PinnedTable};
-use firstlight_protocol::lanes_held_by;
+use firstlight_model::{BlockId, Failure, NodeId, PinnedTable, SampleLevel};
+use firstlight_protocol::{lanes_backed_by, lanes_held_by};
 use firstlight_storage::objects::{Priority, with_urgency};
 use firstlight_storage::retry::retry_transient;
 use firstlight_storage::tables::Sample;
@@ -21,8 +22,11 @@ use crate::cluster::membership::Membership;
 /// milliseconds, and its first query must wait for the store anyway.
 const PRELOADED_BLOCKS: u64 = 10_000;
 
-/// The most that one node fetches of one table's sample. With narrow rows, that is its part of some 30 million.
-const PRELOADED_SAMPLE_BYTES: u64 = 96 << 20;
+/// The most that one node fetches of one table's sample. On a large cluster that is all its lanes, so that no level of an
+/// opening waits for the store, which is slowest when many jobs are opening.
+const PRELOADED_SAMPLE_BYTES: RangeInclusive<u64> = 96 << 20..=1 << 30;
+/// Within that range, a sample takes one part in this many of the node's cache.
+const PRELOADED_CACHE_PARTS: u64 = 8;
 
 /// Nodes come and go in groups, so a change of members is followed by this pause.
 const MEMBERS_SETTLE: Duration = Duration::from_secs(1);
@@ -51,12 +55,11 @@ impl Catalog {
         let Ok(mut listings) = retry_transient(|| self.meta.watch(PREFIX)).await else { return };
         let mut members = membership.changes();
         // By table, the version that was last seen, and the blocks of its sample that have been fetched.
-        let mut loaded: HashMap<String, (PinnedTable, Vec<BlockId>)> = HashMap::new();
+        let mut loaded: HashMap<String, (PinnedTable, HashSet<BlockId>)> = HashMap::new();
         loop {
             let listing = listings.borrow_and_update().clone();
             let mut nodes = members.borrow_and_update().ids();
             nodes.sort_unstable();
-            let lanes_held = |lanes| lanes_held_by(membership.id(), lanes, &nodes);
             let (mut former, mut resident) = (std::mem::take(&mut loaded), HashMap::new());
             for entry in listing.values().filter_map(|entry| decode::<CatalogEntry>(&entry.value).ok()) {
                 let pin = entry.pin(entry.summary.name.clone());
@@ -64,7 +67,7 @@ impl Catalog {
                     continue;
                 }
                 let mut fetched = former.remove(&pin.name).filter(|it| it.0 == pin).map(|it| it.1).unwrap_or_default();
-                if let Err(failure) = self.preload_table(&pin, lanes_held, &mut fetched).await {
+                if let Err(failure) = self.preload_table(&pin, membership.id(), &nodes, &mut fetched).await {
                     tracing::warn!(table = pin.name, %failure, "cannot load a table ahead of its use");
                 }
                 if entry.summary.blocks >= PRELOADED_BLOCKS {
@@ -87,18 +90,21 @@ impl Catalog {
     async fn preload_table(
         &self,
         pin: &PinnedTable,
-        lanes_held: impl Fn(u32) -> Vec<u32>,
-        fetched: &mut Vec<BlockId>,
+        me: NodeId,
+        nodes: &[NodeId],
+        fetched: &mut HashSet<BlockId>,
     ) -> Result<(), Failure> {
         let table = self.table(pin).await?;
         let Some(sample) = table.sample().filter(|sample| sample.files().is_remote()) else { return Ok(()) };
         let columns = Vec::from_iter(0..table.schema().fields().len());
-        let mut missing = blocks_to_hold(sample, lanes_held);
+        let (least, most) = PRELOADED_SAMPLE_BYTES.into_inner();
+        let bytes = (self.cache.capacity_bytes() / PRELOADED_CACHE_PARTS).clamp(least, most);
+        let mut missing = blocks_to_hold(sample, me, nodes, bytes);
         missing.retain(|block| !fetched.contains(block));
         for &block in &missing {
             let fetch = OptionFuture::from(sample.files().fetch(block, &columns));
             with_urgency(Priority::Bulk, fetch).await.transpose()?;
-            fetched.push(block);
+            fetched.insert(block);
         }
         if !missing.is_empty() {
             tracing::info!(table = pin.name, blocks = missing.len(), "preloaded the low levels of a sample");
@@ -107,14 +113,15 @@ impl Catalog {
     }
 }
 
-/// All of the lowest level, from which queries are planned, and then this node's lanes of as many levels as fit.
-fn blocks_to_hold(sample: &Sample, lanes_held: impl Fn(u32) -> Vec<u32>) -> Vec<BlockId> {
+/// All of the lowest level, from which queries are planned, then this node's lanes, and then those that it stands by for,
+/// as far as they fit in so many `bytes`.
+fn blocks_to_hold(sample: &Sample, me: NodeId, nodes: &[NodeId], bytes: u64) -> Vec<BlockId> {
     let (files, levels) = (sample.files(), sample.levels_from(0));
-    let lanes = levels
-        .iter()
-        .skip(1)
-        .flat_map(|level| lanes_held(level.lanes()).into_iter().flat_map(move |lane| level.blocks_in(lane)));
-    let mut rows_left = PRELOADED_SAMPLE_BYTES as f64 * files.total_weight() as f64 / sample.bytes() as f64;
+    let lanes = [lanes_held_by, lanes_backed_by].into_iter().flat_map(|lanes_of| {
+        let own = move |level: &SampleLevel| lanes_of(me, level.lanes(), nodes).into_iter();
+        levels.iter().skip(1).flat_map(move |level| own(level).flat_map(|lane| level.blocks_in(lane)))
+    });
+    let mut rows_left = bytes as f64 * files.total_weight() as f64 / sample.bytes() as f64;
     let fits = |&block: &BlockId| {
         rows_left -= files.weight(block) as f64;
         rows_left >= 0.0
