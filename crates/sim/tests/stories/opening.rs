@@ -5,7 +5,7 @@ use std::time::Duration;
 use firstlight_sim::{FIRST_SAMPLED_SEED, Fault, Harm, Mark, Moment, Outcome, Scenario, Victim};
 use rayon::prelude::*;
 
-use super::{for_good, longest, moves, run_story, seconds};
+use super::{for_good, longest, moves, run_story, run_story_often, seconds};
 
 /// The sample is 4% of the table, and its first 64 chunks make the estimate usable.
 fn sampled(calm: Scenario) -> Scenario {
@@ -115,4 +115,21 @@ fn a_chunk_that_is_slow_everywhere_does_not_stop_the_refreshes() {
         };
         assert!(longest(&outcomes, gaps) < seconds(10), "block {huge_block}, on {nodes} nodes");
     }
+}
+
+/// The usable estimate needs nearly every node, and three of them take half a second for a chunk.
+#[test]
+fn a_wide_opening_races_its_late_nodes() {
+    let sample_levels = vec![4, 4, 8, 16, 32, 64, 128, 256];
+    let job = |calm| {
+        let wide = Scenario { nodes: 64, threads: 1, maps: 256, chunks: 3200, usable_percent: 12, ..sampled(calm) };
+        Scenario { sample_levels: sample_levels.clone(), map_time: Duration::from_millis(5), ..wide }
+    };
+    let faults = vec![at_the_start(Victim::Seats(40..43), Harm::Slow)];
+    let calm = run_story_often(4, job);
+    let late = run_story_often(4, |calm| Scenario { faults: faults.clone(), ..job(calm) });
+    assert!(calm.iter().all(|outcome| outcome.count(Mark::SpeculativeRun) == 0));
+    let [calm, late] = [calm, late].map(|outcomes| longest(&outcomes, |outcome| outcome.usable_at.unwrap()));
+    println!("usable after {calm:.2?}, and {late:.2?} with three late nodes");
+    assert!(late < calm + seconds(1) / 2);
 }

@@ -33,8 +33,9 @@ pub(super) const STATE_BYTES_FOR_A_REDUCER: f64 = (4 << 20) as f64;
 /// The reducers allowed for a state that stays small only because its keys recur. Every node still sends its own copy
 /// of each group, and merging those takes several reducers.
 const REDUCERS_FOR_RECURRING_KEYS: u32 = 32;
-/// Up to that many, a reducer is to receive no more than this of those copies, which it merges in about 50 ms.
-const RECEIVED_BYTES_FOR_A_REDUCER: f64 = (16 << 20) as f64;
+/// Up to that many, a reducer is to receive no more than this of those copies. Each further reducer is one more node
+/// that every estimate waits for, and forecasts of small states are often several times too high.
+const RECEIVED_BYTES_FOR_A_REDUCER: f64 = (64 << 20) as f64;
 
 /// A plan lists at most so many stretches of its table, in about 20 KB. Mappers prune the blocks that lie between more.
 const RANGES_MAX: usize = 2048;
