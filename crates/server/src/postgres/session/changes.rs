@@ -32,7 +32,8 @@ impl Session<'_> {
 
     /// Runs a `CREATE`, a `DROP` or an `ALTER`, and returns its command tag. That is `tag`, unless it wrote rows.
     pub(super) async fn run_change(&mut self, bound: &Bound, mut tag: String) -> Result<String> {
-        let start = JobAnswer::start(self.runner(), self.caller.user.clone(), bound.clone(), None, Vec::new());
+        let options = self.settings.job_options();
+        let start = JobAnswer::start(self.runner(), self.caller.user.clone(), bound.clone(), options, Vec::new());
         let mut answer = self.unless_cancelled(start).await?;
         while let Some(item) = self.unless_cancelled(answer.next(usize::MAX)).await? {
             match item {
